@@ -47,6 +47,14 @@ void RecordRefusal(Leader& leader, const std::string& version, bool is_upsert) {
   leader.RunInternalCommand("refusal", command).IgnoreError();
 }
 
+void RecordCancellation(Leader& leader, const Validation& validation) {
+  const auto command = [&](TableUpdate& update) -> absl::StatusOr<uint64_t> {
+    RecordCancelledValidations(update, {&validation, 1});
+    return 0;
+  };
+  leader.RunInternalCommand("cancellation", command).IgnoreError();
+}
+
 }  // namespace
 
 absl::StatusOr<v1::ClusterStatus> AdminService::DescribeStatus(bool omit_replicas) const {
@@ -69,12 +77,15 @@ absl::StatusOr<v1::ClusterStatus> AdminService::DescribeStatus(bool omit_replica
     AddProblem(status, "store_error", Severity::kWarning, std::string(store_status.message()));
   }
   monitor_.AddToStatus(*state->snapshot.table, status);
-  const absl::MutexLock lock(&mutex_);
+  std::vector<Validation> validations = ListValidations();
+  std::erase_if(validations, [&](const Validation& validation) {
+    return IsDecided(*state->snapshot.table, validation);
+  });
   const bool is_pending =
       status.has_rollout() && status.rollout().phase() < v1::ROLLOUT_PHASE_ACTIVE;
-  if (!validating_versions_.empty() && !is_pending) {
+  if (!validations.empty() && !is_pending) {
     v1::Rollout& rollout = *status.mutable_rollout() = {};
-    rollout.set_version(*validating_versions_.begin());
+    rollout.set_version(validations.front().request.version());
     rollout.set_phase(v1::ROLLOUT_PHASE_VALIDATING);
     rollout.set_waiting_for(
         status.has_previous() ? "validation, and the previous version to be idle" : "validation");
@@ -92,12 +103,24 @@ absl::Status AdminService::StartRollout(const rpc::BlockingCall& call,
                                         const v1::StartRolloutRequest& request,
                                         v1::CommandResponse& response) {
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
-  bool is_upsert = false;
-  const absl::StatusOr<uint64_t> rollout_id = AdmitRollout(call, request, is_upsert);
-  // The client repeats the call.
-  if (absl::IsUnavailable(rollout_id.status())) return rollout_id.status();
+  // The entry remains until a failure is in the table, so that a rollback sees one of the two.
+  mutex_.Lock();
+  const auto entry = rollout_calls_.insert(rollout_calls_.end(), {&call, {request}});
+  mutex_.Unlock();
+  absl::Cleanup end_validation = [this, entry] {
+    const absl::MutexLock lock(&mutex_);
+    rollout_calls_.erase(entry);
+  };
+  const absl::StatusOr<uint64_t> rollout_id = AdmitRollout(call, entry->validation);
+  const bool is_upsert = entry->validation.is_upsert;
+  // The client repeats the call, unless it was interrupted.
+  if (absl::IsUnavailable(rollout_id.status())) {
+    if (call.IsCancelled()) RecordCancellation(leader_, {request, true, is_upsert});
+    return rollout_id.status();
+  }
   monitor_.GetCommandLog().RecordRollout(request.version(), is_upsert, rollout_id.status());
   if (rollout_id.ok()) {
+    std::move(end_validation).Invoke();
     LOCKSTEP_RETURN_IF_ERROR(archive_.GetTables().WaitForCommands(state->term));
     response.set_rollout_id(*rollout_id);
   } else {
@@ -106,10 +129,11 @@ absl::Status AdminService::StartRollout(const rpc::BlockingCall& call,
   return rollout_id.status();
 }
 
-absl::Status AdminService::PlanRollout(const rpc::BlockingCall&,
+absl::Status AdminService::PlanRollout(const rpc::BlockingCall& call,
                                        const v1::StartRolloutRequest& request,
                                        v1::RolloutPlan& response) {
   LOCKSTEP_ASSIGN_OR_RETURN(const Candidate candidate, ReadCandidate(request.version()));
+  LOCKSTEP_RETURN_IF_ERROR(WaitForIdle(call, request, candidate));
   LOCKSTEP_RETURN_IF_ERROR(leader_.InspectUpdate([&](TableUpdate& update) -> absl::Status {
     LOCKSTEP_ASSIGN_OR_RETURN(response,
                               controller::PlanRollout(update, candidate, request.options()));
@@ -169,7 +193,10 @@ absl::Status AdminService::ActivateVersion(const rpc::BlockingCall&,
 
 absl::Status AdminService::Abort(const rpc::BlockingCall&, const v1::CommandHeader& request,
                                  v1::CommandResponse& response) {
-  return RunAbort(request, AbortRollout, response);
+  const auto command = [&](TableUpdate& update) {
+    return AbortUnnamedRollout(update, ListValidations());
+  };
+  return RunAbort(request, command, response);
 }
 
 absl::Status AdminService::Rollback(const rpc::BlockingCall&, const v1::CommandHeader& request,
@@ -198,7 +225,7 @@ absl::Status AdminService::RollbackPastUpserts(const rpc::BlockingCall&,
 absl::Status AdminService::AbortVersion(const rpc::BlockingCall&, const v1::VersionRequest& request,
                                         v1::CommandResponse& response) {
   const auto command = [&](TableUpdate& update) {
-    return AbortRolloutOf(update, request.version());
+    return AbortValidatingOrPendingRollout(update, ListValidations(), request.version());
   };
   return RunAbort(request.header(), command, response);
 }
@@ -267,11 +294,10 @@ absl::Status AdminService::ListReferences(const rpc::BlockingCall&,
     }
   }
   // Read before the table, so that a version that moves from here to the table is in one of them.
-  mutex_.Lock();
-  const std::multiset<std::string> validating_versions = validating_versions_;
-  mutex_.Unlock();
+  const std::vector<Validation> validations = ListValidations();
   LOCKSTEP_ASSIGN_OR_RETURN(response, archive_.ListReferences());
-  for (const std::string& version : validating_versions) response.add_validating_versions(version);
+  for (const Validation& validation : validations)
+    response.add_validating_versions(validation.request.version());
   // Read after the references, so that a log whose version has left them is among the earlier ones.
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
   std::vector<internal::UpsertLogEntry> logs = ListUpsertLogs(*state->snapshot.table);
@@ -286,6 +312,16 @@ absl::Status AdminService::ListReferences(const rpc::BlockingCall&,
   return absl::OkStatus();
 }
 
+std::vector<Validation> AdminService::ListValidations() const {
+  const absl::MutexLock lock(&mutex_);
+  std::vector<Validation> validations;
+  for (const auto& [call, validation] : rollout_calls_) {
+    validations.push_back(validation);
+    validations.back().is_cancelled = call->IsCancelled();
+  }
+  return validations;
+}
+
 absl::Status AdminService::RunCommand(const v1::CommandHeader& header,
                                       const CommandFunction& command,
                                       v1::CommandResponse& response) {
@@ -298,12 +334,17 @@ absl::Status AdminService::RunCommand(const v1::CommandHeader& header,
 absl::Status AdminService::RunRollback(const v1::CommandHeader& header,
                                        const CommandFunction& command,
                                        v1::CommandResponse& response) {
-  absl::Status status = RunCommand(header, command, response);
+  // A cancelled call records its failure only once its reads of the store have ended.
+  const auto run_guarded_command = [&](TableUpdate& update) {
+    RecordCancelledValidations(update, ListValidations());
+    return command(update);
+  };
+  absl::Status status = RunCommand(header, run_guarded_command, response);
   if (!absl::IsFailedPrecondition(status)) return status;
   internal::RoutingTable table;
   const auto run_compared_command = [&](TableUpdate& update) {
     RecordRollbackComparison(update, table.epoch());
-    return command(update);
+    return run_guarded_command(update);
   };
   bool needs_comparison = false;
   LOCKSTEP_RETURN_IF_ERROR(leader_.InspectUpdate([&](TableUpdate& update) {
@@ -373,25 +414,22 @@ absl::Status AdminService::RunActivation(const v1::VersionRequest& request,
 }
 
 absl::StatusOr<uint64_t> AdminService::AdmitRollout(const rpc::BlockingCall& call,
-                                                    const v1::StartRolloutRequest& request,
-                                                    bool& is_upsert) {
+                                                    Validation& validation) {
+  const v1::StartRolloutRequest& request = validation.request;
+  const auto set_is_upsert = [&](bool is_upsert) {
+    const absl::MutexLock lock(&mutex_);
+    validation.is_upsert = is_upsert;
+  };
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
   if (const std::optional<uint64_t> rollout_id = archive_.GetTables().FindRolloutId(
           *state->snapshot.table, request.header().request_id())) {
     const v1::Rollout* rollout = FindRollout(*state, *rollout_id);
-    is_upsert = rollout != nullptr && rollout->upsert();
+    set_is_upsert(rollout != nullptr && rollout->upsert());
     return *rollout_id;
   }
-  mutex_.Lock();
-  const auto entry = validating_versions_.insert(request.version());
-  mutex_.Unlock();
-  const absl::Cleanup end_validation = [this, entry] {
-    const absl::MutexLock lock(&mutex_);
-    validating_versions_.erase(entry);
-  };
   LOCKSTEP_ASSIGN_OR_RETURN(const Candidate candidate, ReadCandidate(request.version()));
-  is_upsert = candidate.version.upsert();
-  LOCKSTEP_RETURN_IF_ERROR(WaitForIdle(call, candidate));
+  set_is_upsert(candidate.version.upsert());
+  LOCKSTEP_RETURN_IF_ERROR(WaitForIdle(call, request, candidate));
   // From here on StartRollout compares the epoch, and tolerates upserts during the validation.
   v1::CommandHeader header = request.header();
   LOCKSTEP_RETURN_IF_ERROR(leader_.InspectUpdate([&](TableUpdate& update) {
@@ -425,13 +463,15 @@ absl::StatusOr<Candidate> AdminService::ReadCandidate(const std::string& version
 }
 
 // Succeeds after the timeout too; the command then reports that the version is in use.
-absl::Status AdminService::WaitForIdle(const rpc::BlockingCall& call, const Candidate& candidate) {
+absl::Status AdminService::WaitForIdle(const rpc::BlockingCall& call,
+                                       const v1::StartRolloutRequest& request,
+                                       const Candidate& candidate) {
   const TimePoint deadline =
       Clock::now() + std::min(options_.idle_period + kIdleReportDelay, kMaxIdleWait);
   while (!call.IsCancelled()) {
     bool is_waiting = false;
     LOCKSTEP_RETURN_IF_ERROR(leader_.InspectUpdate([&](TableUpdate& update) {
-      is_waiting = IsWaitingForIdle(update, candidate);
+      is_waiting = IsWaitingForIdle(update, candidate) && !IsDecided(update.table, {request});
       return absl::OkStatus();
     }));
     if (!is_waiting || Clock::now() >= deadline) return absl::OkStatus();

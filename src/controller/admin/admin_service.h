@@ -1,11 +1,13 @@
 #pragma once
 
 #include <functional>
-#include <set>
+#include <list>
 #include <string>
+#include <vector>
 
 #include "absl/synchronization/mutex.h"
 #include "controller/core/commands.h"
+#include "controller/core/validations.h"
 #include "controller/leader/archive.h"
 #include "controller/leader/leader.h"
 #include "controller/monitoring/monitor.h"
@@ -80,6 +82,12 @@ class AdminService final {
   }
 
  private:
+  struct RolloutCall {
+    const rpc::BlockingCall* call = nullptr;
+    Validation validation;
+  };
+
+  std::vector<Validation> ListValidations() const;
   absl::Status RunCommand(const v1::CommandHeader& header, const CommandFunction& command,
                           v1::CommandResponse& response);
   // Runs `command`. Reads the store only if it is refused for upserts that the rollback target may
@@ -92,11 +100,11 @@ class AdminService final {
   // Runs `release_hold` if the held version includes the upserts of the active one.
   absl::Status RunActivation(const v1::VersionRequest& request, const CommandFunction& release_hold,
                              v1::CommandResponse& response);
-  // Sets `is_upsert` once the version has been read.
-  absl::StatusOr<uint64_t> AdmitRollout(const rpc::BlockingCall& call,
-                                        const v1::StartRolloutRequest& request, bool& is_upsert);
+  // Sets `validation.is_upsert` once the version has been read.
+  absl::StatusOr<uint64_t> AdmitRollout(const rpc::BlockingCall& call, Validation& validation);
   absl::StatusOr<Candidate> ReadCandidate(const std::string& version);
-  absl::Status WaitForIdle(const rpc::BlockingCall& call, const Candidate& candidate);
+  absl::Status WaitForIdle(const rpc::BlockingCall& call, const v1::StartRolloutRequest& request,
+                           const Candidate& candidate);
 
   const ServerOptions& server_;
   const CoreOptions& options_;
@@ -106,8 +114,8 @@ class AdminService final {
   Monitor& monitor_;
 
   mutable absl::Mutex mutex_;
-  // The versions of the StartRollout calls in progress. Nothing is durable before a call returns.
-  std::multiset<std::string> validating_versions_ ABSL_GUARDED_BY(mutex_);
+  // The StartRollout calls in progress. Nothing is durable before a call returns.
+  std::list<RolloutCall> rollout_calls_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace lockstep::controller

@@ -47,11 +47,7 @@ absl::StatusOr<Decision> Core::ApplyCommand(const Snapshot& snapshot,
   } else {
     LOCKSTEP_RETURN_IF_ERROR(CheckCommandHeader(*snapshot.table, header));
     LOCKSTEP_ASSIGN_OR_RETURN(rollout_id, command(update));
-    auto& commands = *update.GetMutableState().mutable_applied_commands();
-    internal::AppliedCommand& record = *commands.Add();
-    record.set_request_id(header.request_id());
-    record.set_rollout_id(rollout_id);
-    TrimOldest(commands, kAppliedCommandCount);
+    RecordAppliedCommand(update, header.request_id(), rollout_id);
   }
   Decision decision = FinishUpdate(snapshot, std::move(update));
   decision.rollout_id = rollout_id;
@@ -111,6 +107,14 @@ absl::Status CheckCommandHeader(const internal::RoutingTable& table,
                                           header.expected_epoch(), table.epoch()));
   }
   return absl::OkStatus();
+}
+
+void RecordAppliedCommand(TableUpdate& update, const std::string& request_id, uint64_t rollout_id) {
+  auto& commands = *update.GetMutableState().mutable_applied_commands();
+  internal::AppliedCommand& record = *commands.Add();
+  record.set_request_id(request_id);
+  record.set_rollout_id(rollout_id);
+  TrimOldest(commands, kAppliedCommandCount);
 }
 
 const internal::AppliedCommand* FindAppliedCommand(const internal::RoutingTable& table,

@@ -52,6 +52,9 @@ class Core {
 absl::Status CheckCommandHeader(const internal::RoutingTable& table,
                                 const v1::CommandHeader& header);
 
+// A command with `request_id` then changes nothing, and returns `rollout_id`.
+void RecordAppliedCommand(TableUpdate& update, const std::string& request_id, uint64_t rollout_id);
+
 // Returns null unless the command with `request_id` is among the recently applied ones.
 const internal::AppliedCommand* FindAppliedCommand(const internal::RoutingTable& table,
                                                    const std::string& request_id);

@@ -23,27 +23,6 @@ constexpr uint64_t kCompressedBytesPerEntry = 36;
 // 100 years, so that adding it to a time cannot overflow.
 constexpr uint64_t kMaxRetainMs = 100ULL * 366 * 24 * 3'600'000;
 
-v1::Rollout& AddRollout(TableUpdate& update, const std::string& version,
-                        const v1::RolloutOptions& options, v1::RolloutPhase phase, bool upsert) {
-  auto& rollouts = *update.GetMutableState().mutable_rollouts();
-  const uint64_t id = rollouts.empty() ? 1 : rollouts.rbegin()->id() + 1;
-  if (rollouts.size() >= kRolloutHistorySize) {
-    // The status shows the last rollout of each kind.
-    const auto oldest = std::ranges::find_if(rollouts, [&](const v1::Rollout& old) {
-      return HasEnded(old) && std::ranges::count(rollouts, old.upsert(), &v1::Rollout::upsert) > 1;
-    });
-    if (oldest != rollouts.end()) rollouts.erase(oldest);
-  }
-  v1::Rollout& rollout = *rollouts.Add();
-  rollout.set_id(id);
-  rollout.set_version(version);
-  rollout.set_phase(phase);
-  rollout.set_upsert(upsert);
-  *rollout.mutable_options() = options;
-  rollout.set_start_time_ms(update.wall_time_ms);
-  return rollout;
-}
-
 // Returns whether `version` is an upsert of the version that the full rollout holds.
 bool IsUpsertOfHeldVersion(TableUpdate& update, const internal::VersionEntry& version) {
   const v1::Rollout* pending = FindPendingRollout(update, false);
@@ -230,7 +209,43 @@ absl::Status CheckValidatedEpoch(const TableUpdate& update, const Candidate& can
   return absl::AbortedError("busy: another version became active during validation");
 }
 
+absl::Status CheckPreviousIsIdle(TableUpdate& update, const Candidate& candidate) {
+  if (!IsWaitingForIdle(update, candidate)) return absl::OkStatus();
+  const internal::VersionEntry& previous = update.table.previous();
+  const bool is_upsert_of_previous =
+      candidate.version.upsert() && candidate.base_manifest_digest == previous.manifest().digest();
+  return absl::AbortedError(fmt::format(
+      "busy: the previous version {} (space {}) has been in use within the last {}; {}, or free it "
+      "with the retire command",
+      previous.name(), previous.space(), FormatDuration(update.options.idle_period),
+      is_upsert_of_previous
+          ? "return to it with `rollback --past-upserts --discard-upserts`, which undoes the later "
+            "upserts until this command is repeated"
+          : "move its clients to the active space"));
+}
+
 }  // namespace
+
+v1::Rollout& AddRollout(TableUpdate& update, const std::string& version,
+                        const v1::RolloutOptions& options, v1::RolloutPhase phase, bool upsert) {
+  auto& rollouts = *update.GetMutableState().mutable_rollouts();
+  const uint64_t id = rollouts.empty() ? 1 : rollouts.rbegin()->id() + 1;
+  if (rollouts.size() >= kRolloutHistorySize) {
+    // The status shows the last rollout of each kind.
+    const auto oldest = std::ranges::find_if(rollouts, [&](const v1::Rollout& old) {
+      return HasEnded(old) && std::ranges::count(rollouts, old.upsert(), &v1::Rollout::upsert) > 1;
+    });
+    if (oldest != rollouts.end()) rollouts.erase(oldest);
+  }
+  v1::Rollout& rollout = *rollouts.Add();
+  rollout.set_id(id);
+  rollout.set_version(version);
+  rollout.set_phase(phase);
+  rollout.set_upsert(upsert);
+  *rollout.mutable_options() = options;
+  rollout.set_start_time_ms(update.wall_time_ms);
+  return rollout;
+}
 
 absl::Status CheckNoPendingRollout(TableUpdate& update, bool upsert) {
   const v1::Rollout* rollout = FindOpenRollout(update, upsert);
@@ -290,13 +305,7 @@ absl::StatusOr<uint64_t> StartRollout(TableUpdate& update, const Candidate& cand
     rollout.set_reason(std::string(status.message()));
     return rollout.id();
   }
-  if (IsWaitingForIdle(update, candidate)) {
-    return absl::AbortedError(fmt::format(
-        "busy: the previous version {} (space {}) has been in use within the last {}; move its "
-        "clients to the active space, or free it with the retire command",
-        update.table.previous().name(), update.table.previous().space(),
-        FormatDuration(update.options.idle_period)));
-  }
+  LOCKSTEP_RETURN_IF_ERROR(CheckPreviousIsIdle(update, candidate));
   LOCKSTEP_ASSIGN_OR_RETURN(v1::Rollout * rollout,
                             BeginStaging(update, candidate.version, options, upsert));
   RecordUpsertComparison(update, *rollout, candidate.upserts);
@@ -313,6 +322,7 @@ absl::StatusOr<v1::RolloutPlan> PlanRollout(TableUpdate& update, const Candidate
     LOCKSTEP_RETURN_IF_ERROR(CheckMayStageCandidate(update, candidate, options, upsert));
     if (!IsSameVersion(candidate.version, update.table.active())) {
       LOCKSTEP_RETURN_IF_ERROR(CheckContent(update, candidate, options));
+      LOCKSTEP_RETURN_IF_ERROR(CheckPreviousIsIdle(update, candidate));
     }
   }
   LOCKSTEP_ASSIGN_OR_RETURN(v1::RolloutPlan plan,

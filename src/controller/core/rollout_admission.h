@@ -43,6 +43,9 @@ absl::Status CheckNoPendingRollout(TableUpdate& update, bool upsert = false);
 // Like CheckNoPendingRollout. An upsert and a refresh of the same base exclude each other: the
 // later activation would undo the earlier one. So do an upsert and a pending full rollback.
 absl::Status CheckMayStage(TableUpdate& update, const internal::VersionEntry& version, bool upsert);
+// Adds only the record of a rollout.
+v1::Rollout& AddRollout(TableUpdate& update, const std::string& version,
+                        const v1::RolloutOptions& options, v1::RolloutPhase phase, bool upsert);
 // Adds a rollout of `version`, unless it does not fit or a process cannot read it.
 absl::StatusOr<v1::Rollout*> BeginStaging(TableUpdate& update,
                                           const internal::VersionEntry& version,
