@@ -7,6 +7,12 @@ recall of 0.78, and with a larger offset on 400,000 items as little as 0.34.
 priority, so they lie in all cells and bands, and score far above the prediction for each other. Most searches meet too few of them
 to see [unexplained hits](bug-rebuild-recall-of-small-clusters.md).
 
+**Fix, in part.** A search now [scans the long rows](bug-long-rows-below-the-outlier-limit.md) of its merged lists, which include rows
+that an offset has lengthened. Searches by their ids have a mean recall of 0.97 or more.
+
+**Still open.** Shifted rows whose norms stay ordinary have 0.90 to 0.92 at k = 10 to 100, up from 0.87 to 0.89. Their hits are 4 to 5
+deviations above the means of cells that rank anywhere, and no property of a single row marks them.
+
 **What failed.**
 
 - Rows whose norm was one interquartile range above the upper quartile of their band became outliers, up to 1% of each segment. That
@@ -20,6 +26,6 @@ to see [unexplained hits](bug-rebuild-recall-of-small-clusters.md).
   outliers, a query scanned 9.4% of a catalog, against 2.6% without unusual rows.
 - The Mahalanobis distance separates only about half of the rows.
 
-**Tests.** In tests/test_upsert_recall.py, `test_shifted_rows_of_a_full_build_are_found` and
-`test_shifted_rows_with_ordinary_norms_are_found` are the expected failures. `test_topic_with_large_norms_is_found_in_shards_of_cells`
+**Tests.** In tests/test_upsert_recall.py, `test_shifted_rows_of_a_full_build_are_found`;
+`test_shifted_rows_with_ordinary_norms_are_found` is the expected failure. `test_topic_with_large_norms_is_found_in_shards_of_cells`
 fails with the undone rule.

@@ -33,7 +33,7 @@ longer shows. The last column also names the variants that later testers found a
 | W3 | [takedown unconfirmed routers](bug-takedown-unconfirmed-routers.md), [takedown during batch](bug-takedown-during-batch.md), [lost list has equal sequence](bug-lost-list-has-equal-sequence.md) | Fixed; open after an attempt: an unknown router; a router paused through a restore |
 | W4 | [restarted server old epoch](bug-restarted-server-old-epoch.md) | Fixed |
 | W5 | [values change silently](bug-values-change-silently.md) | Fixed |
-| W6 | [upserted rows missed](bug-upserted-rows-missed.md), [drifted query recall](bug-drifted-query-recall.md), [shifted rows of a full build](bug-shifted-rows-of-a-full-build.md) | Fixed; open after an attempt: a few hundred shifted rows |
+| W6 | [upserted rows missed](bug-upserted-rows-missed.md), [drifted query recall](bug-drifted-query-recall.md), [shifted rows of a full build](bug-shifted-rows-of-a-full-build.md) | Fixed; open after an attempt: a few hundred shifted rows with ordinary norms |
 | W7 | [abort returns early](bug-abort-returns-early.md), [unblock returns early](bug-unblock-returns-early.md) | Fixed |
 | W8 | [takedown during batch](bug-takedown-during-batch.md) | Fixed |
 | W9 | [takedown names other id](bug-takedown-names-other-id.md) | Fixed |

@@ -41,7 +41,10 @@ def build_ivf_version(store, name, directory):
         make_catalog(ITEM_COUNT, 1, tags=tags), vectors=np.load(directory / "vectors.npy")
     )
     queries = np.load(directory / "calibration_queries.npy")[:500]
-    version = store.build_version(name, catalog, queries, index="ivf", require_index=True)
+    # At the default recall, no query has less than 0.9.
+    version = store.build_version(
+        name, catalog, queries, index="ivf", require_index=True, recall=0.9
+    )
     return version, np.load(directory / "queries.npy")
 
 
@@ -114,7 +117,7 @@ def test_live_recall_is_the_true_recall_of_each_kind(store, start_cluster, brows
 def test_warning_follows_the_true_recall_of_a_hard_query(store, start_cluster):
     """The test above follows this warning to the page and to the alert."""
     generator = np.random.default_rng(0)
-    topics = generator.standard_normal((100, 64), dtype=np.float32)
+    topics = generator.standard_normal((2000, 64), dtype=np.float32)
     noise = generator.standard_normal((51_000, 64), dtype=np.float32)
     vectors, queries = np.split(generator.choice(topics, len(noise)) + 0.35 * noise, [50_000])
     catalog = replace(make_catalog(len(vectors), 1), vectors=vectors)

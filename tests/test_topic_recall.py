@@ -176,15 +176,16 @@ def test_rows_with_large_norms_do_not_multiply_the_cost(store):
     assert percent <= 10 * ordinary_percent
 
 
-@mark_known_issue("P4: calibration has no vector query that is next to a stored row")
-def test_queries_next_to_product_variants_meet_the_recall_target(start_cluster):
+@pytest.mark.parametrize("sharding", ["hash", pytest.param("cells", marks=pytest.mark.slow)])
+def test_queries_next_to_product_variants_meet_the_recall_target(start_cluster, sharding):
     # The module's cluster has other vectors in this space.
     cluster = start_cluster(servers=1, replicas=1)
     model = TopicModel(3, deviation=0.5)
     products = model.draw_rows(200)
     vectors = np.vstack([model.draw_groups(products, 12, 0.1), model.draw_rows(57_600)])
     catalog = replace(make_topic_catalog(vectors), shard_count=48)
-    version = cluster.store.build_version("variants", catalog, model.draw_rows(1500), **IVF_FLAGS)
+    version = cluster.store.build_version(
+        "variants", catalog, model.draw_rows(1500), sharding=sharding, **IVF_FLAGS
+    )
     activate_version(cluster, version)
-    recall = measure_mean_recall(cluster, version, model.draw_groups(products, 1, 0.14), 10)
-    check_guarantee(recall >= 0.95, f"the recall is {recall:.3f}, expected 0.95")
+    assert measure_mean_recall(cluster, version, model.draw_groups(products, 1, 0.14), 10) >= 0.95

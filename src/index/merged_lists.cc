@@ -64,10 +64,12 @@ MergedOrder OrderRows(std::span<const Segment* const> segments) {
   return order;
 }
 
-// Writes the codes of the rows with `sources` and `list_keys`, the first of which begins a block.
-void EncodeRows(std::span<const Segment* const> segments, const Quantizer& quantizer,
-                std::span<const uint32_t> sources, const uint32_t* list_keys, uint8_t* blocks,
-                uint8_t* fine_codes) {
+// Writes the codes of the rows with `sources` and `list_keys`, the first of which begins a block
+// and has the number `first_row`. Returns the long ones.
+std::vector<LongRow> EncodeRows(std::span<const Segment* const> segments,
+                                const Quantizer& quantizer, size_t first_row,
+                                std::span<const uint32_t> sources, const uint32_t* list_keys,
+                                uint8_t* blocks, uint8_t* fine_codes) {
   constexpr uint32_t kRowCount = MergedLists::kMaxSegmentRowCount;
   const IvfModel& model = quantizer.GetModel();
   const size_t dimension = model.centroids.dimension;
@@ -75,6 +77,7 @@ void EncodeRows(std::span<const Segment* const> segments, const Quantizer& quant
   std::vector<float> points(kBlockRowCount * dimension);
   std::vector<float> centroids(points.size());
   std::vector<UncodedRow> rows;
+  std::vector<LongRow> long_rows;
   for (size_t i = 0; i < sources.size(); ++i) {
     const uint32_t later = sources[std::min(i + kPrefetchDistance, sources.size() - 1)];
     segments[later / kRowCount]->PrefetchVector(later % kRowCount);
@@ -89,6 +92,8 @@ void EncodeRows(std::span<const Segment* const> segments, const Quantizer& quant
       centroid = decoded;
     }
     rows.push_back({point, quantizer.GetTransform().CenterRow(vector, point), centroid});
+    const LongRow row = {static_cast<uint32_t>(first_row + i), list_keys[i], rows.back().terms};
+    if (IsLongRow(model, row)) long_rows.push_back(row);
     if (rows.size() < kBlockRowCount && i + 1 < sources.size()) continue;
     quantizer.GetTransform().RotatePoints({points.data(), rows.size() * dimension});
     const size_t block = i / kBlockRowCount;
@@ -96,11 +101,13 @@ void EncodeRows(std::span<const Segment* const> segments, const Quantizer& quant
                 fine_codes + block * kBlockRowCount * GetFineCodeSizeBytes(dimension));
     rows.clear();
   }
+  return long_rows;
 }
 
 absl::StatusOr<PageBuffer> WriteMergedFile(std::span<const Segment* const> segments,
                                            const Quantizer& quantizer,
-                                           const ZeroedAllocator& allocate) {
+                                           const ZeroedAllocator& allocate,
+                                           std::vector<LongRow>& long_rows) {
   const MergedOrder order = OrderRows(segments);
   const size_t row_count = order.list_keys.size();
   const uint32_t outlier_cell = quantizer.GetModel().GetOutlierCell();
@@ -139,12 +146,14 @@ absl::StatusOr<PageBuffer> WriteMergedFile(std::span<const Segment* const> segme
       row_sources[order.merged_rows[i][row]] = i * MergedLists::kMaxSegmentRowCount + row;
     }
   }
+  std::vector<std::vector<LongRow>> batch_rows(row_count / kBatchRowCount + 1);
   tbb::parallel_for(size_t{0}, row_count, kBatchRowCount, [&](size_t first) {
-    EncodeRows(segments, quantizer,
-               {row_sources + first, std::min(kBatchRowCount, row_count - first)},
-               &order.list_keys[first], blocks + first / kBlockRowCount * block_size,
-               fine_codes + first * fine_code_size);
+    batch_rows[first / kBatchRowCount] = EncodeRows(
+        segments, quantizer, first,
+        {row_sources + first, std::min(kBatchRowCount, row_count - first)}, &order.list_keys[first],
+        blocks + first / kBlockRowCount * block_size, fine_codes + first * fine_code_size);
   });
+  long_rows = SelectLongestRows(quantizer.GetModel(), batch_rows, row_count);
   return writer.FinishFile();
 }
 
@@ -175,7 +184,8 @@ absl::StatusOr<std::unique_ptr<MergedLists>> MergedLists::Merge(
     const uint64_t serial_number = segment->GetLists().GetSerialNumber();
     LOCKSTEP_CHECK(merged->segment_indexes_.emplace(serial_number, index).second);
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(merged->buffer_, WriteMergedFile(segments, *quantizer, allocate));
+  LOCKSTEP_ASSIGN_OR_RETURN(merged->buffer_,
+                            WriteMergedFile(segments, *quantizer, allocate, merged->long_rows_));
   LOCKSTEP_ASSIGN_OR_RETURN(const SegmentFile file, SegmentFile::Parse(merged->buffer_.GetBytes()));
   LOCKSTEP_ASSIGN_OR_RETURN(merged->lists_, ListDirectory::Open(file));
   LOCKSTEP_ASSIGN_OR_RETURN(merged->filter_index_, FilterIndex::Open(file));

@@ -5,12 +5,14 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "absl/container/flat_hash_map.h"
 #include "common/page_buffer.h"
 #include "common/status.h"
 #include "index/filter/blocked_row_cache.h"
 #include "index/filter/filter_index.h"
+#include "index/ivf/format/long_rows.h"
 #include "index/segment/segment.h"
 
 namespace lockstep::index {
@@ -57,6 +59,8 @@ class MergedLists {
   const uint8_t* GetFineCodes() const { return fine_codes_.data(); }
   // By row: the segment's index times kMaxSegmentRowCount, plus the row in it.
   std::span<const uint32_t> GetRowSources() const { return row_sources_; }
+  // From SelectLongestRows.
+  std::span<const LongRow> GetLongRows() const { return long_rows_; }
   const BlockedRowCache& GetBlockedRows() const { return blocked_rows_; }
 
  private:
@@ -66,6 +70,7 @@ class MergedLists {
   std::span<const uint8_t> blocks_;
   std::span<const uint8_t> fine_codes_;
   std::span<const uint32_t> row_sources_;
+  std::vector<LongRow> long_rows_;
   BlockedRowCache blocked_rows_;
   // By ListDirectory::GetSerialNumber.
   absl::flat_hash_map<uint64_t, uint32_t> segment_indexes_;

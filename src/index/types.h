@@ -139,6 +139,8 @@ struct SearchQuery {
   std::shared_ptr<IvfSearch>* paused_search = nullptr;
   // Scores every row that passes, whatever the index type: the true hits, for measuring recall.
   bool is_brute_force = false;
+  // For calibration: an `ivf` search omits the rounds of ExtraRowSelector.
+  bool skips_extra_rounds = false;
 };
 
 struct SearchResult {

@@ -98,6 +98,7 @@ std::vector<SearchResult> RecallMeter::SearchQueries(const SearchedSegments& sea
       if (searched.depth_factor > 0) planner.ChooseLists(searched.depth_factor * hit_count, plan);
       plan.ignores_outlier_hits = searched.ignores_outlier_hits;
       query.plan = bytes = SerializeSearchPlan(plan);
+      query.skips_extra_rounds = true;
       query.segments = searched.segments;
       query.merged_lists = searched.merged_lists;
     }

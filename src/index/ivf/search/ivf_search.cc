@@ -97,6 +97,7 @@ absl::Status IvfSearch::StartQuery(const SearchQuery& query, const Quantizer& qu
 
 void IvfSearch::StartRounds() {
   progress_ = {.threshold = terms_.ScaleScore(query_.minimum_score)};
+  extra_selector_.StartQuery(*quantizer_, terms_, rows_);
   outlier_ids_.clear();
   outlier_round_ = work_.round_count + 1;
   outlier_cell_ = CellScores{quantizer_->GetModel().GetOutlierCell()};
@@ -152,20 +153,8 @@ std::optional<SearchResult> IvfSearch::ContinueQuery(uint64_t max_cost) {
   while (!scores_all_rows_) {
     if (selections_.empty() && planned_ranges_.empty()) {
       if (!SettleCandidates(max_cost)) return std::nullopt;
-      if (!plan_.planned_cells.empty() &&
-          rescorer_.GetAcceptedFraction() < kMinPlannedAcceptedFraction) {
-        plan_ = {plan_.parameters};
-        rescorer_.StartQuery(query_, quantizer_->GetModel().metric, instruction_set_, kMinHitCount);
-        StartRounds();
-      }
-      if (plan_.planned_cells.empty()) {
-        UpdateProgress();
-        SelectLists();
-        selected_row_count_ = selector_.GetSelectedRowCount();
-        work_.probed_cell_count = selector_.GetProbedCellCount();
-        work_.lookup_count = selector_.GetLookupCount();
-      }
-      if (selections_.empty() && !outlier_cell_.has_value()) break;
+      SelectNextRound();
+      if (selections_.empty() && planned_ranges_.empty() && !outlier_cell_.has_value()) break;
     }
     if (static_cast<double>(work_.GetCost()) + selected_row_count_ >
         static_cast<double>(max_cost)) {
@@ -206,6 +195,36 @@ void IvfSearch::SelectLists() {
   selections_ = selector_.SelectLists(progress_);
 }
 
+void IvfSearch::SelectNextRound() {
+  if (extra_selector_.HasStarted()) {
+    UpdateProgress();
+    return SelectExtraRows();
+  }
+  if (!plan_.planned_cells.empty() &&
+      rescorer_.GetAcceptedFraction() < kMinPlannedAcceptedFraction) {
+    plan_ = {plan_.parameters};
+    rescorer_.StartQuery(query_, quantizer_->GetModel().metric, instruction_set_, kMinHitCount);
+    StartRounds();
+  }
+  UpdateProgress();
+  if (plan_.planned_cells.empty()) {
+    SelectLists();
+    selected_row_count_ = selector_.GetSelectedRowCount();
+    work_.probed_cell_count = selector_.GetProbedCellCount();
+    work_.lookup_count = selector_.GetLookupCount();
+  }
+  if (!selections_.empty() || outlier_cell_.has_value()) return;
+  if (query_.skips_extra_rounds || !ExtraRowSelector::IsNeeded(quantizer_->GetModel())) return;
+  extra_selector_.StartRounds(plan_, selector_.GetRanking(), work_.GetCost());
+  SelectExtraRows();
+}
+
+void IvfSearch::SelectExtraRows() {
+  planned_ranges_ = extra_selector_.SelectRows(progress_);
+  selected_row_count_ = static_cast<float>(extra_selector_.GetSelectedRowCount());
+  work_.lookup_count += extra_selector_.GetLookupCount();
+}
+
 bool IvfSearch::IsOversized() const {
   return std::max({scanned_.keys.size(), refined_.keys.size(), queued_rows_.capacity()}) >
          kMaxRetainedCandidateCount;
@@ -215,6 +234,7 @@ bool IvfSearch::IsOversized() const {
                                                         uint32_t end, CellTerms terms) {
   terms.residual_weight = std::max(terms.residual_weight, min_residual_weight_);
   work_.scanned_row_count += end - begin;
+  extra_selector_.RecordScan(table.first_row + begin, table.first_row + end);
   if (table.merged != nullptr) {
     rows_.AppendBlocks(table, begin, end, terms, queued_ranges_);
   } else {
@@ -226,7 +246,7 @@ bool IvfSearch::IsOversized() const {
 
 void IvfSearch::ScanPlannedRows() {
   const bool is_l2 = quantizer_->GetModel().metric == Metric::kL2;
-  for (const PlannedRange& range : std::exchange(planned_ranges_, {})) {
+  for (const TableRange& range : std::exchange(planned_ranges_, {})) {
     CellScores cell = {range.cell, MakeProductTerms(terms_.norm, range.centroid_product)};
     if (is_l2) ScoreCentroids(instruction_set_, *quantizer_, terms_, {&cell, 1});
     QueueRows(rows_.GetTables()[range.table], range.begin, range.end, cell.terms);

@@ -7,6 +7,7 @@
 
 #include "common/status.h"
 #include "index/ivf/format/code_scanner.h"
+#include "index/ivf/search/extra_row_selector.h"
 #include "index/ivf/search/list_selector.h"
 #include "index/ivf/search/row_set.h"
 #include "index/quantizer.h"
@@ -18,12 +19,16 @@ namespace lockstep::index {
 // One search of `ivf` segments at a time, in rounds. A round scans the coarse codes of the most
 // promising lists, refines the rows that may be hits with their fine codes, and rescores those that
 // still may be. The threshold is the true score of the last hit so far, one for all segments, and
-// decides which lists the next round needs. A plan with chosen lists takes one round. Keeps its
+// decides which lists the next round needs. A plan with chosen lists takes one round. Those of
+// ExtraRowSelector follow. Keeps its
 // memory between queries. Not thread-safe.
 class IvfSearch {
  public:
   explicit IvfSearch(InstructionSet instruction_set)
-      : instruction_set_(instruction_set), selector_(instruction_set), scanner_(instruction_set) {}
+      : instruction_set_(instruction_set),
+        selector_(instruction_set),
+        extra_selector_(instruction_set),
+        scanner_(instruction_set) {}
 
   // `query` is valid but for its plan, and its segments are of `quantizer`, which has cells. What
   // it refers to, but for its array of segments, outlives the search.
@@ -36,19 +41,15 @@ class IvfSearch {
   bool IsOversized() const;
 
  private:
-  struct PlannedRange {
-    uint16_t table;
-    uint16_t cell;
-    float centroid_product;
-    uint32_t begin;
-    uint32_t end;
-  };
-
   void StartRounds();
   // Fills `planned_ranges_`.
   void FindPlannedRows();
   // Fills `selections_`. Follows UpdateProgress.
   void SelectLists();
+  // Fills `selections_` or `planned_ranges_`, unless the search is complete.
+  void SelectNextRound();
+  // Fills `planned_ranges_`. Follows UpdateProgress.
+  void SelectExtraRows();
   void ScanPlannedRows();
   void ScanSelection(const ListSelector::Selection& selection);
   void QueueRows(RowSet::Table& table, uint32_t begin, uint32_t end, CellTerms terms);
@@ -70,6 +71,7 @@ class IvfSearch {
   QueryTerms terms_;
   RowSet rows_;
   ListSelector selector_;
+  ExtraRowSelector extra_selector_;
   CodeScanner scanner_;
   Rescorer rescorer_;
   // Rescoring every passing row is cheaper than a scan.
@@ -83,8 +85,8 @@ class IvfSearch {
   // The lists of the next round, or none between a round's scan and the next selection.
   std::span<const ListSelector::Selection> selections_;
   float selected_row_count_ = 0;
-  // The same for the lists of the plan.
-  std::span<const PlannedRange> planned_ranges_;
+  // The same for the lists of the plan, and for extra rows.
+  std::span<const TableRange> planned_ranges_;
   // Rows with a coarse key, and with a fine one.
   Candidates scanned_;
   Candidates refined_;
@@ -102,7 +104,7 @@ class IvfSearch {
 
   std::vector<float> scores_;
   std::vector<const uint32_t*> planned_offsets_;
-  std::vector<PlannedRange> planned_range_buffer_;
+  std::vector<TableRange> planned_range_buffer_;
   std::vector<RowRange> queued_ranges_;
   std::vector<uint32_t> queued_rows_;
   // Of both queues, before the filter.

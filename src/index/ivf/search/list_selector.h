@@ -56,6 +56,8 @@ class ListSelector {
 
   // Estimated, of the last round.
   float GetSelectedRowCount() const { return selected_row_count_; }
+  // Best first. With a complete ranking, it lacks the cells that have no rows here.
+  std::span<const CellScores> GetRanking() const { return cells_; }
   uint32_t GetProbedCellCount() const { return probed_cell_count_; }
   // See SearchResult::lookup_count. Includes the last round.
   uint32_t GetLookupCount() const { return lookup_count_; }
