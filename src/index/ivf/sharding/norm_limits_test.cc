@@ -1,5 +1,6 @@
 #include "index/ivf/sharding/norm_limits.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -112,6 +113,13 @@ TEST_F(LongRowSummaryTest, ScoreRevealsALongRowThatTheSummaryLacks) {
   EXPECT_TRUE(predictor_->IsUnlistedLongHit(scores_, kLongScore));
   // The score of a normalized row with the query's direction.
   EXPECT_FALSE(predictor_->IsUnlistedLongHit(scores_, kLongNorm));
+}
+
+// An expected failure; see "Known issues" in README.md. The summary lists no long row, like one of
+// an earlier build.
+TEST_F(LongRowSummaryTest, ShardWithAnUnlistedLongRowIsRequired) {
+  ScoreLongRow(*version_.segments[0], kItemCount);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IsShardRequired(kLongScore)), "IsShardRequired");
 }
 
 }  // namespace
