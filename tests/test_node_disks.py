@@ -5,6 +5,7 @@ import shutil
 import pytest
 from harness import BackgroundLoad, check_answer, make_catalog, make_queries, wait_until
 from harness.files import remove_live_directory
+from harness.upserts import read_manifest
 
 QUERIES = make_queries(20)
 SHARD_COUNT = 6
@@ -23,6 +24,13 @@ def cluster(store, start_cluster):
 
 def count_segment_reads(node, source):
     return node.get_metric("lockstep_node_segment_reads_total", source=source)
+
+
+def list_cached_digests(node, store, version_name):
+    """Returns the digests of the version's segments and samples that are on the node's disk."""
+    manifest = read_manifest(store, version_name)
+    blobs = [manifest["samples"], *(segment["blob"] for segment in manifest["segments"])]
+    return [blob["digest"] for blob in blobs if any(node.data_directory.rglob(blob["digest"]))]
 
 
 def wait_until_warm(node):
@@ -52,6 +60,24 @@ def test_restart_needs_neither_etcd_nor_the_store(cluster):
     node.restart()
     check_node_alone(cluster, node, "v1")
     assert count_segment_reads(node, "disk_cache") == SHARD_COUNT
+
+
+def test_restarted_nodes_keep_the_rollback_target_through_an_aborted_rollout(cluster):
+    store = cluster.store
+    for name, seed in (("v2", 2), ("v3", 3)):
+        store.build_version(name, make_catalog(seed=seed, space=f"model-{name}"))
+    cluster.run_command("rollout", "v2", "--wait-for=complete", "--retain=0s")
+    for node in cluster.nodes:
+        node.restart()
+        wait_until_warm(node)
+    cluster.run_command("rollout", "v3", "--hold")
+    cluster.run_command("abort", "v3")
+    wait_until(
+        lambda: not any(list_cached_digests(node, store, "v3") for node in cluster.nodes),
+        "the disk caches to evict v3",
+    )
+    for node in cluster.nodes:
+        assert len(list_cached_digests(node, store, "v1")) == SHARD_COUNT + 1
 
 
 def test_empty_disk_is_filled_from_peers_while_the_store_is_down(cluster):

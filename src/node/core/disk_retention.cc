@@ -1,9 +1,25 @@
 #include "node/core/disk_retention.h"
 
+#include <algorithm>
+#include <iterator>
+
 #include "cluster/blocklist/blocklist.h"
 #include "cluster/table.h"
 
 namespace lockstep::node {
+namespace {
+
+std::vector<const internal::VersionEntry*> ListRollbackTargets(
+    const internal::RoutingTable& table) {
+  const internal::ControllerState& state = table.controller();
+  std::vector<const internal::VersionEntry*> versions;
+  for (const auto* target : {&state.rollback_target(), &state.upsert_rollback_target()}) {
+    if (target->has_version()) versions.push_back(&target->version());
+  }
+  return versions;
+}
+
+}  // namespace
 
 void DiskRetention::RecordManifest(const std::string& manifest_digest,
                                    const internal::Manifest& manifest) {
@@ -11,24 +27,24 @@ void DiskRetention::RecordManifest(const std::string& manifest_digest,
                                            manifest.samples().digest()};
 }
 
+std::vector<internal::BlobReference> DiskRetention::ListUnrecordedManifests(
+    const internal::RoutingTable& table) const {
+  std::vector<internal::BlobReference> manifests;
+  for (const internal::VersionEntry* version : ListRollbackTargets(table)) {
+    if (!digests_by_manifest_.contains(version->manifest().digest())) {
+      manifests.push_back(version->manifest());
+    }
+  }
+  return manifests;
+}
+
 std::optional<RetainedBlobs> DiskRetention::ListRetainedBlobs(const internal::RoutingTable& table) {
   if (table.number() == 0) return std::nullopt;
-  const uint64_t full_epoch = table.epoch() - table.upsert_count();
-  if (active_version_ &&
-      active_version_->manifest().digest() != table.active().manifest().digest()) {
-    const bool only_upserts = table.upsert_count() > 0 && full_epoch == full_epoch_;
-    upsert_rollback_version_.reset();
-    (only_upserts ? upsert_rollback_version_ : rollback_version_) = *active_version_;
-  }
-  full_epoch_ = full_epoch;
-  if (table.has_previous()) rollback_version_ = table.previous();
-  active_version_ = table.active();
   const internal::NodeEntry* entry = cluster::FindNode(table, node_name_);
   if (entry == nullptr) return std::nullopt;
 
   std::vector<const internal::VersionEntry*> versions = cluster::ListVersions(table);
-  if (rollback_version_) versions.push_back(&*rollback_version_);
-  if (upsert_rollback_version_) versions.push_back(&*upsert_rollback_version_);
+  std::ranges::copy(ListRollbackTargets(table), std::back_inserter(versions));
   RetainedBlobs retained;
   for (const internal::VersionEntry* version : versions) {
     retained.digests.insert(version->manifest().digest());
@@ -53,9 +69,8 @@ std::optional<RetainedBlobs> DiskRetention::ListRetainedBlobs(const internal::Ro
     retained.digests.insert(blob.digest());
   }
 
-  // After a restart the rollback version is unknown. Its files are among the most recently loaded
-  // ones, and about as large as the active version's.
-  if (!rollback_version_) {
+  // Without a rollback target, its share of the disk keeps the most recently loaded files.
+  if (!table.controller().has_rollback_target()) {
     for (const auto& segment : table.active().segments()) {
       if (retained.digests.contains(segment.digest())) retained.spare_bytes += segment.size_bytes();
     }

@@ -27,18 +27,16 @@ class DiskRetention {
   // Makes the manifest's quantizer and samples stay for as long as the manifest does.
   void RecordManifest(const std::string& manifest_digest, const internal::Manifest& manifest);
 
-  // Call with successive tables. Returns nothing while the node's assignment is unknown.
+  // Returns the manifests of the rollback targets that RecordManifest has not received, as after a
+  // restart.
+  std::vector<internal::BlobReference> ListUnrecordedManifests(
+      const internal::RoutingTable& table) const;
+
+  // Returns nothing while the node's assignment is unknown.
   std::optional<RetainedBlobs> ListRetainedBlobs(const internal::RoutingTable& table);
 
  private:
   std::string node_name_;
-  std::optional<internal::VersionEntry> active_version_;
-  // Unknown after a restart, until the next activation.
-  std::optional<internal::VersionEntry> rollback_version_;
-  // The version before the latest upsert, which does not replace `rollback_version_`.
-  std::optional<internal::VersionEntry> upsert_rollback_version_;
-  // Of the last activation that was not an upsert.
-  uint64_t full_epoch_ = 0;
   std::map<std::string, std::vector<std::string>> digests_by_manifest_;
 };
 

@@ -12,6 +12,9 @@ using testing::UnorderedElementsAre;
 class DiskRetentionTest : public testing::Test {
  protected:
   RetainedBlobs ActivateVersion(const std::string& name) {
+    if (table_.has_active()) {
+      *table_.mutable_controller()->mutable_rollback_target()->mutable_version() = table_.active();
+    }
     *table_.mutable_active() = MakeVersionEntry(name, {100, 100});
     table_.mutable_blocklist()->set_digest("blocklist");
     AssignSegments(table_, {name + "0"});
@@ -48,7 +51,16 @@ TEST_F(DiskRetentionTest, RolloutKeepsTrimmedReplicasForAnAbort) {
   EXPECT_THAT(retention_.ListRetainedBlobs(table_)->digests, testing::IsSupersetOf({"a0", "b0"}));
 }
 
-TEST_F(DiskRetentionTest, RestartLeavesRoomForTheUnknownRollbackVersion) {
+TEST_F(DiskRetentionTest, RestartKeepsBothRollbackTargets) {
+  ActivateVersion("a");
+  ActivateVersion("b");
+  *table_.mutable_controller()->mutable_upsert_rollback_target()->mutable_version() =
+      MakeVersionEntry("u", {100});
+  EXPECT_THAT(DiskRetention(kTestNodeName).ListRetainedBlobs(table_)->digests,
+              UnorderedElementsAre("b", "b0", "a", "a0", "a1", "u", "u0", "blocklist"));
+}
+
+TEST_F(DiskRetentionTest, LeavesSpareBytesWithoutARollbackTarget) {
   EXPECT_EQ(ActivateVersion("a").spare_bytes, 150);
 }
 

@@ -1,6 +1,9 @@
 #include "node/core/segment_sources.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "cluster/table.h"
 
 namespace lockstep::node {
 namespace {
@@ -12,6 +15,26 @@ constexpr Duration kDelayPerTurn = std::chrono::milliseconds(500);
 
 void RotateNodes(std::vector<const internal::NodeEntry*>& nodes, uint64_t distance) {
   if (!nodes.empty()) std::ranges::rotate(nodes, nodes.begin() + (distance % nodes.size()));
+}
+
+// Appends the nodes that had the segment when `target` was replaced. Their disk caches keep it,
+// although the planner may assign it to other nodes.
+void AppendHolders(const internal::RoutingTable& table, const internal::CachedVersion& target,
+                   const std::string& node_name, const std::string& segment_digest, uint32_t shard,
+                   std::vector<std::string>& peer_addresses) {
+  const auto& segments = target.version().segments();
+  if (std::cmp_greater_equal(shard, segments.size()) ||
+      segments[shard].digest() != segment_digest) {
+    return;
+  }
+  for (const internal::NodeShards& holder : target.nodes()) {
+    if (holder.node() == node_name || std::ranges::count(holder.shards(), shard) == 0) continue;
+    const internal::NodeEntry* node = cluster::FindNode(table, holder.node());
+    if (node != nullptr && !node->suspect() &&
+        std::ranges::count(peer_addresses, node->grpc_address()) == 0) {
+      peer_addresses.push_back(node->grpc_address());
+    }
+  }
 }
 
 }  // namespace
@@ -45,6 +68,10 @@ SegmentSources ChooseSegmentSources(const internal::RoutingTable& table,
     for (size_t index = 0; index < std::min(nodes->size(), kMaxPeerCount); ++index) {
       sources.peer_addresses.push_back((*nodes)[index]->grpc_address());
     }
+  }
+  const internal::ControllerState& state = table.controller();
+  for (const auto* target : {&state.rollback_target(), &state.upsert_rollback_target()}) {
+    AppendHolders(table, *target, node_name, segment_digest, shard, sources.peer_addresses);
   }
   return sources;
 }

@@ -12,7 +12,8 @@ namespace lockstep::node {
 // Where a node gets a segment that is not in its disk cache. Of the nodes that load a segment in
 // one wave, one reads the store and the others read from it.
 struct SegmentSources {
-  // PeerService addresses: nodes that serve the segment, and then nodes that are loading it.
+  // PeerService addresses: nodes that serve the segment, then nodes that are loading it, and then
+  // nodes whose disk caches keep it for a rollback.
   std::vector<std::string> peer_addresses;
   size_t serving_peer_count = 0;
   // How long to wait for a peer to start before the node reads the store itself. Zero for the node

@@ -11,6 +11,7 @@
 #include "common/memory_headroom.h"
 #include "common/metrics.h"
 #include "common/process.h"
+#include "manifest/manifest.h"
 
 namespace lockstep::node {
 namespace {
@@ -40,6 +41,17 @@ void CountLoad(const std::string& outcome) {
   GetCounter("lockstep_node_replica_loads_total", "Replica loads by outcome.",
              {{"outcome", outcome}})
       .Increment();
+}
+
+// Passes a manifest from the disk cache to `retention`. Does nothing if it is not cached.
+absl::Status RecordCachedManifest(cluster::BlobCache& cache, const internal::BlobReference& blob,
+                                  DiskRetention& retention) {
+  if (!cache.OpenCachedBlob(blob.digest()).ok()) return absl::OkStatus();
+  LOCKSTEP_ASSIGN_OR_RETURN(const cluster::LoadedBlob bytes, cache.LoadBlob({.blob = blob}));
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest parsed_manifest,
+                            manifest::ParseManifest(bytes.buffer.GetStringView()));
+  retention.RecordManifest(blob.digest(), parsed_manifest);
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -262,6 +274,10 @@ void ReplicaManager::RunCacheThread(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     const cluster::TablePointer table = GetTable();
     const bool loaded = LoadAssignedVersions(*table, retention);
+    for (const internal::BlobReference& blob : retention.ListUnrecordedManifests(*table)) {
+      const absl::Status status = RecordCachedManifest(environment_.blob_cache, blob, retention);
+      if (!status.ok()) spdlog::warn("cannot read manifest {}: {}", blob.digest(), status);
+    }
     // The blobs of a manifest that is not loaded are unknown, and may be the only reachable copies.
     if (const auto retained = retention.ListRetainedBlobs(*table);
         retained && loaded && table == GetTable()) {
