@@ -51,6 +51,27 @@ def test_arrays_give_the_same_segments_as_the_command(store):
     assert read_segments(store, "v2") == read_segments(store, "v1")
 
 
+def test_split_build_gives_the_same_segments_as_one_build(store):
+    options = {"sharding": "hash", "memory_limit": "1GiB", "retry_period": "5s", **OPTIONS}
+    inputs = {"space": "a", "vectors": CATALOG.vectors}
+    lockstep.build_version(store.uri, "v1", **inputs, **OPTIONS)
+    lockstep.build_version(
+        store.uri, "v2", **inputs, **options, step="prepare", total_items=ROW_COUNT
+    )
+    for shards in ([0], range(1, CATALOG.shard_count)):
+        lockstep.build_version(
+            store.uri, "v2", **inputs, **options, step="shards", only_shards=shards
+        )
+    lockstep.build_version(store.uri, "v2", step="publish", binary=BINARY)
+    assert read_segments(store, "v2") == read_segments(store, "v1")
+
+
+@pytest.mark.parametrize("keyword", ["sharding", "memory_limit", "retry_period"])
+def test_keyword_reaches_the_flag_of_its_name(store, keyword):
+    with pytest.raises(lockstep.BuildError, match="--" + keyword.replace("_", "-")):
+        lockstep.build_version(store.uri, "v1", "a", [[1.0]], **{keyword: "invalid"}, **OPTIONS)
+
+
 def test_default_shards_match_the_builder(store):
     shards = lockstep.get_default_shards(CATALOG.ids, CATALOG.shard_count)
     store.build_version("v1", replace(CATALOG, shards=None))

@@ -5,6 +5,7 @@ import decimal
 import enum
 import json
 import os
+import signal
 import subprocess
 import sys
 
@@ -77,6 +78,33 @@ def test_vector_types(store, tmp_path, convert):
 def test_id_types(store, tmp_path, first_ids, second_ids, expected_ids):
     source = write_parts(tmp_path / "parts", {"id": first_ids}, {"id": second_ids})
     check_equal_versions(store, source, {}, ids=list(expected_ids))
+
+
+@pytest.mark.parametrize("type_name", ["decimal32", "decimal64"])
+@pytest.mark.parametrize("second_id", [7, -7])
+def test_narrow_decimal_ids(store, tmp_path, type_name, second_id):
+    ids = pa.array([19, second_id], getattr(pa, type_name)(9, 0))
+    source = write_parts(tmp_path / "parts", {"id": ids}, {})
+    ids = [19, second_id, 2, 3]
+    check_equal_versions(store, source, {}, ids=ids)
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        pa.nulls(2, pa.float64()),
+        pa.nulls(2, pa.struct([("a", pa.int8())])),
+        pa.array([[], [None]], pa.list_(pa.float64())),
+    ],
+)
+def test_tag_part_without_values_may_have_any_type(store, tmp_path, values):
+    source = write_parts(tmp_path / "parts", {"color": values}, {"color": ["red", None]})
+    tags = [[], [], ["color=red"], []]
+    options = {"prefixed_tag_columns": ["color"]}
+    check_equal_versions(store, source, options, tags=tags, tag_fields=["color"])
+    source = write_parts(tmp_path / "floats", {"color": values}, {"color": [None, 1.5]})
+    with pytest.raises(TypeError, match=r"part-1\.parquet: column 'color' has type double"):
+        parquet.build_version_from_parquet(store.uri, "v2", "a", source, **options, **OPTIONS)
 
 
 def test_tag_columns_and_partition_directories(store, tmp_path):
@@ -201,6 +229,29 @@ def test_command_passes_other_flags_to_the_builder(store, tmp_path):
         "id_type": "ID_TYPE_STRING",
         "attributes": [{"name": "price", "type": "float64"}],
     }
+
+
+def test_sigterm_ends_the_builder_and_removes_the_converted_files(tmp_path):
+    binary = tmp_path / "lockstep"
+    binary.write_text('#!/bin/sh\n[ "$1" = build ] || exit 0\necho $$ >&2\nexec sleep 120\n')
+    binary.chmod(0o755)
+    temporary_directory = tmp_path / "temporary"
+    temporary_directory.mkdir()
+    source = write_parts(tmp_path / "parts", {})
+    command = [sys.executable, "-m", "lockstep.parquet", "--binary", binary, "--source", source]
+    environment = os.environ | {
+        "PYTHONPATH": str(REPOSITORY / "python"),
+        "TMPDIR": str(temporary_directory),
+    }
+    with subprocess.Popen(command, env=environment, stderr=subprocess.PIPE) as process:
+        builder_pid = int(process.stderr.readline())
+        assert list(temporary_directory.iterdir())
+        process.terminate()
+        exit_status = process.wait(timeout=60)
+    with pytest.raises(ProcessLookupError):
+        os.kill(builder_pid, signal.SIGKILL)
+    assert not list(temporary_directory.iterdir())
+    assert exit_status == 128 + signal.SIGTERM
 
 
 def test_upsert_keeps_the_tags_of_other_columns(store, start_cluster, tmp_path):

@@ -197,12 +197,17 @@ def write_integers(parts: Sequence[Part], column: str, path: Path) -> None:
             raise part.make_type_error(column, "integers")
     is_signed = any(_has_row(part, column, select_negative) for part in parts)
     data_type = pyarrow.int64() if is_signed else pyarrow.uint64()
+
+    def convert_integers(values: Any) -> Any:
+        if types.is_decimal(values.type) and values.type.bit_width < 128:
+            # Arrow's cast of a narrower decimal to uint64 reports a false overflow.
+            values = values.cast(pyarrow.decimal128(38, 0))
+        return _refuse_nulls(values).cast(data_type)
+
     with path.open("wb") as file:
         _write_header(file, "<i8" if is_signed else "<u8", (_count_rows(parts),))
         for part in parts:
-            for values in part.convert_column(
-                column, lambda values: _refuse_nulls(values).cast(data_type), _BATCH_ROW_COUNT
-            ):
+            for values in part.convert_column(column, convert_integers, _BATCH_ROW_COUNT):
                 file.write(values.to_numpy())
 
 
@@ -222,7 +227,8 @@ def write_string_ids(parts: Sequence[Part], column: str, path: Path) -> None:
 def _format_tags(prefix: str, values: Any) -> Any:
     """Returns for each row its tags as quoted CSV fields, each followed by a comma."""
     is_list = _is_list(values.type)
-    tags = _cast_to_text(values.flatten() if is_list else values)
+    tags = values.flatten() if is_list else values
+    tags = _cast_to_text(pyarrow.nulls(len(tags)) if tags.null_count == len(tags) else tags)
     quoted = _quote_fields(tags, prefix, ",")
     fields = pyarrow.compute.if_else(pyarrow.compute.equal(tags, ""), "", quoted)
     if not is_list:
@@ -234,12 +240,19 @@ def _format_tags(prefix: str, values: Any) -> Any:
 
 def write_tags(parts: Sequence[Part], prefixes: Sequence[tuple[str, str]], path: Path) -> None:
     """prefixes holds each column with the text that goes before its values."""
+
+    def select_present(values: Any) -> Any:
+        return (values.flatten() if _is_list(values.type) else values).is_valid()
+
     for column, _ in prefixes:
         for part in parts:
             data_type = part.get_type(column)
             data_type = data_type.value_type if _is_list(data_type) else data_type
             is_scalar = types.is_boolean(data_type) or types.is_null(data_type)
-            if not (is_scalar or _is_text(data_type) or _is_integer(data_type)):
+            if is_scalar or _is_text(data_type) or _is_integer(data_type):
+                continue
+            # Writers guess the type of a part that holds only nulls.
+            if _has_row(part, column, select_present):
                 raise part.make_type_error(column, "strings, integers, booleans or lists of them")
     converters = [(column, functools.partial(_format_tags, prefix)) for column, prefix in prefixes]
     _write_text_file(parts, converters, path)

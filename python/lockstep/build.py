@@ -78,13 +78,18 @@ def run_build(
     ) as process:
         assert process.stdout is not None and process.stderr is not None
         messages = []
-        for line in process.stderr:
-            messages.append(line)
-            if show_message:
-                show_message(line)
-            elif warning := re.match(r"\S+ warning (.*)", line):
-                logging.getLogger("lockstep").warning("%s", warning[1])
-        summary = process.stdout.read()
+        try:
+            for line in process.stderr:
+                messages.append(line)
+                if show_message:
+                    show_message(line)
+                elif warning := re.match(r"\S+ warning (.*)", line):
+                    logging.getLogger("lockstep").warning("%s", warning[1])
+            summary = process.stdout.read()
+        except BaseException:
+            # Otherwise the builder would publish a version after its caller has failed.
+            process.terminate()
+            raise
     if process.returncode != 0:
         cause = "".join(messages[-5:]).strip()
         raise BuildError("BUILD_FAILED", f"exit status {process.returncode}: {cause}")
@@ -92,6 +97,13 @@ def run_build(
         if line.startswith("exact in place of ivf: "):
             warnings.warn(line, IndexFallbackWarning, stacklevel=3)
     return summary.strip()
+
+
+def _format_shards(shards: Iterable[int] | None, parameter_name: str) -> str | None:
+    if shards is None:
+        return None
+    check_column(shards, parameter_name, is_ordered=False)
+    return ",".join(str(convert_id(shard, parameter_name)) for shard in shards)
 
 
 def build_version(
@@ -107,6 +119,7 @@ def build_version(
     tag_fields: Iterable[str] = (),
     attributes: Mapping[str, ArrayLike | Iterable[Any] | FilePath] | None = None,
     shard_count: int | None = None,
+    sharding: Literal["hash", "cells"] | None = None,
     metric: Literal["dot", "cosine", "l2"] | None = None,
     index: Literal["exact", "ivf"] | None = None,
     vector_type: Literal["float32", "float16"] | None = None,
@@ -119,6 +132,11 @@ def build_version(
     max_merged_shards: int | None = None,
     trust_space: bool = False,
     require_index: bool = False,
+    step: Literal["prepare", "shards", "publish"] | None = None,
+    total_items: int | None = None,
+    only_shards: Iterable[int] | None = None,
+    memory_limit: int | str | None = None,
+    retry_period: str | None = None,
     binary: FilePath = "lockstep",
     show_progress: bool = False,
 ) -> str:
@@ -126,31 +144,35 @@ def build_version(
 
     The parameters are the flags of `lockstep build`, and None keeps a flag's default. Each input is
     an array, which is copied to a file in TMPDIR, or the path of a file that the builder reads.
-    ids may hold strings too, but a path in it names a .npy file. Only an upsert may omit vectors,
-    and then space. binary is the lockstep executable, by default the one on PATH.
+    ids may hold strings too, but a path in it names a .npy file. Only an upsert and the step
+    "publish" may omit vectors, and then space. memory_limit is in bytes or like "4GiB", and
+    retry_period like "5m". binary is the lockstep executable, by default the one on PATH.
     """
     check_column(tag_fields, "tag_fields", is_ordered=False)
     if attributes is not None and not hasattr(attributes, "items"):
         raise TypeError(f"attributes is a {type(attributes).__name__}; expected columns by name")
-    if refresh_shards is not None:
-        check_column(refresh_shards, "refresh_shards", is_ordered=False)
-        refresh_shards = [convert_id(shard, "refresh_shards") for shard in refresh_shards]
     save_id_set = functools.partial(_input_files.save_ids, is_ordered=False)
     flags: dict[str, object] = {
         "store": os.fspath(store),
         "version": version,
         "space": space,
         "shards": shard_count,
+        "sharding": sharding,
         "metric": metric,
         "index": index,
         "vector-type": vector_type,
         "recall": recall,
         "base": base,
-        "refresh-shards": None if refresh_shards is None else ",".join(map(str, refresh_shards)),
+        "refresh-shards": _format_shards(refresh_shards, "refresh_shards"),
         "upsert": "true" if upsert else None,
         "max-merged-shards": max_merged_shards,
         "trust-space": "true" if trust_space else None,
         "require-index": "true" if require_index else None,
+        "step": step,
+        "total-items": total_items,
+        "only-shards": _format_shards(only_shards, "only_shards"),
+        "memory-limit": memory_limit,
+        "retry-period": retry_period,
     }
     if ids is not None and string_ids is not None:
         raise ValueError("ids and string_ids exclude each other")

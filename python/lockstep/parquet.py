@@ -5,6 +5,7 @@ import contextlib
 import functools
 import os
 import re
+import signal
 import sys
 import tempfile
 from collections.abc import Callable, Iterator, Sequence
@@ -208,7 +209,15 @@ def _create_parser() -> argparse.ArgumentParser:
     return parser
 
 
+def _raise_system_exit(signal_number: int, _frame: object) -> None:
+    """Unwinds the stack, which ends the builder and removes the converted files."""
+    # A repeated signal must not interrupt that.
+    signal.signal(signal_number, signal.SIG_IGN)
+    sys.exit(128 + signal_number)
+
+
 def run_command() -> None:
+    signal.signal(signal.SIGTERM, _raise_system_exit)
     flags, build_arguments = _create_parser().parse_known_args()
     try:
         with _convert_columns(
