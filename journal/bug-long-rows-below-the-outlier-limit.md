@@ -29,6 +29,7 @@ cost is `SearchResult::GetCost`. CPU times are from one run on a busy machine; i
 | 100,000 `trained`, 200 shifted | 0.707; 0.10 | 0.977; 0.80 | 1.70 | 1.36 | 1.3 |
 | 200,000 `easy`, times exp(0.2 t4) | 0.938; 0.60 | 0.974; 0.80 | 1.42 | 1.25 | 1.2 |
 | 60,000 in topics, with variants | 0.599; 0.00 | 0.992; 0.95 | 4.71 | 1.32 | 1.3 |
+| 300,000 in topics of Zipf sizes | 0.974; 0.60 | 0.989; 0.92 | 3.29 | 1.92 | 1.6 |
 | 1M `trained` | 0.958; 0.80 | 0.973; 0.80 | 1.61 | 1.34 | 1.4 |
 | 1M `easy` | 0.964; 0.80 | 0.969; 0.80 | 1.34 | 1.16 | 1.3 |
 | 100,000 `trained`, `cosine` | 0.961; 0.80 | 0.975; 0.80 | 1.73 | 1.34 | 1.5 |

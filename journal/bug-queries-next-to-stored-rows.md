@@ -11,7 +11,8 @@ its cost. It omits the bands that cannot reach the threshold even with the longe
 over a fifth of the hits is followed by as many cells again. This applies to lists that the router has chosen too, and to stored
 versions. A model with one list per cell and no prior, as for `l2`, has no such round.
 
-**Cost.** Ordinary queries take 1.2 to 1.5 times the CPU ([measurements](bug-long-rows-below-the-outlier-limit.md)).
+**Cost.** Ordinary queries take 1.2 to 1.5 times the CPU ([measurements](bug-long-rows-below-the-outlier-limit.md)). The best 2
+cells have no cost limit, so a catalog with a few very large cells pays more.
 
 **What failed.** A tenth of the cost left a first percentile of 0.7 on `easy` items with heavy-tailed norms. Scanning all bands up to
 the last possible one read most of a catalog at a negative threshold, where only the last band has hits.
