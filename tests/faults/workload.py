@@ -54,7 +54,7 @@ class Operator:
         self._has_attributes = has_attributes
         self._blocked_ids = set()
         self._active_version = None
-        self._has_activated_upsert = False
+        self._upserted_spaces = set()
         self._rollback_target = None
 
     def activate_first_version(self):
@@ -175,7 +175,7 @@ class Operator:
 
     def _roll_out_corrupt_version(self):
         # A rejection for lost upserts would precede the read of the corrupt segment.
-        flags = ["--discard-upserts"] if self._has_activated_upsert else []
+        flags = ["--discard-upserts"] if self._upserted_spaces else []
         self._run_command("rollout", CORRUPT_VERSION, *flags, expected_error="checksum")
 
     def _roll_out(self, version):
@@ -183,7 +183,7 @@ class Operator:
         retention = "1h" if version[0] == self._active_version[0] else "0s"
         yield "staging"
         flags = ["--hold", f"--retain={retention}"]
-        if version.endswith(("1", "2")) and self._may_lose_upserts():
+        if version.endswith(("1", "2")) and self._may_lose_upserts(version[0]):
             flags.append("--discard-upserts")
         self._run_command("rollout", version, *flags)
         yield "staged"
@@ -191,13 +191,16 @@ class Operator:
         yield "activating"
         self._activate(version, "activate", version)
 
-    def _may_lose_upserts(self):
+    def _may_lose_upserts(self, space):
         """Returns whether a full version or a refresh can lack a change of the active version.
 
-        A first version has no change. Only its tags and attributes can equal an upsert's by chance.
+        A first version has no change. Only its tags and attributes can equal an upsert's by chance,
+        and its vectors cannot show that it lacks the upserted ones of another space.
         """
+        if space != self._active_version[0] and space in self._upserted_spaces:
+            return True
         is_first_version = self._active_version.endswith("1")
-        return self._has_activated_upsert and (self._has_attributes or not is_first_version)
+        return bool(self._upserted_spaces) and (self._has_attributes or not is_first_version)
 
     def _retire(self):
         yield "retained"
@@ -212,7 +215,8 @@ class Operator:
     def _activate(self, version, *arguments):
         self._run_command(*arguments, activated_version=version)
         self._rollback_target, self._active_version = self._active_version, version
-        self._has_activated_upsert |= version.endswith(("3", "4", "7"))
+        if version.endswith(("3", "4", "7")):
+            self._upserted_spaces.add(version[0])
 
     def _toggle_blocked_ids(self):
         ids = set(self._random.sample(self._candidates, 3))
