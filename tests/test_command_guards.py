@@ -6,7 +6,7 @@ from dataclasses import replace
 import lockstep
 import numpy as np
 import pytest
-from harness import make_catalog, make_queries, wait_until
+from harness import make_catalog, make_queries, run_lockstep, wait_until
 from harness.binary import BINARY
 from harness.upserts import build_upsert, read_manifest
 
@@ -209,3 +209,18 @@ def test_rollback_from_an_empty_name_withdraws_nothing(store, cluster):
     ):
         admin.roll_back(from_version="", past_upserts=True)
     assert get_active_version(cluster) == "v2"
+
+
+def test_python_rollback_refuses_discard_upserts_without_past_upserts(cluster):
+    with (
+        lockstep.AdminClient(lockstep.read_controller_addresses(cluster.cluster_file)) as admin,
+        pytest.raises(ValueError, match="needs past_upserts"),
+    ):
+        admin.roll_back(discard_upserts=True)
+
+
+def test_spaces_in_an_address_list_are_ignored(store, cluster):
+    store.build_version("v1", CATALOG)
+    controllers = ", ".join(lockstep.read_controller_addresses(cluster.cluster_file))
+    run_lockstep("rollout", "v1", "--controller-addresses", f" {controllers} ")
+    assert get_active_version(cluster) == "v1"

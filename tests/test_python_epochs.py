@@ -144,6 +144,27 @@ def test_client_with_a_failing_encoder_follows_the_rollback(routers, client, enc
     assert client.encode_and_search("", 1, encoders=encoders).space == "b", failure
 
 
+@pytest.mark.parametrize(
+    "code", [grpc.StatusCode.DEADLINE_EXCEEDED, grpc.StatusCode.RESOURCE_EXHAUSTED]
+)
+def test_client_whose_searches_fail_follows_the_rollback(routers, client, code):
+    for router in routers:
+        router.before_search = lambda context: context.abort(code, "the version is too slow")
+    with pytest.raises(lockstep.LockstepError, match="too slow"):
+        client.encode_and_search("", 1, encoders=ENCODERS)
+    for router in routers:
+        router.before_search = lambda _context: None
+        router.set_epoch(2, active="b", previous="a")
+    assert client.encode_and_search("", 1, encoders=ENCODERS).space == "b"
+
+
+def test_address_list_with_spaces_fails_over(routers):
+    addresses = f" {routers[0].address}, {routers[1].address}\n"
+    routers[0].close()
+    with contextlib.closing(lockstep.Client(addresses, timeout_s=5)) as client:
+        assert client.get_epoch().epoch == 1
+
+
 def test_failed_hedge_does_not_end_the_running_attempt(routers):
     search_numbers = itertools.count()
 

@@ -311,6 +311,8 @@ def roll_back(
     discard_upserts: bool = False,
 ) -> Operation[Rollout]:
     """Acts like `lockstep rollback`. With from_version, it refuses unless that one is active."""
+    if discard_upserts and not past_upserts:
+        raise ValueError("discard_upserts needs past_upserts")
     if past_upserts:
         if from_version == "":
             raise ValueError("from_version is empty; expected the name of the active version")

@@ -58,7 +58,8 @@ class Connection:
     def __init__(
         self, addresses: str | Sequence[str], token: str | None, tls_ca: FilePath | None
     ) -> None:
-        self._addresses = addresses.split(",") if isinstance(addresses, str) else list(addresses)
+        entries = addresses.split(",") if isinstance(addresses, str) else addresses
+        self._addresses = [address.strip() for address in entries]
         if not self._addresses or not all(self._addresses):
             raise ValueError(f"expected one or more host:port addresses, got {addresses!r}")
         if not isinstance(token, str | None):

@@ -15,7 +15,7 @@ from lockstep._connection import Connection, FilePath
 from lockstep._hedging import SILENCE_FRACTION, ReplyFilter, RouterPool, get_outcome
 from lockstep._messages import Vectors
 from lockstep._operation import Call, Invoke, Operation, Reply, Wait
-from lockstep.errors import InvalidArgumentError, LockstepError, make_error
+from lockstep.errors import LockstepError, make_error
 from lockstep.types import Answer, EpochInfo, GroupLimit, TagFilter
 
 SERVICE = "/lockstep.v1.SearchService/"
@@ -332,12 +332,13 @@ def encode_and_search(
         try:
             is_retry = bool(polled_addresses)
             return (yield from session._send_request(request, interrupt_at_refusal, is_retry))
-        except InvalidArgumentError:
-            session._epoch_info = None
-            raise
         except _RefusedSearchError as refusal:
             address = refusal.address
             polled_addresses.add(address)
             yield from session._poll_router_epoch(address, SILENCE_FRACTION * get_remaining_s())
             if time.monotonic() >= deadline:
                 raise refusal.error from None
+        except BaseException:
+            # Only an answer has an epoch that could show the rollback of a failing version.
+            session._epoch_info = None
+            raise

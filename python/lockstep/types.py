@@ -44,7 +44,7 @@ class TagFilter:
     # Empty is no condition.
     any_of: Sequence[str] = ()
     none_of: Sequence[str] = ()
-    # An item needs a tag of each group.
+    # An item needs a tag of each group. An empty group is an InvalidArgumentError.
     any_of_groups: Sequence[Sequence[str]] = ()
     ranges: Sequence[Range] = ()
 

@@ -54,15 +54,11 @@ absl::StatusOr<std::vector<std::string>> GetAddresses(const std::vector<std::str
 void AddClusterFlags(CLI::App& command, ClusterFlags& flags) {
   flags.command = &command;
   command.add_option("--cluster", flags.cluster_file, "The cluster.json that `up` wrote");
-  command
-      .add_option("--controller-addresses", flags.controller_addresses,
-                  "host:port of each controller's gRPC port, separated by commas")
-      ->delimiter(',')
+  AddAddressListFlag(command, "--controller-addresses", flags.controller_addresses,
+                     "host:port of each controller's gRPC port, separated by commas")
       ->allow_extra_args(false);
-  command
-      .add_option("--router-addresses", flags.router_addresses,
-                  "host:port of each router's gRPC port, separated by commas")
-      ->delimiter(',')
+  AddAddressListFlag(command, "--router-addresses", flags.router_addresses,
+                     "host:port of each router's gRPC port, separated by commas")
       ->allow_extra_args(false);
   AddSecurityFlags(command, flags.security);
 }

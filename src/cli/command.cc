@@ -72,6 +72,17 @@ CLI::Option* AddSizeFlag(CLI::App& command, const std::string& name, uint64_t& s
       ->default_str(size_bytes == 0 ? "" : FormatSize(size_bytes));
 }
 
+CLI::Option* AddAddressListFlag(CLI::App& command, const std::string& name,
+                                std::vector<std::string>& addresses,
+                                const std::string& description) {
+  return command.add_option(name, addresses, description)
+      ->delimiter(',')
+      ->transform([](std::string address) {
+        absl::StripAsciiWhitespace(&address);
+        return address;
+      });
+}
+
 void AddSecurityFlags(CLI::App& command, Security& security) {
   const auto add_flag = [&](const char* name, std::string& value, auto read, const char* help) {
     AddParsedFlag(command, name, value, read, help)->type_name("FILE")->group("Security");
@@ -89,8 +100,8 @@ void AddServerFlags(CLI::App& command, ServerOptions& options) {
   command.add_option("--data-directory", options.data_directory, "Saved state and cached blobs")
       ->required();
   command.add_option("--store", options.store_uri, "A directory or s3://bucket/prefix")->required();
-  command.add_option("--etcd-endpoints", options.etcd_endpoints, "host:port of each etcd member")
-      ->delimiter(',')
+  AddAddressListFlag(command, "--etcd-endpoints", options.etcd_endpoints,
+                     "host:port of each etcd member")
       ->required();
   command.add_flag("--reserve-etcd-member", options.reserves_etcd_member,
                    "Keep the first etcd member for routers and controllers; set on every process");

@@ -36,6 +36,10 @@ CLI::Option* AddDurationFlag(CLI::App& command, const std::string& name, Duratio
                              const std::string& description);
 CLI::Option* AddSizeFlag(CLI::App& command, const std::string& name, uint64_t& size_bytes,
                          const std::string& description);
+// Splits the value at commas, and removes the whitespace around each address.
+CLI::Option* AddAddressListFlag(CLI::App& command, const std::string& name,
+                                std::vector<std::string>& addresses,
+                                const std::string& description);
 
 // Adds --tls-certificate, --tls-key, --tls-ca, --search-token-file and --admin-token-file.
 void AddSecurityFlags(CLI::App& command, Security& security);

@@ -65,6 +65,10 @@ absl::Status ValidateFilter(const v1::TagFilter& filter) {
     LOCKSTEP_RETURN_IF_ERROR(ValidateTags(*tags));
   }
   for (const v1::TagGroup& group : filter.any_of_groups()) {
+    if (group.tags().empty()) {
+      return absl::InvalidArgumentError(
+          "filter.any_of_groups has a group without tags; omit it, or give it a tag");
+    }
     LOCKSTEP_RETURN_IF_ERROR(ValidateTags(group.tags()));
   }
   return absl::OkStatus();

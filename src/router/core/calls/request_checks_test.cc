@@ -39,6 +39,14 @@ TEST(RequestChecksTest, LongTagsMakeABulkCall) {
   EXPECT_GT(EstimateRequestCost(request), kMaxOrdinaryCallCost);
 }
 
+TEST(RequestChecksTest, RefusesAnEmptyTagGroup) {
+  FakeCluster cluster;
+  v1::SearchRequest request = MakeRequest(1);
+  request.mutable_filter()->add_any_of_groups()->add_tags("a");
+  request.mutable_filter()->add_any_of_groups();
+  EXPECT_THAT(cluster.RunSearch(request), HasError(StatusCode::kInvalidArgument, "without tags"));
+}
+
 TEST(RequestChecksTest, OnlyL2AcceptsATinyVector) {
   FakeCluster cluster;
   v1::SearchRequest request = MakeRequest(1);
