@@ -164,6 +164,24 @@ def test_survives_a_silent_router_without_hedging():
     assert max(simulation.run_calls(20)) == pytest.approx(TIMEOUT_S / 3 + 0.005)
 
 
+@pytest.mark.parametrize("router_count", [3, 6, 9, 12, 48])
+@pytest.mark.parametrize("hedging", [False, True])
+def test_new_client_survives_a_silent_third_of_the_routers(router_count, hedging):
+    simulation = Simulation(hedging, map(str, range(router_count)))
+    simulation.next_behaviors = [100] * (router_count // 3)
+    assert simulation.run_call() < TIMEOUT_S
+    assert len(simulation.called_routers) == router_count // 3 + 1
+
+
+def test_budget_limits_attempts_when_many_routers_are_silent():
+    simulation = Simulation(router_names=map(str, range(48)))
+    simulation.behaviors = dict.fromkeys(simulation.behaviors, 100)
+    for _ in range(100):
+        with pytest.raises(LockstepError, match="DEADLINE_EXCEEDED"):
+            simulation.run_call()
+    assert len(simulation.called_routers) <= 3 * 100 + MAX_TOKEN_COUNT + 5
+
+
 def test_budget_limits_hedges_when_every_router_slows_down():
     simulation = Simulation()
     simulation.run_calls(40)

@@ -12,6 +12,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 import harness.binary
+import lockstep
 import numpy as np
 import pytest
 from harness import (
@@ -685,3 +686,22 @@ def test_upserts_that_a_previous_leader_discarded_are_protected_after_a_return(
         cluster.run_command("rollback", "--from=v1")
     result = cluster.run_command("rollback", "--past-upserts", "--from=u1", expected_status=1)
     assert "would undo 1 upsert" in result.stderr
+
+
+@pytest.mark.parametrize("item_id", [-5, 2**63])
+def test_decimal_string_from_python_blocks_an_id_in_the_previous_release(
+    store, start_cluster, item_id
+):
+    np.save(store.path.parent / "vectors.npy", np.float32([[2], [1]]))
+    np.save(store.path.parent / "ids.npy", np.array([item_id, 1], np.asarray(item_id).dtype))
+    flags = [f"--{name}={store.path.parent / name}.npy" for name in ("vectors", "ids")]
+    with use_previous_binary():
+        run_lockstep(
+            "build", f"--store={store.uri}", "--version=v1", "--space=a", "--shards=1", *flags
+        )
+        cluster = start_cluster(nodes=1, routers=1, replicas=1)
+    with lockstep.AdminClient(lockstep.read_controller_addresses(cluster.cluster_file)) as admin:
+        admin.roll_out("v1")
+        admin.block_ids([str(item_id)])
+        assert list(cluster.search(np.ones(1, np.float32), space="a").ids) == [1]
+        assert admin.unblock_ids([str(item_id)]) == 0

@@ -144,13 +144,18 @@ class AdminSession(Connection):
         else:
             integers, strings = values.view(np.uint64).tolist(), []
             id_type = "signed" if values.dtype == np.int64 else None
-        if id_type and not removes:
+        decimal_ids = [int(text) % 2**64 for text in strings if _is_integer_id(text)]
+        if decimal_ids or (id_type and not removes):
             status = yield from get_status(self, omit_replicas=True)
-            versions = [
-                entry for entry in (status.active, status.previous, status.next) if entry.version
-            ]
-            if versions and all(entry.id_type != id_type for entry in versions):
+            versions = (status.active, status.previous, status.next)
+            id_types = {entry.id_type for entry in versions if entry.version}
+            if id_type and not removes and id_types and id_type not in id_types:
                 raise ValueError(f"ids holds {id_type} ids, which no version of the cluster has")
+            # As the command does: release 0.2.0 applies a string only to a version of string ids.
+            if id_types != {"string"}:
+                integers += decimal_ids
+            if id_types and "string" not in id_types:
+                strings = [text for text in strings if not _is_integer_id(text)]
         request = admin_pb2.UpdateBlocklistRequest(header=_make_header())
         (request.removed_ids if removes else request.added_ids).extend(integers)
         (request.removed_string_ids if removes else request.added_string_ids).extend(strings)

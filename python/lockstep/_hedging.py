@@ -1,6 +1,7 @@
 """The choice of routers, failover and hedging, as docs/api.md specifies them. No I/O."""
 
 import collections
+import math
 import random
 import threading
 import time
@@ -32,6 +33,8 @@ MAX_TOKEN_COUNT = 100.0
 # if the attempt's router has answered no call for that long, and the next one is neither as silent
 # nor overloaded.
 SILENCE_FRACTION = 1 / 3
+# A zone has at most this fraction of the routers.
+MAX_ZONE_FRACTION = 1 / 3
 # The fraction by which a timer may expire early.
 TIMER_TOLERANCE = 0.01
 # How long a router that failed or lost a hedge is tried last.
@@ -190,6 +193,7 @@ class RouterPool:
             _classify_request(method, request), now
         )
         silence_s = SILENCE_FRACTION * (deadline - now)
+        zone_size = math.ceil(MAX_ZONE_FRACTION * len(untried_addresses))
         starts_attempt = True
         while True:
             call = None
@@ -200,6 +204,9 @@ class RouterPool:
                 self._record_attempt_start(call.address, now)
                 silence_time = now + silence_s
                 next_attempt_time = min(now + hedge_delay_s, silence_time)
+                # No further period of silence fits, and all attempts may be in one silent zone.
+                if 1 / SILENCE_FRACTION <= len(start_times) <= zone_size:
+                    next_attempt_time = min(next_attempt_time, now + silence_s / (2 * zone_size))
             may_add_attempt = untried_addresses and now < deadline
             wait_s = max(0.0, next_attempt_time - now) if may_add_attempt else None
             reply: Reply | None = yield Wait(wait_s, call)

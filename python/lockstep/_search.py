@@ -145,7 +145,7 @@ class SearchSession(Connection):
             request.group_limit.max_count = group_limit.max_count
         if isinstance(return_attributes, str):
             raise TypeError(f"expected a sequence of attributes, got {return_attributes!r}")
-        if return_attributes:
+        if return_attributes is not None:
             request.return_attributes.extend(return_attributes)
         return request
 
