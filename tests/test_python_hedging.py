@@ -179,7 +179,8 @@ def test_budget_limits_attempts_when_many_routers_are_silent():
     for _ in range(100):
         with pytest.raises(LockstepError, match="DEADLINE_EXCEEDED"):
             simulation.run_call()
-    assert len(simulation.called_routers) <= 3 * 100 + MAX_TOKEN_COUNT + 5
+    # A fourth attempt without a token can start as the timeout expires.
+    assert len(simulation.called_routers) <= 4 * 100 + MAX_TOKEN_COUNT + 5
 
 
 def test_budget_limits_hedges_when_every_router_slows_down():
