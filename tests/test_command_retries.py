@@ -66,6 +66,8 @@ def test_retry_of_a_full_rollout_tolerates_only_upserts_since_its_epoch(store, s
         start_rollout("v3", 2, discard_upserts=True)
     for version in ["v3", "catch-up"]:
         start_rollout(version, 2)
+    # The activation since epoch 2 is that of the requested version.
+    start_rollout("u1", 2, hold=False)
     assert cluster.get_status()["next"]["version"] == "catch-up"
 
 

@@ -440,7 +440,10 @@ absl::StatusOr<uint64_t> AdminService::AdmitRollout(const rpc::BlockingCall& cal
             ? candidate.checked_epoch
             : update.table.epoch() - update.table.upsert_count();
     const uint64_t epoch = header.expected_epoch();
-    if (epoch == candidate.checked_epoch ||
+    // An earlier command for this version may have activated it since the client read the epoch.
+    const bool is_repetition =
+        IsSameVersion(candidate.version, update.table.active()) && epoch < update.table.epoch();
+    if (is_repetition || epoch == candidate.checked_epoch ||
         (epoch >= first_epoch && epoch < candidate.checked_epoch))
       header.clear_expected_epoch();
     return absl::OkStatus();

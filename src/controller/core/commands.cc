@@ -67,10 +67,25 @@ absl::Status CheckNoFailedRollout(TableUpdate& update, std::string_view flags) {
       update, fmt::format("the rollout of version {} failed and activated nothing", failed), flags);
 }
 
+// Likewise if `rollout VERSION` has timed out or was interrupted, and its rollout continues. A
+// pending rollout of the kind that the rollback withdraws makes the rollback busy instead.
+absl::Status CheckNoUnfinishedRollout(TableUpdate& update, bool upsert) {
+  const v1::Rollout* pending = FindPendingRollout(update, upsert);
+  if (pending == nullptr || pending->rollback() ||
+      (pending->options().hold() && pending->phase() == v1::ROLLOUT_PHASE_STAGED)) {
+    return absl::OkStatus();
+  }
+  return MakeUnnamedRollbackError(
+      update, fmt::format("the rollout of version {} is not yet active", pending->version()), "");
+}
+
 // After a refresh, a full rollback would keep the full build that the caller may mean to withdraw.
 absl::Status CheckRollbackLeavesBuild(const TableUpdate& update) {
   const internal::ControllerState& state = update.GetState();
-  if (!state.has_version_before_build()) return absl::OkStatus();
+  if (!DoesRollbackKeepBuild(state) ||
+      IsSameVersion(state.rollback_target().version(), update.table.active())) {
+    return absl::OkStatus();
+  }
   const std::string& earlier = state.version_before_build().name();
   return absl::FailedPreconditionError(fmt::format(
       "the rollback target {0} derives from the same full build as the active version {1}; to "
@@ -195,7 +210,10 @@ absl::StatusOr<uint64_t> StartRollback(TableUpdate& update) {
   LOCKSTEP_RETURN_IF_ERROR(CheckNoFailedRollout(update, ""));
   const auto& history = update.GetState().history();
   if (history.empty() || !history.rbegin()->rollback()) {
-    return BeginRollback(update, update.table.upsert_count() > 0);
+    const bool upsert = update.table.upsert_count() > 0;
+    if (update.table.epoch() > 1 && FindPendingRollout(update, upsert) == nullptr)
+      LOCKSTEP_RETURN_IF_ERROR(CheckNoUnfinishedRollout(update, !upsert));
+    return BeginRollback(update, upsert);
   }
   for (const v1::Rollout& rollout : update.GetState().rollouts()) {
     if (rollout.rollback() && rollout.epoch() == update.table.epoch()) return rollout.id();
@@ -225,6 +243,9 @@ absl::StatusOr<uint64_t> StartRollbackPastUpserts(TableUpdate& update,
     LOCKSTEP_RETURN_IF_ERROR(CheckRollbackLeavesBuild(update));
     return BeginRollback(update, false, discards_upserts);
   }
+  // The rollback of a refresh needs a name, so this command is no repetition of it.
+  if (!update.GetState().version_before_build().name().empty())
+    LOCKSTEP_RETURN_IF_ERROR(CheckRollbackLeavesBuild(update));
   if (update.table.upsert_count() == 0) return StartRollback(update);
   return MakeUnnamedRollbackError(
       update, fmt::format("the upserts follow a rollback to version {}", last_full->version()),

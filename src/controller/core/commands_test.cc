@@ -15,6 +15,16 @@ absl::StatusOr<uint64_t> RollBackPastUpserts(TableUpdate& update) {
   return StartRollbackPastUpserts(update, "", /*discards_upserts=*/true);
 }
 
+absl::StatusOr<uint64_t> RollBackFromActive(TableUpdate& update) {
+  return StartRollbackFrom(update, update.table.active().name());
+}
+
+v1::RolloutOptions MakeForceOptions() {
+  v1::RolloutOptions options;
+  options.set_force(true);
+  return options;
+}
+
 CommandFunction MakeActivateCommand(const std::string& version) {
   return [version](TableUpdate& update) { return ReleaseHoldOf(update, version); };
 }
@@ -45,6 +55,16 @@ class CommandsTest : public RolloutFixture {
       EXPECT_THAT(cluster_.ApplyCommand(command),
                   HasError(StatusCode::kFailedPrecondition, failed_version + " failed"));
     }
+  }
+  // Refreshes the active version.
+  void ExpectVersionBeforeBuild(const std::string& name) {
+    Candidate refresh = MakeRefresh("last-refresh", {.version = GetTable().active()}, {0});
+    refresh.version.set_upsert(false);
+    RunRollout(refresh);
+    ASSERT_EQ(GetActiveName(), "last-refresh");
+    EXPECT_THAT(ListStoreReferences(GetTable()).validating_versions(), Contains(name));
+    EXPECT_THAT(cluster_.ApplyCommand(RollBackPastUpserts),
+                HasError(StatusCode::kFailedPrecondition, fmt::format("rollout {} ", name)));
   }
   const v1::Rollout& GetRollout(uint64_t id) const {
     return *std::ranges::find(GetTable().controller().rollouts(), id, &v1::Rollout::id);
@@ -213,6 +233,137 @@ TEST_F(CommandsTest, VersionThatARolloutWithdrewIsNotAdvised) {
   RunRollout(MakeRefresh("r1", first_, {0}));
   const absl::Status status = cluster_.ApplyCommand(RollBackPastUpserts).status();
   EXPECT_THAT(status.ToString(), testing::AllOf(HasSubstr("--from r1"), Not(HasSubstr("v2"))));
+}
+
+TEST_F(CommandsTest, SecondRolloutOfABuildKeepsTheVersionBeforeIt) {
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    RunCommand(RollBackPastUpserts);
+    ASSERT_EQ(GetActiveName(), "v1");
+    RunRollout(second_);
+  }
+  ExpectVersionBeforeBuild("v1");
+}
+
+TEST_F(CommandsTest, VersionBeforeASecondRolloutIsTheLastUpsert) {
+  RunCommand(StartRollback);
+  RollOutUpserts(1);
+  RunRollout(second_);
+  ExpectVersionBeforeBuild("u1");
+}
+
+TEST_F(CommandsTest, VersionBeforeASecondRolloutIsTheLastRefresh) {
+  RunCommand(StartRollback);
+  RunRollout(MakeRefresh("r1", first_, {0}));
+  RunRollout(second_);
+  ExpectVersionBeforeBuild("r1");
+}
+
+TEST_F(CommandsTest, SecondRolloutAfterAReturnByRolloutKeepsTheVersionBeforeIt) {
+  RunRollout(MakeRefresh("r1", second_, {0}));
+  RunRollout(first_);
+  RunRollout(second_);
+  ExpectVersionBeforeBuild("v1");
+}
+
+TEST_F(CommandsTest, RolloutOfTheBaseOfARefreshKeepsTheVersionBeforeTheBuild) {
+  RunRollout(MakeRefresh("r1", second_, {0}));
+  RunRollout(second_);
+  ExpectVersionBeforeBuild("v1");
+}
+
+TEST_F(CommandsTest, UpsertOfTheRollbackTargetInheritsTheVersionBeforeItsBuild) {
+  RunRollout(third_);
+  RunRollout(MakeUpsert("v2-1", second_), MakeForceOptions());
+  ExpectVersionBeforeBuild("v1");
+}
+
+TEST_F(CommandsTest, BuildThatAnUpsertOfItsPredecessorWithdrewIsNotAdvised) {
+  RunRollout(MakeRefresh("withdrawn", second_, {0}));
+  const Candidate upsert = MakeUpsert("v1-1", first_);
+  RunRollout(upsert, MakeForceOptions());
+  Candidate refresh = MakeRefresh("r1", upsert, {0});
+  refresh.version.set_upsert(false);
+  RunRollout(refresh);
+  ASSERT_EQ(GetActiveName(), "r1");
+  EXPECT_EQ(GetTable().controller().version_before_build().name(), "");
+}
+
+TEST_F(CommandsTest, RollbackPastUpsertsAfterAWithdrawnRefreshNamesTheVersionBeforeTheBuild) {
+  RunRollout(MakeRefresh("r1", second_, {0}));
+  RunCommand(RollBackFromActive);
+  for (const int count : {0, 1}) {
+    RollOutUpserts(count);
+    EXPECT_THAT(cluster_.ApplyCommand(RollBackPastUpserts),
+                HasError(StatusCode::kFailedPrecondition, "rollout v1 "));
+  }
+}
+
+TEST_F(CommandsTest, RepeatedRollbackPastUpsertsChangesNothing) {
+  RunRollout(third_);
+  RunCommand(RollBackPastUpserts);
+  RunCommand(RollBackPastUpserts);
+  EXPECT_EQ(GetActiveName(), "v2");
+}
+
+TEST_F(CommandsTest, OnlyANamedRollbackWithdrawsAnUpsertWhileAFullVersionStages) {
+  for (const v1::RolloutOptions& options : {v1::RolloutOptions(), MakeHoldOptions()}) {
+    RollOutUpserts(1);
+    cluster_.GetNode(0).stalled = true;
+    RunRollout(third_, options);
+    EXPECT_THAT(cluster_.ApplyCommand(StartRollback),
+                HasError(StatusCode::kFailedPrecondition, "version v3 is not yet active"));
+    RunCommand(RollBackFromActive);
+    EXPECT_EQ(GetActiveName(), "v2");
+    RunCommand(AbortRollout);
+  }
+}
+
+TEST_F(CommandsTest, OnlyANamedRollbackWithdrawsAFullVersionWhileAnUpsertStages) {
+  cluster_.GetNode(0).loads_deltas = false;
+  RunRollout(MakeUpsert("u1", second_));
+  EXPECT_THAT(cluster_.ApplyCommand(StartRollback),
+              HasError(StatusCode::kFailedPrecondition, "version u1 is not yet active"));
+  RunCommand(RollBackFromActive);
+  EXPECT_EQ(GetActiveName(), "v1");
+}
+
+TEST_F(CommandsTest, RollbackWithdrawsAnUpsertBesideAStagedHold) {
+  RollOutUpserts(1);
+  RunRollout(third_, MakeHoldOptions());
+  RunCommand(StartRollback);
+  EXPECT_EQ(GetActiveName(), "v2");
+}
+
+TEST_F(CommandsTest, RepeatedRolloutJoinsItsUnconfirmedActivation) {
+  for (const Candidate& candidate : {third_, MakeUpsert("u1", third_)}) {
+    RunRollout(candidate, MakeHoldOptions());
+    cluster_.routers.at("router-1").stalled = true;
+    const absl::StatusOr<uint64_t> id = cluster_.BeginRollout(candidate);
+    cluster_.RunUntilStable();
+    ASSERT_EQ(GetActiveName(), candidate.version.name());
+    ASSERT_EQ(GetRollout(id.value()).phase(), v1::ROLLOUT_PHASE_STAGED);
+    EXPECT_EQ(cluster_.BeginRollout(candidate), id);
+    EXPECT_OK(cluster_.PredictWaves(candidate));
+    cluster_.routers.at("router-1").stalled = false;
+    cluster_.RunUntilStable();
+  }
+}
+
+TEST_F(CommandsTest, FailedReplicasOfThePreviousVersionRejectOnlyIfTheyFailAgain) {
+  const Candidate refresh = MakeRefresh("r1", second_, {0});
+  for (const bool fails_again : {false, true}) {
+    RunRollout(refresh, MakeForceOptions());
+    RunRollout(third_);
+    const std::string digest = second_.version.segments(1).digest();
+    cluster_.corrupt_digests = {digest};
+    for (auto& [name, node] : cluster_.nodes) node.warm_digests.erase(digest);
+    cluster_.RunUntilStable();
+    ASSERT_OK(cluster_.BeginRollout(second_));
+    if (!fails_again) cluster_.corrupt_digests.clear();
+    cluster_.RunUntilStable();
+    EXPECT_EQ(GetActiveName(), fails_again ? "v3" : "v2");
+    EXPECT_FALSE(GetTable().has_next());
+  }
 }
 
 TEST_F(CommandsTest, RefreshesDoNotDisplaceTheLogOfAnEarlierBuild) {

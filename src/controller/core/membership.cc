@@ -48,6 +48,27 @@ bool IsReportedWarm(const internal::NodeReport& report, const internal::Assignme
   return replica != nullptr && replica->state() == internal::REPLICA_STATE_WARM;
 }
 
+bool IsReportedFailed(const internal::NodeReport& report, const internal::Assignment& assignment) {
+  const internal::ReplicaReport* replica = FindReplicaReport(report, assignment);
+  return replica != nullptr && replica->state() == internal::REPLICA_STATE_FAILED;
+}
+
+void InvalidateFailureReports(TableUpdate& update, const internal::VersionEntry& version) {
+  const ShardsByDigest shards = IndexShards(version);
+  const ShardsByDigest active_shards = IndexShards(update.table.active());
+  for (internal::NodeEntry& node : *update.table.mutable_nodes()) {
+    const internal::NodeReport* report = FindLiveReport(update.reports, node.name());
+    if (report == nullptr) continue;
+    for (internal::Assignment& assignment : *node.mutable_assignments()) {
+      const std::string& digest = assignment.segment_digest();
+      if (shards.contains(digest) && !active_shards.contains(digest) && !assignment.draining() &&
+          !IsReportedWarm(*report, assignment)) {
+        assignment.set_table_number(update.table.number());
+      }
+    }
+  }
+}
+
 void UpdateNodes(TableUpdate& update) {
   auto& nodes = *update.table.mutable_nodes();
   std::set<std::string> known_names;

@@ -11,6 +11,12 @@
 namespace lockstep::controller {
 
 bool IsReportedWarm(const internal::NodeReport& report, const internal::Assignment& assignment);
+bool IsReportedFailed(const internal::NodeReport& report, const internal::Assignment& assignment);
+
+// For the start of the staging of `version`. A segment that it shares with an outgoing version may
+// fail for a blob of that version, so only reports for this table or a later one count for its
+// replicas that are not warm.
+void InvalidateFailureReports(TableUpdate& update, const internal::VersionEntry& version);
 
 // Adds new nodes, copies changed addresses and limits, and marks the nodes without a lease.
 void UpdateNodes(TableUpdate& update);

@@ -17,23 +17,23 @@ constexpr Duration kTableTimeRetention = 2 * CoreOptions().drain_timeout;
 constexpr Duration kLagTimeout = std::chrono::seconds(10);
 constexpr double kFallbackHalfLifeSeconds = 10;
 
-// Returns whether a shard of the previous version has replicas on live nodes, and none that is
-// warm.
+// Returns whether a shard of the previous version has replicas on live nodes, and all of them
+// are loading. A failure is the content's fault, so the other replicas of that shard fail too.
 bool IsPreviousVersionLoading(const Snapshot& snapshot) {
   const internal::RoutingTable& table = *snapshot.table;
   if (!table.has_previous()) return false;
   const ShardsByDigest shards = IndexShards(table.previous());
-  std::map<uint32_t, bool> is_warm_by_shard;
+  std::map<uint32_t, bool> is_settled_by_shard;
   for (const internal::NodeEntry& node : table.nodes()) {
     const internal::NodeReport* report = FindLiveReport(snapshot.reports, node.name());
     for (const internal::Assignment& assignment : node.assignments()) {
       const auto shard = shards.find(assignment.segment_digest());
       if (report == nullptr || shard == shards.end()) continue;
-      bool& is_warm = is_warm_by_shard[shard->second];
-      is_warm = is_warm || IsReportedWarm(*report, assignment);
+      is_settled_by_shard[shard->second] |=
+          IsReportedWarm(*report, assignment) || IsReportedFailed(*report, assignment);
     }
   }
-  return std::ranges::any_of(is_warm_by_shard, [](const auto& entry) { return !entry.second; });
+  return std::ranges::any_of(is_settled_by_shard, [](const auto& entry) { return !entry.second; });
 }
 
 }  // namespace

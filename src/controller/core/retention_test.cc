@@ -75,6 +75,15 @@ TEST_F(RetentionTest, VersionIsNotIdleWhileItsReplicasLoadAfterARestart) {
   EXPECT_FALSE(GetTable().has_previous());
 }
 
+TEST_F(RetentionTest, VersionWithALostShardBecomesIdle) {
+  RunRollout(second_);
+  const std::string digest = GetTable().previous().segments(0).digest();
+  cluster_.corrupt_digests.insert(digest);
+  for (auto& [name, node] : cluster_.nodes) node.warm_digests.erase(digest);
+  cluster_.AdvanceTime(5min);
+  EXPECT_FALSE(GetTable().has_previous());
+}
+
 TEST_F(RetentionTest, FrequentUpsertsDoNotKeepAnUnusedVersion) {
   v1::RolloutOptions options;
   options.set_retain_ms(0);

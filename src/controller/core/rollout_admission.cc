@@ -5,6 +5,7 @@
 #include "common/units.h"
 #include "controller/core/command_guards.h"
 #include "controller/core/format_check.h"
+#include "controller/core/membership.h"
 #include "controller/core/query_load.h"
 #include "controller/core/rollout.h"
 #include "controller/core/upserts.h"
@@ -68,9 +69,18 @@ absl::Status CheckBaseIsActive(const TableUpdate& update, const Candidate& candi
   return absl::OkStatus();
 }
 
+// Returns whether `version` is active, and its rollout waits for routers to confirm the epoch.
+bool IsAwaitingConfirmation(TableUpdate& update, const internal::VersionEntry& version,
+                            bool upsert) {
+  const v1::Rollout* rollout = FindOpenRollout(update, upsert);
+  return IsSameVersion(version, update.table.active()) && rollout != nullptr &&
+         rollout->epoch() == update.table.epoch() && rollout->phase() != v1::ROLLOUT_PHASE_ACTIVE;
+}
+
 // Like CheckMayStage, but a version that no retry can admit is refused for its base.
 absl::Status CheckMayStageCandidate(TableUpdate& update, const Candidate& candidate,
                                     const v1::RolloutOptions& options, bool upsert) {
+  if (IsAwaitingConfirmation(update, candidate.version, upsert)) return absl::OkStatus();
   absl::Status status = CheckMayStage(update, candidate.version, upsert);
   const auto is_base_pending = [&](bool is_upsert) {
     return candidate.base_manifest_digest ==
@@ -148,6 +158,7 @@ absl::StatusOr<v1::RolloutPlan> StageVersion(TableUpdate& update,
       RetirePreviousVersion(update);
       *update.table.mutable_next() = std::move(next);
     }
+    InvalidateFailureReports(update, version);
     LOCKSTEP_ASSIGN_OR_RETURN(plan, PredictStaging(update, upsert));
     if (!options.force())
       LOCKSTEP_RETURN_IF_ERROR(CheckPeakIsCarried(plan, CountSearchThreads(update.reports)));
@@ -172,7 +183,8 @@ absl::StatusOr<uint64_t> RepeatRollout(TableUpdate& update, const internal::Vers
     ReplaceHeldRollout(update, version);
     update.table.clear_next();
   }
-  LOCKSTEP_RETURN_IF_ERROR(CheckNoPendingRollout(update, upsert));
+  if (!IsAwaitingConfirmation(update, version, upsert))
+    LOCKSTEP_RETURN_IF_ERROR(CheckNoPendingRollout(update, upsert));
   if (const v1::Rollout* open = FindOpenRollout(update, upsert)) return open->id();
   v1::Rollout& rollout =
       AddRollout(update, update.table.active().name(), options, v1::ROLLOUT_PHASE_ACTIVE, upsert);

@@ -1,6 +1,7 @@
 #include "controller/core/versions.h"
 
 #include <algorithm>
+#include <optional>
 #include <ranges>
 
 #include "common/units.h"
@@ -56,21 +57,66 @@ internal::Retention ComputeRetention(const TableUpdate& update, const v1::Rollou
   return retention;
 }
 
+internal::VersionReference MakeReference(const internal::VersionEntry& version) {
+  internal::VersionReference reference;
+  reference.set_name(version.name());
+  reference.set_manifest_digest(version.manifest().digest());
+  return reference;
+}
+
+// Returns whether the last full activation returned to a version that a newer one had replaced. The
+// second attempt at a version that was withdrawn in favour of an older one is no return.
+bool IsLastActivationAReturn(const internal::ControllerState& state) {
+  const auto history = state.history() | std::views::reverse;
+  const auto last_full = std::ranges::find(history, false, &v1::Activation::upsert);
+  if (last_full == history.end()) return false;
+  const auto earlier = std::ranges::find(std::next(last_full), history.end(), last_full->version(),
+                                         &v1::Activation::version);
+  if (earlier == history.end()) return false;
+  const auto find_first = [&](const v1::Activation& activation) {
+    return &*std::ranges::find(state.history(), activation.version(), &v1::Activation::version);
+  };
+  return std::none_of(std::next(last_full), earlier, [&](const v1::Activation& activation) {
+    const v1::Activation* first = find_first(activation);
+    // The history may no longer list the first activation of a rollback's target.
+    return !activation.upsert() && (first->epoch() < find_first(*earlier)->epoch() ||
+                                    (first == &activation && activation.rollback()));
+  });
+}
+
 // Returns the version that was active before the full build of the active one.
 internal::VersionReference GetVersionBeforeBuild(const internal::ControllerState& state) {
   if (state.has_version_before_build()) return state.version_before_build();
-  internal::VersionReference reference;
-  // After a rollout of a version that was active before, the rollback target is the withdrawn one.
-  const auto history = state.history() | std::views::reverse;
-  const auto last_full = std::ranges::find(history, false, &v1::Activation::upsert);
-  if (last_full != history.end() &&
-      std::ranges::count(last_full, history.end(), last_full->version(), &v1::Activation::version) >
-          1) {
-    return reference;
+  // After a return, the rollback target is the withdrawn version.
+  return IsLastActivationAReturn(state) ? internal::VersionReference()
+                                        : MakeReference(state.rollback_target().version());
+}
+
+// Returns ControllerState.version_before_build for the full activation of `version` by `rollout`,
+// or nothing if GetVersionBeforeBuild can derive it.
+std::optional<internal::VersionReference> FindVersionBeforeBuild(
+    const TableUpdate& update, const v1::Rollout& rollout, const internal::VersionEntry& version) {
+  const internal::ControllerState& state = update.GetState();
+  const internal::VersionEntry& active = update.table.active();
+  const internal::CachedVersion& target = state.rollback_target();
+  internal::VersionReference before_active = GetVersionBeforeBuild(state);
+  if (SharesFullBuild(version, active)) return before_active;
+  if (rollout.rollback()) return target.version_before_build();
+  // A new full build may have segments of the active version too.
+  if (SharesFullBuild(active, version) &&
+      std::ranges::count(state.history(), version.name(), &v1::Activation::version) > 0) {
+    return before_active;
   }
-  reference.set_name(state.rollback_target().version().name());
-  reference.set_manifest_digest(state.rollback_target().version().manifest().digest());
-  return reference;
+  if (IsSameVersion(version, target.version()) || SharesFullBuild(version, target.version())) {
+    const bool is_return = before_active.manifest_digest() == target.version().manifest().digest();
+    return is_return ? target.version_before_build() : MakeReference(active);
+  }
+  // A version that is built on the predecessor withdraws the active build.
+  if (!version.base_manifest_digest().empty() &&
+      version.base_manifest_digest() == before_active.manifest_digest()) {
+    return internal::VersionReference();
+  }
+  return std::nullopt;
 }
 
 // Returns ControllerState.activated_upserts for a full activation of `version`.
@@ -99,10 +145,8 @@ void UpdateRollbackTarget(TableUpdate& update, const v1::Rollout& rollout,
     *target.mutable_included_upserts() = state.activated_upserts();
   }
 
-  if (SharesFullBuild(version, active)) {
-    *state.mutable_version_before_build() = target.version_before_build();
-  } else if (rollout.rollback()) {
-    *state.mutable_version_before_build() = state.rollback_target().version_before_build();
+  if (auto before_build = FindVersionBeforeBuild(update, rollout, version)) {
+    *state.mutable_version_before_build() = *std::move(before_build);
   } else {
     state.clear_version_before_build();
   }
@@ -172,6 +216,14 @@ bool SharesFullBuild(const internal::VersionEntry& version, const internal::Vers
          std::ranges::any_of(version.segments(), [&](const auto& segment) {
            return shards.contains(segment.digest());
          });
+}
+
+bool DoesRollbackKeepBuild(const internal::ControllerState& state) {
+  // Two builds have different predecessors. Earlier releases did not record that of the target.
+  const internal::CachedVersion& target = state.rollback_target();
+  return state.has_version_before_build() &&
+         (!target.has_version_before_build() || target.version_before_build().manifest_digest() ==
+                                                    state.version_before_build().manifest_digest());
 }
 
 bool IsSameVersion(const internal::VersionEntry& left, const internal::VersionEntry& right) {

@@ -55,5 +55,8 @@ std::string ApplyRetention(TableUpdate& update);
 
 // Returns whether `version` is a refresh or an upsert that derives from the full build of `active`.
 bool SharesFullBuild(const internal::VersionEntry& version, const internal::VersionEntry& active);
+// Returns whether the active version and the full rollback target derive from one full build. After
+// a rollback, the result is reliable only if `version_before_build` has a name.
+bool DoesRollbackKeepBuild(const internal::ControllerState& state);
 
 }  // namespace lockstep::controller
