@@ -20,7 +20,8 @@ a list that derives from the node's never has an earlier term, whatever the cloc
 an earlier term. The field keeps its type, and earlier releases compare it only for equality.
 
 **Open.** The lost term is not recognized if an earlier release drew its id, or if the clock of the leader after the restore is behind
-that term's first change. Only the router's whole history could tell then, which would add up to 1 KB to each sub-query.
+that term's first change. A tester of the fix showed two more cases: the leader after the restore has an earlier release (4 of 4 trials),
+or an earlier leader's clock was ahead of the present time, since later ids continue from its id (5 of 10). Only the router's whole history could tell then, which would add up to 1 KB to each sub-query.
 
 **Tests.** `test_nodes_filter_for_a_router_that_was_paused_through_a_restore` in `tests/test_lost_takedowns.py`, and
 `BlocklistSelectionTest`. Its `NodeRecognizesALostTermOfAnEarlierRelease` is an expected failure.

@@ -49,6 +49,11 @@ Vector queries search 49 shards in place of 36 with heavy-tailed or log-normal n
 every shard. Both remain because a router cannot tell a summary without long rows from one that predates their listing. With a manifest
 field for that, it could skip no shard of the older versions, and drop the first fix.
 
+A tester of the fix measured its worst cost. Of 100,000 rows of dimension 768, 1.2% were long, which is over a summary's limit. Queries
+searched 40 shards in place of 1.9, at 7 times the CPU, although their recall had been 0.993. The fix stays, since it prevents wrong
+answers. A bound on the norms of the unlisted rows would need a field in the summary.
+
 **Tests.** `NormLimitsTest`, `LongRowSummaryTest`, and in tests/test_upsert_recall.py `test_few_long_rows_are_found_in_shards_of_cells`,
 `test_heavy_tailed_norms_are_found_in_shards_of_cells` and `test_close_matches_reopen_no_shard_of_cells`.
-`test_duplicates_reopen_no_shard_of_cells_with_a_prior` and `ShardWithAnUnlistedLongRowIsRequired` are expected failures.
+`test_duplicates_reopen_no_shard_of_cells_with_a_prior`, `ShardWithAnUnlistedLongRowIsRequired` and
+`ShardWithTooManyLongRowsIsSkippedAboveTheirScores` are expected failures.

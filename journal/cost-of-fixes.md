@@ -16,6 +16,14 @@ its own version of 1M generated items. Three servers with two threads answered 3
 
 Ordinary queries thus show no cost. Filters, cells, searches by id and the fixes before b88edce were not measured.
 
+The same method then compared c8d2eca with 5f062e4, which adds the [extra rounds of `ivf`](bug-long-rows-below-the-outlier-limit.md),
+the verified ranking of cells, and the changes of the flow-control window. No query failed.
+
+| Data, k | c8d2eca | 5f062e4 |
+|---|---|---|
+| `trained`, 300 | 510 (506-527) | 628 (608-684) |
+| `trained`, 10 | 318 (316-322) | 372 (368-428) |
+
 ## Rollouts under load (O9)
 
 The 144-node rollout ran three times on b88edce, with the command of [0.2.0](measurements-0.2.0.md). Two runs failed no

@@ -286,6 +286,7 @@ def test_loss_of_every_disk_keeps_the_upserts(
     server = cluster.servers[0]
     for row in [1, 2, 5]:
         request = make_request(vectors[row], k=100)
-        wait_until(lambda row=row: cluster.try_search(vectors[row]), "an answer")
+        # A smaller k skips shards, which may still be loading.
+        wait_until(lambda row=row: cluster.try_search(vectors[row], k=10_000), "an answer")
         is_returned = f"item-{row}" in call_search_service(server, "Search", request).string_ids
         assert is_returned == (f"item-{row}" not in ["item-5", *blocked_ids])

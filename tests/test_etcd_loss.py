@@ -49,9 +49,13 @@ def wait_for_leader(cluster):
 def test_commands_that_reached_no_server(cluster, tmp_path, loss):
     (etcd,) = cluster.etcd_members
     run_etcdctl(etcd, "snapshot", "save", tmp_path / "backup.db")
-    etcd.pause()
-    shutil.copytree(etcd.data_directory, tmp_path / "old-disk")
-    etcd.resume()
+    if loss == "old disk":
+        etcd.pause()
+        shutil.copytree(etcd.data_directory, tmp_path / "old-disk")
+        etcd.resume()
+        # The leader must outlast the copy and its writeback: a new one would wait for a server.
+        os.sync()
+        wait_for_leader(cluster)
     for server in cluster.servers:
         server.kill()
     cluster.run_command("abort", "v2")

@@ -351,3 +351,113 @@ def test_heavy_tailed_norms_are_found_once_the_longest_rows_are_excluded(cluster
             recalls.append(len(set(np.argsort(scores)[-K:].tolist()) & set(answer.ids)) / K)
         assert np.mean(recalls) >= 0.95, list(conditions)
         assert np.percentile(recalls, 1) >= 0.8, list(conditions)
+
+
+@pytest.mark.slow
+def test_topic_with_large_norms_is_found_in_shards_of_cells(cluster, arrays):
+    vectors, random = arrays["vectors"][:60_000].copy(), np.random.default_rng(5)
+    directions = vectors - vectors.mean(axis=0)
+    directions /= np.linalg.norm(directions, axis=1)[:, None]
+    topic_rows = random.choice(np.argsort(-directions @ directions[1])[:600], 500, replace=False)
+    vectors[topic_rows] *= np.float32(random.uniform(1.5, 3, (500, 1)))
+    catalog = Catalog(vectors, np.arange(60_000, dtype=np.uint64), space="topic", shard_count=48)
+    queries = arrays["calibration_queries"][:1500]
+    flags = {"index": "ivf", "require_index": True, "sharding": "cells"}
+    version = cluster.store.build_version("topic", catalog, queries, **flags)
+    cluster.run_command(
+        "rollout", "topic", "--force", "--discard-upserts", "--accept-content-change"
+    )
+    for k in [K, 30]:
+        assert measure_mean_recall(cluster, version, item_ids=range(0, 60_000, 300), k=k) >= 0.95
+
+
+@pytest.mark.slow
+@mark_known_issue("P4: a full build does not measure a few similar rows on their own")
+def test_shifted_rows_with_ordinary_norms_are_found(cluster, arrays):
+    vectors, ids = arrays["vectors"].copy(), np.arange(ITEM_COUNT, dtype=np.uint64)
+    mean, offset = vectors.mean(axis=0), np.random.default_rng(2).standard_normal(DIMENSION)
+    rows = vectors[:200] - mean
+    shifted_rows = rows + 0.7 * vectors.std() * offset
+    factors = np.linalg.norm(rows, axis=1) / np.linalg.norm(shifted_rows, axis=1)
+    vectors[:200] = mean + factors[:, None] * shifted_rows
+    catalog = Catalog(vectors, ids, space="scaled", shard_count=SHARD_COUNT)
+    queries = arrays["calibration_queries"][:1500]
+    version = cluster.store.build_version(
+        "scaled", catalog, queries, index="ivf", require_index=True
+    )
+    cluster.run_command(
+        "rollout", "scaled", "--force", "--discard-upserts", "--accept-content-change"
+    )
+    recall = measure_mean_recall(cluster, version, item_ids=range(200), k=100)
+    check_guarantee(recall >= 0.95, f"the recall by shifted id is {recall:.3f}, expected 0.95")
+
+
+@pytest.mark.parametrize(("metric", "moved_count"), [("l2", 7000), ("l2", 40_000), ("dot", 7000)])
+def test_unusual_rows_of_a_large_refresh_are_found(
+    cluster, activate_base, arrays, metric, moved_count
+):
+    base, vectors = activate_base(metric, "hash"), arrays["vectors"].copy()
+    vectors[:200] = (
+        average_rows(vectors, 200, 5) if metric == "l2" else draw_clusters(vectors, 200, 10)
+    )
+    moved_vectors = vectors[ITEM_COUNT - moved_count :]
+    moved_vectors[:] = np.roll(moved_vectors, 1, axis=0)
+    shards = get_default_shards(base.catalog.ids, SHARD_COUNT)
+    catalog = replace(base.catalog, vectors=vectors, shards=shards)
+    name = f"large-{metric}-{moved_count}"
+    version = cluster.store.build_refresh(name, base, catalog, list(range(SHARD_COUNT)))
+    cluster.run_command("rollout", name, "--accept-content-change")
+    assert measure_mean_recall(cluster, version, arrays["queries"]) >= 0.95
+    for k in [K, 100]:
+        assert measure_mean_recall(cluster, version, item_ids=range(200), k=k) >= 0.95
+
+
+@pytest.mark.parametrize(
+    ("sharding", "row_count", "cluster_count"), [("cells", ADDED_COUNT, 20), ("hash", 200, 10)]
+)
+def test_added_clusters_are_found_after_a_rebuild(
+    cluster, activate_base, arrays, sharding, row_count, cluster_count
+):
+    base, name = activate_base("dot", sharding), f"rebuilt-{sharding}-{row_count}"
+    added_vectors = draw_clusters(arrays["vectors"], row_count, cluster_count)
+    version = add_rows(cluster, f"before-{name}", base, added_vectors)
+    cluster.store.run_rebuild(name, version.name)
+    cluster.run_command("rollout", name)
+    item_ids = range(ITEM_COUNT, ITEM_COUNT + min(row_count, 300))
+    recall = measure_mean_recall(cluster, version, item_ids=item_ids)
+    assert recall >= 0.95, f"the recall by added id is {recall:.3f}, expected 0.95"
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("metric", "sharding"), LAYOUTS)
+def test_clusters_spread_over_large_upserts_are_found(
+    cluster, activate_base, arrays, metric, sharding
+):
+    """No upsert has enough rows of a cluster to make them outliers."""
+    version, vectors = activate_base(metric, sharding), arrays["vectors"]
+    for step, cluster_rows in enumerate(np.split(draw_clusters(vectors, 200, 4), 10)):
+        ordinary_rows = np.float32(0.99) * vectors[step * 1000 : (step + 1) * 1000]
+        name = f"spread-{metric}-{sharding}-{step}"
+        version = add_rows(cluster, name, version, np.vstack([cluster_rows, ordinary_rows]))
+    item_ids = [ITEM_COUNT + step * 1020 + row for step in range(10) for row in range(20)]
+    assert measure_mean_recall(cluster, version, item_ids=item_ids) >= 0.95
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("sharding", "first_id"), [("hash", 0), ("cells", 300_000)])
+def test_large_l2_upsert_of_unchanged_rows_has_few_outliers(store, tmp_path, sharding, first_id):
+    """The upserts replace rows if first_id is 0, and otherwise add copies of them."""
+    directory, ids = tmp_path / "generated", np.arange(300_000, dtype=np.uint64)
+    flags = [f"--items={len(ids)}", f"--dimension={DIMENSION}", "--query-count=200", "--seed=5"]
+    run_lockstep("generate", f"--output={directory}", "--distribution=trained", *flags)
+    catalog = Catalog(np.load(directory / "vectors.npy"), ids, metric="l2", shard_count=SHARD_COUNT)
+    queries = np.load(directory / "calibration_queries.npy")[:1500]
+    store.build_version(
+        "base", catalog, queries, index="ivf", require_index=True, sharding=sharding
+    )
+    outlier_count = 0
+    for step, rows in enumerate(np.split(np.random.default_rng(0).permutation(ids)[:60_000], 5)):
+        inputs = {"ids": first_id + rows, "vectors": catalog.vectors[rows], "space": catalog.space}
+        log = run_upsert(store, f"unchanged-{step}", "base", **inputs).stderr
+        outlier_count += sum(map(int, re.findall(r"does not describe (\d+) changed rows", log)))
+    assert outlier_count <= 3000, f"{outlier_count} of 60000 unchanged rows are outliers"

@@ -107,6 +107,12 @@ TEST_F(LongRowSummaryTest, ShardWithTooManyLongRowsIsAlwaysRequired) {
   EXPECT_TRUE(HitPredictor::HasLongHit(scores_, 100));
 }
 
+// An expected failure; see "Known issues" in README.md.
+TEST_F(LongRowSummaryTest, ShardWithTooManyLongRowsIsSkippedAboveTheirScores) {
+  ScoreLongRow(*shard_.segment, kLongRowCount - 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(IsShardRequired(2 * kLongScore)), "IsShardRequired");
+}
+
 TEST_F(LongRowSummaryTest, ScoreRevealsALongRowThatTheSummaryLacks) {
   ScoreLongRow(*version_.segments[0], kItemCount);
   EXPECT_FALSE(HitPredictor::HasLongHit(scores_, 0));
