@@ -59,6 +59,45 @@ of products whose own part equals it.
 
 **Cost.** The last row and those edits need `--trust-space`.
 
+**Fourth fix.** A tester found three regressions of the third:
+
+- Another model passed if 15% of the items had no topic, since such items are never 1.1 times as far. The rule of the second fix is
+  back beside that of the third, on the same sample, so whatever it refused is refused. The third also leaves such items out of its
+  90%, if they are under half.
+- Real vectors for some items with a common placeholder were refused, because the old similarity was 1. Duplicates no longer count
+  as old neighbours.
+- Moves to small topics were refused, because 4,096 rows lack most of those. Before the third rule refuses, it now compares all rows
+  of the base.
+
+Refused by the builder, for 3 seeds on hashed shards and 1 on cells; the last three rows are other runs:
+
+| Upsert | Runs | Second fix | Third | Fourth |
+|---|---|---|---|---|
+| Another model, a part of every topic | 94 | 92 | 92 | 92 |
+| The same, 15% or 30% of the items without a topic | 24 | 22 | 10 | 24 |
+| Another model, a part of some topics | 122 | 10 | 114 | 114 |
+| The same, 15% or 30% of the items without a topic | 24 | 0 | 4 | 24 |
+| Another model, four whole topics | 28 | 1 | 0 | 1 |
+| Right: edits of products, and moves to existing topics | 277 | 1 | 9 | 11 |
+| Right: parts of topics move to new topics | 48 | 0 | 36 | 38 |
+| Right: some placeholders are replaced | 14 | 0 | 12 | 0 |
+| Another model, a part of 4 topics, of 300,000 or 600,000 items | 30 | 0 | 30 | 30 |
+| Right: moves to small topics, of 600,000 items | 20 | 0 | 12 | 0 |
+| Right: moves to other topics, on 48 cells | 40 | 6 | 7 | 6 |
+
+**Cost.** The four added refusals of right upserts have dimension 8. An upsert that the third rule refuses on the sample reads the
+whole base, one shard at a time: 2.1 s in place of 0.3 s for 600,000 rows of dimension 64, on 3 busy cores. `--trust-space` skips it.
+
+**Also open.**
+
+- On cells, the second rule sees only the cells of the replaced rows, so a move to the topics of other cells can displace most of
+  its sample (the last row). With more cells it could accept upserts of another model that it refuses today, so it is unchanged.
+- A move from near duplicates to wide topics keeps under 40% of the old similarity, and is refused. A limit by the catalog's typical
+  similarity would turn the rule off where most items have no close neighbour. It was not tried.
+- If the variance of coordinate i is 1/i in both models, as after PCA, and their axes differ, 800 rows from every topic passed in 5
+  of 5 runs, also before the third fix (0.2.0: 3). By the tester's reading, the few dominant axes keep the correlation of similarities
+  under the 0.5 that every rule needs, so these repairs do not reach it. Whitening the vectors first was not tried.
+
 **Why the rest stays open.** Let an item be the centre of its topic plus noise. A second model draws the centres and the noise anew.
 So does an edit that moves groups of items to new topics, and the two files have one distribution. If the groups are parts of topics,
 the check refuses both. If they are whole, the edit is that of some products with all their variants, which is
@@ -67,5 +106,8 @@ the check refuses both. If they are whole, the edit is that of some products wit
 **Tests.** `test_large_upsert_from_a_model_with_the_same_topics_is_refused`,
 `test_upsert_from_a_model_that_shares_only_a_few_topics_is_refused`,
 `test_some_topics_from_a_model_that_shares_only_its_topics_are_refused` and `test_edit_of_some_variants_of_a_few_products_is_accepted`.
-`test_whole_topics_from_a_model_that_shares_only_its_topics_are_refused` and
-`test_parts_of_topics_that_move_to_new_topics_are_accepted` are expected failures.
+For the fourth fix, `test_another_model_is_refused_despite_items_without_a_topic`,
+`test_replacement_of_some_placeholders_is_accepted` and `test_move_to_topics_outside_the_fingerprints_is_accepted`.
+`test_whole_topics_from_a_model_that_shares_only_its_topics_are_refused`, `test_parts_of_topics_that_move_to_new_topics_are_accepted`,
+`test_move_to_the_topics_of_other_shards_is_accepted`, `test_move_from_near_duplicates_to_wide_topics_is_accepted` and
+`test_upsert_from_a_model_with_decaying_variances_is_refused` are expected failures.

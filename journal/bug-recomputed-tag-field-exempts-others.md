@@ -17,4 +17,14 @@ unchanged first condition. With 4 shards, none is rejected.
 **Cost.** A field that changes on most items and shows no relation to the vectors now needs `--accept-content-change`, unless other
 fields stay on their ids. Such fields also still hide a shuffled one.
 
-**Test.** `test_recomputed_tag_field_leaves_the_other_fields_checked`.
+**Open.** A tester of the fix confirmed the first three, each in a new space with recomputed cluster tags. No repair was tried.
+
+- Tags without `=` form one field, so `cluster:N` exempts a shuffled `region:N`, as before the fix.
+- An intact `category=` hides a shuffled `region=`, as it does within one space. Judging each field alone would reject every version
+  with one field that changes each night.
+- A right version whose `bucket=` is drawn anew is rejected; it passed before the fix. Its files are those of a shuffled field, so
+  the gate rejects both or neither. The changelog has the upgrade step.
+- Right versions with residual codes are rejected on 1 or 2 shards, as above.
+
+**Tests.** `test_recomputed_tag_field_leaves_the_other_fields_checked`. `test_shuffled_tag_field_is_rejected_beside_other_fields`,
+`test_redrawn_tag_field_is_accepted_in_a_new_space` and `test_residual_codes_are_accepted_on_two_shards` are expected failures.

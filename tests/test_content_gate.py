@@ -7,6 +7,7 @@ import lockstep
 import numpy as np
 import pytest
 from harness import make_catalog
+from harness.known_issues import check_guarantee, mark_known_issue
 from harness.upserts import build_upsert
 
 ITEM_COUNT = 6000
@@ -172,6 +173,67 @@ def test_recomputed_tag_field_leaves_the_other_fields_checked(store, start_clust
     build_version("v2", RETRAINED, ["cluster", "code", "tier"])
     cluster.run_command("rollout", "v1", "--accept-content-change")
     cluster.run_command("rollout", "v2", "--dry-run")
+
+
+def is_second_model_accepted(store, start_cluster, catalogs, fields):
+    """`fields` maps a tag prefix to its values in each of the two `catalogs`."""
+    for index, catalog in enumerate(catalogs):
+        tags = [[f"{name}{values[index][row]}" for name, values in fields.items()] for row in ROWS]
+        store.build_version(f"model-{index}", replace(catalog, tags=tags))
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "model-0")
+    result = cluster.run_command("rollout", "model-1", "--dry-run", expected_status=None)
+    assert result.returncode == 0 or "reassigned_tags is " in result.stderr, result.stderr
+    return result.returncode == 0
+
+
+CLUSTERS = [compute_model_fields(catalog.vectors)["cluster"] for catalog in (GOOD, RETRAINED)]
+SHUFFLED_VALUES = [ROWS % 5, np.random.default_rng(0).permutation(ROWS % 5)]
+
+
+@mark_known_issue("tags without a NAME= form one field, and the checked fields are judged together")
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"cluster:": CLUSTERS, "region:": SHUFFLED_VALUES},
+        {"cluster=": CLUSTERS, "region=": SHUFFLED_VALUES, "category=": [ROWS % 7] * 2},
+    ],
+)
+def test_shuffled_tag_field_is_rejected_beside_other_fields(store, start_cluster, fields):
+    is_accepted = is_second_model_accepted(store, start_cluster, (GOOD, RETRAINED), fields)
+    check_guarantee(not is_accepted, "shuffled tags pass the gate")
+
+
+@mark_known_issue("a shuffled field gives the same version")
+def test_redrawn_tag_field_is_accepted_in_a_new_space(store, start_cluster):
+    fields = {"cluster=": CLUSTERS, "bucket=": SHUFFLED_VALUES}
+    is_accepted = is_second_model_accepted(store, start_cluster, (GOOD, RETRAINED), fields)
+    check_guarantee(is_accepted, "the gate rejects a right version")
+
+
+def compute_residual_codes(vectors):
+    """Returns three levels of residual k-means codes, with 32 centroids each."""
+    levels = []
+    for _ in range(3):
+        codes = ROWS % 32
+        for _ in range(5):
+            centroids = np.array([vectors[codes == code].mean(axis=0) for code in np.unique(codes)])
+            codes = np.argmin((centroids**2).sum(axis=1) - 2 * vectors @ centroids.T, axis=1)
+        vectors = vectors - centroids[codes]
+        levels.append(codes)
+    return levels
+
+
+@mark_known_issue("the sample of 2 shards does not show that the codes follow the vectors")
+def test_residual_codes_are_accepted_on_two_shards(store, start_cluster):
+    catalogs = [
+        replace(make_catalog(ITEM_COUNT, 64, shard_count=2, seed=seed), ids=GOOD.ids, space=space)
+        for seed, space in enumerate(["model-a", "model-b"])
+    ]
+    levels = zip(*(compute_residual_codes(catalog.vectors) for catalog in catalogs), strict=True)
+    fields = {f"code{level}=": codes for level, codes in enumerate(levels)}
+    is_accepted = is_second_model_accepted(store, start_cluster, catalogs, fields)
+    check_guarantee(is_accepted, "the gate rejects a right version")
 
 
 def test_catalog_with_clusters_and_spread_norms(store, start_cluster):

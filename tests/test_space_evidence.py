@@ -211,6 +211,100 @@ def test_parts_of_topics_that_move_to_new_topics_are_accepted(store):
     check_guarantee(result.returncode == 0, result.stderr)
 
 
+def draw_items(random, centers, noise):
+    return (centers + noise * random.standard_normal(centers.shape)).astype("f4")
+
+
+def build_base(store, vectors, shard_count=4):
+    """Returns the catalog of the version "base"."""
+    catalog = replace(make_catalog(len(vectors), 1, shard_count=shard_count), vectors=vectors)
+    store.build_version("base", catalog)
+    return catalog
+
+
+@pytest.mark.parametrize(("topic_count", "isolated_share"), [(10, 0.15), (3, 0.15), (3, 0.3)])
+def test_another_model_is_refused_despite_items_without_a_topic(store, topic_count, isolated_share):
+    random = np.random.default_rng(0)
+    latent = np.repeat(random.standard_normal((10, DIMENSION)), 400, axis=0)
+    first, second = (draw_items(random, latent, 0.5) for _ in range(2))
+    is_isolated = random.random(len(latent)) < isolated_share
+    for vectors in (first, second):
+        vectors[is_isolated] = random.standard_normal((is_isolated.sum(), DIMENSION))
+    catalog = build_base(store, first)
+    rows = np.arange(0, 400 * topic_count, 5)
+    flags = {"space": catalog.space, "ids": catalog.ids[rows], "vectors": second[rows] @ ROTATION}
+    assert "is in another space" in run_upsert(store, "other", "base", 1, **flags).stderr
+
+
+def replace_placeholders(store, placeholder_noise):
+    """Returns the result of an upsert that gives half of 4 x 100 items an existing topic."""
+    random = np.random.default_rng(0)
+    centers = random.standard_normal((50, DIMENSION))
+    vectors = draw_items(random, random.choice(centers, 4000), 1.3)
+    placeholders = np.repeat(random.standard_normal((4, DIMENSION)), 100, axis=0)
+    vectors[:400] = draw_items(random, placeholders, placeholder_noise)
+    catalog = build_base(store, vectors)
+    flags = {"space": catalog.space, "ids": catalog.ids[:400:2]}
+    flags["vectors"] = draw_items(random, np.repeat(centers[:4], 50, axis=0), 1.3)
+    return run_upsert(store, "edit", "base", None, **flags)
+
+
+def test_replacement_of_some_placeholders_is_accepted(store):
+    result = replace_placeholders(store, 0)
+    assert result.returncode == 0, result.stderr
+
+
+@mark_known_issue("the new neighbours are compared with the much closer old ones")
+def test_move_from_near_duplicates_to_wide_topics_is_accepted(store):
+    result = replace_placeholders(store, 0.1)
+    assert result.returncode == 0 or "is in another space" in result.stderr
+    check_guarantee(result.returncode == 0, result.stderr)
+
+
+def test_move_to_topics_outside_the_fingerprints_is_accepted(store):
+    random = np.random.default_rng(0)
+    large_topics, small_topics = random.standard_normal((2, 20, DIMENSION))
+    latent = np.concatenate([np.repeat(large_topics, 2000, axis=0), np.tile(small_topics, (3, 1))])
+    catalog = build_base(store, draw_items(random, latent, 0.5), shard_count=2)
+    flags = {"space": catalog.space, "ids": catalog.ids[:8000:80]}
+    vectors = draw_items(random, np.repeat(small_topics[:4], 25, axis=0), 0.5)
+    run_upsert(store, "edit", "base", vectors=vectors, **flags)
+    # The scan of all rows also reads deltas, of which some only delete.
+    run_upsert(store, "deleted", "edit", delete_ids=catalog.ids[1:2], max_merged_shards=0)
+    flags = {"space": catalog.space, "ids": catalog.ids[8000:16000:80]}
+    result = run_upsert(store, "other", "deleted", 1, vectors=vectors @ ROTATION, **flags)
+    assert "is in another space" in result.stderr
+
+
+@mark_known_issue("only the shards of the replaced rows show whether most topics are displaced")
+def test_move_to_the_topics_of_other_shards_is_accepted(store):
+    random = np.random.default_rng(0)
+    latent = np.repeat(random.standard_normal((6, DIMENSION)), 200, axis=0)
+    catalog = make_catalog(len(latent), 1, shard_count=6)
+    # Each shard has one topic, as a cell may.
+    shards = np.arange(len(latent), dtype=np.uint32) // 200
+    catalog = replace(catalog, vectors=draw_items(random, latent, 0.5), shards=shards)
+    store.build_version("base", catalog)
+    flags = {"space": catalog.space, "ids": catalog.ids[:600:5]}
+    vectors = draw_items(random, latent[600::5], 0.5)
+    result = run_upsert(store, "edit", "base", None, vectors=vectors, **flags)
+    assert result.returncode == 0 or "is in another space" in result.stderr
+    check_guarantee(result.returncode == 0, result.stderr)
+
+
+@mark_known_issue("a few dominant axes hide the similarities that the two models share")
+def test_upsert_from_a_model_with_decaying_variances_is_refused(store):
+    random = np.random.default_rng(0)
+    latent = random.choice(random.standard_normal((40, DIMENSION)), 2000)
+    deviations = np.arange(1, DIMENSION + 1, dtype="f4") ** -0.5
+    catalog = build_base(store, draw_items(random, latent, 0.3) * deviations)
+    vectors = draw_items(random, latent[:800], 0.3) @ ROTATION * deviations
+    flags = {"space": catalog.space, "ids": catalog.ids[:800], "vectors": vectors}
+    result = run_upsert(store, "other", "base", None, **flags)
+    check_guarantee(result.returncode != 0, "the version mixes two models")
+    assert "is in another space" in result.stderr
+
+
 def test_edit_of_some_variants_of_a_few_products_is_accepted(store):
     random = np.random.default_rng(0)
     topics = np.repeat(random.standard_normal((20, 1, DIMENSION)), 5, axis=0)

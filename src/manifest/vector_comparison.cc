@@ -39,9 +39,14 @@ constexpr double kMinSlopeSignificance = 3;
 // Their 6 cosines estimate the standard error.
 constexpr size_t kMinWeakContrastCount = 4;
 constexpr float kInfinity = std::numeric_limits<float>::infinity();
-// The share of the changed items whose cosine distance to the nearest unchanged item grows by the
-// ratio, which is above the variation between items that had no close one.
+// Of the changed items and of the unchanged ones, those that are farther from the nearest item of
+// the other kind than before. An edit affects few of the unchanged ones, which gives about a half.
 constexpr double kMinDisplacedShare = 0.9;
+constexpr double kMinUnchangedDisplacedShare = 0.8;
+// A duplicate, such as a common placeholder, does not show that an item has a topic.
+constexpr float kMinDuplicateCosine = 0.999F;
+// The growth of the cosine distance to the nearest unchanged item that NeighbourComparison counts.
+// It is above the variation between items that had no close one.
 constexpr float kMinNeighbourDistanceRatio = 1.1F;
 // Of that cosine above chance, what remains for another model.
 constexpr float kMaxRemainingSimilarityShare = 0.4F;
@@ -285,6 +290,34 @@ double ComputeMinSimilarityCorrelation(size_t pair_count) {
   return 1 - std::pow(1 - kMinSimilarityCorrelation, exponent);
 }
 
+// Returns the directions of a random subset of `vectors`, one per column.
+Eigen::MatrixXf SampleNeighbours(const VectorsById& vectors) {
+  std::vector<VectorPair> items;
+  for (const auto& [id, vector] : vectors) items.push_back({.reference = vector, .id = id});
+  SortPairs(items);
+  items.resize(std::min(items.size(), kMaxNeighbourCount));
+  return NormalizeVectors(items, &VectorPair::reference);
+}
+
+Eigen::Map<const Eigen::MatrixXf> MapColumns(std::span<const float> values, size_t dimension) {
+  return {values.data(), static_cast<Eigen::Index>(dimension),
+          static_cast<Eigen::Index>(values.size() / dimension)};
+}
+
+std::vector<float> FlattenMatrix(const Eigen::MatrixXf& matrix) {
+  return {matrix.data(), matrix.data() + matrix.size()};
+}
+
+// Returns the unit vectors from `mean` to the directions of the columns of `vectors`.
+Eigen::MatrixXf SubtractMeanDirection(Eigen::MatrixXf vectors, std::span<const float> mean) {
+  for (auto column : vectors.colwise()) {
+    column.stableNormalize();
+    column -= MapColumns(mean, mean.size());
+    column.normalize();
+  }
+  return vectors;
+}
+
 // Returns the rank of the norm of each of `ids`, which outliers cannot dominate.
 Eigen::MatrixXf RankNorms(const VectorsById& vectors, std::span<const uint64_t> ids) {
   std::vector<double> norms;
@@ -401,28 +434,63 @@ bool KeepsOnlySimilarities(std::span<const VectorPair> pairs) {
 bool LeaveTheirNeighbours(std::span<const VectorPair> pairs, const VectorsById& unchanged) {
   if (unchanged.empty()) return false;
   pairs = pairs.first(std::min(pairs.size(), kMaxRotationPairCount));
-  std::vector<VectorPair> others;
-  for (const auto& [id, vector] : unchanged) others.push_back({.reference = vector, .id = id});
-  SortPairs(others);
-  others.resize(std::min(others.size(), kMaxNeighbourCount));
-  const Eigen::VectorXf mean = NormalizeVectors(others, &VectorPair::reference).rowwise().mean();
-  const auto center = [&](Eigen::MatrixXf directions) {
-    directions.colwise() -= mean;
-    for (auto column : directions.colwise()) column.normalize();
-    return directions;
-  };
-  const Eigen::MatrixXf reference = center(NormalizeVectors(pairs, &VectorPair::reference));
-  const Eigen::MatrixXf candidate = center(NormalizeVectors(pairs, &VectorPair::candidate));
-  // An edit within a topic keeps the direction of that topic.
-  if (Correlate(reference, candidate) >= kMaxCoordinateCorrelation) return false;
-  const Eigen::MatrixXf neighbours = center(NormalizeVectors(others, &VectorPair::reference));
-  const Eigen::ArrayXf before = (neighbours.transpose() * reference).colwise().maxCoeff();
-  const Eigen::MatrixXf cosines = neighbours.transpose() * candidate;
-  const Eigen::ArrayXf after = cosines.colwise().maxCoeff();
-  // The negated candidates are unrelated to the catalog, but in the same subspace.
-  const float chance = -cosines.colwise().minCoeff().mean();
-  return (1 - after > kMinNeighbourDistanceRatio * (1 - before)).cast<double>().mean() >=
+  const Eigen::MatrixXf neighbours = SampleNeighbours(unchanged);
+  const Eigen::ArrayXXf before =
+      neighbours.transpose() * NormalizeVectors(pairs, &VectorPair::reference);
+  const Eigen::ArrayXXf after =
+      neighbours.transpose() * NormalizeVectors(pairs, &VectorPair::candidate);
+  return (after.colwise().maxCoeff() < before.colwise().maxCoeff()).cast<double>().mean() >=
              kMinDisplacedShare &&
+         (after.rowwise().maxCoeff() < before.rowwise().maxCoeff()).cast<double>().mean() >=
+             kMinUnchangedDisplacedShare;
+}
+
+NeighbourComparison::NeighbourComparison(std::span<const VectorPair> pairs,
+                                         const VectorsById& unchanged) {
+  pairs = pairs.first(std::min(pairs.size(), kMaxRotationPairCount));
+  const Eigen::MatrixXf neighbours = SampleNeighbours(unchanged);
+  mean_ = FlattenMatrix(neighbours.rowwise().mean());
+  reference_ =
+      FlattenMatrix(SubtractMeanDirection(NormalizeVectors(pairs, &VectorPair::reference), mean_));
+  candidate_ =
+      FlattenMatrix(SubtractMeanDirection(NormalizeVectors(pairs, &VectorPair::candidate), mean_));
+  max_cosines_.assign(3 * pairs.size(), -1);
+  AddNeighbours(FlattenMatrix(neighbours));
+}
+
+void NeighbourComparison::AddNeighbours(std::span<const float> vectors) {
+  if (vectors.empty()) return;
+  const Eigen::MatrixXf neighbours =
+      SubtractMeanDirection(MapColumns(vectors, mean_.size()), mean_);
+  const Eigen::ArrayXXf before = neighbours.transpose() * MapColumns(reference_, mean_.size());
+  const Eigen::ArrayXXf after = neighbours.transpose() * MapColumns(candidate_, mean_.size());
+  Eigen::ArrayXXf cosines(3, before.cols());
+  cosines.row(0) = (before < kMinDuplicateCosine).select(before, -1).colwise().maxCoeff();
+  cosines.row(1) = after.colwise().maxCoeff();
+  cosines.row(2) = -after.colwise().minCoeff();
+  const std::scoped_lock lock(mutex_);
+  Eigen::Map<Eigen::ArrayXXf> max_cosines(max_cosines_.data(), 3, cosines.cols());
+  max_cosines = max_cosines.max(cosines);
+}
+
+bool NeighbourComparison::ArePairsDisplaced() const {
+  // An edit within a topic keeps the direction of that topic.
+  if (Correlate(MapColumns(reference_, mean_.size()), MapColumns(candidate_, mean_.size())) >=
+      kMaxCoordinateCorrelation) {
+    return false;
+  }
+  const auto max_cosines = MapColumns(max_cosines_, 3);
+  const Eigen::ArrayXf before = max_cosines.row(0);
+  const Eigen::ArrayXf after = max_cosines.row(1);
+  // The negated candidates are unrelated to the catalog, but in the same subspace.
+  const float chance = max_cosines.row(2).mean();
+  const Eigen::ArrayXf min_distances = kMinNeighbourDistanceRatio * (1 - before);
+  // An item without a topic has no neighbour to leave. Up to half of the pairs may be such items.
+  const Eigen::Index isolated_count =
+      (1 - after <= min_distances && 1 - chance <= min_distances).count();
+  const Eigen::Index judged_count =
+      before.size() - (2 * isolated_count < before.size() ? isolated_count : 0);
+  return ComputeShare((1 - after > min_distances).count(), judged_count) >= kMinDisplacedShare &&
          after.mean() - chance < kMaxRemainingSimilarityShare * (before.mean() - chance);
 }
 

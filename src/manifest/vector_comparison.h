@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstddef>
+#include <mutex>
 #include <optional>
 #include <span>
 #include <string>
@@ -16,7 +17,7 @@ namespace lockstep::manifest {
 
 // The fewest pairs that IsFromAnotherModel judges.
 inline constexpr size_t kMinRotationPairCount = kMinPairCount;
-// The most unchanged items that LeaveTheirNeighbours compares.
+// The most unchanged items of a sample that are compared with the changed ones.
 inline constexpr size_t kMaxNeighbourCount = 4096;
 
 // Returns whether a pair of one space keeps its direction while its norm changes over 4 times.
@@ -42,9 +43,31 @@ size_t CountPairsFromAnotherModel(std::span<const VectorPair> pairs, bool normal
 // products with their variants.
 bool KeepsOnlySimilarities(std::span<const VectorPair> pairs);
 
-// Distinguishes those two, and requires KeepsOnlySimilarities. Another model moves `pairs` from the
-// `unchanged` items of their topics to directions without any item.
+// Distinguishes those two, and requires KeepsOnlySimilarities. Another model takes nearly all
+// `pairs` away from most of the `unchanged` items, which an edit does not.
 bool LeaveTheirNeighbours(std::span<const VectorPair> pairs, const VectorsById& unchanged);
+
+// The same for pairs of only some topics, which another model moves from the unchanged items of
+// those topics to directions without any item.
+class NeighbourComparison {
+ public:
+  // Starts with the neighbours in `unchanged`, a sample that is not empty.
+  NeighbourComparison(std::span<const VectorPair> pairs, const VectorsById& unchanged);
+
+  // `vectors` has the rows of further unchanged items, and may repeat earlier ones. Thread-safe.
+  void AddNeighbours(std::span<const float> vectors);
+  // Not concurrent with AddNeighbours.
+  bool ArePairsDisplaced() const;
+
+ private:
+  // The mean direction of the sample, and the directions of the pairs from it.
+  std::vector<float> mean_;
+  std::vector<float> reference_;
+  std::vector<float> candidate_;
+  std::mutex mutex_;
+  // By pair, the highest cosine of a neighbour to its reference, candidate and negated candidate.
+  std::vector<float> max_cosines_;
+};
 
 // Returns whether the vectors of items with the same frequent tag are more alike than chance
 // explains, as they are if a model assigns the tags.

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "absl/container/flat_hash_set.h"
 #include "builder/shard_builder.h"
 #include "builder/upsert/change_set.h"
 #include "builder/upsert/outlier_ids.h"
@@ -134,6 +135,51 @@ absl::Status AddUnchangedShards(store::Store& store, const internal::Manifest& b
   return absl::OkStatus();
 }
 
+// Adds the stored rows of `shard` that `written_ids` lacks. Dead rows are in the base's space too.
+absl::Status AddShardNeighbours(store::Store& store, const internal::SegmentReference& shard,
+                                const absl::flat_hash_set<uint64_t>& written_ids,
+                                manifest::NeighbourComparison& comparison) {
+  constexpr size_t kBatchRowCount = 1024;
+  manifest::StoredShard stored(store, shard);
+  for (size_t layer = 0; layer < stored.GetLayerCount(); ++layer) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const manifest::ShardLayer loaded, stored.LoadLayer(layer));
+    if (loaded.segment == nullptr) continue;
+    const std::span<const uint64_t> ids = loaded.segment->GetIds();
+    const size_t batch_count = (ids.size() + kBatchRowCount - 1) / kBatchRowCount;
+    LOCKSTEP_RETURN_IF_ERROR(RunInParallel(batch_count, [&](size_t batch) {
+      std::vector<float> vectors;
+      const size_t end_row = std::min(ids.size(), (batch + 1) * kBatchRowCount);
+      for (size_t row = batch * kBatchRowCount; row < end_row; ++row) {
+        if (written_ids.contains(ids[row])) continue;
+        const std::vector<float> vector = loaded.segment->GetVector(row);
+        vectors.insert(vectors.end(), vector.begin(), vector.end());
+      }
+      comparison.AddNeighbours(vectors);
+      return absl::OkStatus();
+    }));
+  }
+  return absl::OkStatus();
+}
+
+// Returns whether `pairs` move from their topics to directions without any item of `base`.
+absl::StatusOr<bool> ArePairsDisplaced(store::Store& store, const internal::Manifest& base,
+                                       const ChangeSet& changes,
+                                       std::span<const manifest::VectorPair> pairs,
+                                       manifest::VectorsById unchanged) {
+  LOCKSTEP_RETURN_IF_ERROR(AddUnchangedShards(store, base, changes, unchanged));
+  if (unchanged.empty()) return false;
+  manifest::NeighbourComparison comparison(pairs, unchanged);
+  if (!comparison.ArePairsDisplaced()) return false;
+  // The sample lacks most small topics, so a refusal needs all rows.
+  const absl::flat_hash_set<uint64_t> written_ids(changes.input.ids.begin(),
+                                                  changes.input.ids.end());
+  for (const internal::SegmentReference& shard : base.segments()) {
+    const absl::Status status = AddShardNeighbours(store, shard, written_ids, comparison);
+    if (!absl::IsDataLoss(status)) LOCKSTEP_RETURN_IF_ERROR(status);
+  }
+  return comparison.ArePairsDisplaced();
+}
+
 absl::Status CheckSpace(store::Store& store, const internal::Manifest& base,
                         const ChangeSet& changes) {
   if (changes.input.vectors == nullptr) return absl::OkStatus();
@@ -142,8 +188,14 @@ absl::Status CheckSpace(store::Store& store, const internal::Manifest& base,
   size_t pair_count = manifest::CountPairsFromAnotherModel(
       pairs, /*normalize=*/manifest::GetSchema(base).metric == index::Metric::kCosine);
   if (pair_count == 0 && manifest::KeepsOnlySimilarities(pairs)) {
-    LOCKSTEP_RETURN_IF_ERROR(AddUnchangedShards(store, base, changes, unchanged));
-    if (manifest::LeaveTheirNeighbours(pairs, unchanged)) pair_count = pairs.size();
+    if (manifest::LeaveTheirNeighbours(pairs, unchanged)) {
+      pair_count = pairs.size();
+    } else {
+      LOCKSTEP_ASSIGN_OR_RETURN(
+          const bool is_displaced,
+          ArePairsDisplaced(store, base, changes, pairs, std::move(unchanged)));
+      if (is_displaced) pair_count = pairs.size();
+    }
   }
   if (pair_count == 0) return absl::OkStatus();
   return absl::FailedPreconditionError(fmt::format(
