@@ -105,7 +105,7 @@ class CommandHeader(google.protobuf.message.Message):
 
     expected_epoch: builtins.int
     """If set, the command fails with ABORTED in another epoch. A full rollout tolerates upserts, unless
-    it has discard_upserts.
+    it has discard_upserts. A rollout of the active version tolerates any earlier epoch.
     """
 
     def __init__(self,
