@@ -6,7 +6,7 @@
 namespace lockstep::router {
 namespace {
 
-using namespace std::chrono_literals;
+using namespace std::literals;
 using absl::StatusCode;
 using internal::SubQuery;
 using internal::SubReply;
@@ -128,6 +128,33 @@ TEST_F(QueryRunnerTest, AsksAgainIfABlockedHitMayHaveDisplacedItsGroup) {
   request.mutable_group_limit()->set_attribute("seller");
   request.mutable_group_limit()->set_max_count(1);
   EXPECT_EQ(ListIds(cluster_.RunSearch(request).value()), cluster_.SearchByBruteForce("v1", 100));
+}
+
+TEST_F(QueryRunnerTest, ListsAShardThatAnswersOnlyTheFirstPassAndKeepsItsHit) {
+  internal::AttributeSchema& attribute =
+      *cluster_.table.mutable_active()->mutable_columns()->add_attributes();
+  attribute.set_name("seller");
+  attribute.set_type("string");
+  for (index::Hit& item : cluster_.items["v1"][5]) item.score += 1000;
+  cluster_.PublishTable();
+  EditAllReplies([](const SubQuery& query, SubReply& reply) {
+    const bool is_first_pass = query.attribute_query().full_groups().empty();
+    // The first pass has only hits of group "a", and the second only hits without a group.
+    for (int i = 0; i < reply.ids_size(); ++i)
+      reply.mutable_hit_values()->append(is_first_pass ? "\1\0a"sv : "\0\0"sv);
+    if (is_first_pass || std::ranges::count(query.shards(), 5) == 0) return;
+    reply.set_code(internal::SUB_REPLY_CODE_NOT_RESIDENT);
+    reply.add_absent_shards(5);
+  });
+  v1::SearchRequest request = MakeRequest(10);
+  request.set_allow_partial(true);
+  request.mutable_group_limit()->set_attribute("seller");
+  request.mutable_group_limit()->set_max_count(1);
+  const v1::SearchResponse response = cluster_.RunSearch(request).value();
+  EXPECT_THAT(response.missing_shards(), ::testing::ElementsAre(5));
+  std::vector<uint64_t> expected_ids = cluster_.SearchByBruteForce("v1", 9, {5});
+  expected_ids.insert(expected_ids.begin(), cluster_.SearchByBruteForce("v1", 1)[0]);
+  EXPECT_EQ(ListIds(response), expected_ids);
 }
 
 TEST_F(QueryRunnerTest, NeverMergesAReplyThatFailsACheck) {
