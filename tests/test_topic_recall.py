@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from harness import measure_recall
+from harness import measure_recall, run_lockstep
 from harness.catalog import Catalog
 from harness.known_issues import check_guarantee, mark_known_issue
 from harness.upserts import build_upsert
@@ -151,6 +151,27 @@ def test_large_refresh_of_product_variants_has_few_outliers(measure_refresh_cost
 def test_small_refresh_of_product_variants_has_few_outliers(measure_refresh_cost):
     row_count = measure_refresh_cost(2000)
     check_guarantee(row_count < 600, f"a query scans {row_count:.0f} more rows, expected under 600")
+
+
+@mark_known_issue("B4: the calibration sample of cells assigns stored outliers to ordinary lists")
+def test_refresh_of_cells_after_an_upsert_of_zero_vectors_keeps_its_cost(store, tmp_path):
+    flags = ["--distribution=trained", "--items=61000", f"--dimension={DIMENSION}", "--seed=102"]
+    run_lockstep("generate", f"--output={tmp_path}", *flags)
+    catalog = make_topic_catalog(np.load(tmp_path / "vectors.npy"))
+    catalog.vectors[60_000:60_300] = 0
+    queries = np.load(tmp_path / "calibration_queries.npy")[:1000]
+    base_rows = catalog.select_rows(np.arange(60_000))
+    base = store.run_build("base", base_rows, queries, sharding="cells", shards=16, **IVF_FLAGS)
+    added_rows = catalog.select_rows(np.arange(60_000, 61_000))
+    store.run_build("upsert", added_rows, base="base", upsert=True)
+    refresh = store.run_build(
+        "refresh", catalog, expected_status=None, base="upsert", refresh_shards="0-15"
+    )
+    base_percent, percent = (
+        float(re.search(r"a query scans (\S+)%", result.stderr)[1]) for result in (base, refresh)
+    )
+    check_guarantee(percent < 1.5 * base_percent, f"{percent}% scanned, {base_percent}% before")
+    assert refresh.returncode == 0, refresh.stderr
 
 
 def test_rows_with_large_norms_do_not_multiply_the_cost(store):
