@@ -14,6 +14,9 @@ from harness.upserts import build_upsert, run_upsert
 REQUESTS_PER_KIND = 100
 EXCLUDED_ID_COUNT = 20
 SELLER_BIT_COUNT = 9
+# "in stock" is random in each space, and "north" follows one coordinate. From this dimension on,
+# the content gate's sample may not show that the tags follow the vectors.
+WEAK_TAG_DIMENSION = 64
 ATTRIBUTE_NAMES = ["price", "seller"]
 CONDITIONS_BY_KIND = {
     "plain": {},

@@ -13,7 +13,7 @@ from random import Random
 from harness import wait_until
 from harness.binary import BINARY
 
-from faults.catalog_fields import REQUEST_KINDS
+from faults.catalog_fields import REQUEST_KINDS, WEAK_TAG_DIMENSION
 from faults.dataset import Dataset, DatasetOptions
 from faults.deployment import Deployment
 from faults.injection import ACTIONS, TARGETS, back_up_disks
@@ -99,7 +99,11 @@ class ScenarioRun:
         )
         self._has_attributes = dataset.options.has_attributes
         self._operator = Operator(
-            self._recorder, dataset.blocklist_candidates, Random(seed), self._has_attributes
+            self._recorder,
+            dataset.blocklist_candidates,
+            Random(seed),
+            self._has_attributes,
+            has_weak_tags=self._has_attributes and dataset.options.dimension >= WEAK_TAG_DIMENSION,
         )
 
     def run_episodes(self, episodes):

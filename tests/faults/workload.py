@@ -4,6 +4,7 @@ A change is a generator that yields the name of each phase before it begins, so 
 time a fault. It starts and ends with one resident version.
 """
 
+import re
 import time
 
 SPACES = ["a", "b"]
@@ -35,6 +36,8 @@ PHASES_BY_CHANGE = {
 BUSY_EXIT_STATUS = 75
 # check_refusals decides whether a lost node justifies this refusal.
 SHORTFALL_MESSAGE = "does not fit in index memory"
+# Matches only if no other check of the content gate has failed.
+REASSIGNED_TAGS_PATTERN = re.compile(r"active version: reassigned_tags is [^()]*\([^()]*\); check")
 MAX_ATTEMPT_COUNT = 200
 MAX_BUSY_COUNT = 100
 RETENTION_S = 0.5
@@ -47,13 +50,16 @@ class CommandError(Exception):
 class Operator:
     """Tags each command's event with what the checks expect of it."""
 
-    def __init__(self, recorder, blocklist_candidates, random, has_attributes):
+    def __init__(self, recorder, blocklist_candidates, random, has_attributes, has_weak_tags):
         self._recorder = recorder
         self._candidates = blocklist_candidates
         self._random = random
         self._has_attributes = has_attributes
+        self._has_weak_tags = has_weak_tags
         self._blocked_ids = set()
         self._active_version = None
+        self._has_activated_upsert = False
+        # The spaces whose upserts were active when another space replaced them.
         self._upserted_spaces = set()
         self._rollback_target = None
 
@@ -150,7 +156,7 @@ class Operator:
         self._run_steps(self._retire())
 
     def _apply_abort(self):
-        self._run_command("rollout", self._get_other_space_version(), "--hold")
+        self._run_rollout(self._get_other_space_version(), "--hold")
         yield "staged"
         self._toggle_blocked_ids()
         yield "retiring"
@@ -175,8 +181,8 @@ class Operator:
 
     def _roll_out_corrupt_version(self):
         # A rejection for lost upserts would precede the read of the corrupt segment.
-        flags = ["--discard-upserts"] if self._upserted_spaces else []
-        self._run_command("rollout", CORRUPT_VERSION, *flags, expected_error="checksum")
+        flags = ["--discard-upserts"] if self._has_activated_upsert else []
+        self._run_rollout(CORRUPT_VERSION, *flags, expected_error="checksum")
 
     def _roll_out(self, version):
         # Only the queries of its own clients keep the previous space resident.
@@ -185,11 +191,22 @@ class Operator:
         flags = ["--hold", f"--retain={retention}"]
         if version.endswith(("1", "2")) and self._may_lose_upserts(version[0]):
             flags.append("--discard-upserts")
-        self._run_command("rollout", version, *flags)
+        self._run_rollout(version, *flags)
         yield "staged"
         self._toggle_blocked_ids()
         yield "activating"
         self._activate(version, "activate", version)
+
+    def _run_rollout(self, version, *flags, **expectations):
+        """Overrides the content gate only if it refuses the weak tags of another space."""
+        try:
+            self._run_command("rollout", version, *flags, **expectations)
+        except CommandError as error:
+            space = SPACES[0] if version == CORRUPT_VERSION else version[0]
+            may_refuse_tags = self._has_weak_tags and space != self._active_version[0]
+            if not (may_refuse_tags and REASSIGNED_TAGS_PATTERN.search(str(error))):
+                raise
+            self._run_command("rollout", version, *flags, "--accept-content-change", **expectations)
 
     def _may_lose_upserts(self, space):
         """Returns whether a full version or a refresh can lack a change of the active version.
@@ -200,7 +217,7 @@ class Operator:
         if space != self._active_version[0] and space in self._upserted_spaces:
             return True
         is_first_version = self._active_version.endswith("1")
-        return bool(self._upserted_spaces) and (self._has_attributes or not is_first_version)
+        return self._has_activated_upsert and (self._has_attributes or not is_first_version)
 
     def _retire(self):
         yield "retained"
@@ -214,9 +231,11 @@ class Operator:
 
     def _activate(self, version, *arguments):
         self._run_command(*arguments, activated_version=version)
-        self._rollback_target, self._active_version = self._active_version, version
-        if version.endswith(("3", "4", "7")):
-            self._upserted_spaces.add(version[0])
+        replaced = self._active_version
+        self._rollback_target, self._active_version = replaced, version
+        self._has_activated_upsert |= version.endswith(("3", "4", "7"))
+        if replaced and replaced[0] != version[0] and not replaced.endswith(("1", "2")):
+            self._upserted_spaces.add(replaced[0])
 
     def _toggle_blocked_ids(self):
         ids = set(self._random.sample(self._candidates, 3))
