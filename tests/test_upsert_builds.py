@@ -19,6 +19,7 @@ from harness import (
     run_lockstep,
 )
 from harness.binary import BINARY
+from harness.known_issues import check_guarantee, mark_known_issue
 from harness.upserts import (
     apply_upsert,
     build_upsert,
@@ -240,6 +241,28 @@ def test_upsert_is_reproducible_and_writes_bytes_in_proportion_to_the_change(sto
     for _ in range(2):
         build_upsert(store, "v2", base, *draw_changes(base.catalog, 0, 2000))
     assert sum(path.stat().st_size for path in store.path.glob("blobs/*")) < 1.03 * full_bytes
+
+
+@pytest.mark.parametrize(
+    "shard_row_count",
+    [
+        pytest.param(250, marks=mark_known_issue("merging ignores the fixed size of a delta")),
+        4000,
+    ],
+)
+def test_deltas_leave_memory_for_a_full_rollout(store, shard_row_count):
+    """At 1.4 times the memory, a full rollout fits beside deltas of up to 10%."""
+    item_count = 8 * shard_row_count
+    version = store.build_version("v0", make_catalog(item_count, shard_count=8))
+    for step in range(1, 7):
+        changes = draw_changes(version.catalog, step, item_count // 50)
+        version = build_upsert(store, f"v{step}", version, *changes)
+        manifest = read_manifest(store, version.name)
+        base_bytes = sum(int(segment["blob"]["size_bytes"]) for segment in manifest["segments"])
+        delta_bytes = sum(
+            int(delta["blob"]["size_bytes"]) for deltas in list_deltas(manifest) for delta in deltas
+        )
+        check_guarantee(delta_bytes <= 0.1 * base_bytes, f"{delta_bytes=} and {base_bytes=}")
 
 
 def test_bad_input_is_refused_and_publishes_nothing(store):
