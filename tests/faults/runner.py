@@ -6,12 +6,14 @@ import math
 import re
 import shutil
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict
 from random import Random
 
 from harness import wait_until
 from harness.binary import BINARY
+from harness.upserts import list_deltas
 
 from faults.catalog_fields import REQUEST_KINDS, WEAK_TAG_DIMENSION
 from faults.dataset import Dataset, DatasetOptions
@@ -29,6 +31,8 @@ RECONNECTION_TIMEOUT_S = 3
 MAX_PART_INTERVAL_S = 3
 # From the healing of a fault to the injection of its successor.
 MAX_SUCCESSION_INTERVAL_S = 0.3
+# The most replicas of a shard of cells, over --replicas.
+MAX_REPLICA_FACTOR = 4
 # Shorter than the default, so that a fault of LONG_DURATION_S outlasts it.
 IDLE_PERIOD = "3s"
 # The kinds are drawn at random, so this gives each of them MIN_ANSWER_COUNT with a wide margin.
@@ -85,6 +89,26 @@ def list_cluster_warnings(status):
     return [message for message in status["warnings"] if message not in request_messages]
 
 
+def has_exact_replica_count(status):
+    return (
+        status["active"]["min_serving_replica_count"] == status["replicas"]
+        and sum(node["index_bytes"] for node in status["nodes"])
+        == status["replicas"] * status["active"]["index_bytes"]
+    )
+
+
+def read_shard_bytes(store_directory, version):
+    """Returns the index bytes of each shard, with its deltas."""
+    manifest = json.loads((store_directory / "versions" / f"{version}.json").read_text())
+    return [
+        sum(
+            int(layer["blob"]["size_bytes"]) + int(layer.get("merged_size_bytes", 0))
+            for layer in [segment, *deltas]
+        )
+        for segment, deltas in zip(manifest["segments"], list_deltas(manifest), strict=True)
+    ]
+
+
 class ScenarioRun:
     def __init__(self, scenario, seed, directory, deployment, dataset):
         self._scenario = scenario
@@ -98,6 +122,7 @@ class ScenarioRun:
             {router.name: router.grpc_address for router in deployment.routers},
         )
         self._has_attributes = dataset.options.has_attributes
+        self._has_cell_shards = dataset.options.has_cell_shards
         self._operator = Operator(
             self._recorder,
             dataset.blocklist_candidates,
@@ -230,7 +255,21 @@ class ScenarioRun:
         return (
             self._has_every_member(status)
             and not (status["previous"] or status["next"])
-            and status["active"]["min_serving_replica_count"] == status["replicas"]
+            and (has_exact_replica_count(status) or self._has_only_extra_replicas(status))
+        )
+
+    def _has_only_extra_replicas(self, status):
+        """Hot shards of cells get extra replicas, which can outlast the fault that caused them."""
+        active = status["active"]
+        if not self._has_cell_shards or active["min_serving_replica_count"] < status["replicas"]:
+            return False
+        shard_bytes = read_shard_bytes(self._directory / "store", active["version"])
+        replicas = [replica for node in status["nodes"] for replica in node["replicas"]]
+        counts = Counter(replica["shard"] for replica in replicas)
+        return (
+            {(item["version"], item["state"]) for item in replicas}
+            == {(active["version"], "serving")}
+            and max(counts.values()) <= MAX_REPLICA_FACTOR * status["replicas"]
             and sum(node["index_bytes"] for node in status["nodes"])
-            == status["replicas"] * status["active"]["index_bytes"]
+            == sum(count * shard_bytes[shard] for shard, count in counts.items())
         )

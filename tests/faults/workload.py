@@ -47,6 +47,10 @@ class CommandError(Exception):
     pass
 
 
+def is_upsert(version):
+    return not version.endswith(("1", "2"))
+
+
 class Operator:
     """Tags each command's event with what the checks expect of it."""
 
@@ -151,8 +155,13 @@ class Operator:
     def _apply_rollback_from_disk(self):
         if self._rollback_target is None:
             self._run_steps(self._apply_new_space())
+        flags = ["--from", self._active_version]
+        if is_upsert(self._active_version) and self._rollback_target[0] != self._active_version[0]:
+            # A rollback has restored the upserts that the target discarded.
+            self._run_command("rollback", *flags, expected_error="--discard-upserts")
+            flags += ["--past-upserts", "--discard-upserts"]
         yield "staging"
-        self._activate(self._rollback_target, "rollback", "--from", self._active_version)
+        self._activate(self._rollback_target, "rollback", *flags)
         self._run_steps(self._retire())
 
     def _apply_abort(self):
@@ -234,7 +243,7 @@ class Operator:
         replaced = self._active_version
         self._rollback_target, self._active_version = replaced, version
         self._has_activated_upsert |= version.endswith(("3", "4", "7"))
-        if replaced and replaced[0] != version[0] and not replaced.endswith(("1", "2")):
+        if replaced and replaced[0] != version[0] and is_upsert(replaced):
             self._upserted_spaces.add(replaced[0])
 
     def _toggle_blocked_ids(self):
