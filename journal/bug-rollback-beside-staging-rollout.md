@@ -12,5 +12,8 @@ held, which means that its command has succeeded.
 
 **Cost.** Such a rollback needs `--from`, which the refusal prints.
 
+**Not changed.** A tester of the commands showed that `rollback --past-upserts` proceeds beside a staging upsert, against the
+manual. A refusal would let frequent upserts block the emergency command, so the manual now states the exception.
+
 **Tests.** `OnlyANamedRollbackWithdrawsAnUpsertWhileAFullVersionStages` and
 `OnlyANamedRollbackWithdrawsAFullVersionWhileAnUpsertStages`.

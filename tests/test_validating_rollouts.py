@@ -4,7 +4,7 @@ import signal
 
 import pytest
 from harness import make_catalog, wait_until
-from harness.blocked_reads import BlockedFile
+from harness.blocked_reads import BlockedFile, get_manifest_blob_path
 from harness.known_issues import check_guarantee, mark_known_issue
 from harness.upserts import build_upsert
 from test_rollouts import get_segment_path
@@ -66,6 +66,25 @@ def test_abort_ends_a_validation(store, start_cluster):
         assert_rollback_is_refused(cluster)
     cluster.run_command("retire")
     cluster.run_command("rollout", "v3")
+
+
+def test_aborted_validation_of_an_upsert_is_no_full_rollout(store, start_cluster):
+    base = store.build_version("v1", make_catalog(seed=1))
+    for number in (1, 2):
+        build_upsert(
+            store, f"u{number}", base, base.catalog.select_rows([]), [base.catalog.ids[number]]
+        )
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1")
+    with BlockedFile(get_manifest_blob_path(store, "v1")):
+        rollout = cluster.start_command("rollout", "u1")
+        wait_until(lambda: cluster.get_status()["rollout"].get("upsert"), "the manifest of u1")
+        cluster.run_command("abort", "u1")
+    rollout.communicate(timeout=120)
+    assert cluster.get_status()["full_rollout"]["version"] == "v1"
+    cluster.run_command("rollout", "u2")
+    cluster.run_command("rollback")
+    assert cluster.get_status()["active"]["version"] == "v1"
 
 
 @pytest.mark.slow

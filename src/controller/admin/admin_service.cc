@@ -87,6 +87,7 @@ absl::StatusOr<v1::ClusterStatus> AdminService::DescribeStatus(bool omit_replica
     v1::Rollout& rollout = *status.mutable_rollout() = {};
     rollout.set_version(validations.front().request.version());
     rollout.set_phase(v1::ROLLOUT_PHASE_VALIDATING);
+    rollout.set_upsert(validations.front().is_upsert);
     rollout.set_waiting_for(
         status.has_previous() ? "validation, and the previous version to be idle" : "validation");
   }
@@ -427,8 +428,8 @@ absl::StatusOr<uint64_t> AdminService::AdmitRollout(const rpc::BlockingCall& cal
     set_is_upsert(rollout != nullptr && rollout->upsert());
     return *rollout_id;
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const Candidate candidate, ReadCandidate(request.version()));
-  set_is_upsert(candidate.version.upsert());
+  LOCKSTEP_ASSIGN_OR_RETURN(const Candidate candidate,
+                            ReadCandidate(request.version(), set_is_upsert));
   LOCKSTEP_RETURN_IF_ERROR(WaitForIdle(call, request, candidate));
   // From here on StartRollout compares the epoch, and tolerates upserts during the validation.
   v1::CommandHeader header = request.header();
@@ -456,13 +457,14 @@ absl::StatusOr<uint64_t> AdminService::AdmitRollout(const rpc::BlockingCall& cal
       });
 }
 
-absl::StatusOr<Candidate> AdminService::ReadCandidate(const std::string& version) {
+absl::StatusOr<Candidate> AdminService::ReadCandidate(
+    const std::string& version, const std::function<void(bool)>& set_is_upsert) {
   LOCKSTEP_RETURN_IF_ERROR(archive_.RecoverState());
   LOCKSTEP_RETURN_IF_ERROR(archive_.CheckOtherBlocklists());
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
   // Each call has its own thread, so the next validation may use another arena than this one.
   const absl::Cleanup release_buffers = [] { ReleaseFreeMemory(); };
-  return ValidateVersion(store_, *state->snapshot.table, version);
+  return ValidateVersion(store_, *state->snapshot.table, version, set_is_upsert);
 }
 
 // Succeeds after the timeout too; the command then reports that the version is in use.

@@ -102,7 +102,8 @@ class AdminService final {
                              v1::CommandResponse& response);
   // Sets `validation.is_upsert` once the version has been read.
   absl::StatusOr<uint64_t> AdmitRollout(const rpc::BlockingCall& call, Validation& validation);
-  absl::StatusOr<Candidate> ReadCandidate(const std::string& version);
+  absl::StatusOr<Candidate> ReadCandidate(const std::string& version,
+                                          const std::function<void(bool)>& set_is_upsert = nullptr);
   absl::Status WaitForIdle(const rpc::BlockingCall& call, const v1::StartRolloutRequest& request,
                            const Candidate& candidate);
 

@@ -278,10 +278,12 @@ absl::Status CheckRollbackIsLossless(store::Store& store, const internal::Routin
 }
 
 absl::StatusOr<Candidate> ValidateVersion(store::Store& store, const internal::RoutingTable& table,
-                                          const std::string& name) {
+                                          const std::string& name,
+                                          const std::function<void(bool)>& set_is_upsert) {
   const absl::StatusOr<manifest::StoredManifest> stored = manifest::ReadManifest(store, name);
   LOCKSTEP_RETURN_IF_ERROR(MapStoreError(stored.status()));
   const internal::Manifest& manifest = stored->manifest;
+  if (set_is_upsert) set_is_upsert(manifest.has_upsert());
   absl::Status content_check = VerifyChangedSegments(store, table, manifest);
   if (const auto& history = manifest.upsert_history(); content_check.ok() && history.has_sample()) {
     content_check = manifest::ListLogBlobs(store, history.sample()).status();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "controller/core/commands.h"
@@ -8,9 +9,11 @@
 namespace lockstep::controller {
 
 // Reads the version `name` and compares it with those that `table` knows. Blocks. Fails with
-// NOT_FOUND if it was never published, and with ABORTED while the store is unavailable.
+// NOT_FOUND if it was never published, and with ABORTED while the store is unavailable. Calls
+// `set_is_upsert`, unless that is null, as soon as it has read the manifest.
 absl::StatusOr<Candidate> ValidateVersion(store::Store& store, const internal::RoutingTable& table,
-                                          const std::string& name);
+                                          const std::string& name,
+                                          const std::function<void(bool)>& set_is_upsert);
 
 // Fails with DATA_LOSS if the store lacks a segment or a delta of `version`, or has it with another
 // size. Skips those of the versions of `table`, which nodes may have. Blocks. Only a dry run needs

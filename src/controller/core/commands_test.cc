@@ -1,7 +1,10 @@
 #include "controller/core/commands.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "cluster/lost_commands.h"
 #include "common/testing/assertions.h"
+#include "controller/core/validations.h"
 #include "controller/testing/rollout_fixture.h"
 
 namespace lockstep::controller {
@@ -31,6 +34,20 @@ CommandFunction MakeActivateCommand(const std::string& version) {
 
 Candidate MakeVersion(const std::string& name) {
   return MakeCandidate(name, "a", MakeEvenSizes(12));
+}
+
+// Returns a full build whose last shard has the same bytes as that of `other`.
+Candidate MakeVersionWithEqualShard(const std::string& name, const Candidate& other) {
+  Candidate candidate = MakeVersion(name);
+  *candidate.version.mutable_segments()->rbegin() = *other.version.segments().rbegin();
+  return candidate;
+}
+
+Validation MakeValidation(const std::string& version) {
+  Validation validation;
+  validation.request.set_version(version);
+  validation.request.mutable_header()->set_request_id("validation-" + version);
+  return validation;
 }
 
 class CommandsTest : public RolloutFixture {
@@ -65,6 +82,11 @@ class CommandsTest : public RolloutFixture {
     EXPECT_THAT(ListStoreReferences(GetTable()).validating_versions(), Contains(name));
     EXPECT_THAT(cluster_.ApplyCommand(RollBackPastUpserts),
                 HasError(StatusCode::kFailedPrecondition, fmt::format("rollout {} ", name)));
+  }
+  void AbortValidation(const std::string& version) {
+    RunCommand([&](TableUpdate& update) {
+      return AbortValidatingOrPendingRollout(update, std::vector{MakeValidation(version)}, version);
+    });
   }
   const v1::Rollout& GetRollout(uint64_t id) const {
     return *std::ranges::find(GetTable().controller().rollouts(), id, &v1::Rollout::id);
@@ -286,6 +308,107 @@ TEST_F(CommandsTest, BuildThatAnUpsertOfItsPredecessorWithdrewIsNotAdvised) {
   RunRollout(refresh);
   ASSERT_EQ(GetActiveName(), "r1");
   EXPECT_EQ(GetTable().controller().version_before_build().name(), "");
+}
+
+TEST_F(CommandsTest, SecondRolloutOfABuildWithAnEqualShardIsNoReturn) {
+  const Candidate build = MakeVersionWithEqualShard("v3", second_);
+  RunRollout(build);
+  RunCommand(RollBackFromActive);
+  RunRollout(MakeRefresh("r1", second_, {0}));
+  RunRollout(build);
+  RunCommand(RollBackPastUpserts);
+  ASSERT_EQ(GetActiveName(), "r1");
+  RunRollout(build);
+  ExpectVersionBeforeBuild("r1");
+}
+
+TEST_F(CommandsTest, RollbackToARefreshWithAnEqualShardRestoresTheVersionBeforeItsBuild) {
+  RunRollout(MakeRefresh("r1", second_, {0}));
+  RunRollout(MakeVersionWithEqualShard("v3", second_));
+  RunCommand(RollBackPastUpserts);
+  ExpectVersionBeforeBuild("v1");
+}
+
+TEST_F(CommandsTest, RolloutOfAnIndirectBaseKeepsTheVersionBeforeTheBuild) {
+  const Candidate refresh = MakeRefresh("r1", second_, {0});
+  RunRollout(refresh);
+  RunRollout(MakeRefresh("r2", refresh, {1}));
+  RunRollout(second_);
+  ExpectVersionBeforeBuild("v1");
+}
+
+TEST_F(CommandsTest, WithdrawnBuildIsNotAdvisedAfterItsUpsertsFilledTheHistory) {
+  RollOutUpserts(1);
+  const Candidate upsert{.version = GetTable().active()};
+  RunRollout(third_);
+  RollOutUpserts(32);
+  Candidate refresh = MakeRefresh("withdrawn", {.version = GetTable().active()}, {0});
+  refresh.version.set_upsert(false);
+  RunRollout(refresh);
+  RunRollout(upsert, MakeForceOptions());
+  refresh = MakeRefresh("r1", upsert, {0});
+  refresh.version.set_upsert(false);
+  RunRollout(refresh);
+  ASSERT_EQ(GetActiveName(), "r1");
+  EXPECT_NE(GetTable().controller().version_before_build().name(), "withdrawn");
+}
+
+TEST_F(CommandsTest, AbortedValidationDoesNotHideAHeldRollout) {
+  RunRollout(third_, MakeHoldOptions());
+  AbortValidation("v4");
+  EXPECT_EQ(cluster_.GetStatus().rollout().version(), "v3");
+  EXPECT_EQ(cluster_.GetStatus().full_rollout().version(), "v3");
+}
+
+// An expected failure; see "Known issues" in README.md.
+TEST_F(CommandsTest, ReturnPastARefreshKeepsTheVersionBeforeTheBuild) {
+  RunRollout(third_);
+  RunRollout(MakeRefresh("r1", third_, {0}));
+  RunRollout(second_);
+  RunRollout(MakeRefresh("r2", second_, {0}));
+  ASSERT_EQ(GetActiveName(), "r2");
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_THAT(ListStoreReferences(GetTable()).validating_versions(), Contains("v1")), "v1");
+}
+
+// An expected failure; see "Known issues" in README.md.
+TEST_F(CommandsTest, RollbackPastUpsertsIsRefusedWithoutAVersionBeforeTheBuild) {
+  RunRollout(first_);
+  RunRollout(MakeRefresh("r1", first_, {0}));
+  RunCommand(RollBackFromActive);
+  ASSERT_EQ(GetActiveName(), "v1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster_.ApplyCommand(RollBackPastUpserts).ok()), "ok()");
+}
+
+// An expected failure; see "Known issues" in README.md.
+TEST_F(CommandsTest, ReturnToAnEarlierRefreshWithAnEqualShardChangesTheBuild) {
+  const Candidate refresh = MakeRefresh("r1", second_, {0});
+  RunRollout(refresh);
+  RunRollout(MakeRefresh("r2", refresh, {1}));
+  RunRollout(MakeVersionWithEqualShard("v3", second_));
+  RunRollout(refresh, MakeForceOptions());
+  ASSERT_EQ(GetActiveName(), "r1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster_.ApplyCommand(RollBackPastUpserts).ok()), "ok()");
+}
+
+// An expected failure; see "Known issues" in README.md.
+TEST_F(CommandsTest, UpsertEndsTheRefusalForAnUnreadUpsert) {
+  AbortValidation("unread-upsert");
+  RollOutUpserts(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster_.ApplyCommand(StartRollback).ok()), "ok()");
+}
+
+// An expected failure; see "Known issues" in README.md.
+TEST_F(CommandsTest, LaterRolloutEndsTheRefusalForACancelledValidation) {
+  Validation validation = MakeValidation("v4");
+  validation.is_cancelled = true;
+  RunRollout(third_);
+  ASSERT_EQ(GetActiveName(), "v3");
+  const auto roll_back = [&](TableUpdate& update) {
+    RecordCancelledValidations(update, std::vector{validation});
+    return StartRollback(update);
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster_.ApplyCommand(roll_back).ok()), "ok()");
 }
 
 TEST_F(CommandsTest, RollbackPastUpsertsAfterAWithdrawnRefreshNamesTheVersionBeforeTheBuild) {

@@ -66,6 +66,12 @@ void DescribeUpsertVersions(const Snapshot& snapshot, v1::ClusterStatus& status)
 void DescribeRollouts(const internal::ControllerState& state, const Progress& progress,
                       v1::ClusterStatus& status) {
   for (const v1::Rollout& rollout : state.rollouts()) {
+    const v1::Rollout& earlier = rollout.upsert() ? status.upsert_rollout() : status.full_rollout();
+    // An aborted validation is listed after the pending rollout of its kind.
+    if (rollout.phase() == v1::ROLLOUT_PHASE_ABORTED && earlier.id() != 0 &&
+        earlier.phase() < v1::ROLLOUT_PHASE_ACTIVE) {
+      continue;
+    }
     *(rollout.upsert() ? status.mutable_upsert_rollout() : status.mutable_full_rollout()) =
         DescribeRollout(rollout, progress);
     const v1::Rollout& shown = status.rollout();

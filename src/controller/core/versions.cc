@@ -92,6 +92,17 @@ internal::VersionReference GetVersionBeforeBuild(const internal::ControllerState
                                         : MakeReference(state.rollback_target().version());
 }
 
+// Returns whether `version` was the first full activation after the last one of `predecessor`.
+bool IsSuccessor(const internal::ControllerState& state, const std::string& version,
+                 const std::string& predecessor) {
+  const auto history = state.history() | std::views::reverse;
+  const auto last = std::ranges::find(history, predecessor, &v1::Activation::version);
+  if (last == history.end()) return false;
+  const auto successor =
+      std::ranges::find(last.base(), state.history().end(), false, &v1::Activation::upsert);
+  return successor != state.history().end() && successor->version() == version;
+}
+
 // Returns ControllerState.version_before_build for the full activation of `version` by `rollout`,
 // or nothing if GetVersionBeforeBuild can derive it.
 std::optional<internal::VersionReference> FindVersionBeforeBuild(
@@ -100,21 +111,25 @@ std::optional<internal::VersionReference> FindVersionBeforeBuild(
   const internal::VersionEntry& active = update.table.active();
   const internal::CachedVersion& target = state.rollback_target();
   internal::VersionReference before_active = GetVersionBeforeBuild(state);
+  // Two builds can have equal segments, so the rules that compare no segments come first.
+  if (rollout.rollback() && target.has_version_before_build()) return target.version_before_build();
+  const std::string& predecessor_digest = before_active.manifest_digest();
+  const bool is_target_predecessor = predecessor_digest == target.version().manifest().digest();
+  // The predecessor, or a version that is built on it, withdraws the active build.
+  if (!predecessor_digest.empty() && (predecessor_digest == version.manifest().digest() ||
+                                      predecessor_digest == version.base_manifest_digest())) {
+    return is_target_predecessor ? target.version_before_build() : internal::VersionReference();
+  }
   if (SharesFullBuild(version, active)) return before_active;
-  if (rollout.rollback()) return target.version_before_build();
-  // A new full build may have segments of the active version too.
-  if (SharesFullBuild(active, version) &&
-      std::ranges::count(state.history(), version.name(), &v1::Activation::version) > 0) {
+  if (rollout.rollback()) return internal::VersionReference();
+  // A return to the full build from which the active version derives.
+  if (active.base_manifest_digest() == version.manifest().digest() ||
+      (SharesFullBuild(active, version) &&
+       IsSuccessor(state, version.name(), before_active.name()))) {
     return before_active;
   }
   if (IsSameVersion(version, target.version()) || SharesFullBuild(version, target.version())) {
-    const bool is_return = before_active.manifest_digest() == target.version().manifest().digest();
-    return is_return ? target.version_before_build() : MakeReference(active);
-  }
-  // A version that is built on the predecessor withdraws the active build.
-  if (!version.base_manifest_digest().empty() &&
-      version.base_manifest_digest() == before_active.manifest_digest()) {
-    return internal::VersionReference();
+    return is_target_predecessor ? target.version_before_build() : MakeReference(active);
   }
   return std::nullopt;
 }
