@@ -89,6 +89,8 @@ Duration GetThreadRunQueueTime() {
 
 namespace {
 std::atomic<int> shutdown_signal = 0;
+// GNU timeout signals its command and then the process group.
+constexpr Duration kRepeatedSignalWindow = std::chrono::seconds(1);
 }  // namespace
 
 bool WasInterrupted() { return shutdown_signal == SIGINT; }
@@ -99,8 +101,9 @@ std::stop_token GetShutdownToken() {
     auto* const created = new ShutdownListener();
     created->signals.async_wait([created](boost::system::error_code, int signal_number) {
       shutdown_signal = signal_number;
-      created->signals.clear();
       created->source.request_stop();
+      std::this_thread::sleep_for(kRepeatedSignalWindow);
+      created->signals.clear();
     });
     std::thread([created] { created->context.run(); }).detach();
     return created;

@@ -28,7 +28,7 @@ void SetIdleThreadPriority();
 Duration GetThreadRunQueueTime();
 
 // Returns a token that SIGTERM and SIGINT stop, and from then on those signals no longer end the
-// process; a second signal does.
+// process; a second signal does, if it comes at least 1 s later.
 std::stop_token GetShutdownToken();
 // Returns whether SIGINT, and not SIGTERM, stopped that token.
 bool WasInterrupted();
