@@ -98,6 +98,11 @@ whole base, one shard at a time: 2.1 s in place of 0.3 s for 600,000 rows of dim
   of 5 runs, also before the third fix (0.2.0: 3). By the tester's reading, the few dominant axes keep the correlation of similarities
   under the 0.5 that every rule needs, so these repairs do not reach it. Whitening the vectors first was not tried.
 
+**Deleted variants.** A tester of the fourth fix edited whole products and deleted some of their variants in one upsert. All 10 were
+refused, because the deleted rows counted as unchanged neighbours. They no longer do
+(`test_edit_of_whole_products_that_deletes_some_variants_is_accepted`). Without deletions, 9 of 150 edits of 2 to 5 whole products are
+still refused at dimension 32, and none at 128.
+
 **Why the rest stays open.** Let an item be the centre of its topic plus noise. A second model draws the centres and the noise anew.
 So does an edit that moves groups of items to new topics, and the two files have one distribution. If the groups are parts of topics,
 the check refuses both. If they are whole, the edit is that of some products with all their variants, which is

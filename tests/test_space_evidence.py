@@ -222,6 +222,17 @@ def build_base(store, vectors, shard_count=4):
     return catalog
 
 
+def test_edit_of_whole_products_that_deletes_some_variants_is_accepted(store):
+    random = np.random.default_rng(0)
+    products = np.repeat(random.standard_normal((105, DIMENSION)), 30, axis=0)
+    vectors = draw_items(random, products, 0.3)
+    catalog = build_base(store, vectors[:3000])
+    ids, is_kept = catalog.ids[:150], np.arange(150) % 5 > 0
+    flags = {"ids": ids[is_kept], "vectors": vectors[3000:][is_kept], "delete_ids": ids[~is_kept]}
+    result = run_upsert(store, "edit", "base", None, space=catalog.space, **flags)
+    assert result.returncode == 0, result.stderr
+
+
 @pytest.mark.parametrize(("topic_count", "isolated_share"), [(10, 0.15), (3, 0.15), (3, 0.3)])
 def test_another_model_is_refused_despite_items_without_a_topic(store, topic_count, isolated_share):
     random = np.random.default_rng(0)

@@ -135,9 +135,9 @@ absl::Status AddUnchangedShards(store::Store& store, const internal::Manifest& b
   return absl::OkStatus();
 }
 
-// Adds the stored rows of `shard` that `written_ids` lacks. Dead rows are in the base's space too.
+// Adds the stored rows of `shard` that `changed_ids` lacks. Dead rows are in the base's space too.
 absl::Status AddShardNeighbours(store::Store& store, const internal::SegmentReference& shard,
-                                const absl::flat_hash_set<uint64_t>& written_ids,
+                                const absl::flat_hash_set<uint64_t>& changed_ids,
                                 manifest::NeighbourComparison& comparison) {
   constexpr size_t kBatchRowCount = 1024;
   manifest::StoredShard stored(store, shard);
@@ -150,7 +150,7 @@ absl::Status AddShardNeighbours(store::Store& store, const internal::SegmentRefe
       std::vector<float> vectors;
       const size_t end_row = std::min(ids.size(), (batch + 1) * kBatchRowCount);
       for (size_t row = batch * kBatchRowCount; row < end_row; ++row) {
-        if (written_ids.contains(ids[row])) continue;
+        if (changed_ids.contains(ids[row])) continue;
         const std::vector<float> vector = loaded.segment->GetVector(row);
         vectors.insert(vectors.end(), vector.begin(), vector.end());
       }
@@ -167,14 +167,17 @@ absl::StatusOr<bool> ArePairsDisplaced(store::Store& store, const internal::Mani
                                        std::span<const manifest::VectorPair> pairs,
                                        manifest::VectorsById unchanged) {
   LOCKSTEP_RETURN_IF_ERROR(AddUnchangedShards(store, base, changes, unchanged));
+  absl::flat_hash_set<uint64_t> changed_ids(changes.input.ids.begin(), changes.input.ids.end());
+  for (const ShardUpdate& update : changes.updates) {
+    changed_ids.insert(update.deleted_ids.begin(), update.deleted_ids.end());
+    for (const uint64_t id : update.deleted_ids) unchanged.erase(id);
+  }
   if (unchanged.empty()) return false;
   manifest::NeighbourComparison comparison(pairs, unchanged);
   if (!comparison.ArePairsDisplaced()) return false;
   // The sample lacks most small topics, so a refusal needs all rows.
-  const absl::flat_hash_set<uint64_t> written_ids(changes.input.ids.begin(),
-                                                  changes.input.ids.end());
   for (const internal::SegmentReference& shard : base.segments()) {
-    const absl::Status status = AddShardNeighbours(store, shard, written_ids, comparison);
+    const absl::Status status = AddShardNeighbours(store, shard, changed_ids, comparison);
     if (!absl::IsDataLoss(status)) LOCKSTEP_RETURN_IF_ERROR(status);
   }
   return comparison.ArePairsDisplaced();
