@@ -84,8 +84,11 @@ describes the code of its time; [the manual](../README.md#documentation) describ
 One entry per bug: who found it, how it showed, its cause, the fix with its cost, and its test.
 
 - [`abort` returned before the routers applied it](bug-abort-returns-early.md)
+- [An aborted rollout ended the protection of a lost or incomplete upsert log](bug-aborted-rollout-discards-log.md)
+- [An aborted validation counted as a full rollout, and hid a held one](bug-aborted-validation-misreported.md)
 - [An acknowledged activation was lost with all disks (L5)](bug-activation-lost-with-all-disks.md)
 - [Queries for an added topic scanned every list](bug-added-topic-scans-every-list.md)
+- [An address list with a space after the comma had no failover](bug-address-list-with-spaces.md)
 - [The loss of every disk undid upserts, and the advice named an obsolete cluster](bug-all-empty-nodes-start-new-cluster.md)
 - [Assigned shards with frequent tags counted twice their memory](bug-assigned-shards-overcount-tags.md)
 - [Averaged queries missed the recall](bug-averaged-query-recall.md)
@@ -95,6 +98,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A batch without a timeout outlasted the drain (Q14)](bug-batch-outlasts-drain.md)
 - [One batch was recorded as the day's peak](bug-batch-recorded-as-peak.md)
 - [A blocked item hid its whole group](bug-blocked-hit-hides-group.md)
+- [`build_version` lacked six flags of the builder](bug-build-version-lacks-keywords.md)
 - [Three small faults of the builder](bug-builder-small-refusals.md)
 - [Calibration ignored the memory limit](bug-calibration-memory.md)
 - [`capacity` needed more hosts for a lower rate (N2)](bug-capacity-not-monotonic.md)
@@ -104,12 +108,14 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A backup of a stopped cluster disabled the leader's wait for a node](bug-cold-backup-skips-wait.md)
 - [Commands acted on a version or a cluster that their caller did not choose](bug-command-acts-on-unchosen-target.md)
 - [Commands before the refill of etcd exited with 0 and did not apply](bug-commands-before-refill.md)
+- [`rollback` and `abort` missed a rollout that was being validated](bug-commands-miss-validating-rollout.md)
 - [The content gate counted dead rows](bug-content-gate-dead-rows.md)
 - [A controller died of SIGSEGV just after it had accepted a rollout](bug-controller-worker-shutdown.md)
 - [One client made the queries of others late or shed (O3)](bug-costly-client-delays-others.md)
 - [A rollout at 40% load shed queries (O2)](bug-cutover-sheds-queries.md)
 - [Damaged versions became active (L3)](bug-damaged-versions-pass.md)
 - [A server with the disk of an earlier cluster served that cluster (W12)](bug-data-directory-of-another-cluster.md)
+- [The deltas of small shards leave no memory for a full rollout (open)](bug-deltas-of-small-shards.md)
 - [Logs of 0.2.0 upserts were derived too late, or replaced by incomplete ones](bug-derived-logs-missed-or-replaced.md)
 - [An upsert that a rollback discarded got right exports rejected](bug-discarded-upsert-blocks-exports.md)
 - [The documents contradicted each other and the programs (N5)](bug-documents-contradict-programs.md)
@@ -118,13 +124,16 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Queries far from all samples missed the recall](bug-drifted-query-recall.md)
 - [A host of a finished drill overwrote the original cluster](bug-drill-host-overwrites-cluster.md)
 - [A recovered cluster on the same store shared its blocklist with the original](bug-drill-shares-blocklist.md)
+- [`rollout --dry-run` passed a version with a missing segment](bug-dry-run-passes-missing-segment.md)
 - [`rollout --dry-run` passed a version that could not be compared](bug-dry-run-passes-uncompared-version.md)
 - [A takedown before `--recover-cluster-id` was lost if etcd was emptied again](bug-early-takedown-lost-with-etcd.md)
 - [An edit of products and their common variants was refused as another model (partly open)](bug-edit-of-common-variants-refused.md)
 - [Right edits of one-hot vectors were refused as another model](bug-edit-of-one-hot-vectors-refused.md)
 - [An upsert from Parquet without rows dropped the deletions of a config file](bug-empty-parquet-upsert-drops-deletions.md)
+- [An empty group of `any_of_groups` passed every item](bug-empty-tag-group.md)
 - [`encode_and_search` kept a withdrawn space, and Python duplicated calls under overload](bug-encode-and-search-retries.md)
 - [The skip of epochs discarded an acknowledged upsert](bug-epoch-skip-discards-upsert.md)
+- [Two builds with an equal shard counted as one](bug-equal-shard-counts-as-one-build.md)
 - [`lockstep etcd` never formed a cluster if a member restarted at the wrong moment](bug-etcd-bootstrap-deadlock.md)
 - [An etcd member on an old copy of its disk lost commands (L4)](bug-etcd-member-on-old-disk.md)
 - [`lockstep etcd` removed a healthy member, and could not replace two (O19)](bug-etcd-member-replacement.md)
@@ -141,16 +150,19 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Deleted rows excused extreme norms](bug-gate-counts-dead-hits.md)
 - [Estimates of the gates refused three right versions](bug-gate-estimates-refuse-right-versions.md)
 - [A version of cells with 60% equal vectors became active](bug-gate-ignores-shard-sizes.md)
+- [`gc` deleted the version before a build that was rolled out twice](bug-gc-after-second-rollout.md)
 - [`gc` deleted a version that was about to be used](bug-gc-deletes-needed-version.md)
 - [`gc` deleted the active version's segments beside a copy of the store](bug-gc-on-copied-store.md)
 - [`activate` skipped the lost-upsert check for an upsert of a held refresh](bug-held-refresh-skips-upsert-check.md)
 - [Held rollouts reported another version's outcome](bug-held-rollout-status.md)
 - [An id named another item](bug-id-names-other-item.md)
 - [`--inherit-other-blocklists` inherited nothing after a takedown (L15)](bug-inheritance-skipped-after-takedown.md)
+- [An interrupted `gc` left its lock](bug-interrupted-gc-leaves-lock.md)
 - [An upsert of one tag field gave another field two values](bug-kept-tag-field-gets-two-values.md)
 - [A killed `gc` left the active version without its name](bug-killed-gc-loses-name.md)
 - [A few rows with large norms multiplied the cost of `ivf` queries](bug-large-norms-multiply-cost.md)
 - [One large reply stalled a router's other queries](bug-large-reply-stalls-loops.md)
+- [The simulation of 1,000 nodes took over 30 minutes](bug-large-simulation-slow.md)
 - [A large upsert from a second model of a clustered catalog became active](bug-large-upsert-of-clustered-model.md)
 - [After a skip of epochs, a late router never delivered its upsert](bug-late-router-never-registers.md)
 - [A healthy node of another cluster at a dead node's address stopped routers](bug-live-foreign-node-stops-routers.md)
@@ -158,13 +170,14 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Live recall stopped on a busy host](bug-live-recall-on-busy-host.md)
 - [`gc` left its lock after a short outage of the store](bug-lock-remains-after-outage.md)
 - [A query with over 4 MiB of excluded string ids timed out](bug-long-exclusion-list-timed-out.md)
-- [Searches by id miss the recall once the longest rows are removed (open)](bug-long-rows-below-the-outlier-limit.md)
+- [Searches by id missed the recall once the longest rows were removed](bug-long-rows-below-the-outlier-limit.md)
 - [A stream of long non-ASCII tags delayed other clients (P11)](bug-long-tags-delay-others.md)
 - [One lost fingerprint turned off the space check of all shards](bug-lost-fingerprint-skips-space-check.md)
-- [Lost fingerprints of cells made a right version look like another model (open)](bug-lost-fingerprints-on-cells-refuse-right-version.md)
+- [Lost fingerprints of cells made a right version look like another model](bug-lost-fingerprints-on-cells-refuse-right-version.md)
 - [A node deleted the only copy of a lost blocklist](bug-lost-list-deleted-from-cache.md)
 - [After a restore, nodes took a router's lost blocklist for their own](bug-lost-list-has-equal-sequence.md)
 - [One lost part of a withdrawn upsert's log blocked `gc`](bug-lost-log-part-blocks-gc.md)
+- [A lost previous version blocked the rollout of an intact one](bug-lost-previous-version-blocks-rollout.md)
 - [An export undid an upsert of one tag field](bug-lost-tag-field.md)
 - [After a restore of the store, every later full rollout was rejected](bug-lost-upsert-log-blocks-rollouts.md)
 - [A stale export undid upserts that were not in the sample (L1)](bug-lost-upserts-sampled.md)
@@ -190,6 +203,8 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Two overlapping `gc` runs deleted the blobs of the active version](bug-overlapping-gc.md)
 - [Upserts published a manifest that nothing could read](bug-oversized-manifest.md)
 - [`lockstep-parquet` dropped input and exited 0](bug-parquet-dropped-input.md)
+- [Parquet ids of `decimal32` or `decimal64`, and tag parts of only nulls, were refused](bug-parquet-refuses-valid-types.md)
+- [After SIGTERM, the builder of `lockstep-parquet` ran on and published](bug-parquet-sigterm-leaves-builder.md)
 - [A Parquet upsert of one tag column erased the others (L2)](bug-parquet-upsert-erases-tags.md)
 - [A partial answer omitted the shards of a healthy node](bug-partial-answer-omits-healthy-node.md)
 - [Partial queries time out beside nodes that pause repeatedly (open)](bug-partial-query-outlasts-timeout.md)
@@ -202,32 +217,38 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Python dropped the builder's warnings, and Parquet refused `_SUCCESS`](bug-python-build-messages.md)
 - [The Python package with the previous release's binary stored ids in quotes](bug-python-build-with-previous-binary.md)
 - [Python published a date as a version name of microseconds](bug-python-date-as-version-name.md)
+- [Python confirmed a takedown that a 0.2.0 cluster did not apply](bug-python-decimal-id-in-previous-release.md)
 - [Python stored the names of enum members as attribute values](bug-python-enum-values.md)
 - [A `TagFilter` from an iterator stopped filtering](bug-python-filter-iterator.md)
 - [Python stored some float32 columns as float64](bug-python-float32-column.md)
 - [Forked Python workers hung, or crashed their parent](bug-python-fork.md)
 - [Python refused to block the decimal string of a negative or large id](bug-python-refuses-decimal-ids.md)
+- [Python's `roll_back` ignored `discard_upserts` without `past_upserts`](bug-python-rollback-ignores-discard.md)
 - [Python's `roll_out` raised `BusyError` when it made the leader resume a lost cluster](bug-python-rollout-busy-on-resumption.md)
+- [A timeout in Python often names no shard](bug-python-timeout-names-no-shard.md)
 - [A blocking Python client with TLS did not reconnect after all its servers were down](bug-python-tls-never-reconnects.md)
 - [Python raised undocumented errors for malformed arguments](bug-python-undocumented-errors.md)
 - [Python took keys, masks and sets for values](bug-python-wrong-containers.md)
-- [Vector queries next to stored rows miss the recall under `dot` (open)](bug-queries-next-to-stored-rows.md)
+- [Python queries failed while a zone with three or more routers hung](bug-python-zone-of-silent-routers.md)
+- [Vector queries next to stored rows missed the recall under `dot`](bug-queries-next-to-stored-rows.md)
 - [A rebuild changed the index or the vector type](bug-rebuild-changes-index.md)
 - [Searches within small clusters missed their recall](bug-rebuild-recall-of-small-clusters.md)
 - [A rebuild undid a later refresh](bug-rebuild-undoes-refresh.md)
 - [Shards of cells missed the recall at a small k on many nodes](bug-recall-on-many-nodes.md)
-- [One recomputed tag field exempted all tags from the content gate (open)](bug-recomputed-tag-field-exempts-others.md)
+- [One recomputed tag field exempted all tags from the content gate](bug-recomputed-tag-field-exempts-others.md)
 - [A recovered cluster stopped after a later loss of etcd](bug-recovered-cluster-loses-etcd.md)
 - [A recovery drill took over the running cluster (L16)](bug-recovery-drill-takes-over-cluster.md)
 - [A refill of etcd adopted the cluster of one leftover server](bug-refill-adopts-earlier-cluster.md)
+- [The refresh of cells is calibrated without its outliers](bug-refresh-of-cells-ignores-outliers.md)
 - [A refresh did not measure the vectors that it replaced](bug-refresh-unmeasured-replaced-vectors.md)
 - [Refreshed product variants became outliers](bug-refreshed-variants-become-outliers.md)
 - [A deletion lost its protection after 256 refreshes](bug-refreshes-displace-upsert-logs.md)
 - [A relisted item blocked every return to its space](bug-relisted-item-blocks-return.md)
 - [`remove-node` was refused for a dead router with the name of a live node](bug-remove-node-refused-for-dead-router.md)
 - [A new cluster on a removed host took over the original](bug-removed-host-leads-to-cluster.md)
-- [A node that a 0.2.0 leader removed joins again as draining (open)](bug-removed-node-rejoins-draining.md)
+- [A node that a 0.2.0 leader removed joined again as draining](bug-removed-node-rejoins-draining.md)
 - [A repeated `publish` did not renew the age of its version](bug-repeated-publish-keeps-age.md)
+- [A repeated `rollout` failed at its own activation](bug-repeated-rollout-at-activation.md)
 - [`blocklist replace` erased a concurrent takedown (L6)](bug-replace-erases-concurrent-takedown.md)
 - [`blocklist replace` unblocked a readable list](bug-replace-ignores-readable-list.md)
 - [A batch named a later request, and `l2` refused tiny queries](bug-request-errors.md)
@@ -250,13 +271,18 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [The rollback of a bad nightly version kept it after a refresh](bug-rollback-after-refresh.md)
 - [`activate X || rollback` withdrew good data](bug-rollback-after-refused-activation.md)
 - [A return to a version forgot its upserts and its predecessor](bug-rollback-after-return.md)
+- [After the rollback of a refresh, `rollback --past-upserts` left the bad build active](bug-rollback-after-withdrawn-refresh.md)
+- [`rollback` after a timed-out `rollout` withdrew a good upsert](bug-rollback-beside-staging-rollout.md)
 - [A rollback undid changes that only a catch-up had](bug-rollback-drops-catch-up.md)
 - [A rollback dropped an upsert that had been withdrawn and restored](bug-rollback-drops-restored-upsert.md)
 - [`rollback --from "" --past-upserts` withdrew whatever was active](bug-rollback-from-empty-name.md)
 - [A rollback from a lost version was refused once its base was retired](bug-rollback-from-lost-version-refused.md)
 - [The rollback guards misjudged returns](bug-rollback-guards-after-return.md)
+- [A rollback to a retired version hung while the store was down](bug-rollback-hangs-without-store.md)
+- [The refusal of a rollback waited for the store](bug-rollback-refusal-waits-for-store.md)
 - [The rollback of a version with an exact catch-up was refused](bug-rollback-refused-after-exact-catch-up.md)
 - [The rollback of an exact catch-up was refused if the build encoded its items again](bug-rollback-refused-after-reencoding.md)
+- [Right rollbacks were refused after an upgrade from 0.2.0](bug-rollback-refused-after-upgrade.md)
 - [The rollback of an exact catch-up was refused after a withdrawal during its hold](bug-rollback-refused-after-withdrawal.md)
 - [A rollback to the active version crashed every controller](bug-rollback-to-active-version.md)
 - [A rollback to the resident version hung after a node died](bug-rollback-waits-for-memory.md)
@@ -311,6 +337,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Unblocking one id exposed another (W2)](bug-unblock-exposes-other-item.md)
 - [`blocklist remove` returned before the item was back (W7)](bug-unblock-returns-early.md)
 - [Large replies closed connections and exceeded the router's memory](bug-unbounded-replies.md)
+- [The version before a build was wrong or unknown after a return](bug-unknown-version-before-build.md)
 - [An active version that no node could load blocked its own rollback](bug-unloadable-version-blocks-rollback.md)
 - [An unreachable process with a newer table stopped the leader (O7)](bug-unreachable-process-blocks-leader.md)
 - [A recovery discarded the last takedown if its blob or record was damaged](bug-unreadable-takedown-discarded.md)
@@ -325,6 +352,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Release 0.2.0 read a new upsert log as empty](bug-upsert-log-across-releases.md)
 - [The capacity gate judged an upsert by some of its shards, or not at all](bug-upsert-measured-in-part.md)
 - [An upsert accepted another model beside edited items](bug-upsert-mixes-other-model-with-edits.md)
+- [An upsert of the previous version is busy while a client uses that version (open)](bug-upsert-of-previous-version-is-busy.md)
 - [Edited products with variants were refused as another model](bug-upsert-of-variants-refused.md)
 - [One lagging node blocked every upsert](bug-upsert-waits-for-lagging-node.md)
 - [An upsert without vectors crashed on `ivf` (O1)](bug-upsert-without-vectors-crash.md)
@@ -333,4 +361,5 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Frequent upserts kept an unused previous version](bug-upserts-keep-previous-version.md)
 - [Values changed silently, and ordinary input was refused (W5, O12)](bug-values-change-silently.md)
 - [Values changed their type in refreshes and upserts](bug-values-change-type.md)
+- [Queries timed out while a distant client's flow-control window grew](bug-window-starts-slowly.md)
 - [A discarded upsert log expired early](bug-withdrawn-log-expires-early.md)

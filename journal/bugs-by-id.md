@@ -8,7 +8,7 @@ longer shows. The last column also names the variants that later testers found a
 |---|---|---|
 | L1 | [lost upserts sampled](bug-lost-upserts-sampled.md), [previous release upserts sampled](bug-previous-release-upserts-sampled.md), [derived logs missed or replaced](bug-derived-logs-missed-or-replaced.md) | Fixed; open after an attempt: unsampled changes of 0.2.0 whose bases are deleted |
 | L2 | [parquet upsert erases tags](bug-parquet-upsert-erases-tags.md) | Fixed |
-| L3 | [damaged versions pass](bug-damaged-versions-pass.md) | Fixed; open after an attempt: a shuffled tag field beside a recomputed one |
+| L3 | [damaged versions pass](bug-damaged-versions-pass.md) | Fixed; open after an attempt: a shuffled tag field beside an intact one, or without a `NAME=` |
 | L4 | [etcd member on old disk](bug-etcd-member-on-old-disk.md) | Fixed |
 | L5 | [activation lost with all disks](bug-activation-lost-with-all-disks.md) | Fixed |
 | L6 | [replace erases concurrent takedown](bug-replace-erases-concurrent-takedown.md) | Fixed |
@@ -16,7 +16,7 @@ longer shows. The last column also names the variants that later testers found a
 | L8 | [rollback after failed rollout](bug-rollback-after-failed-rollout.md) | Fixed |
 | L9 | [held refresh skips upsert check](bug-held-refresh-skips-upsert-check.md) | Fixed |
 | L10 | [old value in another type](bug-old-value-in-another-type.md) | Fixed |
-| L11 | [rollback after refresh](bug-rollback-after-refresh.md) | Fixed |
+| L11 | [rollback after refresh](bug-rollback-after-refresh.md) | Fixed; open after an attempt: the version before a build is unknown after some returns |
 | L12 | [command acts on unchosen target](bug-command-acts-on-unchosen-target.md) | Fixed |
 | L13 | [etcd recovery loses commands](bug-etcd-recovery-loses-commands.md) | Fixed; open after an attempt: commands on both sides of a restore of etcd and the store |
 | L14 | [takedown under temporary cluster id](bug-takedown-under-temporary-cluster-id.md), [early takedown lost with etcd](bug-early-takedown-lost-with-etcd.md) | Fixed; open after an attempt: a recovery in a second etcd |
@@ -28,9 +28,9 @@ longer shows. The last column also names the variants that later testers found a
 | L20 | [content gate dead rows](bug-content-gate-dead-rows.md) | Fixed |
 | L21 | [parquet dropped input](bug-parquet-dropped-input.md) | Fixed |
 | L22 | [id names other item](bug-id-names-other-item.md) | Fixed |
-| W1 | [upsert from previous model](bug-upsert-from-previous-model.md), [small upsert with false space](bug-small-upsert-with-false-space.md) | Fixed; open after an attempt: under 9 replaced rows |
+| W1 | [upsert from previous model](bug-upsert-from-previous-model.md), [small upsert with false space](bug-small-upsert-with-false-space.md) | Fixed; open after an attempt: under 9 replaced rows; [whole topics](bug-large-upsert-of-clustered-model.md); not attempted: models with a few dominant axes |
 | W2 | [takedown names other id](bug-takedown-names-other-id.md), [unblock exposes other item](bug-unblock-exposes-other-item.md), [restore serves old blocklist](bug-restore-serves-old-blocklist.md) | Fixed |
-| W3 | [takedown unconfirmed routers](bug-takedown-unconfirmed-routers.md), [takedown during batch](bug-takedown-during-batch.md), [lost list has equal sequence](bug-lost-list-has-equal-sequence.md) | Fixed; open after an attempt: an unknown router; a router paused through a restore |
+| W3 | [takedown unconfirmed routers](bug-takedown-unconfirmed-routers.md), [takedown during batch](bug-takedown-during-batch.md), [lost list has equal sequence](bug-lost-list-has-equal-sequence.md) | Fixed; open after an attempt: an unknown router; a router paused through a restore, with an earlier release or a fast clock |
 | W4 | [restarted server old epoch](bug-restarted-server-old-epoch.md) | Fixed |
 | W5 | [values change silently](bug-values-change-silently.md) | Fixed |
 | W6 | [upserted rows missed](bug-upserted-rows-missed.md), [drifted query recall](bug-drifted-query-recall.md), [shifted rows of a full build](bug-shifted-rows-of-a-full-build.md) | Fixed; open after an attempt: a few hundred shifted rows with ordinary norms |
@@ -47,7 +47,7 @@ longer shows. The last column also names the variants that later testers found a
 | W19 | [python wrong containers](bug-python-wrong-containers.md) | Fixed |
 | W24 | [client stale epoch](bug-client-stale-epoch.md) | Fixed |
 | W25 | [python filter iterator](bug-python-filter-iterator.md) | Fixed |
-| W26 | [recall on many nodes](bug-recall-on-many-nodes.md), [skipped shards with long rows](bug-skipped-shards-with-long-rows.md) | Fixed; open after an attempt: the first percentile with heavy-tailed norms |
+| W26 | [recall on many nodes](bug-recall-on-many-nodes.md), [skipped shards with long rows](bug-skipped-shards-with-long-rows.md) | Fixed; open after an attempt: the first percentile in earlier builds of cells with long rows |
 | W27 | [order and id types](bug-order-and-id-types.md) | Fixed |
 | O1 | [upsert without vectors crash](bug-upsert-without-vectors-crash.md) | Fixed |
 | O2 | [cutover sheds queries](bug-cutover-sheds-queries.md) | Fixed |
@@ -69,7 +69,7 @@ longer shows. The last column also names the variants that later testers found a
 | O18 | [node restart without control plane](bug-node-restart-without-control-plane.md) | Fixed |
 | O19 | [etcd member replacement](bug-etcd-member-replacement.md) | Fixed |
 | O20 | [router ready too early](bug-router-ready-too-early.md) | Fixed |
-| O21 | [right versions rejected](bug-right-versions-rejected.md) | Fixed; open after an attempt: common variants; lost fingerprints of cells |
+| O21 | [right versions rejected](bug-right-versions-rejected.md) | Fixed; open after an attempt: common variants; moves between topics; redrawn or residual tags; a refresh of cells after outliers |
 | O22 | [oversized manifest](bug-oversized-manifest.md) | Fixed |
 | O23 | [calibration memory](bug-calibration-memory.md) | Fixed |
 | O24 | [encode and search retries](bug-encode-and-search-retries.md) | Fixed |
