@@ -588,8 +588,11 @@ The long form ran with about ten clusters on 19 busy cores. Nobody else has chec
 | 544bd85 | 41 | `etcd_member_data_loss`, `overlapping_faults`, `field_upserts`, `overlapping_faults_with_s3` | Failures 1, 1, 2 and 5 |
 | 5f062e4 | 41 | `etcd_member_data_loss`, `field_upserts` | Passed |
 | 83992e2 | 77 | All 40 except `goodput` and `high_load`, in every phase | 38 passed. `cell_shards` and `store_outages` had failures 3 and 4, and passed after those changes. |
+| 536c9fe | 78 | `cell_shards`, `etcd_member_data_loss`, `large_segments`, `replaced_upserts`; 17 of the 24 episodes of `overlapping_faults`, and 20 of the 35 of `upserts_long` | Passed |
+| 536c9fe | 77 | 17 of the 18 episodes of `overlapping_faults_with_s3`, and 25 of the 42 of `rationed_memory_long` | Passed |
+| 536c9fe | 41 | `field_upserts` | Passed |
 
-In the last row, `rationed_memory_long` and `overlapping_faults_with_s3` had 192,000 items instead of 12,000, to avoid failure 5.
+The partial runs reached a time limit. On 83992e2, `rationed_memory_long` and `overlapping_faults_with_s3` had 192,000 items instead of 12,000, to avoid failure 5.
 `goodput` and `high_load` need idle cores, and did not run.
 
 | | Failure | Verdict | Change |
