@@ -580,7 +580,8 @@ clang-tidy checks and Abseil's deadlock detection are off.
 
 ## Ninth audit
 
-The long form ran with about ten clusters on 19 busy cores. Nobody else has checked the changes to the suite.
+The long form ran with about ten clusters on 19 busy cores. A tester who did not write the changes below found 1 and 4 as strict or
+stricter. Change 2 is weaker at dimension 64 with attributes, and 3 on cells, where it lets surplus replicas stay on any shard.
 
 | Code | Seed | Scenarios | Result |
 |---|---|---|---|
