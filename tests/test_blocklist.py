@@ -100,7 +100,7 @@ def test_unreadable_inherited_blocklist_refuses_the_rollout(cluster, store, star
     files = set(store.path.rglob("*"))
     cluster.run_command("blocklist", "add", 1)
     cluster.stop()
-    [blob] = [path for path in set(store.path.glob("blobs/**/*")) - files if path.is_file()]
+    [blob] = [path for path in set(store.path.glob("objects/**/*")) - files if path.is_file()]
     blob.unlink()
     error = start_cluster().run_command("rollout", "v1", expected_status=1).stderr
     assert "cannot inherit the blocklist" in error

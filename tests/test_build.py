@@ -20,7 +20,7 @@ def list_segment_digests(store, name):
 
 def read_shard_ids(store, name, shard):
     digest = read_manifest(store, name)["segments"][shard]["ids"]["digest"]
-    return np.fromfile(store.path / "blobs" / digest, dtype="<u8")
+    return np.fromfile(store.path / "objects" / digest, dtype="<u8")
 
 
 def list_files(store):
@@ -207,7 +207,7 @@ def test_tag_file_ignores_line_ends_spaces_and_byte_order_mark(store, tmp_path):
 @pytest.mark.parametrize("name", ["../../escaped", "..", "/etc/x", "a b%2F<é>", "é" * 40])
 def test_version_name_stays_inside_the_store(store, tmp_path, name):
     store.build_version(name, make_catalog(10))
-    [path] = (store.path / "versions").iterdir()
+    [path] = (store.path / "manifests").iterdir()
     assert json.loads(path.read_text())["name"] == name
     assert list(tmp_path.iterdir()) == [store.path]
 
@@ -222,7 +222,7 @@ def test_published_version_is_never_replaced(store):
 
 def test_rebuild_repairs_a_corrupt_blob(store):
     store.build_version("v1", make_catalog())
-    path = store.path / "blobs" / list_segment_digests(store, "v1")[0]
+    path = store.path / "objects" / list_segment_digests(store, "v1")[0]
     path.write_bytes(bytes(path.stat().st_size))
     store.build_version("v1", make_catalog())
     assert hashlib.sha256(path.read_bytes()).hexdigest() == path.name
@@ -231,7 +231,7 @@ def test_rebuild_repairs_a_corrupt_blob(store):
 def test_refresh_equals_a_full_build_and_reads_no_segment_of_its_base(store):
     base = store.build_version("v1", make_catalog())
     for digest in list_segment_digests(store, "v1"):
-        path = store.path / "blobs" / digest
+        path = store.path / "objects" / digest
         path.write_bytes(bytes(path.stat().st_size))
     catalog = base.catalog.perturb_shards([1, 2, 4])
     # The items of shard 4 move to shard 1, which leaves shard 4 empty.
@@ -370,4 +370,4 @@ def test_refresh_that_outgrows_the_quantizer_is_refused(store, tmp_path):
         "v2", new_items, expected_status=1, base="v1", refresh_shards=0, trust_space=True
     )
     assert "the refresh cannot reach recall 0.95; build a full version" in result.stderr
-    assert not (store.path / "versions" / "v2.json").exists()
+    assert not (store.path / "manifests" / "v2.json").exists()

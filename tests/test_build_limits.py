@@ -48,4 +48,4 @@ def test_outliers_of_deltas_do_not_outgrow_the_manifest(store):
             shard_assignment=ids % 48,
             max_merged_shards=0,
         )
-        assert (store.path / f"versions/v{step}.json").stat().st_size < 16 << 20
+        assert (store.path / f"manifests/v{step}.json").stat().st_size < 16 << 20

@@ -56,7 +56,7 @@ def cell_store(tmp_path_factory):
     text = json.dumps(
         read_manifest(store, "cells") | {"name": "by-hash", "refreshes_by_hash": True}
     )
-    for key in [f"blobs/{hashlib.sha256(text.encode()).hexdigest()}", "versions/by-hash.json"]:
+    for key in [f"objects/{hashlib.sha256(text.encode()).hexdigest()}", "manifests/by-hash.json"]:
         (store.path / key).write_text(text)
     return store
 
@@ -67,7 +67,7 @@ def clusters(cell_store, start_module_cluster, tmp_path_factory):
     result = {}
     for name in ["cells", "by-hash"]:
         store = Store(tmp_path_factory.mktemp("store"))
-        for directory in ["blobs", "versions", "digests"]:
+        for directory in ["objects", "manifests", "digests"]:
             (store.path / directory).symlink_to(cell_store.path / directory)
         result[name] = start_module_cluster(store, nodes=1, replicas=1, routers=1)
         result[name].run_command("rollout", name)
@@ -79,7 +79,7 @@ def list_shard_rows(store, base, shards):
     if base == "by-hash":
         return np.flatnonzero(np.isin(get_default_shards(IDS, SHARD_COUNT), shards))
     segments = read_manifest(store, base)["segments"]
-    paths = [store.path / "blobs" / segments[shard]["ids"]["digest"] for shard in shards]
+    paths = [store.path / "objects" / segments[shard]["ids"]["digest"] for shard in shards]
     return np.sort(np.concatenate([np.fromfile(path, "<i8") for path in paths]))
 
 
@@ -242,8 +242,8 @@ def test_lost_fingerprints_do_not_make_a_changed_category_another_space(store, s
         if np.isin(list_shard_rows(store, "v1", [shard]), CATEGORY_ROWS).mean() < 0.5
     ]
     for segment in lost_segments:
-        (store.path / "blobs" / segment["fingerprint"]["digest"]).unlink()
-    (store.path / "blobs" / lost_segments[0]["blob"]["digest"]).unlink()
+        (store.path / "objects" / segment["fingerprint"]["digest"]).unlink()
+    (store.path / "objects" / lost_segments[0]["blob"]["digest"]).unlink()
     flags = ["--dry-run", "--accept-content-change"]
     result = cluster.run_command("rollout", "rotated", *flags, expected_status=1)
     assert "another space" in result.stderr

@@ -90,7 +90,7 @@ def test_pipeline_runs_on_ivf(tmp_path, client_source, layout):
         install_client(tmp_path / "venv", client_source),
     ]
     run_examples("docs/pipeline.md", tmp_path, search_path)
-    manifest = json.loads((tmp_path / "store/versions/tuesday-01.json").read_text())
+    manifest = json.loads((tmp_path / "store/manifests/tuesday-01.json").read_text())
     assert (manifest["index_type"], bool(manifest.get("cell_shards"))) == ("ivf", layout == "cells")
 
 

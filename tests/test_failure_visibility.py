@@ -99,7 +99,7 @@ def test_failures_of_rollouts_and_the_store(mock_s3, start_cluster, browser, tmp
             )
             view.expect_problem("critical", f"takedowns fail: .*{code}", "StoreUnwritable")
 
-        for path in ["/bucket/blobs/", f"/bucket/control/{cluster.get_status()['cluster_id']}/"]:
+        for path in ["/bucket/objects/", f"/bucket/control/{cluster.get_status()['cluster_id']}/"]:
             mock_s3.intercept_request = lambda request, path=path: (
                 request.method == "PUT" and request.path.startswith(path) and make_error(403, path)
             )
@@ -109,8 +109,8 @@ def test_failures_of_rollouts_and_the_store(mock_s3, start_cluster, browser, tmp
         mock_s3.intercept_request = lambda request: request.body and make_error(403, "Full")
         view.expect_problem("critical", "takedowns fail: .*Full", "StoreUnwritable")
 
-        manifest = json.loads(mock_s3.objects["versions/v2.json"][0])
-        segment_path = "/bucket/blobs/" + manifest["segments"][-1]["blob"]["digest"]
+        manifest = json.loads(mock_s3.objects["manifests/v2.json"][0])
+        segment_path = "/bucket/objects/" + manifest["segments"][-1]["blob"]["digest"]
         mock_s3.intercept_request = lambda request: (
             request.path == segment_path and make_error(403, "AccessDenied")
         )

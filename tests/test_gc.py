@@ -17,7 +17,7 @@ def run_gc(cluster, *flags, store=None, expected_status=0):
 
 
 def list_versions(store):
-    return sorted(path.stem for path in (store.path / "versions").iterdir())
+    return sorted(path.stem for path in (store.path / "manifests").iterdir())
 
 
 def list_files(store):
@@ -106,7 +106,7 @@ def test_interrupted_gc_releases_its_lock(store, start_cluster):
     cluster.run_command("rollout", "v1")
     log_digest = read_manifest(store, "unused")["upsert_history"]["sample"]["digest"]
     for signal_number in (signal.SIGINT, signal.SIGTERM):
-        with BlockedFile(store.path / "blobs" / log_digest):
+        with BlockedFile(store.path / "objects" / log_digest):
             collector = cluster.start_command("gc", f"--store={store.uri}")
             wait_until(lambda: list(store.path.glob("locks/gc-" + "?" * 16)), "the lock")
             assert "in use by locks/gc-" in run_gc(cluster, expected_status=75).stderr
@@ -143,7 +143,7 @@ def test_controller_restores_the_name_that_a_killed_gc_has_deleted(store, start_
     store.build_version("v1", make_catalog())
     cluster = start_cluster()
     cluster.run_command("rollout", "v1")
-    path = store.path / "versions/v1.json"
+    path = store.path / "manifests/v1.json"
     content = path.read_bytes()
     path.unlink()
     wait_until(path.exists, "the name of the active version")
@@ -155,7 +155,7 @@ def test_gc_refuses_a_copy_of_the_store_and_a_name_of_another_version(
     store, start_cluster, tmp_path
 ):
     store.build_version("v1", make_catalog())
-    name_path = store.path / "versions" / "v1.json"
+    name_path = store.path / "manifests" / "v1.json"
     earlier_manifest = name_path.read_bytes()
     name_path.unlink()
     store.build_version("v1", make_catalog(seed=1))

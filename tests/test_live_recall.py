@@ -199,7 +199,7 @@ def test_fallback_to_exact_is_visible_or_an_error(store, start_cluster, browser)
     catalog, queries = make_catalog(), make_queries(99)
     refused = store.run_build("v1", catalog, queries, 1, index="ivf", require_index=True)
     assert "needs 100, and --require-index is set" in refused.stderr
-    assert not list(store.path.glob("versions/*"))
+    assert not list(store.path.glob("manifests/*"))
     options = {"index": "ivf", "queries": queries, "binary": BINARY}
     with pytest.warns(lockstep.IndexFallbackWarning, match="has 99 rows"):
         lockstep.build_version(store.uri, "python", "a", catalog.vectors, **options)

@@ -11,7 +11,7 @@ from lockstep.v1 import admin_pb2
 def lose_new_blobs(cluster, store, backup_paths):
     for process in {*cluster.nodes, *cluster.routers}:
         process.erase_data()
-    for path in set(store.path.glob("blobs/*")) - backup_paths:
+    for path in set(store.path.glob("objects/*")) - backup_paths:
         path.unlink(missing_ok=True)
     cluster.wait_for_status(lambda status: not any(node["live"] for node in status["nodes"]))
     for process in {*cluster.nodes, *cluster.routers}:
@@ -29,7 +29,7 @@ def lose_new_blobs(cluster, store, backup_paths):
 def test_cluster_returns_to_the_base(store, start_cluster, case):
     catalog = make_catalog()
     store.build_version("v1", catalog)
-    backup_paths = set(store.path.glob("blobs/*"))
+    backup_paths = set(store.path.glob("objects/*"))
     versions = ["v1", "v2"]
     if case == "refresh":
         rows = catalog.perturb_shards([0]).select_rows(np.flatnonzero(catalog.shards == 0))
@@ -63,7 +63,7 @@ def test_cluster_returns_to_the_base(store, start_cluster, case):
 @pytest.mark.parametrize("layout", [{"servers": 3}, {"nodes": 12}])
 def test_rollback_from_a_lost_version_fits_in_rationed_memory(store, start_cluster, layout):
     store.build_version("v1", make_catalog(item_count=24_000, shard_count=24))
-    backup_paths = set(store.path.glob("blobs/*"))
+    backup_paths = set(store.path.glob("objects/*"))
     store.build_version("v2", make_catalog(24_000, seed=1, shard_count=24, space="model-b"))
     segments = read_manifest(store, "v1")["segments"]
     version_bytes = sum(int(segment["blob"]["size_bytes"]) for segment in segments)

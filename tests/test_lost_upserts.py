@@ -86,7 +86,7 @@ def test_change_is_protected_after_newer_full_versions_and_gc(store, cluster, fi
         cluster.run_command("rollout", name)
         cluster.run_command("retire")
     collect_garbage(cluster)
-    assert not (store.path / "versions/u1.json").exists()
+    assert not (store.path / "manifests/u1.json").exists()
     store.build_version("stale", CATALOG)
     assert figure in run_refused_command(cluster, "rollout", "stale")
     cluster.run_command("rollout", "stale", "--hold")
@@ -287,7 +287,7 @@ def test_gc_works_after_a_rollback_whose_predecessor_it_has_deleted(store, clust
         store.build_version(name, replace(CATALOG, vectors=vectors, space=name))
         cluster.run_command("rollout", name, "--accept-content-change")
     collect_garbage(cluster)
-    assert not (store.path / "versions/v1.json").exists()
+    assert not (store.path / "manifests/v1.json").exists()
     cluster.run_command("rollback")
     collect_garbage(cluster)
 
@@ -539,7 +539,7 @@ def test_withdrawn_upsert_blocks_neither_exports_nor_the_rollback_of_a_catch_up(
     for name in ["v2", "v3", "u3"]:
         cluster.run_command("rollout", name)
     collect_garbage(cluster)
-    assert not (store.path / "versions/withdrawn.json").exists()
+    assert not (store.path / "manifests/withdrawn.json").exists()
     build_ranked_export(store, "v4", 4, 44)
     build_rank_upsert(store, "c4", "v4", 70)
     activate_catch_up(cluster, "v4", "c4")

@@ -30,7 +30,7 @@ def test_version_that_is_rolled_out_again_returns_to_the_disk(store, start_clust
     cluster.run_command("rollout", "v1", "--wait-for=complete")
     cluster.run_command("rollout", "v2", "--hold", "--force")
     cluster.run_command("abort", "v2")
-    digest = hashlib.sha256((store.path / "versions/v2.json").read_bytes()).hexdigest()
+    digest = hashlib.sha256((store.path / "manifests/v2.json").read_bytes()).hexdigest()
     paths = [node.data_directory / "blobs" / digest for node in cluster.nodes]
     # The trimming of the cache does this at some time.
     for path in paths:

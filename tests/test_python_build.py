@@ -23,7 +23,7 @@ OPTIONS = {"shard_count": CATALOG.shard_count, "binary": BINARY}
 
 def read_segments(store, name):
     """Segments are content-addressed, so equal entries mean equal ids, vectors and tags."""
-    return json.loads((store.path / f"versions/{name}.json").read_text())["segments"]
+    return json.loads((store.path / f"manifests/{name}.json").read_text())["segments"]
 
 
 @pytest.fixture
@@ -104,7 +104,7 @@ def test_bad_input_publishes_nothing(store, inputs, error_type, expected_message
     inputs = {"vectors": np.ones((2, 1))} | inputs
     with pytest.raises(error_type, match=expected_message):
         lockstep.build_version(store.uri, "v1", "model-a", **inputs, **OPTIONS)
-    assert list(store.path.glob("versions/*")) == []
+    assert list(store.path.glob("manifests/*")) == []
 
 
 @pytest.mark.parametrize("list_kind", ["list", "large_list", "fixed_size_list"])
@@ -185,7 +185,7 @@ def test_float32_attribute_keeps_its_type_in_any_container(store, container):
 
 def test_date_names_a_version_by_its_text(store):
     lockstep.build_version(store.uri, datetime.date(2027, 1, 9), "a", CATALOG.vectors, **OPTIONS)
-    assert [path.name for path in store.path.glob("versions/*")] == ["2027-01-09.json"]
+    assert [path.name for path in store.path.glob("manifests/*")] == ["2027-01-09.json"]
 
 
 def test_arrow_tags_give_the_segments_of_lists(store):
@@ -211,7 +211,7 @@ def test_enum_members_name_the_version_space_attributes_and_tag_fields(store):
     options = {"ids": [4], "binary": BINARY}
     row = {"attributes": {names.PRICE: [3]}, "tags": [["stock=yes"]], "shard_count": 1}
     lockstep.build_version(store.uri, names.V1, names.A, [[1.0]], **row, **options)
-    manifest = (store.path / "versions/v1.json").read_text()
+    manifest = (store.path / "manifests/v1.json").read_text()
     assert "Name." not in manifest and '"price"' in manifest
     options |= {"base": names.V1, "upsert": True, "tags": [[]]}
     for name, field in {"value": "stock", "member": names.STOCK}.items():

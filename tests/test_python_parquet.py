@@ -210,7 +210,7 @@ def test_error_names_the_part_the_column_and_the_row(store, tmp_path, columns, e
     errors = (ValueError, TypeError, lockstep.BuildError)
     with pytest.raises(errors, match=f"part-1.parquet: {expected_message}"):
         parquet.build_version_from_parquet(store.uri, "v1", "a", source, **options)
-    assert list(store.path.glob("versions/*")) == []
+    assert list(store.path.glob("manifests/*")) == []
 
 
 def test_command_passes_other_flags_to_the_builder(store, tmp_path):
@@ -223,7 +223,7 @@ def test_command_passes_other_flags_to_the_builder(store, tmp_path):
     subprocess.run(
         [*command, "--id-column=sku", "--attribute-column=price"], env=environment, check=True
     )
-    manifest = json.loads((store.path / "versions/v1.json").read_text())
+    manifest = json.loads((store.path / "manifests/v1.json").read_text())
     assert len(manifest["segments"]) == 3
     assert manifest["columns"] == {
         "id_type": "ID_TYPE_STRING",
@@ -330,7 +330,7 @@ def test_enum_members_name_columns_by_their_values(store, tmp_path):
     names = enum.Enum("Column", {"COLOR": "color", "PRICE": "price"}, type=str)
     options = {"prefixed_tag_columns": [names.COLOR], "attribute_columns": names.PRICE}
     parquet.build_version_from_parquet(store.uri, "v1", "a", source, binary=BINARY, **options)
-    manifest = (store.path / "versions/v1.json").read_text()
+    manifest = (store.path / "manifests/v1.json").read_text()
     assert "Column." not in manifest and '"price"' in manifest
 
 

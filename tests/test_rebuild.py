@@ -19,7 +19,7 @@ def check_equal_content(store, rebuilt_name, expected_name):
         read_manifest(store, name) | {"name": ""} for name in (rebuilt_name, expected_name)
     ]
     rebuilt_samples, expected_samples = (
-        (store.path / "blobs" / manifest.pop("samples")["digest"]).read_bytes()
+        (store.path / "objects" / manifest.pop("samples")["digest"]).read_bytes()
         for manifest in manifests
     )
     assert manifests[0] == manifests[1]
@@ -93,7 +93,7 @@ def test_rebuild_of_ivf_with_too_few_queries_fails(store, tmp_path):
     np.save(tmp_path / "queries.npy", QUERIES[:50])
     result = store.run_rebuild("v2", "v1", expected_status=1, queries=tmp_path / "queries.npy")
     assert "--queries has 50 rows" in result.stderr
-    assert not (store.path / "versions/v2.json").exists()
+    assert not (store.path / "manifests/v2.json").exists()
 
 
 @pytest.mark.parametrize(
@@ -156,13 +156,13 @@ def test_failed_rebuild_names_the_cause_and_publishes_nothing(store, tmp_path):
     environment = {"TMPDIR": str(tmp_path / "absent")}
     assert "TMPDIR" in store.run_rebuild("v2", "v1", 1, environment).stderr
     digest = read_manifest(store, "v1")["segments"][0]["blob"]["digest"]
-    path = store.path / "blobs" / digest
+    path = store.path / "objects" / digest
     content = bytearray(path.read_bytes())
     offsets = [content.find(vector.tobytes()) for vector in store.versions["v1"].catalog.vectors]
     content[max(offsets)] ^= 1
     path.write_bytes(content)
     assert digest in store.run_rebuild("v2", "v1", expected_status=1).stderr
-    assert not (store.path / "versions/v2.json").exists()
+    assert not (store.path / "manifests/v2.json").exists()
 
 
 @pytest.mark.parametrize("held_name", ["rebuilt", "catch-up"])

@@ -20,8 +20,8 @@ def build_two_spaces(store, **fields):
 
 
 def get_segment_path(store, version, shard, part="blob"):
-    manifest = json.loads((store.path / "versions" / f"{version}.json").read_text())
-    return store.path / "blobs" / manifest["segments"][shard][part]["digest"]
+    manifest = json.loads((store.path / "manifests" / f"{version}.json").read_text())
+    return store.path / "objects" / manifest["segments"][shard][part]["digest"]
 
 
 def start_rationed_cluster(start_cluster, factor, **flags):

@@ -27,7 +27,7 @@ def test_one_of_two_builds_publishes_a_name_without_preconditions(mock_s3, devia
     barrier = threading.Barrier(2, timeout=2)
 
     def intercept_request(request):
-        if request.method == "PUT" and request.path.startswith("/bucket/versions/"):
+        if request.method == "PUT" and request.path.startswith("/bucket/manifests/"):
             with contextlib.suppress(threading.BrokenBarrierError):
                 barrier.wait()
         return deviation(request)
@@ -48,7 +48,7 @@ def test_one_of_two_builds_publishes_a_name_without_preconditions(mock_s3, devia
 
 def test_claim_of_a_killed_build_blocks_a_name_until_it_expires(mock_s3):
     mock_s3.intercept_request = ignore_precondition
-    store, claim_key = mock_s3.make_store(), "claims/versions/v1.json/0"
+    store, claim_key = mock_s3.make_store(), "claims/manifests/v1.json/0"
     mock_s3.put_object(claim_key, b"")
     result = store.run_build("v1", make_catalog(100), retry_period="200ms", expected_status=1)
     assert f"another writer holds {claim_key}" in result.stderr
@@ -79,11 +79,11 @@ def test_uploads_carry_the_checksum_that_object_lock_requires(mock_s3):
 
     mock_s3.intercept_request = require_checksum
     mock_s3.make_store().build_version("v1", make_catalog(100))
-    assert "versions/v1.json" in mock_s3.objects
+    assert "manifests/v1.json" in mock_s3.objects
 
 
 def test_gc_ignores_directory_markers_and_outlasts_throttling(mock_s3, start_cluster):
-    for prefix in ["blobs/", "builds/", "control/", "control/other/", "locks/", "versions/"]:
+    for prefix in ["objects/", "builds/", "control/", "control/other/", "locks/", "manifests/"]:
         mock_s3.put_object(prefix, b"")
     store = mock_s3.make_store()
     for seed, name in enumerate(["unused", "v1"]):
@@ -111,7 +111,7 @@ def test_build_waits_for_a_response_that_white_space_keeps_alive(mock_s3):
     """S3 answers a slow CompleteMultipartUpload in this way. The stall timeout is 10 s."""
 
     def answer_slowly(request):
-        if request.method != "PUT" or not request.path.startswith("/bucket/versions/"):
+        if request.method != "PUT" or not request.path.startswith("/bucket/manifests/"):
             return None
         mock_s3.put_object(request.path.removeprefix("/bucket/"), request.body)
         return 200, [b" "] * 11

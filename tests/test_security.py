@@ -163,7 +163,7 @@ def test_version_names_cannot_leave_the_store(start_cluster, tmp_path, monkeypat
         check_answer(cluster.search(QUERY), version, QUERY, 10)
     outside_files = [path for path in (tmp_path / "a").rglob("*") if path.is_file()]
     assert [path for path in outside_files if not path.is_relative_to(store.path)] == []
-    assert [path.is_file() for path in (store.path / "versions").iterdir()] == [True] * 5
+    assert [path.is_file() for path in (store.path / "manifests").iterdir()] == [True] * 5
 
     Store(parent / "other").build_version("v1", make_catalog(100))
-    cluster.run_command("rollout", "../../other/versions/v1", expected_status=1)
+    cluster.run_command("rollout", "../../other/manifests/v1", expected_status=1)

@@ -270,7 +270,7 @@ def test_repeated_publish_renews_the_age_of_the_version(store):
     run_prepare(store)
     run_worker(store, CATALOG, "0-5")
     run_publish(store)
-    path = store.path / "versions/v1.json"
+    path = store.path / "manifests/v1.json"
     content = path.read_bytes()
     os.utime(path, (1, 1))
     run_publish(store)

@@ -21,10 +21,10 @@ def test_repeated_build_syncs_the_entries_of_a_failed_attempt(store, tmp_path):
     np.save(tmp_path / "vectors.npy", make_catalog().vectors)
     arguments = ["build", f"--store={store.uri}", "--version=v1", "--space=a", "--shards=2"]
     arguments.append(f"--vectors={tmp_path}/vectors.npy")
-    versions = str(store.path / "versions")
+    versions = str(store.path / "manifests")
     fault_flags = [f"--trace-path={versions}", "--inject=fsync:error=EIO"]
     assert trace_command(tmp_path / "trace", arguments, *fault_flags) == (1, [])
-    assert (store.path / "versions/v1.json").exists()
+    assert (store.path / "manifests/v1.json").exists()
 
     exit_status, calls = trace_command(tmp_path / "trace", arguments)
     assert exit_status == 0
@@ -39,8 +39,10 @@ def test_gc_syncs_a_deleted_name_before_it_deletes_blobs(store, start_cluster, t
     arguments = ["gc", f"--store={store.uri}", "--min-age=0s", *cluster.list_client_flags()]
     exit_status, calls = trace_command(tmp_path / "trace", arguments)
     assert exit_status == 0
-    name_index = calls.index(("unlink", str(store.path / "versions/unused.json")))
+    name_index = calls.index(("unlink", str(store.path / "manifests/unused.json")))
     blob_index = next(
-        index for index, (call, path) in enumerate(calls) if call == "unlink" and "/blobs/" in path
+        index
+        for index, (call, path) in enumerate(calls)
+        if call == "unlink" and "/objects/" in path
     )
-    assert ("fsync", str(store.path / "versions")) in calls[name_index:blob_index]
+    assert ("fsync", str(store.path / "manifests")) in calls[name_index:blob_index]

@@ -18,7 +18,7 @@ def test_a_new_version_can_become_active(store, start_cluster, keeps_first_versi
     cluster = start_cluster()
     cluster.run_command("rollout", "v1")
     cluster.run_command("rollout", "v2", "--retain=0s", "--wait-for=complete")
-    for path in {*store.path.glob("blobs/*"), *store.path.glob("versions/*")} - backup_paths:
+    for path in {*store.path.glob("objects/*"), *store.path.glob("manifests/*")} - backup_paths:
         path.unlink(missing_ok=True)
 
     store.build_version("v3", catalog.perturb_shards([1]))
@@ -40,7 +40,7 @@ def test_a_lost_fingerprint_leaves_the_other_shards_compared(store, start_cluste
     cluster = start_cluster(nodes=1, replicas=1, routers=1)
     cluster.run_command("rollout", "v1")
     digest = read_manifest(store, "v1")["segments"][0]["fingerprint"]["digest"]
-    (store.path / "blobs" / digest).unlink()
+    (store.path / "objects" / digest).unlink()
 
     catalog = catalog.perturb_shards(range(6))
     is_other = np.isin(catalog.shards, other_shards)[:, None]
@@ -62,7 +62,7 @@ def test_a_lost_upsert_log_is_discarded_once(store, start_cluster):
     cluster = start_cluster()
     cluster.run_command("rollout", "v1")
     cluster.run_command("rollout", "lost", "--retain=0s", "--wait-for=complete")
-    for path in {*store.path.glob("blobs/*"), *store.path.glob("versions/*")} - backup_paths:
+    for path in {*store.path.glob("objects/*"), *store.path.glob("manifests/*")} - backup_paths:
         path.unlink(missing_ok=True)
 
     arguments = ["rollout", "v2", "--accept-content-change"]
@@ -86,7 +86,7 @@ def test_aborted_rollout_does_not_discard_a_lost_earlier_log(store, start_cluste
     for name in ["v1", "u1", "v2"]:
         cluster.run_command("rollout", name)
     digest = read_manifest(store, "u1")["upsert_history"]["sample"]["digest"]
-    (store.path / "blobs" / digest).unlink()
+    (store.path / "objects" / digest).unlink()
     cluster.run_command("rollout", "v3", "--hold", "--discard-upserts")
     cluster.run_command("abort")
     assert "cannot be compared" in cluster.run_command("rollout", "v1", expected_status=1).stderr
@@ -97,14 +97,14 @@ def test_aborted_rollout_does_not_discard_a_lost_earlier_log(store, start_cluste
 
 def test_rollback_from_an_upsert_that_no_node_can_load(store, start_cluster):
     store.build_version("v1", make_catalog())
-    backup_paths = set(store.path.glob("blobs/*"))
+    backup_paths = set(store.path.glob("objects/*"))
     run_upsert(store, "lost", "v1", delete_ids=np.array(make_catalog().ids[:1]))
     cluster = start_cluster(servers=3)
     cluster.run_command("rollout", "v1")
     cluster.run_command("rollout", "lost", "--retain=1h")
     for server in cluster.servers:
         server.erase_data()
-    for path in set(store.path.glob("blobs/*")) - backup_paths:
+    for path in set(store.path.glob("objects/*")) - backup_paths:
         path.unlink(missing_ok=True)
     cluster.wait_for_status(lambda status: not any(node["live"] for node in status["nodes"]))
     for server in cluster.servers:
@@ -128,13 +128,15 @@ def test_gc_ignores_a_lost_part_of_a_withdrawn_log(store, start_cluster):
         tags=[["sold"]] * 8999,
     )
     head_digest = read_manifest(store, "large")["upsert_history"]["sample"]["digest"]
-    part_digest = re.search(rb"[0-9a-f]{64}", (store.path / "blobs" / head_digest).read_bytes())[0]
+    part_digest = re.search(rb"[0-9a-f]{64}", (store.path / "objects" / head_digest).read_bytes())[
+        0
+    ]
     cluster = start_cluster()
     for command in ["rollout v1", "rollout large", "rollback", "rollout v2"]:
         cluster.run_command(*command.split())
-    (store.path / "blobs" / part_digest.decode()).unlink()
+    (store.path / "objects" / part_digest.decode()).unlink()
     store.build_version("v3", catalog.perturb_shards([1]))
     cluster.run_command("rollout", "v3", "--discard-upserts")
     output = cluster.run_command("gc", "--store", store.uri, "--min-age=0s").stdout
     assert 'deleted version "large"' in output
-    assert (store.path / "blobs" / head_digest).exists()
+    assert (store.path / "objects" / head_digest).exists()

@@ -122,12 +122,12 @@ def test_router_is_ready_only_with_its_version_and_a_node(store, start_cluster, 
     wait_until(lambda: "no connection to any node" in get_readiness_text(router), "no node")
 
     # The store still verifies the blocklist.
-    (store.path / "blobs").rename(tmp_path / "blobs")
-    (store.path / "blobs").mkdir()
+    (store.path / "objects").rename(tmp_path / "objects")
+    (store.path / "objects").mkdir()
     router.erase_data()
     router.restart(wait_until_ready=False)
     wait_until(lambda: "has not loaded version" in get_readiness_text(router), "no manifest")
-    shutil.copytree(tmp_path / "blobs", store.path / "blobs", dirs_exist_ok=True)
+    shutil.copytree(tmp_path / "objects", store.path / "objects", dirs_exist_ok=True)
     for node in cluster.nodes:
         node.restart()
     wait_until(router.is_ready, "the router to be ready")

@@ -38,7 +38,7 @@ def find_best_ids(cluster):
 
 
 def list_blobs(store):
-    return set(get_file_sizes(store.path / "blobs"))
+    return set(get_file_sizes(store.path / "objects"))
 
 
 def count_store_bytes(store):

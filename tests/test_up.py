@@ -217,7 +217,7 @@ def test_smaller_resume_after_sigkill_removes_the_other_server(store, start_clus
 
 def test_resumes_without_the_blobs_of_the_previous_version(store, start_cluster):
     store.build_version("v1", make_catalog())
-    paths = list((store.path / "blobs").iterdir())
+    paths = list((store.path / "objects").iterdir())
     store.build_version("v2", make_catalog(3000, seed=1, space="model-b"))
     cluster = start_cluster()
     cluster.run_command("rollout", "v1")

@@ -237,10 +237,10 @@ def test_versions_of_the_first_release_serve_as_a_base(store, start_cluster, tmp
 
 def test_upsert_is_reproducible_and_writes_bytes_in_proportion_to_the_change(store):
     base = store.build_version("v1", make_catalog(100_000, dimension=64))
-    full_bytes = sum(path.stat().st_size for path in store.path.glob("blobs/*"))
+    full_bytes = sum(path.stat().st_size for path in store.path.glob("objects/*"))
     for _ in range(2):
         build_upsert(store, "v2", base, *draw_changes(base.catalog, 0, 2000))
-    assert sum(path.stat().st_size for path in store.path.glob("blobs/*")) < 1.03 * full_bytes
+    assert sum(path.stat().st_size for path in store.path.glob("objects/*")) < 1.03 * full_bytes
 
 
 @pytest.mark.parametrize(
@@ -294,7 +294,7 @@ def test_bad_input_is_refused_and_publishes_nothing(store):
         run_upsert(store, "v2", "v1", expected_status=2, **flags)
     result = run_upsert(store, "v2", "v1", expected_status=2, **whole_rows | {"space": None})
     assert "requires --space" in result.stderr
-    assert [path.name for path in store.path.glob("versions/*")] == ["v1.json"]
+    assert [path.name for path in store.path.glob("manifests/*")] == ["v1.json"]
 
     run_upsert(
         store, "trusted", "v1", trust_space=True, **whole_rows | {"vectors": vectors @ rotation}

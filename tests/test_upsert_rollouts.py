@@ -108,7 +108,7 @@ def test_upserts_keep_the_rollback_of_the_last_full_rollout(store, base, start_c
         check_served(cluster, yesterday)
 
     cluster.run_command("gc", f"--store={store.uri}", "--min-age=0s")
-    assert sorted(path.stem for path in store.path.glob("versions/*")) == [
+    assert sorted(path.stem for path in store.path.glob("manifests/*")) == [
         "v1-u1",
         "v2-u2",
         "v2-u3",
@@ -152,7 +152,7 @@ def test_corrupt_delta_is_rejected(store, base, start_cluster, part):
     cluster = start_cluster()
     cluster.run_command("rollout", "v1")
     build_changes(store, "u1", base)
-    path = store.path / "blobs" / list_deltas(read_manifest(store, "u1"))[2][0][part]["digest"]
+    path = store.path / "objects" / list_deltas(read_manifest(store, "u1"))[2][0][part]["digest"]
     content = bytearray(path.read_bytes())
     content[len(content) // 2] ^= 1
     path.write_bytes(content)

@@ -190,7 +190,7 @@ def test_version_with_refreshes_by_hash_keeps_them_through_a_rebuild(store, star
     store.build_version("cells", base, queries, index="ivf", sharding="cells")
     # Only the previous release sets this field in a full build.
     text = json.dumps(read_manifest(store, "cells") | {"name": "old", "refreshes_by_hash": True})
-    for key in [f"blobs/{hashlib.sha256(text.encode()).hexdigest()}", "versions/old.json"]:
+    for key in [f"objects/{hashlib.sha256(text.encode()).hexdigest()}", "manifests/old.json"]:
         (store.path / key).write_text(text)
     store.versions["old"] = store.versions["cells"]
     store.rebuild_version("v1", "old")

@@ -65,7 +65,7 @@ def measure_dataset(path: Path, other_paths: list[Path], directory: Path) -> Non
     with Cluster(directory / "cluster", store, nodes=1, replicas=1, routers=1) as cluster:
         cluster.run_command("rollout", "active")
         for index, (label, catalog, source) in enumerate(make_successors(path, other_paths)):
-            kept_blobs = set(store.path.glob("blobs/*"))
+            kept_blobs = set(store.path.glob("objects/*"))
             queries = np.load(source / "queries.npy")[100:200]
             store.run_build(f"v{index}", catalog, queries, shards=48, metric=catalog.metric)
             flags = ["--dry-run", "--json", "--accept-content-change"]
@@ -76,7 +76,7 @@ def measure_dataset(path: Path, other_paths: list[Path], directory: Path) -> Non
                 if check["value"] > 0
             ]
             print(f"{path.name} -> {label}: {', '.join(figures)}", flush=True)
-            for blob in set(store.path.glob("blobs/*")) - kept_blobs:
+            for blob in set(store.path.glob("objects/*")) - kept_blobs:
                 blob.unlink()
     shutil.rmtree(store.path)
 

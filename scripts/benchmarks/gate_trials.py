@@ -35,7 +35,7 @@ def parse_arguments() -> argparse.Namespace:
 def build_versions(arguments: argparse.Namespace) -> Path:
     directory: Path = arguments.directory / f"{arguments.distribution}-{arguments.items}"
     for space_seed, name in enumerate(("a", "b", "slow"), 1):
-        if (directory / "store/versions" / f"{name}.json").exists():
+        if (directory / "store/manifests" / f"{name}.json").exists():
             continue
         source = directory / name
         run_lockstep(

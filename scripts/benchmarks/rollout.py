@@ -63,7 +63,7 @@ def build_versions(arguments: argparse.Namespace) -> Path:
     directory: Path = arguments.directory / f"{arguments.index}-{arguments.items}-{arguments.skew}"
     store = directory / "store"
     for space_seed, name in enumerate(VERSIONS, 1):
-        if (store / "versions" / f"{name}.json").exists():
+        if (store / "manifests" / f"{name}.json").exists():
             continue
         source = directory / name
         run_lockstep(

@@ -157,7 +157,7 @@ SCENARIOS: dict[str, Callable[[argparse.Namespace], None]] = {
 
 
 def build_version(directory: Path, item_count: int, binary: Path) -> None:
-    if (directory / "store/versions/v1.json").exists():
+    if (directory / "store/manifests/v1.json").exists():
         return
     data = directory / "data"
     run_lockstep("generate", "--output", data, "--items", item_count)

@@ -51,7 +51,7 @@ class GarbageCollectorTest : public ::testing::Test {
 TEST_F(GarbageCollectorTest, LeavesExactlyTheBlobsOfKeptVersions) {
   EXPECT_THAT(RunCollector()->versions, ElementsAre("old"));
   EXPECT_OK(ReadWholeVersion("active"));
-  EXPECT_EQ(store_->ListObjects("blobs/")->size(),
+  EXPECT_EQ(store_->ListObjects("objects/")->size(),
             manifest::ListBlobs(manifest::ReadManifest(*store_, "active")->manifest).size() + 1);
 }
 
@@ -70,9 +70,9 @@ TEST_F(GarbageCollectorTest, KeepsAVersionThatIsBeingValidated) {
 // The state after a collector was killed before it restored a name.
 TEST_F(GarbageCollectorTest, DeletesNothingIfAVersionInUseHasNoName) {
   ASSERT_OK(store_->DeleteObject(manifest::GetVersionKey("active")));
-  const size_t blob_count = store_->ListObjects("blobs/")->size();
+  const size_t blob_count = store_->ListObjects("objects/")->size();
   EXPECT_THAT(RunCollector(), HasError(StatusCode::kNotFound, "the cluster uses version"));
-  EXPECT_EQ(store_->ListObjects("blobs/")->size(), blob_count);
+  EXPECT_EQ(store_->ListObjects("objects/")->size(), blob_count);
 }
 
 TEST_F(GarbageCollectorTest, KeepsTheBlocklistRecentBlobsAndForeignObjects) {
@@ -116,10 +116,10 @@ TEST_F(GarbageCollectorTest, RestoresVersionsIfARolloutStartsOrTheClusterDisappe
 }
 
 TEST_F(GarbageCollectorTest, DeletesOnlyOldUnfinishedWrites) {
-  const std::filesystem::path old_path = store_.GetPath("blobs/.0123456789abcdef.tmp");
+  const std::filesystem::path old_path = store_.GetPath("objects/.0123456789abcdef.tmp");
   ASSERT_OK(WriteFileAtomically(old_path, "bytes"));
   std::filesystem::last_write_time(old_path, std::filesystem::last_write_time(old_path) - 2h);
-  auto running_write = AtomicFile::Create(store_.GetPath("blobs/blocklist")).value();
+  auto running_write = AtomicFile::Create(store_.GetPath("objects/blocklist")).value();
   // A lock that is being written is not yet a lock.
   const auto running_lock_write = AtomicFile::Create(store_.GetPath("locks/build-0"));
   ASSERT_OK(RunCollector());
@@ -135,8 +135,8 @@ TEST_F(GarbageCollectorTest, NeedsPermissionIfAnotherClusterHasUsedTheStore) {
 }
 
 TEST_F(GarbageCollectorTest, DeletesNothingIfAManifestIsUnreadable) {
-  ASSERT_OK(store_->PutObject("versions/future.json", "{", store::PutMode::kReplace));
-  EXPECT_THAT(RunCollector(), HasError(StatusCode::kDataLoss, "versions/future.json"));
+  ASSERT_OK(store_->PutObject("manifests/future.json", "{", store::PutMode::kReplace));
+  EXPECT_THAT(RunCollector(), HasError(StatusCode::kDataLoss, "manifests/future.json"));
   EXPECT_OK(ReadWholeVersion("old"));
 }
 

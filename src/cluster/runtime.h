@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "absl/synchronization/mutex.h"
+#include "change_log/log_follower.h"
 #include "cluster/blobs/blob_cache.h"
 #include "cluster/blocklist/blocklist_follower.h"
 #include "cluster/diagnostic_service.h"
@@ -22,7 +23,7 @@ namespace lockstep::cluster {
 
 // A router or a node. Runtime::RunRoles calls the first five methods once each, in this order, and
 // StopServing also after a failed start. The others are thread-safe.
-class Role : public DiagnosticHandler {
+class Role : public DiagnosticHandler, public change_log::LogSubscriber {
  public:
   // The runtime has a member by now, and AdoptTable has had the first table if there is one.
   virtual absl::Status StartServing() = 0;
@@ -76,6 +77,7 @@ class Runtime {
   uint16_t ChooseQueryPort(uint16_t configured_port) const;
   // Valid from Role::StartServing to Role::StopServing.
   Member& GetMember() { return *member_; }
+  change_log::LogFollower& GetLogFollower() { return *log_follower_; }
   bool HasHeldLeaseSince(TimePoint time) const {
     return has_joined_ && member_->HasHeldLeaseSince(time);
   }
@@ -102,6 +104,7 @@ class Runtime {
   TablePointer table_ ABSL_GUARDED_BY(mutex_) = std::make_shared<const internal::RoutingTable>();
   std::vector<Role*> roles_;
   std::optional<BlocklistFollower> blocklist_follower_;
+  std::shared_ptr<change_log::LogFollower> log_follower_;
   std::unique_ptr<Member> member_;
   // Publishes `roles_` and `member_` to the threads that started before them.
   std::atomic<bool> has_joined_ = false;

@@ -20,7 +20,7 @@ inline constexpr uint32_t kMaxShardCount = 4096;
 // Of one shard.
 inline constexpr int kMaxDeltaCount = 8;
 inline constexpr uint64_t kMaxManifestBytes = 16 << 20;
-inline constexpr std::string_view kVersionPrefix = "versions/";
+inline constexpr std::string_view kVersionPrefix = "manifests/";
 
 struct StoredManifest {
   internal::Manifest manifest;

@@ -32,7 +32,7 @@ TEST_F(ManifestTest, ReadReturnsTheDigestOfThePublishedBlob) {
   EXPECT_EQ(stored.blob.digest(), published_.blob.digest());
   EXPECT_EQ(GetRowCount(stored.manifest), 10);
   for (const auto& blob : ListBlobs(stored.manifest)) EXPECT_OK(store::ReadBlob(*store_, blob));
-  EXPECT_EQ(store_->ListObjects("blobs/")->size(), ListBlobs(stored.manifest).size() + 1);
+  EXPECT_EQ(store_->ListObjects("objects/")->size(), ListBlobs(stored.manifest).size() + 1);
   EXPECT_THAT(ReadManifest(*store_, "v2"), HasError(StatusCode::kNotFound, "does not exist"));
 }
 
@@ -82,12 +82,12 @@ TEST_F(ManifestTest, ParseNamesTheInvalidField) {
     manifest.mutable_segments(1)->mutable_id_checks()->set_digest("../other");
   });
   expect_error("segments[2].blob", [](Manifest& manifest) {
-    manifest.mutable_segments(2)->mutable_blob()->set_digest("../versions/v1.json");
+    manifest.mutable_segments(2)->mutable_blob()->set_digest("../manifests/v1.json");
   });
 }
 
 TEST(NameTest, EscapedNamesAreDistinctPathComponents) {
-  EXPECT_EQ(GetVersionKey("2024-01-02_v1.5"), "versions/2024-01-02_v1.5.json");
+  EXPECT_EQ(GetVersionKey("2024-01-02_v1.5"), "manifests/2024-01-02_v1.5.json");
   EXPECT_EQ(EscapeName(".."), "%2E.");
   EXPECT_EQ(EscapeName("a/b"), "a%2Fb");
   EXPECT_EQ(EscapeName("a%2Fb"), "a%252Fb");

@@ -20,6 +20,8 @@ struct Security {
   // Bearer tokens. An empty token is not checked by a server and not sent by a client.
   std::string search_token;
   std::string admin_token;
+  // Without it, a router accepts writes only on loopback or with `insecure`.
+  std::string write_token;
   // Permits listening beyond loopback without TLS and tokens.
   bool insecure = false;
 };

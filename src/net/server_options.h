@@ -15,6 +15,8 @@ struct ServerOptions {
   std::string name;
   std::filesystem::path data_directory;
   std::string store_uri;
+  // With the store, it identifies the cluster.
+  std::string cluster_name = "default";
   // host:port of each etcd member.
   std::vector<std::string> etcd_endpoints;
   // Keeps one etcd member for routers and controllers, which halves the time of an activation with

@@ -18,7 +18,7 @@ class DirectoryStore final : public Store {
 
   const std::string& GetUri() const override { return uri_; }
 
-  absl::Status CreateIfAbsent() override { return CreateDirectories(root_ / "blobs"); }
+  absl::Status CreateIfAbsent() override { return CreateDirectories(root_ / "objects"); }
 
   absl::Status ReadObject(const std::string& key, ByteRange range,
                           const ChunkConsumer& consumer) override {
@@ -120,9 +120,10 @@ class DirectoryStore final : public Store {
 
   absl::Status CheckMounted() const {
     std::error_code error;
-    if (std::filesystem::is_directory(root_ / "blobs", error)) return absl::OkStatus();
+    if (std::filesystem::is_directory(root_ / "objects", error)) return absl::OkStatus();
     return absl::UnavailableError(fmt::format(
-        "store {} has no blobs directory: it is not mounted, or no version was built in it", uri_));
+        "store {} has no objects directory: it is not mounted, or no version was built in it",
+        uri_));
   }
 
   absl::Status ClassifyError(const absl::Status& status) const {

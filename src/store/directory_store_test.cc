@@ -55,12 +55,12 @@ TEST(DirectoryStoreTest, UnmountedStoreIsUnavailableAndStaysEmpty) {
   const internal::BlobReference blob = PutBlob(*store, "bytes").value();
   EXPECT_THAT(store->GetObjectInfo("absent"), HasError(StatusCode::kNotFound, "absent"));
 
-  std::filesystem::remove_all(store.GetPath("blobs"));
+  std::filesystem::remove_all(store.GetPath("objects"));
   const auto is_unavailable = HasError(StatusCode::kUnavailable, "not mounted");
   EXPECT_THAT(ReadBlob(*store, blob), is_unavailable);
   EXPECT_THAT(PutBlob(*store, "bytes"), is_unavailable);
   EXPECT_THAT(store->GetObjectInfo("absent"), is_unavailable);
-  EXPECT_THAT(store->ListObjects("versions/"), is_unavailable);
+  EXPECT_THAT(store->ListObjects("manifests/"), is_unavailable);
   EXPECT_THAT(store->DeleteObject("absent"), is_unavailable);
   EXPECT_TRUE(std::filesystem::is_empty(store.GetPath("")));
 }

@@ -19,7 +19,7 @@
 namespace lockstep::store {
 
 inline constexpr size_t kMaxChunkBytes = 1 << 20;
-inline constexpr std::string_view kBlobPrefix = "blobs/";
+inline constexpr std::string_view kBlobPrefix = "objects/";
 // Each cluster keeps its recovery state below control/<cluster id>/.
 inline constexpr std::string_view kControlPrefix = "control/";
 // Short, because servers have other sources and their own retry loops.

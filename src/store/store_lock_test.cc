@@ -39,9 +39,9 @@ TEST(StoreLockTest, StoppedCollectorOnlyWritesAndKeepsTheLockUntilItIsDestroyed)
   auto collector =
       LockStore(*store, LockRole::kCollector, kDefaultLockTimeout, source.get_token()).value();
   source.request_stop();
-  EXPECT_OK(collector->PutObject("versions/v1.json", "", PutMode::kReplace));
-  EXPECT_THAT(collector->DeleteObject("versions/v1.json"), HasError(StatusCode::kCancelled, ""));
-  EXPECT_THAT(collector->ListObjects("versions/"), HasError(StatusCode::kCancelled, ""));
+  EXPECT_OK(collector->PutObject("manifests/v1.json", "", PutMode::kReplace));
+  EXPECT_THAT(collector->DeleteObject("manifests/v1.json"), HasError(StatusCode::kCancelled, ""));
+  EXPECT_THAT(collector->ListObjects("manifests/"), HasError(StatusCode::kCancelled, ""));
   EXPECT_THAT(LockStore(*store, LockRole::kCollector), HasError(StatusCode::kAborted, "in use"));
   collector.reset();
   EXPECT_OK(LockStore(*store, LockRole::kCollector));
@@ -80,7 +80,7 @@ TEST(StoreLockTest, ReleaseOutlastsAShortOutage) {
 TEST(StoreLockTest, HolderThatMissedItsRenewalsChangesNothing) {
   const TestStore store;
   const auto locked = LockStore(*store, LockRole::kCollector, 2s).value();
-  std::filesystem::remove(store.GetPath("blobs"));
+  std::filesystem::remove(store.GetPath("objects"));
   ASSERT_TRUE(WaitUntil([&] { return absl::IsAborted(locked->DeleteObject("key")); }));
   ASSERT_OK(store->CreateIfAbsent());
   std::this_thread::sleep_for(400ms);

@@ -152,9 +152,9 @@ class Dataset:
             store, CORRUPT_VERSION, replace(changed, vectors=changed.vectors * 1.01)
         )
         digest = read_manifest(store, CORRUPT_VERSION)["segments"][-1]["blob"]["digest"]
-        content = bytearray((store.path / "blobs" / digest).read_bytes())
+        content = bytearray((store.path / "objects" / digest).read_bytes())
         content[len(content) // 2] ^= 1
-        (store.path / "blobs" / digest).write_bytes(content)
+        (store.path / "objects" / digest).write_bytes(content)
 
         for space in SPACES:
             for damage in DAMAGED_VERSIONS:

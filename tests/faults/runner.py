@@ -99,7 +99,7 @@ def has_exact_replica_count(status):
 
 def read_shard_bytes(store_directory, version):
     """Returns the index bytes of each shard, with its deltas."""
-    manifest = json.loads((store_directory / "versions" / f"{version}.json").read_text())
+    manifest = json.loads((store_directory / "manifests" / f"{version}.json").read_text())
     return [
         sum(
             int(layer["blob"]["size_bytes"]) + int(layer.get("merged_size_bytes", 0))

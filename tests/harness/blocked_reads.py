@@ -7,8 +7,8 @@ from harness.waiting import wait_until
 
 
 def get_manifest_blob_path(store, version):
-    manifest = (store.path / "versions" / f"{version}.json").read_bytes()
-    [path] = [path for path in store.path.glob("blobs/*") if path.read_bytes() == manifest]
+    manifest = (store.path / "manifests" / f"{version}.json").read_bytes()
+    [path] = [path for path in store.path.glob("objects/*") if path.read_bytes() == manifest]
     return path
 
 

@@ -73,7 +73,7 @@ def draw_changes(catalog, seed, replaced_count, added_count=0, deleted_count=0):
 
 
 def read_manifest(store, name):
-    return json.loads((store.path / "versions" / f"{name}.json").read_text())
+    return json.loads((store.path / "manifests" / f"{name}.json").read_text())
 
 
 def list_deltas(manifest):

@@ -123,33 +123,44 @@ class VersionRequest(google.protobuf.message.Message):
     HEADER_FIELD_NUMBER: builtins.int
     VERSION_FIELD_NUMBER: builtins.int
     DISCARD_UPSERTS_FIELD_NUMBER: builtins.int
+    MAX_MISSING_VECTORS_FIELD_NUMBER: builtins.int
     @property
     def header(self) -> global___CommandHeader: ...
     version: typing.Text
     discard_upserts: builtins.bool
     """As in RolloutOptions, for ActivateVersion and RollbackPastUpserts."""
 
+    max_missing_vectors: builtins.int
+    """For ActivateVersion; replaces that of RolloutOptions."""
+
     def __init__(self,
         *,
         header: typing.Optional[global___CommandHeader] = ...,
         version: typing.Text = ...,
         discard_upserts: builtins.bool = ...,
+        max_missing_vectors: typing.Optional[builtins.int] = ...,
         ) -> None: ...
-    def HasField(self, field_name: typing_extensions.Literal["header",b"header"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["discard_upserts",b"discard_upserts","header",b"header","version",b"version"]) -> None: ...
+    def HasField(self, field_name: typing_extensions.Literal["_max_missing_vectors",b"_max_missing_vectors","header",b"header","max_missing_vectors",b"max_missing_vectors"]) -> builtins.bool: ...
+    def ClearField(self, field_name: typing_extensions.Literal["_max_missing_vectors",b"_max_missing_vectors","discard_upserts",b"discard_upserts","header",b"header","max_missing_vectors",b"max_missing_vectors","version",b"version"]) -> None: ...
+    def WhichOneof(self, oneof_group: typing_extensions.Literal["_max_missing_vectors",b"_max_missing_vectors"]) -> typing.Optional[typing_extensions.Literal["max_missing_vectors"]]: ...
 global___VersionRequest = VersionRequest
 
 class CommandResponse(google.protobuf.message.Message):
     DESCRIPTOR: google.protobuf.descriptor.Descriptor
     ROLLOUT_ID_FIELD_NUMBER: builtins.int
+    MESSAGE_FIELD_NUMBER: builtins.int
     rollout_id: builtins.int
     """The rollout that the command started or changed; 0 for none."""
+
+    message: typing.Text
+    """If not empty, why the command changed nothing, or what it did in place of an activation."""
 
     def __init__(self,
         *,
         rollout_id: builtins.int = ...,
+        message: typing.Text = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["rollout_id",b"rollout_id"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["message",b"message","rollout_id",b"rollout_id"]) -> None: ...
 global___CommandResponse = CommandResponse
 
 class RolloutOptions(google.protobuf.message.Message):
@@ -160,6 +171,7 @@ class RolloutOptions(google.protobuf.message.Message):
     MAX_RETAIN_MS_FIELD_NUMBER: builtins.int
     ACCEPT_CONTENT_CHANGE_FIELD_NUMBER: builtins.int
     DISCARD_UPSERTS_FIELD_NUMBER: builtins.int
+    MAX_MISSING_VECTORS_FIELD_NUMBER: builtins.int
     hold: builtins.bool
     """Stop at STAGED until Activate."""
 
@@ -182,6 +194,11 @@ class RolloutOptions(google.protobuf.message.Message):
     `hold`, it covers only the upserts that are active at the time of the command.
     """
 
+    max_missing_vectors: builtins.int
+    """The version is not activated while more items than this have lacked a vector in its space for
+    over a minute.
+    """
+
     def __init__(self,
         *,
         hold: builtins.bool = ...,
@@ -190,9 +207,10 @@ class RolloutOptions(google.protobuf.message.Message):
         max_retain_ms: typing.Optional[builtins.int] = ...,
         accept_content_change: builtins.bool = ...,
         discard_upserts: builtins.bool = ...,
+        max_missing_vectors: builtins.int = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["_max_retain_ms",b"_max_retain_ms","_retain_ms",b"_retain_ms","max_retain_ms",b"max_retain_ms","retain_ms",b"retain_ms"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["_max_retain_ms",b"_max_retain_ms","_retain_ms",b"_retain_ms","accept_content_change",b"accept_content_change","discard_upserts",b"discard_upserts","force",b"force","hold",b"hold","max_retain_ms",b"max_retain_ms","retain_ms",b"retain_ms"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["_max_retain_ms",b"_max_retain_ms","_retain_ms",b"_retain_ms","accept_content_change",b"accept_content_change","discard_upserts",b"discard_upserts","force",b"force","hold",b"hold","max_missing_vectors",b"max_missing_vectors","max_retain_ms",b"max_retain_ms","retain_ms",b"retain_ms"]) -> None: ...
     @typing.overload
     def WhichOneof(self, oneof_group: typing_extensions.Literal["_max_retain_ms",b"_max_retain_ms"]) -> typing.Optional[typing_extensions.Literal["max_retain_ms"]]: ...
     @typing.overload
@@ -665,6 +683,8 @@ class VersionStatus(google.protobuf.message.Message):
     CPU_SECONDS_PER_QUERY_FIELD_NUMBER: builtins.int
     FALLBACK_REASON_FIELD_NUMBER: builtins.int
     DELTA_BYTES_FIELD_NUMBER: builtins.int
+    MISSING_VECTOR_COUNT_FIELD_NUMBER: builtins.int
+    EXPORT_LOG_POSITION_FIELD_NUMBER: builtins.int
     version: typing.Text
     space: typing.Text
     dimension: builtins.int
@@ -705,6 +725,12 @@ class VersionStatus(google.protobuf.message.Message):
     delta_bytes: builtins.int
     """The part of `index_bytes` that upserts added and that has not been merged."""
 
+    missing_vector_count: builtins.int
+    """The items that the version omits because they have no vector in its space."""
+
+    export_log_position: builtins.int
+    """The lowest export position of its shards."""
+
     def __init__(self,
         *,
         version: typing.Text = ...,
@@ -723,9 +749,11 @@ class VersionStatus(google.protobuf.message.Message):
         cpu_seconds_per_query: builtins.float = ...,
         fallback_reason: typing.Text = ...,
         delta_bytes: builtins.int = ...,
+        missing_vector_count: builtins.int = ...,
+        export_log_position: builtins.int = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["recall",b"recall"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["activation_epoch",b"activation_epoch","attributes",b"attributes","cpu_seconds_per_query",b"cpu_seconds_per_query","delta_bytes",b"delta_bytes","dimension",b"dimension","fallback_reason",b"fallback_reason","id_type",b"id_type","index_bytes",b"index_bytes","index_type",b"index_type","item_count",b"item_count","metric",b"metric","min_serving_replica_count",b"min_serving_replica_count","recall",b"recall","shard_count",b"shard_count","space",b"space","version",b"version"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["activation_epoch",b"activation_epoch","attributes",b"attributes","cpu_seconds_per_query",b"cpu_seconds_per_query","delta_bytes",b"delta_bytes","dimension",b"dimension","export_log_position",b"export_log_position","fallback_reason",b"fallback_reason","id_type",b"id_type","index_bytes",b"index_bytes","index_type",b"index_type","item_count",b"item_count","metric",b"metric","min_serving_replica_count",b"min_serving_replica_count","missing_vector_count",b"missing_vector_count","recall",b"recall","shard_count",b"shard_count","space",b"space","version",b"version"]) -> None: ...
 global___VersionStatus = VersionStatus
 
 class ReplicaStatus(google.protobuf.message.Message):
@@ -768,6 +796,10 @@ class NodeStatus(google.protobuf.message.Message):
     RESIDENT_SET_BYTES_FIELD_NUMBER: builtins.int
     FETCHED_SEGMENT_COUNT_FIELD_NUMBER: builtins.int
     REPLICAS_FIELD_NUMBER: builtins.int
+    LOG_POSITION_FIELD_NUMBER: builtins.int
+    LOG_LAG_FIELD_NUMBER: builtins.int
+    LIVE_BYTES_FIELD_NUMBER: builtins.int
+    LOG_DISK_BYTES_FIELD_NUMBER: builtins.int
     name: typing.Text
     zone: typing.Text
     live: builtins.bool
@@ -785,6 +817,14 @@ class NodeStatus(google.protobuf.message.Message):
 
     @property
     def replicas(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___ReplicaStatus]: ...
+    log_position: builtins.int
+    """The log position that its replicas have applied, and the entries that they lack."""
+
+    log_lag: builtins.int
+    live_bytes: builtins.int
+    """The part of `index_bytes` that holds changes, and the size of its copy of the log on disk."""
+
+    log_disk_bytes: builtins.int
     def __init__(self,
         *,
         name: typing.Text = ...,
@@ -797,8 +837,12 @@ class NodeStatus(google.protobuf.message.Message):
         resident_set_bytes: builtins.int = ...,
         fetched_segment_count: builtins.int = ...,
         replicas: typing.Optional[typing.Iterable[global___ReplicaStatus]] = ...,
+        log_position: builtins.int = ...,
+        log_lag: builtins.int = ...,
+        live_bytes: builtins.int = ...,
+        log_disk_bytes: builtins.int = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["draining",b"draining","fetched_segment_count",b"fetched_segment_count","index_bytes",b"index_bytes","index_memory_limit_bytes",b"index_memory_limit_bytes","live",b"live","name",b"name","peak_index_bytes",b"peak_index_bytes","replicas",b"replicas","resident_set_bytes",b"resident_set_bytes","zone",b"zone"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["draining",b"draining","fetched_segment_count",b"fetched_segment_count","index_bytes",b"index_bytes","index_memory_limit_bytes",b"index_memory_limit_bytes","live",b"live","live_bytes",b"live_bytes","log_disk_bytes",b"log_disk_bytes","log_lag",b"log_lag","log_position",b"log_position","name",b"name","peak_index_bytes",b"peak_index_bytes","replicas",b"replicas","resident_set_bytes",b"resident_set_bytes","zone",b"zone"]) -> None: ...
 global___NodeStatus = NodeStatus
 
 class RouterStatus(google.protobuf.message.Message):
@@ -994,6 +1038,9 @@ class ClusterStatus(google.protobuf.message.Message):
     FULL_ROLLOUT_FIELD_NUMBER: builtins.int
     MISSING_ROUTERS_FIELD_NUMBER: builtins.int
     CONTROLLERS_FIELD_NUMBER: builtins.int
+    CLUSTER_NAME_FIELD_NUMBER: builtins.int
+    LOG_POSITION_FIELD_NUMBER: builtins.int
+    SPACES_FIELD_NUMBER: builtins.int
     epoch: builtins.int
     """0 until the first activation."""
 
@@ -1084,6 +1131,12 @@ class ClusterStatus(google.protobuf.message.Message):
     def controllers(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___ControllerPage]:
         """The running controllers."""
         pass
+    cluster_name: typing.Text
+    log_position: builtins.int
+    """The durable end of the change log."""
+
+    @property
+    def spaces(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___SpaceStatus]: ...
     def __init__(self,
         *,
         epoch: builtins.int = ...,
@@ -1116,7 +1169,176 @@ class ClusterStatus(google.protobuf.message.Message):
         full_rollout: typing.Optional[global___Rollout] = ...,
         missing_routers: typing.Optional[typing.Iterable[global___RouterStatus]] = ...,
         controllers: typing.Optional[typing.Iterable[global___ControllerPage]] = ...,
+        cluster_name: typing.Text = ...,
+        log_position: builtins.int = ...,
+        spaces: typing.Optional[typing.Iterable[global___SpaceStatus]] = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["active",b"active","full_rollout",b"full_rollout","next",b"next","next_upsert",b"next_upsert","previous",b"previous","previous_upsert",b"previous_upsert","rollout",b"rollout","upsert_rollout",b"upsert_rollout"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["active",b"active","blocked_id_count",b"blocked_id_count","cluster_id",b"cluster_id","controllers",b"controllers","epoch",b"epoch","failed_qps",b"failed_qps","fallback_qps",b"fallback_qps","full_rollout",b"full_rollout","history",b"history","leader",b"leader","live_recall",b"live_recall","min_replicas",b"min_replicas","missing_routers",b"missing_routers","next",b"next","next_upsert",b"next_upsert","nodes",b"nodes","peak_qps",b"peak_qps","previous",b"previous","previous_upsert",b"previous_upsert","problems",b"problems","query_qps",b"query_qps","refused_rollouts",b"refused_rollouts","rejected_qps",b"rejected_qps","replicas",b"replicas","rollout",b"rollout","routers",b"routers","table_number",b"table_number","upsert_rollout",b"upsert_rollout","warnings",b"warnings","wrong_space_qps",b"wrong_space_qps"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["active",b"active","blocked_id_count",b"blocked_id_count","cluster_id",b"cluster_id","cluster_name",b"cluster_name","controllers",b"controllers","epoch",b"epoch","failed_qps",b"failed_qps","fallback_qps",b"fallback_qps","full_rollout",b"full_rollout","history",b"history","leader",b"leader","live_recall",b"live_recall","log_position",b"log_position","min_replicas",b"min_replicas","missing_routers",b"missing_routers","next",b"next","next_upsert",b"next_upsert","nodes",b"nodes","peak_qps",b"peak_qps","previous",b"previous","previous_upsert",b"previous_upsert","problems",b"problems","query_qps",b"query_qps","refused_rollouts",b"refused_rollouts","rejected_qps",b"rejected_qps","replicas",b"replicas","rollout",b"rollout","routers",b"routers","spaces",b"spaces","table_number",b"table_number","upsert_rollout",b"upsert_rollout","warnings",b"warnings","wrong_space_qps",b"wrong_space_qps"]) -> None: ...
 global___ClusterStatus = ClusterStatus
+
+class SpaceStatus(google.protobuf.message.Message):
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    NAME_FIELD_NUMBER: builtins.int
+    DIMENSION_FIELD_NUMBER: builtins.int
+    PROBE_COUNT_FIELD_NUMBER: builtins.int
+    UNVERIFIED_FIELD_NUMBER: builtins.int
+    name: typing.Text
+    dimension: builtins.int
+    probe_count: builtins.int
+    unverified: builtins.bool
+    def __init__(self,
+        *,
+        name: typing.Text = ...,
+        dimension: builtins.int = ...,
+        probe_count: builtins.int = ...,
+        unverified: builtins.bool = ...,
+        ) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["dimension",b"dimension","name",b"name","probe_count",b"probe_count","unverified",b"unverified"]) -> None: ...
+global___SpaceStatus = SpaceStatus
+
+class GetLogPositionRequest(google.protobuf.message.Message):
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    def __init__(self,
+        ) -> None: ...
+global___GetLogPositionRequest = GetLogPositionRequest
+
+class GetLogPositionResponse(google.protobuf.message.Message):
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    LOG_POSITION_FIELD_NUMBER: builtins.int
+    log_position: builtins.int
+    def __init__(self,
+        *,
+        log_position: builtins.int = ...,
+        ) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["log_position",b"log_position"]) -> None: ...
+global___GetLogPositionResponse = GetLogPositionResponse
+
+class CreateSpaceRequest(google.protobuf.message.Message):
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    HEADER_FIELD_NUMBER: builtins.int
+    NAME_FIELD_NUMBER: builtins.int
+    DIMENSION_FIELD_NUMBER: builtins.int
+    PROBE_VALUES_FIELD_NUMBER: builtins.int
+    UNVERIFIED_FIELD_NUMBER: builtins.int
+    @property
+    def header(self) -> global___CommandHeader: ...
+    name: typing.Text
+    dimension: builtins.int
+    @property
+    def probe_values(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[builtins.float]:
+        """The encoder's output for at least 8 fixed inputs, row after row. Empty with `unverified`."""
+        pass
+    unverified: builtins.bool
+    def __init__(self,
+        *,
+        header: typing.Optional[global___CommandHeader] = ...,
+        name: typing.Text = ...,
+        dimension: builtins.int = ...,
+        probe_values: typing.Optional[typing.Iterable[builtins.float]] = ...,
+        unverified: builtins.bool = ...,
+        ) -> None: ...
+    def HasField(self, field_name: typing_extensions.Literal["header",b"header"]) -> builtins.bool: ...
+    def ClearField(self, field_name: typing_extensions.Literal["dimension",b"dimension","header",b"header","name",b"name","probe_values",b"probe_values","unverified",b"unverified"]) -> None: ...
+global___CreateSpaceRequest = CreateSpaceRequest
+
+class CreateAttributeRequest(google.protobuf.message.Message):
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    HEADER_FIELD_NUMBER: builtins.int
+    NAME_FIELD_NUMBER: builtins.int
+    TYPE_FIELD_NUMBER: builtins.int
+    @property
+    def header(self) -> global___CommandHeader: ...
+    name: typing.Text
+    type: typing.Text
+    """"string", "int64", "float16", "float32" or "float64"."""
+
+    def __init__(self,
+        *,
+        header: typing.Optional[global___CommandHeader] = ...,
+        name: typing.Text = ...,
+        type: typing.Text = ...,
+        ) -> None: ...
+    def HasField(self, field_name: typing_extensions.Literal["header",b"header"]) -> builtins.bool: ...
+    def ClearField(self, field_name: typing_extensions.Literal["header",b"header","name",b"name","type",b"type"]) -> None: ...
+global___CreateAttributeRequest = CreateAttributeRequest
+
+class ListMissingVectorsRequest(google.protobuf.message.Message):
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    SPACE_FIELD_NUMBER: builtins.int
+    space: typing.Text
+    def __init__(self,
+        *,
+        space: typing.Text = ...,
+        ) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["space",b"space"]) -> None: ...
+global___ListMissingVectorsRequest = ListMissingVectorsRequest
+
+class ListMissingVectorsResponse(google.protobuf.message.Message):
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    IDS_FIELD_NUMBER: builtins.int
+    LOG_POSITION_FIELD_NUMBER: builtins.int
+    @property
+    def ids(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]: ...
+    log_position: builtins.int
+    """The list is complete up to this position. Pass it as AddVector.if_unchanged_since."""
+
+    def __init__(self,
+        *,
+        ids: typing.Optional[typing.Iterable[typing.Text]] = ...,
+        log_position: builtins.int = ...,
+        ) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["ids",b"ids","log_position",b"log_position"]) -> None: ...
+global___ListMissingVectorsResponse = ListMissingVectorsResponse
+
+class TruncateLogRequest(google.protobuf.message.Message):
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    HEADER_FIELD_NUMBER: builtins.int
+    LOG_POSITION_FIELD_NUMBER: builtins.int
+    @property
+    def header(self) -> global___CommandHeader: ...
+    log_position: builtins.int
+    def __init__(self,
+        *,
+        header: typing.Optional[global___CommandHeader] = ...,
+        log_position: builtins.int = ...,
+        ) -> None: ...
+    def HasField(self, field_name: typing_extensions.Literal["header",b"header"]) -> builtins.bool: ...
+    def ClearField(self, field_name: typing_extensions.Literal["header",b"header","log_position",b"log_position"]) -> None: ...
+global___TruncateLogRequest = TruncateLogRequest
+
+class RestoreRequest(google.protobuf.message.Message):
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    HEADER_FIELD_NUMBER: builtins.int
+    WITHOUT_FIELD_NUMBER: builtins.int
+    @property
+    def header(self) -> global___CommandHeader: ...
+    @property
+    def without(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]:
+        """The names of processes to proceed without."""
+        pass
+    def __init__(self,
+        *,
+        header: typing.Optional[global___CommandHeader] = ...,
+        without: typing.Optional[typing.Iterable[typing.Text]] = ...,
+        ) -> None: ...
+    def HasField(self, field_name: typing_extensions.Literal["header",b"header"]) -> builtins.bool: ...
+    def ClearField(self, field_name: typing_extensions.Literal["header",b"header","without",b"without"]) -> None: ...
+global___RestoreRequest = RestoreRequest
+
+class RestoreResponse(google.protobuf.message.Message):
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    RECOVERED_ENTRY_COUNT_FIELD_NUMBER: builtins.int
+    LOG_POSITION_FIELD_NUMBER: builtins.int
+    EPOCH_FIELD_NUMBER: builtins.int
+    recovered_entry_count: builtins.int
+    log_position: builtins.int
+    epoch: builtins.int
+    def __init__(self,
+        *,
+        recovered_entry_count: builtins.int = ...,
+        log_position: builtins.int = ...,
+        epoch: builtins.int = ...,
+        ) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["epoch",b"epoch","log_position",b"log_position","recovered_entry_count",b"recovered_entry_count"]) -> None: ...
+global___RestoreResponse = RestoreResponse

@@ -155,6 +155,8 @@ class SearchRequest(google.protobuf.message.Message):
     GROUP_LIMIT_FIELD_NUMBER: builtins.int
     RETURN_ATTRIBUTES_FIELD_NUMBER: builtins.int
     VERSION_FIELD_NUMBER: builtins.int
+    MIN_LOG_POSITION_FIELD_NUMBER: builtins.int
+    MAX_STALENESS_MS_FIELD_NUMBER: builtins.int
     @property
     def vectors(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___QueryVector]:
         """The same query in one or more spaces. The router uses the vector in the active version's
@@ -196,6 +198,12 @@ class SearchRequest(google.protobuf.message.Message):
     version: typing.Text
     """Names the active, the previous or a staged version, which then answers or the request fails."""
 
+    min_log_position: builtins.int
+    """The answer includes the log up to this position. An unmet bound waits as `min_epoch` does."""
+
+    max_staleness_ms: builtins.int
+    """If positive, a bound on SearchResponse.staleness_ms."""
+
     def __init__(self,
         *,
         vectors: typing.Optional[typing.Iterable[global___QueryVector]] = ...,
@@ -211,9 +219,11 @@ class SearchRequest(google.protobuf.message.Message):
         group_limit: typing.Optional[global___GroupLimit] = ...,
         return_attributes: typing.Optional[typing.Iterable[typing.Text]] = ...,
         version: typing.Text = ...,
+        min_log_position: builtins.int = ...,
+        max_staleness_ms: builtins.int = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["_item_id",b"_item_id","_string_item_id",b"_string_item_id","filter",b"filter","group_limit",b"group_limit","item_id",b"item_id","string_item_id",b"string_item_id"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["_item_id",b"_item_id","_string_item_id",b"_string_item_id","allow_partial",b"allow_partial","exclude_ids",b"exclude_ids","exclude_string_ids",b"exclude_string_ids","filter",b"filter","group_limit",b"group_limit","item_id",b"item_id","k",b"k","min_epoch",b"min_epoch","return_attributes",b"return_attributes","string_item_id",b"string_item_id","timeout_ms",b"timeout_ms","vectors",b"vectors","version",b"version"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["_item_id",b"_item_id","_string_item_id",b"_string_item_id","allow_partial",b"allow_partial","exclude_ids",b"exclude_ids","exclude_string_ids",b"exclude_string_ids","filter",b"filter","group_limit",b"group_limit","item_id",b"item_id","k",b"k","max_staleness_ms",b"max_staleness_ms","min_epoch",b"min_epoch","min_log_position",b"min_log_position","return_attributes",b"return_attributes","string_item_id",b"string_item_id","timeout_ms",b"timeout_ms","vectors",b"vectors","version",b"version"]) -> None: ...
     @typing.overload
     def WhichOneof(self, oneof_group: typing_extensions.Literal["_item_id",b"_item_id"]) -> typing.Optional[typing_extensions.Literal["item_id"]]: ...
     @typing.overload
@@ -270,6 +280,8 @@ class SearchResponse(google.protobuf.message.Message):
     ID_TYPE_FIELD_NUMBER: builtins.int
     APPLIED_CATALOG_FIELDS_FIELD_NUMBER: builtins.int
     WAS_FORWARDED_FIELD_NUMBER: builtins.int
+    LOG_POSITION_FIELD_NUMBER: builtins.int
+    STALENESS_MS_FIELD_NUMBER: builtins.int
     @property
     def ids(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[builtins.int]:
         """Ordered by descending score, then by ascending id."""
@@ -307,6 +319,12 @@ class SearchResponse(google.protobuf.message.Message):
     searched. A client saves a round trip by preferring, for a while, those that leave this unset.
     """
 
+    log_position: builtins.int
+    """The answer is that of `version` with the changes of the log up to this position."""
+
+    staleness_ms: builtins.int
+    """The time since the leader last confirmed `log_position` as the end of the log."""
+
     def __init__(self,
         *,
         ids: typing.Optional[typing.Iterable[builtins.int]] = ...,
@@ -321,8 +339,10 @@ class SearchResponse(google.protobuf.message.Message):
         id_type: global___IdType.ValueType = ...,
         applied_catalog_fields: builtins.bool = ...,
         was_forwarded: builtins.bool = ...,
+        log_position: builtins.int = ...,
+        staleness_ms: builtins.int = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["applied_catalog_fields",b"applied_catalog_fields","attributes",b"attributes","epoch",b"epoch","id_type",b"id_type","ids",b"ids","missing_shards",b"missing_shards","scores",b"scores","space",b"space","string_ids",b"string_ids","version",b"version","version_epoch",b"version_epoch","was_forwarded",b"was_forwarded"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["applied_catalog_fields",b"applied_catalog_fields","attributes",b"attributes","epoch",b"epoch","id_type",b"id_type","ids",b"ids","log_position",b"log_position","missing_shards",b"missing_shards","scores",b"scores","space",b"space","staleness_ms",b"staleness_ms","string_ids",b"string_ids","version",b"version","version_epoch",b"version_epoch","was_forwarded",b"was_forwarded"]) -> None: ...
 global___SearchResponse = SearchResponse
 
 class BatchSearchRequest(google.protobuf.message.Message):

@@ -83,7 +83,7 @@ class Context:
         return reply.stdout
 
     def read_manifest(self, name: str) -> dict[str, Any]:
-        return dict(json.loads(self.read_object(f"versions/{name}.json")))
+        return dict(json.loads(self.read_object(f"manifests/{name}.json")))
 
     def run_lockstep(self, *arguments: object) -> str:
         """Returns the command's standard output."""

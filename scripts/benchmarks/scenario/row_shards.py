@@ -18,7 +18,7 @@ def get_assignment_path(context: Context, version: Version) -> Path:
 
 
 def read_segment_ids(context: Context, digest: str) -> "array[int]":
-    key = f"blobs/{digest}"
+    key = f"objects/{digest}"
     (section_count,) = SEGMENT_HEADER.unpack(context.read_object(key, 0, SEGMENT_HEADER.size))
     table = context.read_object(key, SEGMENT_HEADER.size, section_count * SECTION_ENTRY.size)
     ranges = {kind: (offset, size) for kind, offset, size in SECTION_ENTRY.iter_unpack(table)}

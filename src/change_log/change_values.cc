@@ -1,0 +1,82 @@
+#include "change_log/change_values.h"
+
+#include <cmath>
+
+#include "common/text.h"
+#include "index/columns/string_ids.h"
+#include "manifest/column_schema.h"
+
+namespace lockstep::change_log {
+namespace {
+
+std::optional<std::string> ConvertNumber(double number, index::ValueType type) {
+  if (!std::isfinite(number) || type == index::ValueType::kString) return std::nullopt;
+  if (type == index::ValueType::kInt64) {
+    if (number != std::trunc(number) || std::abs(number) >= kExactDoubleLimit) return std::nullopt;
+    return index::EncodeInteger(static_cast<int64_t>(number));
+  }
+  std::string bytes = index::EncodeFloat(number, type);
+  if (!std::isfinite(index::DecodeFloat(bytes))) return std::nullopt;
+  return bytes;
+}
+
+}  // namespace
+
+const std::string& GetChangeId(const v1::Change& change) {
+  if (change.has_put()) return change.put().id();
+  if (change.has_update()) return change.update().id();
+  if (change.has_add_vector()) return change.add_vector().id();
+  return change.delete_().id();
+}
+
+std::optional<uint64_t> ConvertId(std::string_view id, v1::IdType id_type) {
+  if (id_type == v1::ID_TYPE_STRING) return index::HashStringId(id);
+  const absl::StatusOr<uint64_t> number = manifest::ParseIntegerId(id, id_type);
+  // Two spellings of one number would be two items in a checkpoint.
+  if (!number.ok() || manifest::FormatIntegerId(*number, id_type) != id) return std::nullopt;
+  return *number;
+}
+
+std::optional<std::string> ConvertValue(const v1::AttributeValue& value, index::ValueType type) {
+  switch (value.value_case()) {
+    case v1::AttributeValue::kStringValue:
+      if (type != index::ValueType::kString) return std::nullopt;
+      return value.string_value();
+    case v1::AttributeValue::kIntegerValue:
+      if (type == index::ValueType::kInt64) return index::EncodeInteger(value.integer_value());
+      return ConvertNumber(static_cast<double>(value.integer_value()), type);
+    case v1::AttributeValue::kFloatValue:
+      return ConvertNumber(value.float_value(), type);
+    default:
+      return std::nullopt;
+  }
+}
+
+std::string_view GetTagField(std::string_view tag) {
+  const size_t separator = tag.find('=');
+  return separator == std::string_view::npos || separator == 0 ? kUnnamedTagField
+                                                               : tag.substr(0, separator);
+}
+
+absl::Status CheckChangeFits(const v1::Change& change, const internal::ColumnSchema& columns) {
+  const std::string& id = GetChangeId(change);
+  if (!ConvertId(id, columns.id_type())) {
+    if (!change.has_put() && !change.update().create_if_absent()) return absl::OkStatus();
+    return absl::FailedPreconditionError(
+        fmt::format("id {} is not an {} id", QuoteText(id),
+                    columns.id_type() == v1::ID_TYPE_SIGNED ? "int64" : "unsigned integer"));
+  }
+  const auto& values = change.has_put() ? change.put().attributes() : change.update().attributes();
+  for (const internal::AttributeSchema& attribute : columns.attributes()) {
+    const auto value = values.find(attribute.name());
+    const std::optional<index::ValueType> type = index::ParseValueType(attribute.type());
+    if (value != values.end() && type && !ConvertValue(value->second, *type)) {
+      return absl::FailedPreconditionError(
+          fmt::format("the value of attribute {} of item {} does not fit type {}",
+                      QuoteText(attribute.name()), QuoteText(id), attribute.type()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace lockstep::change_log

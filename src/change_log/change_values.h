@@ -1,0 +1,37 @@
+// The meaning of a change's id, attribute values and tags in one version. No I/O.
+
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/status.h"
+#include "index/columns/value.h"
+#include "lockstep/internal/manifest.pb.h"
+#include "lockstep/v1/write.pb.h"
+
+namespace lockstep::change_log {
+
+// In UpdateItem.clear_tag_fields, the tags without a name.
+inline constexpr std::string_view kUnnamedTagField = "*";
+
+// Empty for a change without an operation.
+const std::string& GetChangeId(const v1::Change& change);
+
+// Returns the item's 64-bit id, which for string ids is index::HashStringId. Returns nothing if a
+// version with `id_type` cannot have the item.
+std::optional<uint64_t> ConvertId(std::string_view id, v1::IdType id_type);
+
+// Returns the encoding of index/columns/value.h, or nothing if `type` cannot hold the value.
+std::optional<std::string> ConvertValue(const v1::AttributeValue& value, index::ValueType type);
+
+// Returns the NAME of a tag NAME=VALUE, and otherwise kUnnamedTagField.
+std::string_view GetTagField(std::string_view tag);
+
+// Fails with FAILED_PRECONDITION if a version with `columns` cannot hold an item that `change`
+// creates, or the value of one of the version's attributes.
+absl::Status CheckChangeFits(const v1::Change& change, const internal::ColumnSchema& columns);
+
+}  // namespace lockstep::change_log

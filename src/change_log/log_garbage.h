@@ -1,0 +1,27 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/status.h"
+#include "lockstep/internal/change_log.pb.h"
+#include "store/store.h"
+
+namespace lockstep::change_log {
+
+// Returns the names of the clusters that have a log in `store`, ascending.
+absl::StatusOr<std::vector<std::string>> ListClusterNames(store::Store& store);
+
+// Reads a cluster's state without a leader. It is empty if the cluster has no log.
+absl::StatusOr<internal::LogState> ReadLogState(store::Store& store,
+                                                const std::string& cluster_name);
+
+// Returns the objects of a cluster's log that were written before `time` and that newer checkpoints
+// have replaced. Delete them in this order. That needs no lock, and stops no write.
+absl::StatusOr<std::vector<store::ObjectInfo>> ListLogGarbage(
+    store::Store& store, const std::string& cluster_name,
+    std::chrono::system_clock::time_point time);
+
+}  // namespace lockstep::change_log
