@@ -24,6 +24,18 @@ class DiagnosticHandler {
                                      internal::ExactSearchResponse& /*response*/) {
     return absl::UnimplementedError("the process has no node");
   }
+
+  virtual absl::Status ListShardMissingVectors(
+      const internal::ShardMissingVectorsRequest& /*request*/,
+      internal::ShardMissingVectorsResponse& /*response*/) {
+    return absl::UnimplementedError("the process has no node");
+  }
+
+  // `is_cancelled` also returns true after the call's deadline.
+  virtual absl::Status WaitUntilVisible(const internal::WaitUntilVisibleRequest& /*request*/,
+                                        const std::function<bool()>& /*is_cancelled*/) {
+    return absl::UnimplementedError("the process has no router");
+  }
 };
 
 // Implements diagnostics.proto on the handlers of a process. Thread-safe.
@@ -45,6 +57,22 @@ class DiagnosticService final : public internal::DiagnosticService::Service {
                              internal::ExactSearchResponse* response) override {
     return CallHandlers([&](DiagnosticHandler& handler) {
       return handler.SearchExactly(*request, [&] { return context->IsCancelled(); }, *response);
+    });
+  }
+
+  grpc::Status ListShardMissingVectors(grpc::ServerContext* /*context*/,
+                                       const internal::ShardMissingVectorsRequest* request,
+                                       internal::ShardMissingVectorsResponse* response) override {
+    return CallHandlers([&](DiagnosticHandler& handler) {
+      return handler.ListShardMissingVectors(*request, *response);
+    });
+  }
+
+  grpc::Status WaitUntilVisible(grpc::ServerContext* context,
+                                const internal::WaitUntilVisibleRequest* request,
+                                internal::WaitUntilVisibleResponse* /*response*/) override {
+    return CallHandlers([&](DiagnosticHandler& handler) {
+      return handler.WaitUntilVisible(*request, [&] { return context->IsCancelled(); });
     });
   }
 
