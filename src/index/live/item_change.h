@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+namespace lockstep::index {
+
+// A change of one item, as it affects one version. The caller owns everything referenced.
+struct ItemChange {
+  // kPut replaces the item by an empty one without a vector, and then applies the other fields.
+  enum class Operation : uint8_t { kPut, kUpdate, kDelete };
+  // kRemove is for a change that gives vectors in other spaces only.
+  enum class VectorAction : uint8_t { kKeep, kSet, kRemove };
+
+  struct AttributeValue {
+    std::string_view name;
+    // In the encoding of columns/value.h, so an empty one clears the attribute.
+    std::string_view value;
+  };
+
+  Operation operation = Operation::kUpdate;
+  // In a version with string ids, HashStringId(string_id).
+  uint64_t id = 0;
+  // Empty in a version with integer ids.
+  std::string_view string_id;
+  // Of the log entry, since the Unix epoch.
+  int64_t time_ms = 0;
+  // Without it, an update of an absent item does nothing.
+  bool create_if_absent = false;
+
+  VectorAction vector_action = VectorAction::kKeep;
+  // These two are for kSet. Only the tags of derived fields count.
+  std::span<const float> vector;
+  std::vector<std::string_view> vector_tags;
+
+  // Applied in order. An attribute that the version lacks is ignored.
+  std::vector<AttributeValue> attributes;
+
+  // Applied in this order, to all tags but those of derived fields. "*" is the field of the tags
+  // without a name.
+  bool clear_tags = false;
+  std::vector<std::string_view> clear_tag_fields;
+  std::vector<std::string_view> remove_tags;
+  std::vector<std::string_view> add_tags;
+};
+
+}  // namespace lockstep::index

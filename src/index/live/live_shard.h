@@ -1,0 +1,97 @@
+// One shard of one version: its immutable base segment, and the changes of the log after it.
+
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/status.h"
+#include "index/columns/value.h"
+#include "index/live/item_change.h"
+#include "index/segment/segment.h"
+
+namespace lockstep::index {
+
+class Quantizer;
+
+// A shard at one log position. Immutable. It stays valid after ReleaseBefore, and after the
+// destruction of its LiveShard.
+struct ShardSnapshot {
+  // For SearchQuery::segments, Segment::FindRow, FindStringId and EncodeHitValues, which see
+  // exactly the items that have a vector at the position, each in one segment. Not empty. Without
+  // changes it is the base segment alone.
+  std::vector<const Segment*> segments;
+  // The items that have a vector.
+  uint64_t item_count = 0;
+  // Of `segments`, with the deleted rows, which a search scans too.
+  uint64_t stored_row_count = 0;
+};
+
+struct LiveShardOptions {
+  struct Attribute {
+    std::string name;
+    ValueType type = ValueType::kString;
+  };
+
+  // Null for `exact`.
+  std::shared_ptr<const Quantizer> quantizer;
+  bool has_string_ids = false;
+  // In ascending order of name.
+  std::vector<Attribute> attributes;
+  std::vector<std::string> derived_tag_fields;
+};
+
+// An item that exists, and has no vector in the version's space.
+struct MissingVector {
+  uint64_t id = 0;
+  std::string string_id;
+  // Of the last change that created the item without a vector, or removed its vector.
+  int64_t time_ms = 0;
+};
+
+// Thread-safe. Searches of a snapshot take no lock.
+class LiveShard {
+ public:
+  // The base alone is the snapshot of every position before the first commit.
+  LiveShard(std::shared_ptr<const Segment> base, LiveShardOptions options);
+  ~LiveShard();
+
+  // The change is invisible until Commit, so the changes of different items may come in any order.
+  // An invalid vector, or more than kMaxCollisionCount strings with one hash, gives
+  // INVALID_ARGUMENT and changes nothing.
+  absl::Status ApplyChange(const ItemChange& change);
+  // Makes the changes so far the state from `position` on, which is not below that of the last
+  // call. Without new changes it does nothing, and need not be called.
+  void Commit(uint64_t position);
+
+  // Returns the state of the last commit at or before `position`, or null if that is released.
+  std::shared_ptr<const ShardSnapshot> GetSnapshot(uint64_t position) const;
+  // Releases the states that only positions below `position` have, and frees the values that no
+  // snapshot refers to any more. Call it periodically, also without changes.
+  void ReleaseBefore(uint64_t position);
+
+  // Written vectors are scored one by one until Compact indexes them.
+  bool NeedsCompaction() const;
+  // Changes the state of no position. It may take seconds, and blocks the other calls only briefly,
+  // so call it on a background thread. Does nothing while another call of it runs.
+  absl::Status Compact();
+
+  // These two include uncommitted changes. The count is of those with a time up to `max_time_ms`.
+  uint64_t CountMissingVectors(int64_t max_time_ms = INT64_MAX) const;
+  // In ascending order of id, from `min_id` on.
+  std::vector<MissingVector> ListMissingVectors(uint64_t min_id = 0,
+                                                size_t max_count = SIZE_MAX) const;
+
+  // The memory that changes take, with the superseded values and without the base segment.
+  uint64_t GetSizeBytes() const;
+
+ private:
+  class State;
+
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace lockstep::index
