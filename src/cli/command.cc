@@ -92,7 +92,16 @@ void AddSecurityFlags(CLI::App& command, Security& security) {
   add_flag("--tls-ca", security.certificate_authority, ReadCredential,
            "The authority that signs the cluster's certificates");
   add_flag("--search-token-file", security.search_token, ReadToken, "The token for searches");
+  add_flag("--write-token-file", security.write_token, ReadToken, "The token for writes");
   add_flag("--admin-token-file", security.admin_token, ReadToken, "The token for admin calls");
+}
+
+void AddClusterNameFlag(CLI::App& command, std::string& cluster_name) {
+  command.add_option("--cluster-name", cluster_name, "With the store, it identifies the cluster")
+      ->check([](const std::string& name) {
+        return std::string(manifest::ValidateName("cluster", name).message());
+      })
+      ->capture_default_str();
 }
 
 void AddServerFlags(CLI::App& command, ServerOptions& options) {
@@ -100,6 +109,7 @@ void AddServerFlags(CLI::App& command, ServerOptions& options) {
   command.add_option("--data-directory", options.data_directory, "Saved state and cached blobs")
       ->required();
   command.add_option("--store", options.store_uri, "A directory or s3://bucket/prefix")->required();
+  AddClusterNameFlag(command, options.cluster_name);
   AddAddressListFlag(command, "--etcd-endpoints", options.etcd_endpoints,
                      "host:port of each etcd member")
       ->required();

@@ -41,7 +41,9 @@ CLI::Option* AddAddressListFlag(CLI::App& command, const std::string& name,
                                 std::vector<std::string>& addresses,
                                 const std::string& description);
 
-// Adds --tls-certificate, --tls-key, --tls-ca, --search-token-file and --admin-token-file.
+void AddClusterNameFlag(CLI::App& command, std::string& cluster_name);
+
+// Adds --tls-certificate, --tls-key, --tls-ca and the three --*-token-file flags.
 void AddSecurityFlags(CLI::App& command, Security& security);
 
 // Adds --name, --data-directory, --store, --etcd-endpoints, --reserve-etcd-member, --listen-host,

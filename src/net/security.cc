@@ -8,6 +8,11 @@
 
 namespace lockstep {
 
+bool IsLoopbackHost(const std::string& host) {
+  boost::system::error_code error;
+  return host == "localhost" || boost::asio::ip::make_address(host, error).is_loopback();
+}
+
 absl::Status CheckListenHost(const std::string& host, const Security& security) {
   if (security.certificate.empty() != security.private_key.empty()) {
     return absl::InvalidArgumentError("--tls-certificate and --tls-key must be given together");
@@ -18,12 +23,14 @@ absl::Status CheckListenHost(const std::string& host, const Security& security) 
   if (!security.admin_token.empty() && security.admin_token == security.search_token) {
     return absl::InvalidArgumentError("the search token and the admin token must differ");
   }
-  boost::system::error_code error;
-  const bool is_loopback =
-      host == "localhost" || boost::asio::ip::make_address(host, error).is_loopback();
+  if (!security.write_token.empty() && (security.write_token == security.search_token ||
+                                        security.write_token == security.admin_token)) {
+    return absl::InvalidArgumentError(
+        "the write token must differ from the search token and the admin token");
+  }
   const bool is_protected = !security.certificate.empty() && !security.search_token.empty() &&
                             !security.admin_token.empty();
-  if (is_loopback || is_protected || security.insecure) return absl::OkStatus();
+  if (IsLoopbackHost(host) || is_protected || security.insecure) return absl::OkStatus();
   return absl::FailedPreconditionError(fmt::format(
       "--listen-host {} is not a loopback address: give --tls-certificate, --tls-key, --tls-ca, "
       "--search-token-file and --admin-token-file, or --insecure",

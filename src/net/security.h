@@ -34,6 +34,8 @@ enum class Audience {
   kCluster,
 };
 
+bool IsLoopbackHost(const std::string& host);
+
 // Fails unless `host` is a loopback address, TLS and both tokens are set, or `insecure` is set.
 absl::Status CheckListenHost(const std::string& host, const Security& security);
 

@@ -16,6 +16,7 @@
 #include "common/status.h"
 #include "index/columns/string_ids.h"
 #include "index/filter/id_set.h"
+#include "lockstep/internal/change_log.pb.h"
 #include "lockstep/internal/frames.pb.h"
 #include "lockstep/internal/reports.pb.h"
 #include "lockstep/internal/table.pb.h"
@@ -35,46 +36,70 @@ struct BlockedItems {
   bool operator==(const BlockedItems&) const = default;
 };
 
-// What a node or a router applies. An integer and its decimal string, signed or unsigned, are one
+class Blocklist;
+using BlocklistPointer = std::shared_ptr<const Blocklist>;
+
+// The result of the log's takedowns. An integer and its decimal string, signed or unsigned, are one
 // id, whichever of them the list holds. Immutable.
 class Blocklist {
  public:
-  explicit Blocklist(BlockedItems items = {}, internal::BlocklistRecord record = {},
-                     std::string cluster_id = "");
+  // Returns the list after `takedown`, which the log's entry at `position` holds. The amortized
+  // time and memory are proportional to the size of `takedown`. One thread at a time may call it on
+  // the lists that derive from one another.
+  BlocklistPointer ApplyTakedown(const internal::Takedown& takedown, uint64_t position) const;
 
-  const internal::BlocklistRecord& GetRecord() const { return record_; }
-  const std::string& GetClusterId() const { return cluster_id_; }
-  // Empty for the empty blocklist of a table without one.
-  const std::string& GetDigest() const;
-  // Ascending.
-  std::span<const uint64_t> GetIds() const { return ids_; }
-  // The same ids. Null if there are none.
-  const index::IdSet* GetIdSet() const { return id_set_ ? &*id_set_ : nullptr; }
-  const absl::flat_hash_set<std::string>& GetStringIds() const { return string_ids_; }
-  // Returns whether `string_id` is blocked other than by its index::HashStringId in GetIds.
+  // Returns the takedown that implements `request` on this list, with each removal expanded to all
+  // entries that block its id. Fails with INVALID_ARGUMENT, with FAILED_PRECONDITION if
+  // `replace_without_unblocking` would unblock an id, and with RESOURCE_EXHAUSTED if the list would
+  // exceed kMaxBlockedIdCount entries. It calls ApplyTakedown.
+  absl::StatusOr<internal::Takedown> MakeTakedown(const v1::UpdateBlocklistRequest& request) const;
+
+  // Of the last takedown; 0 for none.
+  uint64_t GetPosition() const { return position_; }
+  size_t CountEntries() const;
+  // Both lists are ascending.
+  v1::ListBlocklistResponse ListEntries() const;
+
+  // For SearchQuery::blocked_id_set. Null if there are none.
+  const index::IdSet* GetIdSet() const { return ids_.GetSize() > 0 ? &ids_ : nullptr; }
+  bool BlocksId(uint64_t id) const { return ids_.ContainsId(id); }
+  // An item with a string id is blocked if this holds for its string, or BlocksId for its id.
   bool BlocksStringId(std::string_view string_id) const;
   // False if BlocksStringId is false for every string.
-  bool MayBlockStringIds() const {
-    return !string_ids_.empty() || (!ids_.empty() && index::IsHashedId(ids_.back()));
-  }
+  bool MayBlockStringIds() const { return CountStringIds() > 0 || hashed_id_count_ > 0; }
+  size_t CountStringIds() const { return string_ids_.GetSize(); }
 
-  // Returns the list that a node with this one applies to `query`. That is the empty list if the
-  // router has loaded a removal that this one lacks: the router then filters with its newer list.
+  // OBSOLETE, as is everything after this class apart from ParseDecimalId.
+  explicit Blocklist(BlockedItems items = {}, internal::BlocklistRecord record = {},
+                     std::string cluster_id = "");
+  const internal::BlocklistRecord& GetRecord() const { return record_; }
+  const std::string& GetClusterId() const { return cluster_id_; }
+  const std::string& GetDigest() const;
+  std::span<const uint64_t> GetIds() const { return sorted_ids_; }
+  const absl::flat_hash_set<std::string>& GetStringIds() const { return old_string_ids_; }
   const Blocklist& SelectForQuery(const internal::SubQuery& query) const;
-  // Returns whether the router of `query` is known to have this list or a later one.
   bool IsLoadedByRouter(const internal::SubQuery& query) const;
 
  private:
+  void ChangeEntries(const internal::Takedown& takedown);
+  bool HasIntegerEntry(uint64_t id) const {
+    return ids_.ContainsId(id) && !parsed_ids_.ContainsElement(id);
+  }
+
   internal::BlocklistRecord record_;
   std::string cluster_id_;
-  std::vector<uint64_t> ids_;
-  std::optional<index::IdSet> id_set_;
-  absl::flat_hash_set<std::string> string_ids_;
-  // Those of `ids_` that the list holds only as a string.
-  absl::flat_hash_set<uint64_t> parsed_ids_;
-};
+  std::vector<uint64_t> sorted_ids_;
+  absl::flat_hash_set<std::string> old_string_ids_;
 
-using BlocklistPointer = std::shared_ptr<const Blocklist>;
+  uint64_t position_ = 0;
+  // The integer entries, and the values of the decimal string entries.
+  index::IdSet ids_;
+  // Those of `ids_` that the list holds only as a string.
+  index::PersistentSet<uint64_t> parsed_ids_;
+  // Of the integer entries, those for which index::IsHashedId holds.
+  size_t hashed_id_count_ = 0;
+  index::PersistentSet<std::string, absl::string_view> string_ids_;
+};
 
 // Returns the value of `text` if that is how a uint64 or an int64 prints.
 std::optional<uint64_t> ParseDecimalId(std::string_view text);

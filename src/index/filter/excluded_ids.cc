@@ -22,6 +22,11 @@ uint32_t FindIds(std::span<const uint64_t> sorted_ids, std::span<const uint64_t>
 
 }  // namespace
 
+size_t CountBlockedIds(const SearchQuery& query) {
+  return query.blocked_id_set != nullptr ? query.blocked_id_set->GetSize()
+                                         : query.blocked_ids.size();
+}
+
 uint32_t FindExcludedIds(const SearchQuery& query, std::span<const uint64_t> ids) {
   return FindIds(query.exclude_ids, ids) |
          (query.blocked_id_set != nullptr ? query.blocked_id_set->FindIds(ids)

@@ -15,8 +15,11 @@ namespace lockstep::index {
 inline constexpr size_t kIdBatchSize = 32;
 
 inline bool HasExclusions(const SearchQuery& query) {
-  return !query.exclude_ids.empty() || !query.blocked_ids.empty();
+  return !query.exclude_ids.empty() || !query.blocked_ids.empty() ||
+         query.blocked_id_set != nullptr;
 }
+
+size_t CountBlockedIds(const SearchQuery& query);
 
 // Returns a mask with bit i set if `query` excludes `ids[i]`. The at most kIdBatchSize lookups
 // advance together, so that their cache misses overlap.

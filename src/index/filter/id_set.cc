@@ -3,6 +3,8 @@
 #include <atomic>
 #include <bit>
 
+#include "common/page_buffer.h"
+
 namespace lockstep::index {
 namespace {
 
@@ -29,32 +31,72 @@ uint32_t AllocateSerialNumber() {
 
 }  // namespace
 
+struct IdSet::BloomFilter {
+  explicit BloomFilter(size_t id_count)
+      : word_count(std::bit_ceil(id_count / kIdsPerWord + 1)),
+        memory(PageBuffer::Allocate(word_count * sizeof(uint64_t)).value()) {}
+
+  uint64_t& GetWord(uint64_t hash) {
+    return reinterpret_cast<uint64_t*>(memory.GetBytes().data())[(hash >> 32) & (word_count - 1)];
+  }
+  void AddId(uint64_t id) {
+    std::atomic_ref(GetWord(HashId(id)))
+        .fetch_or(GetFilterBits(HashId(id)), std::memory_order_relaxed);
+    ++added_count;
+  }
+
+  // A power of two.
+  const size_t word_count;
+  PageBuffer memory;
+  size_t added_count = 0;
+};
+
 IdSet::IdSet(std::span<const uint64_t> ids)
-    : serial_number_(AllocateSerialNumber()), ids_(ids.begin(), ids.end()) {
-  const size_t word_count = std::bit_ceil(ids.size() / kIdsPerWord);
-  filter_memory_ = PageBuffer::Allocate(word_count * sizeof(uint64_t)).value();
-  filter_words_ = {reinterpret_cast<uint64_t*>(filter_memory_.GetBytes().data()), word_count};
-  for (const uint64_t id : ids) GetFilterWord(HashId(id)) |= GetFilterBits(HashId(id));
+    : serial_number_(AllocateSerialNumber()), filter_(std::make_shared<BloomFilter>(ids.size())) {
+  ChangeIds(ids, {});
+}
+
+IdSet IdSet::ApplyChanges(std::span<const uint64_t> added_ids,
+                          std::span<const uint64_t> removed_ids) const {
+  IdSet result = *this;
+  result.ChangeIds(added_ids, removed_ids);
+  return result;
+}
+
+void IdSet::ChangeIds(std::span<const uint64_t> added_ids, std::span<const uint64_t> removed_ids) {
+  // The filter is rebuilt at 1.5 times its nominal load, so that at least a third of the ids of a
+  // rebuild have been added since the last one.
+  const bool rebuilds_filter =
+      filter_->added_count + added_ids.size() > filter_->word_count * kIdsPerWord * 3 / 2;
+  bool has_changed = false;
+  for (const uint64_t id : added_ids) {
+    if (!ids_.SetMembership(id, true)) continue;
+    has_changed = true;
+    if (!rebuilds_filter) filter_->AddId(id);
+  }
+  for (const uint64_t id : removed_ids) has_changed |= ids_.SetMembership(id, false);
+  if (has_changed) serial_number_ = AllocateSerialNumber();
+  if (!rebuilds_filter) return;
+  filter_ = std::make_shared<BloomFilter>(ids_.GetSize());
+  ids_.VisitElements([&](uint64_t id) { filter_->AddId(id); });
 }
 
 uint32_t IdSet::FindIds(std::span<const uint64_t> ids) const {
-  for (const uint64_t id : ids) __builtin_prefetch(&GetFilterWord(HashId(id)));
+  BloomFilter& filter = *filter_;
+  for (const uint64_t id : ids) __builtin_prefetch(&filter.GetWord(HashId(id)));
   // No branch depends on a filter word, so the cache misses overlap.
   uint32_t passed = 0;
   for (size_t i = 0; i < ids.size(); ++i) {
     const uint64_t hash = HashId(ids[i]);
-    passed |= uint32_t{(~GetFilterWord(hash) & GetFilterBits(hash)) == 0} << i;
+    const uint64_t word = std::atomic_ref(filter.GetWord(hash)).load(std::memory_order_relaxed);
+    passed |= uint32_t{(~word & GetFilterBits(hash)) == 0} << i;
   }
   uint32_t found = 0;
   for (; passed != 0; passed &= passed - 1) {
     const int i = std::countr_zero(passed);
-    found |= uint32_t{ids_.contains(ids[i])} << i;
+    found |= uint32_t{ids_.ContainsElement(ids[i])} << i;
   }
   return found;
-}
-
-uint64_t& IdSet::GetFilterWord(uint64_t hash) const {
-  return filter_words_[(hash >> 32) & (filter_words_.size() - 1)];
 }
 
 }  // namespace lockstep::index

@@ -26,5 +26,22 @@ TEST(IdSetTest, FindsExactlyItsIds) {
   }
 }
 
+TEST(IdSetTest, LeavesEarlierSetsUnchanged) {
+  constexpr uint64_t kSetCount = 300;
+  // Set n holds the ids from n / 2 to n - 1.
+  std::vector<IdSet> sets(1);
+  for (uint64_t id = 0; id + 1 < kSetCount; ++id) {
+    const uint64_t removed_id = id / 2;
+    sets.push_back(sets.back().ApplyChanges({&id, 1}, {&removed_id, id % 2}));
+  }
+  for (uint64_t index = 0; index < kSetCount; ++index) {
+    ASSERT_EQ(sets[index].GetSize(), index - index / 2);
+    for (uint64_t id = 0; id < kSetCount; ++id) {
+      ASSERT_EQ(sets[index].ContainsId(id), id >= index / 2 && id < index) << index << " " << id;
+    }
+  }
+  EXPECT_NE(sets[1].GetSerialNumber(), sets[2].GetSerialNumber());
+}
+
 }  // namespace
 }  // namespace lockstep::index

@@ -49,7 +49,7 @@ uint64_t GetBlocklistSequence(const Routes& routes) {
 
 bool HasBlockedHit(const v1::SearchResponse& response, const cluster::Blocklist& blocklist) {
   const index::IdSet* id_set = blocklist.GetIdSet();
-  const auto blocks_id = [&](uint64_t id) { return id_set->GetIds().contains(id); };
+  const auto blocks_id = [&](uint64_t id) { return id_set->ContainsId(id); };
   const auto blocks_string_id = [&](const std::string& id) { return blocklist.BlocksStringId(id); };
   return (id_set != nullptr && std::ranges::any_of(response.ids(), blocks_id)) ||
          std::ranges::any_of(response.string_ids(), blocks_string_id);

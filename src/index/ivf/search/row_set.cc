@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "index/filter/bitmap.h"
+#include "index/filter/excluded_ids.h"
 #include "index/filter/id_set.h"
 
 namespace lockstep::index {
@@ -27,7 +28,7 @@ void RowSet::StartQuery(const SearchQuery& query, const IvfModel& model) {
   dimension_ = model.centroids.dimension;
   outlier_cell_ = model.GetOutlierCell();
   has_conditions_ = HasConditions(query.filter);
-  masked_fraction_ = static_cast<float>(query.blocked_ids.size()) / model.row_count;
+  masked_fraction_ = static_cast<float>(CountBlockedIds(query)) / model.row_count;
   masked_ids_ = masked_fraction_ >= kMinMaskedFraction ? query.blocked_id_set : nullptr;
   table_count_ = row_count_ = named_row_count_ = max_passing_count_ = 0;
   page_tables_.clear();

@@ -159,11 +159,9 @@ size_t StoreHits(Query& query, AttemptIndex index, const internal::SubReply& rep
   const Routes& routes = query.task.GetBlocklistRoutes();
   if (const index::IdSet* id_set = routes.blocklist->GetIdSet();
       id_set != nullptr && !AppliedBlocklist(reply, *routes.table)) {
-    const auto& blocked_ids = id_set->GetIds();
-    for (const uint64_t id : reply.ids()) blocked_ids.prefetch(id);
     const auto kept_end =
         std::remove_if(query.hits.begin() + offset, query.hits.end(), [&](const index::Hit& hit) {
-          if (!blocked_ids.contains(hit.id)) return false;
+          if (!id_set->ContainsId(hit.id)) return false;
           query.exclude_ids.push_back(hit.id);
           return true;
         });
