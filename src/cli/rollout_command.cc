@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "cli/admin_runner.h"
+#include "cli/removed_flags.h"
 #include "cli/status_format.h"
 
 namespace lockstep::cli {
@@ -65,10 +66,33 @@ absl::Status FollowRollout(AdminClient& admin, const absl::StatusOr<uint64_t>& r
   return absl::OkStatus();
 }
 
-CLI::Option* AddDiscardUpsertsFlag(CLI::App& command, bool& discards_upserts) {
-  return command.add_flag(
-      "--discard-upserts", discards_upserts,
-      "Proceed although changes of upserts are undone and deleted items return");
+void AddRemovedUpsertFlag(CLI::App& command, const std::string& name) {
+  AddRemovedFlag(command, name,
+                 "`lockstep write` replaces upserts, and no rollout or rollback undoes a write");
+}
+
+CLI::Option* AddMaxMissingVectorsFlag(CLI::App& command, uint64_t& max_count) {
+  return command.add_option(
+      "--max-missing-vectors", max_count,
+      "Activate although this many written items lack a vector in the version's space");
+}
+
+// Returns "VERSION" if no rollout is pending, or if no controller answers.
+std::string GetPendingVersionName(AdminClient& admin) {
+  const absl::StatusOr<v1::ClusterStatus> status = admin.GetStatus(/*omit_replicas=*/true);
+  return status.ok() && status->has_rollout() &&
+                 status->rollout().phase() < v1::ROLLOUT_PHASE_ACTIVE
+             ? status->rollout().version()
+             : "VERSION";
+}
+
+std::string GetActiveVersionName(AdminClient& admin) {
+  const absl::StatusOr<v1::ClusterStatus> status = admin.GetStatus(/*omit_replicas=*/true);
+  return status.ok() && status->has_active() ? status->active().version() : "VERSION";
+}
+
+[[noreturn]] void ThrowUnnamedCommandError(std::string_view command, std::string_view version) {
+  throw CLI::ValidationError(fmt::format("name the version: lockstep {} {}", command, version));
 }
 
 struct RolloutFlags {
@@ -77,7 +101,7 @@ struct RolloutFlags {
   bool hold = false;
   bool force = false;
   bool accept_content_change = false;
-  bool discards_upserts = false;
+  uint64_t max_missing_vectors = 0;
   bool dry_run = false;
   bool json = false;
   Duration retain = std::chrono::minutes(2);
@@ -91,7 +115,7 @@ v1::RolloutOptions MakeRolloutOptions(const RolloutFlags& flags) {
   options.set_hold(flags.hold);
   options.set_force(flags.force);
   options.set_accept_content_change(flags.accept_content_change);
-  options.set_discard_upserts(flags.discards_upserts);
+  options.set_max_missing_vectors(flags.max_missing_vectors);
   options.set_retain_ms(std::chrono::ceil<milliseconds>(flags.retain).count());
   if (!flags.max_retain_flag->empty()) {
     options.set_max_retain_ms(std::chrono::ceil<milliseconds>(flags.max_retain).count());
@@ -146,54 +170,60 @@ CommandRunner ConfigureRollout(CLI::App& command) {
   command.add_flag("--force", flags->force, "Override the stale-base and capacity refusals");
   command.add_flag("--accept-content-change", flags->accept_content_change,
                    "Allow a version that lost or changed much of the active catalog");
-  AddDiscardUpsertsFlag(command, flags->discards_upserts);
+  AddMaxMissingVectorsFlag(command, flags->max_missing_vectors)->capture_default_str();
+  AddRemovedUpsertFlag(command, "--discard-upserts");
   return MakeAdminRunner(command,
                          [flags](AdminClient& admin) { return RunRollout(admin, *flags); });
 }
 
 CommandRunner ConfigureActivate(CLI::App& command) {
-  auto version = std::make_shared<std::optional<std::string>>();
-  command.add_option_function<std::string>(
-      "VERSION", [version](const std::string& name) { *version = name; },
-      "Refuse unless this is the held version");
-  auto discards_upserts = std::make_shared<bool>();
-  AddDiscardUpsertsFlag(command, *discards_upserts)->needs("VERSION");
-  return MakeAdminRunner(command, [version, discards_upserts](AdminClient& admin) {
-    return FollowRollout(admin, admin.ActivateRollout(*version, *discards_upserts),
-                         v1::ROLLOUT_PHASE_ACTIVE);
+  const CLI::Option* version = command.add_option("VERSION", "The held version; required");
+  auto max_count = std::make_shared<uint64_t>();
+  const CLI::Option* max_count_flag = AddMaxMissingVectorsFlag(command, *max_count);
+  AddRemovedUpsertFlag(command, "--discard-upserts");
+  return MakeAdminRunner(command, [version, max_count, max_count_flag](AdminClient& admin) {
+    if (version->empty()) ThrowUnnamedCommandError("activate", GetPendingVersionName(admin));
+    return FollowRollout(
+        admin,
+        admin.ActivateRollout(version->as<std::string>(),
+                              max_count_flag->empty() ? std::nullopt : std::optional(*max_count)),
+        v1::ROLLOUT_PHASE_ACTIVE);
   });
 }
 
 CommandRunner ConfigureAbort(CLI::App& command) {
-  auto version = std::make_shared<std::optional<std::string>>();
-  command.add_option_function<std::string>(
-      "VERSION", [version](const std::string& name) { *version = name; },
-      "Refuse unless this version is being rolled out");
+  const CLI::Option* version =
+      command.add_option("VERSION", "The version that is being rolled out; required");
   return MakeAdminRunner(command, [version](AdminClient& admin) {
-    LOCKSTEP_RETURN_IF_ERROR(admin.AbortRollout(*version).status());
+    if (version->empty()) ThrowUnnamedCommandError("abort", GetPendingVersionName(admin));
+    LOCKSTEP_RETURN_IF_ERROR(admin.AbortRollout(version->as<std::string>()).status());
     fmt::print("the rollout is aborted\n");
     return absl::OkStatus();
   });
 }
 
 CommandRunner ConfigureRollback(CLI::App& command) {
-  auto version = std::make_shared<std::optional<std::string>>();
-  command
-      .add_option_function<std::string>(
-          "--from", [version](const std::string& name) { *version = name; },
-          "The version to withdraw; refuse unless it is the active one")
-      ->type_name("VERSION");
-  auto past_upserts = std::make_shared<bool>();
-  command.add_flag(
-      "--past-upserts", *past_upserts,
-      "Withdraw the last full rollout and all upserts since, not only the last upsert");
-  auto discards_upserts = std::make_shared<bool>();
-  AddDiscardUpsertsFlag(command, *discards_upserts)->needs("--past-upserts");
-  return MakeAdminRunner(command, [version, past_upserts, discards_upserts](AdminClient& admin) {
-    return FollowRollout(admin,
-                         *past_upserts ? admin.StartRollbackPastUpserts(*version, *discards_upserts)
-                                       : admin.StartRollback(*version),
-                         v1::ROLLOUT_PHASE_ACTIVE);
+  CLI::Option* from_version =
+      command
+          .add_option("--from",
+                      "The version to withdraw: activate what it replaced, or abort its rollout")
+          ->type_name("VERSION");
+  const CLI::Option* to_version =
+      command.add_option("--to", "The version to return to, which has been active before")
+          ->type_name("VERSION")
+          ->excludes(from_version);
+  AddRemovedUpsertFlag(command, "--past-upserts");
+  AddRemovedUpsertFlag(command, "--discard-upserts");
+  return MakeAdminRunner(command, [from_version, to_version](AdminClient& admin) -> absl::Status {
+    if (from_version->empty() && to_version->empty())
+      ThrowUnnamedCommandError("rollback --from", GetActiveVersionName(admin));
+    LOCKSTEP_ASSIGN_OR_RETURN(const v1::CommandResponse response,
+                              to_version->empty()
+                                  ? admin.StartRollbackFrom(from_version->as<std::string>())
+                                  : admin.StartRollbackTo(to_version->as<std::string>()));
+    if (!response.message().empty()) fmt::print("{}\n", response.message());
+    if (response.rollout_id() == 0) return absl::OkStatus();
+    return FollowRollout(admin, response.rollout_id(), v1::ROLLOUT_PHASE_ACTIVE);
   });
 }
 
@@ -214,7 +244,7 @@ const Command kRolloutCommand("rollout", "Stage a version, warm it and activate 
 const Command kActivateCommand("activate", "Activate the rollout that --hold stopped",
                                ConfigureActivate);
 const Command kAbortCommand("abort", "End a rollout that is not yet active", ConfigureAbort);
-const Command kRollbackCommand("rollback", "Reactivate the version that was active before",
+const Command kRollbackCommand("rollback", "Withdraw a version, or return to an earlier one",
                                ConfigureRollback);
 const Command kRetireCommand("retire", "Free the previous version now", ConfigureRetire);
 

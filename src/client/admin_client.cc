@@ -33,6 +33,13 @@ v1::CommandHeader MakeHeader() {
   return header;
 }
 
+v1::VersionRequest MakeVersionRequest(const std::string& version) {
+  v1::VersionRequest request;
+  *request.mutable_header() = MakeHeader();
+  request.set_version(version);
+  return request;
+}
+
 // A controller that stops during a call cancels it.
 bool IsRetryable(const absl::Status& status) {
   return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status) ||
@@ -62,45 +69,25 @@ absl::StatusOr<Response> AdminClient::CallOnce(size_t controller_index,
   return response;
 }
 
-// For a leader before release 0.3.0. That of 0.1.0 acknowledges a takedown before it applies, and
-// ignores newer fields. It lacks ListQueries, which otherwise refuses this version name.
-absl::Status AdminClient::CheckRelease(size_t controller_index) const {
-  v1::ListQueriesRequest probe;
-  probe.set_version("/");
-  const absl::Status status =
-      CallOnce(controller_index, &Stub::ListQueries, probe, kReadTimeout, options_.stop_token)
-          .status();
-  if (!absl::IsUnimplemented(status)) return IsRetryable(status) ? status : absl::OkStatus();
-  return absl::FailedPreconditionError(
-      fmt::format("controller {} runs release 0.1.0; upgrade the cluster to 0.2.0 first",
-                  options_.controller_addresses[controller_index]));
-}
-
 // Asks all controllers at once, so that a paused one delays nothing.
 absl::Status AdminClient::FindLeader() {
   v1::GetStatusRequest probe;
   probe.set_omit_replicas(true);
   std::vector<absl::Status> statuses(stubs_.size());
-  std::vector<int> listed_controller_counts(stubs_.size());
   {
     std::stop_source found;
     std::vector<std::jthread> threads;
     threads.reserve(stubs_.size());
     for (size_t index = 0; index < stubs_.size(); ++index) {
       threads.emplace_back([&, index] {
-        const auto response =
-            CallOnce(index, &Stub::GetStatus, probe, kReadTimeout, found.get_token());
-        statuses[index] = response.status();
-        if (!response.ok()) return;
-        listed_controller_counts[index] = response->controllers_size();
-        found.request_stop();
+        statuses[index] =
+            CallOnce(index, &Stub::GetStatus, probe, kReadTimeout, found.get_token()).status();
+        if (statuses[index].ok()) found.request_stop();
       });
     }
   }
   if (const auto leader = std::ranges::find(statuses, absl::OkStatus()); leader != statuses.end()) {
-    const size_t index = leader - statuses.begin();
-    if (listed_controller_counts[index] == 0) LOCKSTEP_RETURN_IF_ERROR(CheckRelease(index));
-    leader_index_ = index;
+    leader_index_ = leader - statuses.begin();
     return absl::OkStatus();
   }
   for (size_t index = 0; index < statuses.size(); ++index) {
@@ -157,7 +144,6 @@ absl::StatusOr<v1::ClusterStatus> AdminClient::GetStatus(bool omit_replicas) {
 absl::StatusOr<v1::CommandHeader> AdminClient::MakeHeaderAtCurrentEpoch() {
   LOCKSTEP_ASSIGN_OR_RETURN(const v1::ClusterStatus status, GetStatus(/*omit_replicas=*/true));
   v1::CommandHeader header = MakeHeader();
-  // At epoch 0, the command may make the leader resume a cluster that etcd has lost.
   if (status.epoch() > 0) header.set_expected_epoch(status.epoch());
   return header;
 }
@@ -181,54 +167,32 @@ absl::StatusOr<uint64_t> AdminClient::StartRollout(const std::string& version,
   return response.rollout_id();
 }
 
-absl::StatusOr<uint64_t> AdminClient::SendRolloutCommand(
-    Method<v1::CommandHeader, v1::CommandResponse> method) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const v1::CommandHeader header, MakeHeaderAtCurrentEpoch());
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto response, SendCommand(method, header, kValidationTimeout));
+absl::StatusOr<uint64_t> AdminClient::ActivateRollout(const std::string& version,
+                                                      std::optional<uint64_t> max_missing_vectors) {
+  v1::VersionRequest request = MakeVersionRequest(version);
+  if (max_missing_vectors) request.set_max_missing_vectors(*max_missing_vectors);
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto response, SendCommand(&Stub::ActivateVersion, request));
   return response.rollout_id();
 }
 
-absl::StatusOr<uint64_t> AdminClient::SendVersionCommand(
-    Method<v1::VersionRequest, v1::CommandResponse> method, const std::string& version,
-    bool discards_upserts) {
-  v1::VersionRequest request;
-  *request.mutable_header() = MakeHeader();
-  request.set_version(version);
-  request.set_discard_upserts(discards_upserts);
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto response, SendCommand(method, request, kValidationTimeout));
+absl::StatusOr<uint64_t> AdminClient::AbortRollout(const std::string& version) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto response,
+                            SendCommand(&Stub::AbortVersion, MakeVersionRequest(version)));
   return response.rollout_id();
-}
-
-absl::StatusOr<uint64_t> AdminClient::ActivateRollout(const std::optional<std::string>& version,
-                                                      bool discards_upserts) {
-  if (version) return SendVersionCommand(&Stub::ActivateVersion, *version, discards_upserts);
-  return SendRolloutCommand(&Stub::Activate);
-}
-
-absl::StatusOr<uint64_t> AdminClient::AbortRollout(const std::optional<std::string>& version) {
-  if (version) return SendVersionCommand(&Stub::AbortVersion, *version);
-  return SendRolloutCommand(&Stub::Abort);
-}
-
-absl::StatusOr<uint64_t> AdminClient::StartRollbackPastUpserts(
-    const std::optional<std::string>& from_version, bool discards_upserts) {
-  // The request cannot tell an empty name from none, which would skip the guard.
-  if (from_version == "") {
-    return absl::InvalidArgumentError(
-        "the version to withdraw is empty; expected the name of the active version");
-  }
-  return SendVersionCommand(&Stub::RollbackPastUpserts, from_version.value_or(""),
-                            discards_upserts);
-}
-
-absl::StatusOr<uint64_t> AdminClient::StartRollback(
-    const std::optional<std::string>& from_version) {
-  if (from_version) return SendVersionCommand(&Stub::RollbackFromVersion, *from_version);
-  return SendRolloutCommand(&Stub::Rollback);
 }
 
 absl::StatusOr<uint64_t> AdminClient::RetirePreviousVersion() {
-  return SendRolloutCommand(&Stub::Retire);
+  LOCKSTEP_ASSIGN_OR_RETURN(const v1::CommandHeader header, MakeHeaderAtCurrentEpoch());
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto response, SendCommand(&Stub::Retire, header));
+  return response.rollout_id();
+}
+
+absl::StatusOr<v1::CommandResponse> AdminClient::StartRollbackFrom(const std::string& version) {
+  return SendCommand(&Stub::RollbackFromVersion, MakeVersionRequest(version));
+}
+
+absl::StatusOr<v1::CommandResponse> AdminClient::StartRollbackTo(const std::string& version) {
+  return SendCommand(&Stub::RollbackToVersion, MakeVersionRequest(version));
 }
 
 absl::StatusOr<v1::Rollout> AdminClient::WaitForRollout(uint64_t rollout_id, v1::RolloutPhase phase,
@@ -303,6 +267,45 @@ absl::StatusOr<v1::BatchSearchRequest> AdminClient::ListQueries(const std::strin
 absl::StatusOr<v1::BatchSearchResponse> AdminClient::SearchExactly(
     const v1::BatchSearchRequest& batch) {
   return SendCommand(&Stub::SearchExactly, batch);
+}
+
+absl::StatusOr<uint64_t> AdminClient::GetLogPosition() {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto response,
+                            SendCommand(&Stub::GetLogPosition, v1::GetLogPositionRequest()));
+  return response.log_position();
+}
+
+absl::StatusOr<v1::CommandResponse> AdminClient::CreateSpace(v1::CreateSpaceRequest request) {
+  *request.mutable_header() = MakeHeader();
+  return SendCommand(&Stub::CreateSpace, request);
+}
+
+absl::StatusOr<v1::CommandResponse> AdminClient::CreateAttribute(
+    v1::CreateAttributeRequest request) {
+  *request.mutable_header() = MakeHeader();
+  return SendCommand(&Stub::CreateAttribute, request);
+}
+
+absl::StatusOr<v1::ListMissingVectorsResponse> AdminClient::ListMissingVectors(
+    const std::string& space) {
+  v1::ListMissingVectorsRequest request;
+  request.set_space(space);
+  return SendCommand(&Stub::ListMissingVectors, request);
+}
+
+absl::Status AdminClient::TruncateLog(uint64_t log_position) {
+  v1::TruncateLogRequest request;
+  *request.mutable_header() = MakeHeader();
+  request.set_log_position(log_position);
+  return SendCommand(&Stub::TruncateLog, request).status();
+}
+
+absl::StatusOr<v1::RestoreResponse> AdminClient::RestoreLog(
+    const std::vector<std::string>& without_names) {
+  v1::RestoreRequest request;
+  *request.mutable_header() = MakeHeader();
+  request.mutable_without()->Add(without_names.begin(), without_names.end());
+  return SendCommand(&Stub::Restore, request, kValidationTimeout);
 }
 
 }  // namespace lockstep::client

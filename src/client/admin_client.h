@@ -38,19 +38,18 @@ class AdminClient {
   // These return the id of the rollout that they started or changed, or 0 for none.
   absl::StatusOr<uint64_t> StartRollout(const std::string& version,
                                         const v1::RolloutOptions& options = {});
-  // With `version`, it refuses unless that is the held one. `discards_upserts` needs `version`.
-  absl::StatusOr<uint64_t> ActivateRollout(const std::optional<std::string>& version = {},
-                                           bool discards_upserts = false);
-  absl::StatusOr<uint64_t> AbortRollout(const std::optional<std::string>& version = std::nullopt);
-  absl::StatusOr<uint64_t> StartRollbackPastUpserts(const std::optional<std::string>& from_version,
-                                                    bool discards_upserts);
-  // With `from_version`, it refuses unless that is the active one.
-  absl::StatusOr<uint64_t> StartRollback(const std::optional<std::string>& from_version = {});
+  absl::StatusOr<uint64_t> ActivateRollout(const std::string& version,
+                                           std::optional<uint64_t> max_missing_vectors = {});
+  absl::StatusOr<uint64_t> AbortRollout(const std::string& version);
   absl::StatusOr<uint64_t> RetirePreviousVersion();
 
+  // If the response has no rollout id, the command activates nothing, and its message says why.
+  absl::StatusOr<v1::CommandResponse> StartRollbackFrom(const std::string& version);
+  absl::StatusOr<v1::CommandResponse> StartRollbackTo(const std::string& version);
+
   // Returns the rollout once it has reached `phase`, or as it is at `deadline`. Fails with
-  // FAILED_PRECONDITION and the reason if it is rejected or aborted. Waits for up to 10 minutes
-  // without an elected controller.
+  // FAILED_PRECONDITION and the reason if it is rejected or aborted, and with ABORTED if missing
+  // vectors have restored its hold. Waits for up to 10 minutes without an elected controller.
   absl::StatusOr<v1::Rollout> WaitForRollout(uint64_t rollout_id, v1::RolloutPhase phase,
                                              const ProgressCallback& on_progress = nullptr,
                                              TimePoint deadline = TimePoint::max());
@@ -59,13 +58,21 @@ class AdminClient {
   absl::Status UndrainNode(const std::string& node);
   absl::Status RemoveNode(const std::string& node);
 
-  // Returns once the change is durable and every router with a lease applies it. Sets the header.
+  // Returns once the change is durable and the nodes apply it. Sets the header.
   absl::StatusOr<v1::UpdateBlocklistResponse> UpdateBlocklist(v1::UpdateBlocklistRequest request);
   absl::StatusOr<v1::ListBlocklistResponse> ListBlocklist();
   absl::StatusOr<v1::ListReferencesResponse> ListReferences(const std::string& lock_key);
   absl::StatusOr<v1::BatchSearchRequest> ListQueries(const std::string& version,
                                                      uint32_t max_count);
   absl::StatusOr<v1::BatchSearchResponse> SearchExactly(const v1::BatchSearchRequest& batch);
+
+  absl::StatusOr<uint64_t> GetLogPosition();
+  // Both set the header.
+  absl::StatusOr<v1::CommandResponse> CreateSpace(v1::CreateSpaceRequest request);
+  absl::StatusOr<v1::CommandResponse> CreateAttribute(v1::CreateAttributeRequest request);
+  absl::StatusOr<v1::ListMissingVectorsResponse> ListMissingVectors(const std::string& space);
+  absl::Status TruncateLog(uint64_t log_position);
+  absl::StatusOr<v1::RestoreResponse> RestoreLog(const std::vector<std::string>& without_names);
 
  private:
   using Stub = v1::AdminService::Stub;
@@ -77,7 +84,6 @@ class AdminClient {
                                     const Request& request, Duration timeout,
                                     const std::stop_token& stop_token) const;
   absl::Status FindLeader();
-  absl::Status CheckRelease(size_t controller_index) const;
   // A longer `retry_timeout` replaces `timeout` once an attempt has exceeded that.
   template <typename Request, typename Response>
   absl::StatusOr<Response> CallLeader(Method<Request, Response> method, const Request& request,
@@ -88,11 +94,6 @@ class AdminClient {
                                        Duration retry_timeout = {});
 
   absl::StatusOr<v1::CommandHeader> MakeHeaderAtCurrentEpoch();
-  absl::StatusOr<uint64_t> SendRolloutCommand(
-      Method<v1::CommandHeader, v1::CommandResponse> method);
-  absl::StatusOr<uint64_t> SendVersionCommand(
-      Method<v1::VersionRequest, v1::CommandResponse> method, const std::string& version,
-      bool discards_upserts = false);
   absl::Status SendNodeCommand(Method<v1::NodeRequest, v1::CommandResponse> method,
                                const std::string& node);
 
