@@ -2,22 +2,7 @@
 
 #include <algorithm>
 
-#include "node/shard_joiner.h"
-
 namespace lockstep::node {
-
-std::optional<ItemLocation> Replica::FindItem(uint64_t id) const {
-  for (const index::Segment* searched : GetSegments()) {
-    if (const auto row = searched->FindRow(id)) return ItemLocation{searched, *row};
-  }
-  return std::nullopt;
-}
-
-uint64_t Replica::CountStoredRows() const {
-  uint64_t row_count = 0;
-  for (const index::Segment* searched : GetSegments()) row_count += searched->GetRowCount();
-  return row_count;
-}
 
 const ServedVersion* Catalog::FindVersion(std::string_view manifest_digest) const {
   for (const ServedVersion& version : versions) {
@@ -27,7 +12,7 @@ const ServedVersion* Catalog::FindVersion(std::string_view manifest_digest) cons
 }
 
 absl::Status CheckSegmentMatches(const index::Segment& segment, const LoadedVersion& version,
-                                 uint32_t shard, std::optional<int> delta_index) {
+                                 uint32_t shard) {
   if (segment.GetShard() != shard) {
     return absl::DataLossError(fmt::format("the segment holds shard {}", segment.GetShard()));
   }
@@ -37,9 +22,7 @@ absl::Status CheckSegmentMatches(const index::Segment& segment, const LoadedVers
                     index::GetIndexTypeName(schema.type), index::GetMetricName(schema.metric),
                     schema.dimension));
   }
-  const internal::SegmentReference& reference = version.manifest.segments(shard);
-  if (const uint64_t row_count = delta_index ? reference.changes().deltas(*delta_index).row_count()
-                                             : reference.row_count();
+  if (const uint64_t row_count = version.manifest.segments(shard).row_count();
       segment.GetRowCount() != row_count) {
     return absl::DataLossError(fmt::format("the segment has {} rows, but its manifest states {}",
                                            segment.GetRowCount(), row_count));
@@ -48,9 +31,8 @@ absl::Status CheckSegmentMatches(const index::Segment& segment, const LoadedVers
 }
 
 std::vector<ServedVersion> JoinVersions(
-    std::span<const std::shared_ptr<const LoadedVersion>> versions, const ReplicaMap& warm_replicas,
-    ShardJoiner& joiner) {
-  joiner.BeginCatalog();
+    std::span<const std::shared_ptr<const LoadedVersion>> versions,
+    const ReplicaMap& warm_replicas) {
   std::vector<ServedVersion> served_versions;
   for (const auto& version : versions) {
     ServedVersion served{.loaded = version};
@@ -61,14 +43,11 @@ std::vector<ServedVersion> JoinVersions(
       // A reused segment was verified against the manifest of its base only.
       if (!CheckSegmentMatches(*found->second->segment, *version, shard).ok()) continue;
       served.replicas.resize(shard_count);
-      served.replicas[shard] = version->manifest.segments(shard).has_changes()
-                                   ? joiner.JoinShard(*version, shard, found->second, warm_replicas)
-                                   : found->second;
+      served.replicas[shard] = found->second;
     }
     const auto is_warm = [](const auto& replica) { return replica != nullptr; };
     if (std::ranges::any_of(served.replicas, is_warm)) served_versions.push_back(std::move(served));
   }
-  joiner.EndCatalog();
   return served_versions;
 }
 

@@ -5,7 +5,6 @@
 #include <atomic>
 #include <map>
 #include <memory>
-#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -20,11 +19,6 @@
 
 namespace lockstep::node {
 
-struct ItemLocation {
-  const index::Segment* segment = nullptr;
-  size_t row = 0;
-};
-
 // A verified segment in memory. Immutable once it is in a catalog, apart from `query_count`.
 struct Replica {
   std::span<const std::byte> bytes;
@@ -34,19 +28,6 @@ struct Replica {
   TimePoint load_time;
   // Counted only while a fault is injected.
   mutable std::atomic<uint64_t> query_count = 0;
-  // Of a delta; ascending.
-  std::vector<uint64_t> deleted_ids;
-  // Empty unless the shard has deltas: `segment` and then those, each without its dead rows.
-  std::vector<const index::Segment*> joined_segments;
-
-  // The segments that a search of the shard covers. An id is live in at most one of them.
-  std::span<const index::Segment* const> GetSegments() const {
-    if (joined_segments.empty()) return {&segment, 1};
-    return joined_segments;
-  }
-  std::optional<ItemLocation> FindItem(uint64_t id) const;
-  // Includes dead rows, which a search scans too.
-  uint64_t CountStoredRows() const;
 };
 
 // A manifest with its sample queries. Immutable, apart from the atomic members.
@@ -56,8 +37,6 @@ struct LoadedVersion : cluster::LoadedManifest {
   index::Canary canary;
   // The plans of the first sample queries, at kWarmUpK.
   std::vector<index::QueryPlan> warm_up_plans;
-  // For shards of cells, by warm-up query: the ascending shards that a router would search.
-  std::vector<std::vector<uint32_t>> warm_up_shards;
   mutable std::atomic<TimePoint> last_use_time = Clock::now();
   // The same without bulk sub-queries.
   mutable std::atomic<TimePoint> last_ordinary_use_time = TimePoint();
@@ -93,18 +72,15 @@ struct Catalog {
 
 using ReplicaMap = std::map<std::string, std::shared_ptr<const Replica>>;
 
-// Fails with DATA_LOSS unless `segment` has the shard, schema and row count that `version` states
-// for the shard's base segment, or for its delta at `delta_index`.
+// Fails with DATA_LOSS unless `segment` has the shard, schema and row count that `version` states.
 absl::Status CheckSegmentMatches(const index::Segment& segment, const LoadedVersion& version,
-                                 uint32_t shard, std::optional<int> delta_index = std::nullopt);
-
-class ShardJoiner;
+                                 uint32_t shard);
 
 // Joins each manifest with the replicas whose digests it lists. The routing table plays no part, so
 // a wrong table cannot make an answer mix versions.
 std::vector<ServedVersion> JoinVersions(
-    std::span<const std::shared_ptr<const LoadedVersion>> versions, const ReplicaMap& warm_replicas,
-    ShardJoiner& joiner);
+    std::span<const std::shared_ptr<const LoadedVersion>> versions,
+    const ReplicaMap& warm_replicas);
 
 // Passes catalogs from the thread that builds them to the threads that search. Thread-safe.
 class CatalogHolder {

@@ -128,10 +128,6 @@ class NodeRole final : public Node {
       internal::NodeReport report = manager_.RunStep(tick_time, stop_token);
       is_last = stop_token.stop_requested();
       report.set_stopping(is_last);
-      // After the step, so that it covers every reply from a blocklist before the reported one.
-      for (std::string& address : query_server_->ListRouterAddresses()) {
-        report.add_router_addresses(std::move(address));
-      }
       reporter.PublishReport(std::move(report), statistics_.GetTotals().cpu_time);
       if (const TimePoint now = Clock::now(); now >= tick_time) {
         tick_time = now + kTickInterval;

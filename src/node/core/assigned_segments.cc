@@ -25,8 +25,7 @@ std::vector<int> OrderShards(const internal::VersionEntry& version) {
 }  // namespace
 
 std::string DescribeLoad(const LoadAction& action) {
-  return fmt::format("{}shard {} of version {:?}", action.delta_index ? "a delta of " : "",
-                     action.shard, action.version_name);
+  return fmt::format("shard {} of version {:?}", action.shard, action.version_name);
 }
 
 AssignmentMap IndexAssignments(const internal::NodeEntry& entry) {
@@ -60,28 +59,15 @@ std::vector<LoadAction> ListCandidates(const internal::RoutingTable& table,
       const internal::SegmentEntry& segment = version->segments(shard);
       const auto found = assignments.find(segment.digest());
       if (found == assignments.end() || found->second->draining()) continue;
-      const auto add_candidate = [&](const auto& blob, std::optional<int> delta_index) {
-        if (has_failed && has_failed(blob.digest(), version->manifest().digest())) {
-          has_skipped = true;
-          return;
-        }
-        if (!listed_digests.insert(blob.digest()).second) return;
+      if (has_failed && has_failed(segment.digest(), version->manifest().digest())) {
+        has_skipped = true;
+      } else if (listed_digests.insert(segment.digest()).second) {
         // A routable replica that is not resident was lost in a restart.
-        const bool lost = found->second->repair() || found->second->routable();
-        const bool staged = version == &table.next() || version == &table.next_upsert();
-        LoadAction& load =
-            candidates.emplace_back(LoadAction{.shard = static_cast<uint32_t>(shard),
-                                               .version_name = version->name(),
-                                               .manifest = version->manifest(),
-                                               .repair = lost && !(delta_index && staged),
-                                               .delta_index = delta_index});
-        load.segment.set_digest(blob.digest());
-        load.segment.set_size_bytes(blob.size_bytes());
-        load.segment.set_merged_size_bytes(cluster::GetMergedBytes(*version, segment, delta_index));
-      };
-      add_candidate(segment, std::nullopt);
-      for (int index = 0; index < segment.deltas_size(); ++index) {
-        add_candidate(segment.deltas(index), index);
+        candidates.push_back({.segment = segment,
+                              .shard = static_cast<uint32_t>(shard),
+                              .version_name = version->name(),
+                              .manifest = version->manifest(),
+                              .repair = found->second->repair() || found->second->routable()});
       }
     }
   }
@@ -113,6 +99,21 @@ std::vector<const internal::VersionEntry*> ListAssignedVersions(const internal::
     });
   });
   return versions;
+}
+
+bool IsRetiredVersion(const internal::RoutingTable& table, const std::string& manifest_digest) {
+  return std::ranges::count(table.retired_versions(), manifest_digest,
+                            &internal::RetiredVersion::manifest_digest) > 0;
+}
+
+std::set<std::string_view> ListRetiredSegments(const internal::RoutingTable& table,
+                                               const internal::NodeEntry& node) {
+  std::set<std::string_view> digests;
+  for (const auto& assignment : node.assignments()) digests.insert(assignment.segment_digest());
+  for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
+    for (const auto& segment : version->segments()) digests.erase(segment.digest());
+  }
+  return digests;
 }
 
 }  // namespace lockstep::node

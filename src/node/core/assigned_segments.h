@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
-#include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -23,8 +23,6 @@ struct LoadAction {
   internal::BlobReference manifest;
   // A version in use has lost this replica or lacks redundancy, so the repair rate applies.
   bool repair = false;
-  // Set if `segment` is a delta: its index among those of the shard in `manifest`.
-  std::optional<int> delta_index;
 
   uint64_t GetIndexBytes() const { return segment.size_bytes() + segment.merged_size_bytes(); }
 };
@@ -39,7 +37,7 @@ AssignmentMap IndexAssignments(const internal::NodeEntry& entry);
 using FailurePredicate =
     std::function<bool(const std::string& segment_digest, const std::string& manifest_digest)>;
 
-// Returns the assigned segments and deltas in order of urgency, which is that of ListVersions.
+// Returns the assigned segments in order of urgency, which is that of ListVersions.
 // Each loads through the first version under whose manifest it has not failed, or else the first.
 std::vector<LoadAction> ListCandidates(const internal::RoutingTable& table,
                                        const internal::NodeEntry& entry,
@@ -57,5 +55,12 @@ bool IsSoleReplica(const internal::RoutingTable& table, const std::string& node_
 // Returns the versions of `table` that list a segment assigned to the node.
 std::vector<const internal::VersionEntry*> ListAssignedVersions(const internal::RoutingTable& table,
                                                                 const std::string& node_name);
+
+// Returns whether calls may still run on the version, although it has left `table`.
+bool IsRetiredVersion(const internal::RoutingTable& table, const std::string& manifest_digest);
+
+// Returns the segments of `node` that no version lists, which stay until their queries have ended.
+std::set<std::string_view> ListRetiredSegments(const internal::RoutingTable& table,
+                                               const internal::NodeEntry& node);
 
 }  // namespace lockstep::node

@@ -1,25 +1,8 @@
 #include "node/core/disk_retention.h"
 
-#include <algorithm>
-#include <iterator>
-
-#include "cluster/blocklist/blocklist.h"
 #include "cluster/table.h"
 
 namespace lockstep::node {
-namespace {
-
-std::vector<const internal::VersionEntry*> ListRollbackTargets(
-    const internal::RoutingTable& table) {
-  const internal::ControllerState& state = table.controller();
-  std::vector<const internal::VersionEntry*> versions;
-  for (const auto* target : {&state.rollback_target(), &state.upsert_rollback_target()}) {
-    if (target->has_version()) versions.push_back(&target->version());
-  }
-  return versions;
-}
-
-}  // namespace
 
 void DiskRetention::RecordManifest(const std::string& manifest_digest,
                                    const internal::Manifest& manifest) {
@@ -27,15 +10,8 @@ void DiskRetention::RecordManifest(const std::string& manifest_digest,
                                            manifest.samples().digest()};
 }
 
-std::vector<internal::BlobReference> DiskRetention::ListUnrecordedManifests(
-    const internal::RoutingTable& table) const {
-  std::vector<internal::BlobReference> manifests;
-  for (const internal::VersionEntry* version : ListRollbackTargets(table)) {
-    if (!digests_by_manifest_.contains(version->manifest().digest())) {
-      manifests.push_back(version->manifest());
-    }
-  }
-  return manifests;
+bool DiskRetention::HasManifest(const std::string& manifest_digest) const {
+  return digests_by_manifest_.contains(manifest_digest);
 }
 
 std::optional<RetainedBlobs> DiskRetention::ListRetainedBlobs(const internal::RoutingTable& table) {
@@ -44,14 +20,13 @@ std::optional<RetainedBlobs> DiskRetention::ListRetainedBlobs(const internal::Ro
   if (entry == nullptr) return std::nullopt;
 
   std::vector<const internal::VersionEntry*> versions = cluster::ListVersions(table);
-  std::ranges::copy(ListRollbackTargets(table), std::back_inserter(versions));
+  if (const auto& target = table.controller().rollback_target(); target.has_version()) {
+    versions.push_back(&target.version());
+  }
   RetainedBlobs retained;
   for (const internal::VersionEntry* version : versions) {
     retained.digests.insert(version->manifest().digest());
-    for (const auto& segment : version->segments()) {
-      retained.digests.insert(segment.digest());
-      for (const auto& delta : segment.deltas()) retained.digests.insert(delta.digest());
-    }
+    for (const auto& segment : version->segments()) retained.digests.insert(segment.digest());
   }
   // Outside a rollout, an active segment that is not assigned has moved to another node for good.
   if (!table.has_next() && !table.has_previous()) {
@@ -64,9 +39,6 @@ std::optional<RetainedBlobs> DiskRetention::ListRetainedBlobs(const internal::Ro
                 [&](const auto& item) { return !retained.digests.contains(item.first); });
   for (const auto& [manifest_digest, digests] : digests_by_manifest_) {
     retained.digests.insert(digests.begin(), digests.end());
-  }
-  for (const auto& blob : cluster::ListBlocklistBlobs(cluster::GetBlocklistRecord(table))) {
-    retained.digests.insert(blob.digest());
   }
 
   // Without a rollback target, its share of the disk keeps the most recently loaded files.

@@ -26,11 +26,7 @@ class DiskRetention {
 
   // Makes the manifest's quantizer and samples stay for as long as the manifest does.
   void RecordManifest(const std::string& manifest_digest, const internal::Manifest& manifest);
-
-  // Returns the manifests of the rollback targets that RecordManifest has not received, as after a
-  // restart.
-  std::vector<internal::BlobReference> ListUnrecordedManifests(
-      const internal::RoutingTable& table) const;
+  bool HasManifest(const std::string& manifest_digest) const;
 
   // Returns nothing while the node's assignment is unknown.
   std::optional<RetainedBlobs> ListRetainedBlobs(const internal::RoutingTable& table);

@@ -16,7 +16,6 @@ class DiskRetentionTest : public testing::Test {
       *table_.mutable_controller()->mutable_rollback_target()->mutable_version() = table_.active();
     }
     *table_.mutable_active() = MakeVersionEntry(name, {100, 100});
-    table_.mutable_blocklist()->set_digest("blocklist");
     AssignSegments(table_, {name + "0"});
     internal::Manifest manifest;
     manifest.mutable_samples()->set_digest(name + "-samples");
@@ -40,7 +39,7 @@ TEST_F(DiskRetentionTest, KeepsTheActiveVersionAndTheOneBefore) {
   ActivateVersion("b");
   const RetainedBlobs retained = ActivateVersion("c");
   EXPECT_THAT(retained.digests, UnorderedElementsAre("c", "c0", "c-samples", "b", "b0", "b1",
-                                                     "b-samples", "quantizer", "blocklist"));
+                                                     "b-samples", "quantizer"));
   EXPECT_EQ(retained.spare_bytes, 0);
 }
 
@@ -51,13 +50,11 @@ TEST_F(DiskRetentionTest, RolloutKeepsTrimmedReplicasForAnAbort) {
   EXPECT_THAT(retention_.ListRetainedBlobs(table_)->digests, testing::IsSupersetOf({"a0", "b0"}));
 }
 
-TEST_F(DiskRetentionTest, RestartKeepsBothRollbackTargets) {
+TEST_F(DiskRetentionTest, RestartKeepsTheRollbackTarget) {
   ActivateVersion("a");
   ActivateVersion("b");
-  *table_.mutable_controller()->mutable_upsert_rollback_target()->mutable_version() =
-      MakeVersionEntry("u", {100});
   EXPECT_THAT(DiskRetention(kTestNodeName).ListRetainedBlobs(table_)->digests,
-              UnorderedElementsAre("b", "b0", "a", "a0", "a1", "u", "u0", "blocklist"));
+              UnorderedElementsAre("b", "b0", "a", "a0", "a1"));
 }
 
 TEST_F(DiskRetentionTest, LeavesSpareBytesWithoutARollbackTarget) {

@@ -54,32 +54,22 @@ std::vector<MergeGroup> ListMergeGroups(const internal::RoutingTable& table,
   if (node == nullptr) return {};
   const AssignmentMap assignments = IndexAssignments(*node);
   std::set<std::string_view> listed_digests;
-  const auto add_segment = [&](const std::string& digest, uint64_t size_bytes, MergeGroup& part) {
-    if (size_bytes > 0 && listed_digests.insert(digest).second) part.emplace(digest, size_bytes);
-  };
   std::vector<MergeGroup> groups;
   for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
     const uint64_t shard_count = version->segments_size();
-    // Shards of cells share no lists, and a query names only some of them.
-    const uint64_t max_size =
-        std::clamp<uint64_t>(kMaxGroupRowCount * shard_count / (version->item_count() + 1), 1,
-                             version->cell_shards_hash() != 0 ? 1 : kMaxGroupSegmentCount);
+    const uint64_t max_size = std::clamp<uint64_t>(
+        kMaxGroupRowCount * shard_count / (version->item_count() + 1), 1, kMaxGroupSegmentCount);
     std::vector<MergeGroup> parts((shard_count + max_size - 1) / max_size);
-    std::vector<MergeGroup> delta_parts;
     for (uint64_t shard = 0; shard < shard_count; ++shard) {
       const internal::SegmentEntry& segment = version->segments(static_cast<int>(shard));
-      if (!assignments.contains(segment.digest())) continue;
-      add_segment(
-          segment.digest(), cluster::GetMergedBytes(*version, segment),
-          parts[manifest::GetShardPosition(shard, shard_count) * parts.size() / shard_count]);
-      MergeGroup& deltas = delta_parts.emplace_back();
-      for (int index = 0; index < segment.delta_merged_size_bytes_size(); ++index) {
-        add_segment(segment.deltas(index).digest(),
-                    cluster::GetMergedBytes(*version, segment, index), deltas);
+      if (segment.merged_size_bytes() == 0 || !assignments.contains(segment.digest()) ||
+          !listed_digests.insert(segment.digest()).second) {
+        continue;
       }
+      parts[manifest::GetShardPosition(shard, shard_count) * parts.size() / shard_count].emplace(
+          segment.digest(), segment.merged_size_bytes());
     }
     AppendGroups(std::move(parts), max_size, groups);
-    AppendGroups(std::move(delta_parts), kMaxGroupSegmentCount, groups);
   }
   std::erase_if(groups, [](const MergeGroup& group) { return group.empty(); });
   return groups;

@@ -17,7 +17,7 @@ namespace lockstep::node {
 // The segments of one index::MergedLists: by digest, the bytes that each adds.
 using MergeGroup = std::map<std::string, uint64_t>;
 
-// Divides the segments and deltas that are assigned to the node into groups. Each
+// Divides the segments that are assigned to the node into groups. Each
 // belongs to the first version that lists it, in the order of ListVersions. A group has about 16
 // million rows at most, and ends where the controller's shard groups do, so that a rollout evicts
 // whole groups.

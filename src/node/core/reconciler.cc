@@ -1,11 +1,9 @@
 #include "node/core/reconciler.h"
 
 #include <algorithm>
-#include <array>
 
 #include "cluster/cluster_identity.h"
 #include "cluster/table.h"
-#include "manifest/format_version.h"
 #include "node/core/segment_sources.h"
 
 namespace lockstep::node {
@@ -35,7 +33,6 @@ ReconcileActions Reconciler::ReconcileReplicas(const internal::RoutingTable& tab
   table_number_ = table.number();
   const internal::NodeEntry* entry = cluster::FindNode(table, node_name_);
   if (entry == nullptr) return {};
-  assigned_deltas_ = ListAssignedDeltas(table, *entry, assigned_deltas_);
   ReconcileActions actions;
   actions.unloaded_digests = UnloadUnassigned(*entry);
   const auto has_failed = [this](const std::string& digest, const std::string& manifest_digest) {
@@ -75,15 +72,13 @@ bool Reconciler::IsRestoration(const internal::RoutingTable& table, const LoadAc
 
 std::vector<std::string> Reconciler::UnloadUnassigned(const internal::NodeEntry& entry) {
   const AssignmentMap assignments = IndexAssignments(entry);
-  const auto is_assigned = [&](const std::string& digest) {
-    return assignments.contains(digest) || assigned_deltas_.digests.contains(digest);
-  };
   std::erase_if(replicas_, [&](const auto& item) {
-    return !item.second.reserved_bytes && !is_assigned(item.first);
+    return !item.second.reserved_bytes && !assignments.contains(item.first);
   });
   std::vector<std::string> digests;
   for (auto& [digest, replica] : replicas_) {
-    if (is_assigned(digest) || replica.state == internal::REPLICA_STATE_UNLOADING) continue;
+    if (assignments.contains(digest) || replica.state == internal::REPLICA_STATE_UNLOADING)
+      continue;
     replica.state = internal::REPLICA_STATE_UNLOADING;
     replica.error.clear();
     digests.push_back(digest);
@@ -92,12 +87,9 @@ std::vector<std::string> Reconciler::UnloadUnassigned(const internal::NodeEntry&
 }
 
 std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidates, TimePoint now) {
-  // Deltas are counted apart, so that an upsert does not wait for the segments of a rollout.
-  std::array<size_t, 2> fetch_counts{};
-  for (const auto& [digest, replica] : replicas_) {
-    fetch_counts[replica.is_delta] +=
-        replica.reserved_bytes && replica.state == internal::REPLICA_STATE_FETCHING;
-  }
+  size_t fetch_count = std::ranges::count_if(replicas_, [](const auto& item) {
+    return item.second.reserved_bytes && item.second.state == internal::REPLICA_STATE_FETCHING;
+  });
   // Segments that could not be fetched go last, so that they do not starve those in the disk cache.
   std::ranges::stable_partition(candidates, [this](const LoadAction& candidate) {
     return !replicas_[candidate.segment.digest()].backoff;
@@ -112,8 +104,6 @@ std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidate
     if (replica.state == internal::REPLICA_STATE_FAILED && !is_retry) {
       replica = {.failed_manifest_digests = std::move(replica.failed_manifest_digests)};
     }
-    replica.is_delta = candidate.delta_index.has_value();
-    size_t& fetch_count = fetch_counts[replica.is_delta];
     if (replica.reserved_bytes || replica.retry_time > now) continue;
     if (fetch_count >= fetch_concurrency_) continue;
     const uint64_t size_bytes = candidate.GetIndexBytes();
@@ -222,16 +212,6 @@ internal::ReplicaState Reconciler::GetState(const std::string& digest) const {
   return found == replicas_.end() ? internal::REPLICA_STATE_UNSPECIFIED : found->second.state;
 }
 
-std::string Reconciler::FindDeltaError(const internal::Manifest& manifest) const {
-  for (const internal::SegmentReference& segment : manifest.segments()) {
-    for (const internal::DeltaReference& delta : segment.changes().deltas()) {
-      const std::string& digest = delta.blob().digest();
-      if (GetState(digest) == internal::REPLICA_STATE_FAILED) return replicas_.at(digest).error;
-    }
-  }
-  return "";
-}
-
 std::optional<TimePoint> Reconciler::GetNextRetryTime(TimePoint now) const {
   std::optional<TimePoint> earliest;
   for (const auto& [digest, replica] : replicas_) {
@@ -242,36 +222,20 @@ std::optional<TimePoint> Reconciler::GetNextRetryTime(TimePoint now) const {
   return earliest;
 }
 
-bool Reconciler::IsServedByPeer(const internal::RoutingTable& table,
-                                const std::string& digest) const {
-  const auto is_required_delta = [&](const AssignedDelta& delta) {
-    return delta.required && delta.digest == digest;
-  };
-  for (const auto& [segment_digest, deltas] : assigned_deltas_.by_segment) {
-    if (std::ranges::any_of(deltas, is_required_delta)) {
-      return CountServingPeers(table, node_name_, segment_digest) > 0;
-    }
-  }
-  return CountServingPeers(table, node_name_, digest) > 0;
-}
-
 bool Reconciler::IsLoadingVersionInUse(const internal::RoutingTable& table) const {
   const internal::NodeEntry* entry = cluster::FindNode(table, node_name_);
   if (entry == nullptr) return false;
   uint64_t assigned_bytes = 0;
   for (const LoadAction& candidate : ListCandidates(table, *entry)) {
-    // The candidates of the staged versions come last.
-    const std::string& digest = candidate.manifest.digest();
-    if (digest == table.next_upsert().manifest().digest() ||
-        digest == table.next().manifest().digest())
-      break;
+    // The candidates of the staged version come last.
+    if (candidate.manifest.digest() == table.next().manifest().digest()) break;
     assigned_bytes += candidate.GetIndexBytes();
     const auto found = replicas_.find(candidate.segment.digest());
     if (found == replicas_.end()) return true;
     const Entry& replica = found->second;
     const bool over_limit = !replica.reserved_bytes && assigned_bytes > limit_bytes_;
     const bool is_lost = replica.state == internal::REPLICA_STATE_FAILED &&
-                         !IsServedByPeer(table, candidate.segment.digest());
+                         CountServingPeers(table, node_name_, candidate.segment.digest()) == 0;
     if (replica.state != internal::REPLICA_STATE_WARM && !is_lost && !over_limit) return true;
   }
   return false;
@@ -280,39 +244,15 @@ bool Reconciler::IsLoadingVersionInUse(const internal::RoutingTable& table) cons
 void Reconciler::FillReport(internal::NodeReport& report) const {
   report.set_cluster_id(cluster_id_);
   report.set_table_number(table_number_);
-  report.set_max_format_version(manifest::kMaxFormatVersion);
   report.set_index_memory_limit_bytes(std::max(limit_bytes_, CountIndexBytes()));
   report.set_index_bytes(CountIndexBytes());
   report.set_peak_index_bytes(peak_index_bytes_);
   report.clear_replicas();
   for (const auto& [digest, replica] : replicas_) {
-    if (replica.is_delta) continue;
     internal::ReplicaReport& entry = *report.add_replicas();
     entry.set_segment_digest(digest);
     entry.set_state(replica.state);
     entry.set_error(replica.error);
-    if (replica.state == internal::REPLICA_STATE_WARM) AddDeltaStates(entry);
-  }
-}
-
-// A replica is not warm without its required deltas. Any other delta contributes only its error.
-void Reconciler::AddDeltaStates(internal::ReplicaReport& report) const {
-  const auto deltas = assigned_deltas_.by_segment.find(report.segment_digest());
-  if (deltas == assigned_deltas_.by_segment.end()) return;
-  for (const AssignedDelta& delta : deltas->second) {
-    const auto found = replicas_.find(delta.digest);
-    const Entry replica = found == replicas_.end() ? Entry() : found->second;
-    if (replica.state == internal::REPLICA_STATE_WARM) continue;
-    if (report.error().empty()) report.set_error(replica.error);
-    if (!delta.required) continue;
-    if (replica.state == internal::REPLICA_STATE_FAILED) {
-      // A lost delta must not block the rollback from its version.
-      if (delta.is_being_withdrawn) continue;
-      report.set_state(replica.state);
-      report.set_error(replica.error);
-      return;
-    }
-    report.set_state(internal::REPLICA_STATE_LOADING);
   }
 }
 

@@ -12,7 +12,6 @@
 #include "common/time.h"
 #include "lockstep/internal/reports.pb.h"
 #include "lockstep/internal/table.pb.h"
-#include "node/core/assigned_deltas.h"
 #include "node/core/assigned_segments.h"
 
 namespace lockstep::node {
@@ -26,9 +25,6 @@ struct ReconcileActions {
 // Decides which replicas a node loads and unloads, and accounts for their bytes. Each load is
 // followed by SetState calls as it progresses, and ends in exactly one ReleaseReplica call. The
 // caller reconciles again after every call, after every new table, and at GetNextRetryTime.
-//
-// The assignment of a segment includes its deltas in every version of the table. Each is loaded
-// like a segment, but is reported as part of its base segment.
 //
 // No I/O, no clock. Not thread-safe.
 class Reconciler {
@@ -72,8 +68,6 @@ class Reconciler {
   bool IsExpectedWarm(const std::string& digest) const;
   // UNSPECIFIED for an unknown replica.
   internal::ReplicaState GetState(const std::string& digest) const;
-  // Returns the error of a FAILED delta of `manifest`, or an empty string.
-  std::string FindDeltaError(const internal::Manifest& manifest) const;
   std::optional<TimePoint> GetNextRetryTime(TimePoint now) const;
 
   // Returns whether a replica of the active or the previous version is still on its way. One that
@@ -81,7 +75,7 @@ class Reconciler {
   // blob in the store would otherwise keep every node unready, and prevent its replacement.
   bool IsLoadingVersionInUse(const internal::RoutingTable& table) const;
 
-  // Sets the cluster id, the table number, the format version, the byte counts and the replicas.
+  // Sets the cluster id, the table number, the byte counts and the replicas.
   void FillReport(internal::NodeReport& report) const;
 
  private:
@@ -95,7 +89,6 @@ class Reconciler {
     // Set after a transient error.
     std::optional<Backoff> backoff;
     TimePoint retry_time;
-    bool is_delta = false;
     // The manifest of the last load.
     std::string manifest_digest;
     // Those under which it has failed since its last retry.
@@ -106,10 +99,7 @@ class Reconciler {
   uint64_t CountIndexBytes(uint64_t added_bytes = 0, uint64_t added_share_bytes = 0,
                            uint64_t added_merged_bytes = 0) const;
   std::vector<std::string> UnloadUnassigned(const internal::NodeEntry& entry);
-  void AddDeltaStates(internal::ReplicaReport& report) const;
   std::vector<LoadAction> StartLoads(std::vector<LoadAction> candidates, TimePoint now);
-  // `digest` is that of a segment or of a delta.
-  bool IsServedByPeer(const internal::RoutingTable& table, const std::string& digest) const;
   bool IsRestoration(const internal::RoutingTable& table, const LoadAction& load) const;
 
   std::string node_name_;
@@ -132,7 +122,6 @@ class Reconciler {
   // Of the last version that a table listed as next.
   std::string staged_manifest_digest_;
   std::map<std::string, Entry> replicas_;
-  AssignedDeltas assigned_deltas_;
 };
 
 }  // namespace lockstep::node

@@ -67,58 +67,6 @@ TEST_F(ReconcilerTest, LoadWaitsUntilUnloadedBytesAreFree) {
   EXPECT_EQ(GetReport().peak_index_bytes(), 300);
 }
 
-TEST_F(ReconcilerTest, DeltasFollowTheirBaseSegmentAndOnlyActiveOnesDelayIt) {
-  LoadAll({"a0"});
-  *table_.mutable_next_upsert() = table_.active();
-  internal::BlobReference& delta = *table_.mutable_next_upsert()->mutable_segments(0)->add_deltas();
-  delta.set_digest("delta");
-  delta.set_size_bytes(10);
-  EXPECT_THAT(StartLoads(), ElementsAre("delta"));
-  EXPECT_EQ(GetReport().index_bytes(), 110);
-  ASSERT_EQ(GetReport().replicas_size(), 1);
-  EXPECT_EQ(GetReport().replicas(0).state(), internal::REPLICA_STATE_WARM);
-
-  table_.mutable_active()->Swap(table_.mutable_next_upsert());
-  StartLoads();
-  EXPECT_EQ(GetReport().replicas(0).state(), internal::REPLICA_STATE_LOADING);
-  reconciler_.SetState("delta", internal::REPLICA_STATE_WARM);
-  EXPECT_EQ(GetReport().replicas(0).state(), internal::REPLICA_STATE_WARM);
-
-  AssignSegments(table_, {});
-  StartLoads();
-  EXPECT_THAT(unloaded_digests_, ElementsAre("a0", "delta"));
-}
-
-TEST_F(ReconcilerTest, DeltaOfARetiredVersionStaysWhileItsSegmentDrains) {
-  *table_.mutable_previous_upsert() = table_.active();
-  table_.mutable_active()->mutable_segments(0)->add_deltas()->set_digest("delta");
-  LoadAll({"a0"});
-  *table_.mutable_active() = table_.next();
-  for (int step = 0; step < 2; ++step) {
-    StartLoads();
-    EXPECT_THAT(unloaded_digests_, IsEmpty());
-  }
-  AssignSegments(table_, {});
-  StartLoads();
-  EXPECT_THAT(unloaded_digests_, ElementsAre("a0", "delta"));
-}
-
-TEST_F(ReconcilerTest, DeltaOnASharedSegmentStaysWhileItsVersionIsRetired) {
-  *table_.mutable_previous() = table_.active();
-  table_.mutable_previous()->mutable_manifest()->set_digest("upsert");
-  table_.mutable_previous()->mutable_segments(0)->add_deltas()->set_digest("delta");
-  LoadAll({"a0"});
-  table_.clear_previous();
-  table_.add_retired_versions()->set_manifest_digest("upsert");
-  for (int step = 0; step < 2; ++step) {
-    StartLoads();
-    EXPECT_THAT(unloaded_digests_, IsEmpty());
-  }
-  table_.mutable_retired_versions(0)->set_manifest_digest("other");
-  StartLoads();
-  EXPECT_THAT(unloaded_digests_, ElementsAre("delta"));
-}
-
 TEST_F(ReconcilerTest, ReplicasWithoutAKnownAssignmentAreKept) {
   LoadAll({"a0"});
   table_.clear_active();

@@ -50,11 +50,6 @@ bool ReportThrottle::IsUrgent(internal::NodeReport report,
   if (published_.table_number() < GetRequiredTableNumber(table, report.name())) return true;
   report.set_table_number(published_.table_number());
   report.set_resident_set_bytes(published_.resident_set_bytes());
-  report.set_blocklist_digest(published_.blocklist_digest());
-  *report.mutable_router_addresses() = published_.router_addresses();
-  if (published_.has_blocklist_sequence()) {
-    report.set_blocklist_sequence(published_.blocklist_sequence());
-  }
   // An idle time that is too low only delays a retirement, but one that is too high permits it.
   for (internal::ManifestReport& manifest : *report.mutable_manifests()) {
     const auto published = std::ranges::find(published_.manifests(), manifest.manifest_digest(),

@@ -69,10 +69,8 @@ SegmentSources ChooseSegmentSources(const internal::RoutingTable& table,
       sources.peer_addresses.push_back((*nodes)[index]->grpc_address());
     }
   }
-  const internal::ControllerState& state = table.controller();
-  for (const auto* target : {&state.rollback_target(), &state.upsert_rollback_target()}) {
-    AppendHolders(table, *target, node_name, segment_digest, shard, sources.peer_addresses);
-  }
+  AppendHolders(table, table.controller().rollback_target(), node_name, segment_digest, shard,
+                sources.peer_addresses);
   return sources;
 }
 

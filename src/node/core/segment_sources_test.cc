@@ -52,25 +52,19 @@ TEST_F(SegmentSourcesTest, AServingPeerComesFirst) {
 TEST_F(SegmentSourcesTest, HoldersOfARollbackTargetComeLast) {
   AssignSegments(table_, {}, "e").set_grpc_address("e");
   AssignSegments(table_, {}, "suspect").set_suspect(true);
-  for (const bool is_upsert : {false, true}) {
-    table_.clear_controller();
-    internal::ControllerState& state = *table_.mutable_controller();
-    internal::CachedVersion& target =
-        is_upsert ? *state.mutable_upsert_rollback_target() : *state.mutable_rollback_target();
-    target.mutable_version()->add_segments()->set_digest("segment");
-    target.mutable_version()->add_segments()->set_digest("retired");
-    for (const std::string name : {"a", "b", "d", "e", "removed", "suspect"}) {
-      internal::NodeShards& holder = *target.add_nodes();
-      holder.set_node(name);
-      holder.add_shards(name == "e" ? 1 : 0);
-    }
-    EXPECT_THAT(ChooseSegmentSources(table_, "a", "segment", 0).peer_addresses,
-                ElementsAre("b", "c", "d"));
-    EXPECT_THAT(ChooseSegmentSources(table_, "a", "retired", 1).peer_addresses, ElementsAre("e"));
-    for (const uint32_t shard : {0, 2}) {
-      EXPECT_THAT(ChooseSegmentSources(table_, "a", "other", shard).peer_addresses,
-                  ElementsAre("d"));
-    }
+  internal::CachedVersion& target = *table_.mutable_controller()->mutable_rollback_target();
+  target.mutable_version()->add_segments()->set_digest("segment");
+  target.mutable_version()->add_segments()->set_digest("retired");
+  for (const std::string name : {"a", "b", "d", "e", "removed", "suspect"}) {
+    internal::NodeShards& holder = *target.add_nodes();
+    holder.set_node(name);
+    holder.add_shards(name == "e" ? 1 : 0);
+  }
+  EXPECT_THAT(ChooseSegmentSources(table_, "a", "segment", 0).peer_addresses,
+              ElementsAre("b", "c", "d"));
+  EXPECT_THAT(ChooseSegmentSources(table_, "a", "retired", 1).peer_addresses, ElementsAre("e"));
+  for (const uint32_t shard : {0, 2}) {
+    EXPECT_THAT(ChooseSegmentSources(table_, "a", "other", shard).peer_addresses, ElementsAre("d"));
   }
 }
 

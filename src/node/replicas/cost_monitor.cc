@@ -80,9 +80,7 @@ absl::Status TimeParts(const std::shared_ptr<const Catalog>& catalog, std::span<
       query.mutable_vector()->Add(vector.begin(), vector.end());
       query.set_plan(loaded.warm_up_plans[row].bytes);
       query.set_limit(LoadedVersion::kWarmUpK);
-      AddSubQuery(catalog, part.version, part.shards,
-                  loaded.warm_up_shards.empty() ? Shards() : loaded.warm_up_shards[row],
-                  std::move(query), sample);
+      AddSubQuery(catalog, part.version, part.shards, std::move(query), sample);
     }
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const auto costs, TimeSearches(samples, faults, stop_token));
@@ -168,13 +166,6 @@ bool IsLoading(const internal::ReplicaReport* replica) {
   return replica->state() < internal::REPLICA_STATE_WARM && replica->error().empty();
 }
 
-internal::ManifestReport* FindManifestReport(const internal::VersionEntry& version,
-                                             internal::NodeReport& report) {
-  const auto found = std::ranges::find(*report.mutable_manifests(), version.manifest().digest(),
-                                       &internal::ManifestReport::manifest_digest);
-  return found == report.mutable_manifests()->end() ? nullptr : &*found;
-}
-
 }  // namespace
 
 void CostMonitor::AmendReport(const internal::RoutingTable& table,
@@ -190,27 +181,19 @@ void CostMonitor::AmendReport(const internal::RoutingTable& table,
   for (const internal::VersionEntry* entry : cluster::ListVersions(table)) {
     const ServedVersion* version = catalog->FindVersion(entry->manifest().digest());
     const auto replicas = ListReplicaReports(*entry, report);
-    internal::ManifestReport* manifest = FindManifestReport(*entry, report);
-    if (version == nullptr || manifest == nullptr || !catalog->blocklist ||
-        std::ranges::any_of(replicas, IsLoading) || !manifest->incomplete_shards().empty()) {
+    if (version == nullptr || !catalog->blocklist || std::ranges::any_of(replicas, IsLoading)) {
       continue;
     }
     Layout layout{.shard_count = ListResidentShards(*version).size()};
     for (const auto& lists : version->merged_lists) layout.lists.push_back(lists.get());
     const Layout& measured = measurements_[version->loaded->digest].layout;
     if (layout == measured || layout.shard_count < measured.shard_count) continue;
-    const bool is_staged = entry == &table.next() || entry == &table.next_upsert();
+    const bool is_staged = entry == &table.next();
     if (!thread_.joinable()) {
       StartMeasurement(catalog, *version, is_staged ? active : nullptr, std::move(layout));
     }
-    if (is_staged && entry->upsert() && measured.shard_count == 0 && thread_.joinable()) {
-      for (const uint32_t shard : ListResidentShards(*version)) {
-        manifest->add_incomplete_shards(shard);
-      }
-    }
     for (internal::ReplicaReport* replica : replicas) {
-      if (entry == &table.next() && thread_.joinable() &&
-          replica->state() == internal::REPLICA_STATE_WARM &&
+      if (is_staged && thread_.joinable() && replica->state() == internal::REPLICA_STATE_WARM &&
           !warm_digests_.contains(replica->segment_digest())) {
         replica->set_state(internal::REPLICA_STATE_WARMING);
       }

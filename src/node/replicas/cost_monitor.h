@@ -14,7 +14,7 @@
 namespace lockstep::node {
 
 // Measures the cost of each version on the catalog that serves sub-queries, once none of the
-// version's replicas or deltas is loading. One measurement runs at a time, on a low-priority
+// version's replicas is loading. One measurement runs at a time, on a low-priority
 // thread. See journal/warm-gate.md. Not thread-safe.
 class CostMonitor {
  public:
@@ -23,8 +23,8 @@ class CostMonitor {
       : faults_(faults), on_measured_(std::move(on_measured)) {}
 
   // Starts a measurement if one is due, and adds the costs to `report`, which describes `catalog`.
-  // Until a staged version is measured, its last replicas are reported as warming, or an upsert's
-  // shards as incomplete, so that the capacity gate has the result before the activation.
+  // Until a staged version is measured, its last replicas are reported as warming, so that
+  // the capacity gate has the result before the activation.
   void AmendReport(const internal::RoutingTable& table,
                    const std::shared_ptr<const Catalog>& catalog, internal::NodeReport& report);
 

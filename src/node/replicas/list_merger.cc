@@ -121,10 +121,7 @@ void ListMerger::AttachLists(ServedVersion& version) const {
     const auto is_merged = [&](const auto& reference) {
       return lists.segments.contains(reference.blob().digest());
     };
-    const auto has_merged_part = [&](const internal::SegmentReference& segment) {
-      return is_merged(segment) || std::ranges::any_of(segment.changes().deltas(), is_merged);
-    };
-    if (std::ranges::any_of(version.loaded->manifest.segments(), has_merged_part)) {
+    if (std::ranges::any_of(version.loaded->manifest.segments(), is_merged)) {
       version.merged_lists.push_back(lists.lists);
     }
   }

@@ -93,7 +93,6 @@ ReplicaManager::~ReplicaManager() {
         mutex_, {}, TimePoint::max(),
         [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return staging_threads_.empty(); });
     warm_replicas_.clear();
-    shard_joiner_ = {};
     list_merger_.DropAllLists();
   }
   unmapper_.join();
@@ -139,11 +138,7 @@ bool ReplicaManager::HasCaughtUp() const {
 internal::NodeReport ReplicaManager::RunStep(TimePoint deadline,
                                              const std::stop_token& stop_token) {
   Step step = ReconcileReplicas(deadline, stop_token);
-  // Joining a shard with new deltas visits its rows, so the mutex is not held meanwhile.
-  step.catalog.versions = JoinVersions(step.versions, step.warm_replicas, shard_joiner_);
-  for (internal::ManifestReport& manifest : *step.report.mutable_manifests()) {
-    shard_joiner_.FillReport(manifest);
-  }
+  step.catalog.versions = JoinVersions(step.versions, step.warm_replicas);
   absl::ReleasableMutexLock lock(&mutex_);
   for (ServedVersion& version : step.catalog.versions) list_merger_.AttachLists(version);
   catalog_.PublishCatalog(std::make_shared<const Catalog>(std::move(step.catalog)));
@@ -186,26 +181,17 @@ ReplicaManager::Step ReplicaManager::ReconcileReplicas(TimePoint deadline,
   const auto versions = versions_.RetainVersions(*table_, now);
   list_merger_.RunStep(*table_, warm_replicas_, now);
 
-  Step step = {
-      .table = table_,
-      .versions = versions,
-      .warm_replicas = warm_replicas_,
-      .catalog = {.blocklist = blocklist_,
-                  // Routers would wait for the table of another cluster, which they never adopt.
-                  .table_number = table_->conflicting_cluster_id().empty() ? table_->number() : 0,
-                  .cluster_hash = cluster::HashClusterIdentity(*table_)}};
+  Step step = {.table = table_,
+               .versions = versions,
+               .warm_replicas = warm_replicas_,
+               .catalog = {.blocklist = blocklist_,
+                           .table_number = table_->number(),
+                           .cluster_hash = cluster::HashClusterIdentity(*table_)}};
   internal::NodeReport& report = step.report;
   reconciler_.FillReport(report);
   list_merger_.AmendReport(report);
-  for (const auto& version : versions) {
-    internal::ManifestReport& manifest = *report.add_manifests() =
-        ReportManifest(*version, *table_, now);
-    manifest.set_delta_error(reconciler_.FindDeltaError(version->manifest));
-  }
-  if (blocklist_ != nullptr) {
-    report.set_blocklist_digest(blocklist_->GetDigest());
-    report.set_blocklist_sequence(blocklist_->GetRecord().sequence());
-  }
+  for (const auto& version : versions)
+    *report.add_manifests() = ReportManifest(*version, *table_, now);
   report.set_fetched_segment_count(fetched_segment_count_);
   step.has_caught_up = blocklist_ && !reconciler_.IsLoadingVersionInUse(*table_) &&
                        !list_merger_.IsAwaitingMerge(table_->active());
@@ -274,7 +260,9 @@ void ReplicaManager::RunCacheThread(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     const cluster::TablePointer table = GetTable();
     const bool loaded = LoadAssignedVersions(*table, retention);
-    for (const internal::BlobReference& blob : retention.ListUnrecordedManifests(*table)) {
+    // After a restart, nothing has loaded the manifest of the rollback target.
+    if (const auto& blob = table->controller().rollback_target().version().manifest();
+        !blob.digest().empty() && !retention.HasManifest(blob.digest())) {
       const absl::Status status = RecordCachedManifest(environment_.blob_cache, blob, retention);
       if (!status.ok()) spdlog::warn("cannot read manifest {}: {}", blob.digest(), status);
     }

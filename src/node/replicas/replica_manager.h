@@ -10,7 +10,6 @@
 #include "node/replicas/cost_monitor.h"
 #include "node/replicas/list_merger.h"
 #include "node/replicas/replica_stager.h"
-#include "node/shard_joiner.h"
 
 namespace lockstep::node {
 
@@ -95,8 +94,6 @@ class ReplicaManager {
   std::map<std::string, std::jthread> staging_threads_ ABSL_GUARDED_BY(mutex_);
   // Joined by the next step.
   std::vector<std::jthread> ended_threads_ ABSL_GUARDED_BY(mutex_);
-  // Used by RunStep only.
-  ShardJoiner shard_joiner_;
   boost::asio::thread_pool unmapper_{1};
   ListMerger list_merger_;
   // Used by RunStep only.

@@ -5,13 +5,13 @@
 #include <atomic>
 #include <future>
 #include <system_error>
+#include <utility>
 
 #include "absl/random/random.h"
 #include "common/memory_headroom.h"
 #include "common/metrics.h"
 #include "common/process.h"
 #include "common/units.h"
-#include "manifest/delta.h"
 #include "node/core/segment_sources.h"
 #include "node/replicas/replica_probe.h"
 
@@ -32,16 +32,6 @@ void CountGateOutcome(const std::string& outcome) {
       .Increment();
 }
 
-// Returns null if `manifest` has no such shard or delta.
-const internal::BlobReference* FindBlob(const internal::Manifest& manifest,
-                                        const LoadAction& action) {
-  if (action.shard >= static_cast<uint32_t>(manifest.segments_size())) return nullptr;
-  const internal::SegmentReference& segment = manifest.segments(action.shard);
-  if (!action.delta_index) return &segment.blob();
-  const auto& deltas = segment.changes().deltas();
-  return *action.delta_index < deltas.size() ? &deltas[*action.delta_index].blob() : nullptr;
-}
-
 // The steps before a replica serves, each paced by the node's staging rate.
 class ReplicaStager {
  public:
@@ -60,25 +50,16 @@ class ReplicaStager {
     auto owned = std::make_unique<OwnedReplica>();
     owned->buffer = std::move(blob.buffer);
     owned->offer = std::move(blob.offer);
-    manifest::ParsedDelta content{.segment_bytes = owned->buffer.GetBytes()};
-    if (action_.delta_index) {
-      LOCKSTEP_ASSIGN_OR_RETURN(content, manifest::ParseDelta(owned->buffer.GetBytes()));
-    } else {
-      *content.trailer.mutable_answers() = version->samples.segment_answers(action_.shard);
-    }
-    auto segment = index::Segment::Open(content.segment_bytes);
+    auto segment = index::Segment::Open(owned->buffer.GetBytes());
     if (!segment.ok()) return absl::DataLossError(segment.status().message());
     owned->segment = *std::move(segment);
-    LOCKSTEP_RETURN_IF_ERROR(
-        CheckSegmentMatches(*owned->segment, *version, action_.shard, action_.delta_index));
-    const auto& deleted_ids = content.trailer.deleted_ids();
-    owned->replica.deleted_ids.assign(deleted_ids.begin(), deleted_ids.end());
+    LOCKSTEP_RETURN_IF_ERROR(CheckSegmentMatches(*owned->segment, *version, action_.shard));
     owned->replica.bytes = owned->buffer.GetBytes();
     owned->replica.segment = owned->segment.get();
     owned->replica.quantizer = version->quantizer;
     owned->replica.load_time = Clock::now();
-    LOCKSTEP_RETURN_IF_ERROR(
-        CheckExpectedAnswers(*version, owned->replica, content.trailer.answers()));
+    LOCKSTEP_RETURN_IF_ERROR(CheckExpectedAnswers(*version, owned->replica,
+                                                  version->samples.segment_answers(action_.shard)));
     on_state(internal::REPLICA_STATE_WARMING, false);
     LOCKSTEP_RETURN_IF_ERROR(WaitUntilWarm(*version, owned->replica));
     return owned;
@@ -86,7 +67,9 @@ class ReplicaStager {
 
  private:
   absl::StatusOr<cluster::LoadedBlob> FetchSegment(const LoadedVersion& version) {
-    const internal::BlobReference* blob = FindBlob(version.manifest, action_);
+    const auto& segments = version.manifest.segments();
+    const internal::BlobReference* blob =
+        std::cmp_less(action_.shard, segments.size()) ? &segments[action_.shard].blob() : nullptr;
     if (blob == nullptr || blob->digest() != action_.segment.digest() ||
         blob->size_bytes() != action_.segment.size_bytes()) {
       return absl::DataLossError("the routing table and the manifest name different segments");
@@ -94,9 +77,8 @@ class ReplicaStager {
     const cluster::TablePointer table = environment_.get_table();
     // If peers serve a segment of the next version, this load is what delays the rollout.
     const bool is_awaited = action_.repair || version.digest == table->next().manifest().digest();
-    SegmentSources sources =
-        ChooseSegmentSources(*table, environment_.node_name, GetAssignedDigest(version),
-                             action_.shard, absl::BitGen()());
+    SegmentSources sources = ChooseSegmentSources(
+        *table, environment_.node_name, action_.segment.digest(), action_.shard, absl::BitGen()());
     const cluster::BlobRequest request = {
         .blob = *blob,
         .peer_addresses = std::move(sources.peer_addresses),
@@ -118,11 +100,6 @@ class ReplicaStager {
       has_idle_priority_ = false;
     }
     return environment_.blob_cache.LoadBlob(request);
-  }
-
-  // A delta is part of the assignment of its base segment.
-  const std::string& GetAssignedDigest(const LoadedVersion& version) const {
-    return version.manifest.segments(action_.shard).blob().digest();
   }
 
   absl::Status PauseThread(Duration pause) const {
@@ -172,7 +149,7 @@ class ReplicaStager {
           fmt::format("the reference scan costs {:.2f}x its warm cost", gate.GetScanRatio());
       if (elapsed >= std::min(options.sole_replica_timeout, options.timeout) &&
           IsSoleReplica(*environment_.get_table(), environment_.node_name,
-                        GetAssignedDigest(version))) {
+                        action_.segment.digest())) {
         CountGateOutcome("admitted_cold");
         spdlog::warn("{} is admitted cold as the only replica of its shard: {}",
                      DescribeLoad(action_), cost);

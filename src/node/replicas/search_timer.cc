@@ -41,17 +41,11 @@ absl::StatusOr<SearchCost> TimeBatch(const SearchSample& sample, size_t batch_in
 }  // namespace
 
 void AddSubQuery(const std::shared_ptr<const Catalog>& catalog, const ServedVersion& version,
-                 std::span<const uint32_t> shards, std::span<const uint32_t> routed_shards,
-                 internal::SubQuery query, SearchSample& sample) {
+                 std::span<const uint32_t> shards, internal::SubQuery query, SearchSample& sample) {
   ++sample.query_count;
-  for (const uint32_t shard : shards) {
-    if (routed_shards.empty() || std::ranges::binary_search(routed_shards, shard)) {
-      query.add_shards(shard);
-    }
-  }
-  if (query.shards().empty()) return;
-  const double share = static_cast<double>(query.shards_size()) /
-                       (routed_shards.empty() ? version.replicas.size() : routed_shards.size());
+  if (shards.empty()) return;
+  query.mutable_shards()->Add(shards.begin(), shards.end());
+  const double share = static_cast<double>(shards.size()) / version.replicas.size();
   query.set_limit(std::ceil(query.limit() * std::pow(share, kLimitExponent)));
   // PrepareTask would record a use of the version, which delays its retirement.
   SearchTask& task = *sample.tasks.emplace_back(std::make_unique<SearchTask>());

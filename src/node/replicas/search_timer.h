@@ -28,11 +28,9 @@ struct SearchCost {
 };
 
 // Adds the sub-query that a router would send for `shards` of `query`, whose limit is the k of the
-// whole query. `routed_shards` are those that the router searches on any node, or empty for all.
-// Both are ascending.
+// whole query.
 void AddSubQuery(const std::shared_ptr<const Catalog>& catalog, const ServedVersion& version,
-                 std::span<const uint32_t> shards, std::span<const uint32_t> routed_shards,
-                 internal::SubQuery query, SearchSample& sample);
+                 std::span<const uint32_t> shards, internal::SubQuery query, SearchSample& sample);
 
 // Returns the cost of each sample, on the calling thread. The samples alternate
 // batch by batch, so that a change of the machine's speed affects all of them alike. The passes

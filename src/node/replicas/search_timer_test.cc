@@ -8,8 +8,8 @@ namespace {
 
 class SearchTimerTest : public testing::Test {
  protected:
-  void AddQuery(const std::vector<uint32_t>& routed_shards = {}) {
-    AddSubQuery(catalog_, catalog_->versions[0], std::vector<uint32_t>{0}, routed_shards,
+  void AddQuery(const std::vector<uint32_t>& shards = {0}) {
+    AddSubQuery(catalog_, catalog_->versions[0], shards,
                 version_.MakeQuery(sample_.query_count, {}), sample_);
   }
 
@@ -19,9 +19,9 @@ class SearchTimerTest : public testing::Test {
   SearchSample sample_;
 };
 
-TEST_F(SearchTimerTest, AQueryThatSkipsTheShardsCostsNothing) {
-  AddQuery({0, 1});
-  AddQuery({1, 2});
+TEST_F(SearchTimerTest, AQueryWithoutShardsCostsNothing) {
+  AddQuery({0});
+  AddQuery({});
   EXPECT_EQ(TimeSearches({&sample_, 1}, faults_).value()[0].scanned_row_count, 100);
 }
 

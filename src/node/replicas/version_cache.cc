@@ -7,8 +7,7 @@
 
 #include "index/kernels/score.h"
 #include "index/query_planner.h"
-#include "manifest/cell_shards.h"
-#include "node/core/assigned_deltas.h"
+#include "node/core/assigned_segments.h"
 
 namespace lockstep::node {
 namespace {
@@ -56,28 +55,6 @@ std::vector<index::QueryPlan> PlanWarmUp(const index::QueryPlanner& planner,
   return planner.PlanQueries(requests);
 }
 
-absl::Status PredictWarmUpShards(LoadedVersion& version) {
-  // A router skips most shards whose predicted hit count is below this.
-  constexpr float kMinHitCount = 0.25F;
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto predictor,
-                            manifest::CreateHitPredictor(version.manifest, version.quantizer));
-  if (predictor == nullptr) return absl::OkStatus();
-  index::CellRanker ranker(index::GetInstructionSet());
-  index::QueryScores scores;
-  std::vector<float> hit_counts;
-  for (size_t i = 0; i < version.warm_up_plans.size(); ++i) {
-    predictor->ScoreQuery(version.GetSampleQueries().GetRow(i), version.warm_up_plans[i].bytes,
-                          ranker, scores);
-    predictor->PredictHits(scores, predictor->PredictThreshold(scores, LoadedVersion::kWarmUpK),
-                           hit_counts);
-    std::vector<uint32_t>& shards = version.warm_up_shards.emplace_back();
-    for (uint32_t shard = 0; shard < hit_counts.size(); ++shard) {
-      if (hit_counts[shard] >= kMinHitCount) shards.push_back(shard);
-    }
-  }
-  return absl::OkStatus();
-}
-
 }  // namespace
 
 absl::StatusOr<std::shared_ptr<const LoadedVersion>> MakeLoadedVersion(
@@ -97,7 +74,6 @@ absl::StatusOr<std::shared_ptr<const LoadedVersion>> MakeLoadedVersion(
       **planner, {queries.values.first(answered_count * queries.dimension), queries.dimension},
       version->samples.answer_k());
   version->warm_up_plans = PlanWarmUp(**planner, queries);
-  LOCKSTEP_RETURN_IF_ERROR(PredictWarmUpShards(*version));
   return version;
 }
 

@@ -107,7 +107,6 @@ RouterSession& QueryLoop::AddSession(uint64_t session_id) {
       std::make_shared<RouterSession>(context_, [this, session_id](internal::ReplyFrame& frame) {
         frame.set_table_number(table_number_);
         frame.set_cluster_hash(cluster_hash_);
-        frame.set_blocklist_sequence(blocklist_sequence_);
         frame.set_queue_delay_microseconds(dependencies_.pool.GetQueueDelay() /
                                            std::chrono::microseconds(1));
         // The local router stops before this node does, so it gets no stopping flag.
@@ -142,9 +141,6 @@ void QueryLoop::OpenSession(asio::ip::tcp::socket socket) {
 void QueryLoop::CloseSession(uint64_t session_id) {
   const std::shared_ptr<RouterSession> session = sessions_.extract(session_id).mapped();
   session->CloseConnection();
-  if (session->is_registered) {
-    dependencies_.routers.RemoveConnection(session->peer_address, Clock::now());
-  }
   --connection_count_;
 }
 
@@ -168,19 +164,11 @@ void QueryLoop::ReceiveFrame(uint64_t session_id, std::string_view payload) {
 void QueryLoop::UpdateAnnouncement(const Catalog& catalog) {
   table_number_ = catalog.table_number;
   cluster_hash_ = catalog.cluster_hash;
-  blocklist_sequence_ = catalog.blocklist ? catalog.blocklist->GetRecord().sequence() : 0;
 }
 
 void QueryLoop::HandleFrame(uint64_t session_id, internal::RequestFrame& frame) {
   RouterSession& session = *sessions_.at(session_id);
   if (session.peer_address.empty()) session.peer_address = frame.peer_address();
-  // Precedes the read of the catalog, so that the report of any newer blocklist names the router.
-  // The frame with the address has no cluster hash.
-  if (frame.peer_address().empty() && !session.peer_address.empty() &&
-      !cluster::AreDifferentClusters(frame.cluster_hash(), cluster_hash_) &&
-      !std::exchange(session.is_registered, true)) {
-    dependencies_.routers.AddConnection(session.peer_address);
-  }
   const std::shared_ptr<const Catalog> catalog = dependencies_.catalog.GetCatalog();
   UpdateAnnouncement(*catalog);
   if (frame.table_number() > table_number_ && session_id != kLocalSessionId &&

@@ -10,7 +10,6 @@
 #include "absl/container/flat_hash_map.h"
 #include "cluster/local_node.h"
 #include "node/catalog.h"
-#include "node/core/connected_routers.h"
 #include "node/core/scan_budget.h"
 #include "node/serving/query_statistics.h"
 #include "node/serving/router_session.h"
@@ -38,7 +37,6 @@ class QueryLoop final : public cluster::LocalNode {
     QueryStatistics& statistics;
     SearchPool& pool;
     ScanBudget& scan_budget;
-    ConnectedRouters& routers;
     frames::ConnectionOptions connection_options;
     NewerTableCallback on_newer_table;
   };
@@ -107,7 +105,6 @@ class QueryLoop final : public cluster::LocalNode {
   // What reply frames announce.
   uint64_t table_number_ = 0;
   uint64_t cluster_hash_ = 0;
-  uint64_t blocklist_sequence_ = 0;
   bool stopping_ = false;
   std::jthread thread_;
 };

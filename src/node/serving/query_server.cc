@@ -32,7 +32,6 @@ absl::StatusOr<std::unique_ptr<QueryServer>> QueryServer::Start(const QueryServe
       .statistics = statistics,
       .pool = *server->pool_,
       .scan_budget = server->scan_budget_,
-      .routers = server->routers_,
       .connection_options = {.tls_context = tls_context, .silence_timeout = kSilenceTimeout},
       .on_newer_table = options.on_newer_table};
   std::vector<asio::io_context*> contexts = options.shared_contexts;

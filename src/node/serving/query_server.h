@@ -38,9 +38,6 @@ class QueryServer {
   // `loop_index` is an index into QueryServerOptions::shared_contexts.
   cluster::LocalNode& GetLocalNode(size_t loop_index) { return *loops_.at(loop_index); }
 
-  // See NodeReport.router_addresses.
-  std::vector<std::string> ListRouterAddresses() { return routers_.ListAddresses(Clock::now()); }
-
   // Tells the routers that the node is stopping. It keeps answering.
   void AnnounceStopping();
   // Waits until the routers send no more sub-queries and all received ones have finished, or until
@@ -57,7 +54,6 @@ class QueryServer {
   QueryStatistics& statistics_;
   uint16_t port_ = 0;
   ScanBudget scan_budget_;
-  ConnectedRouters routers_;
   std::vector<std::unique_ptr<QueryLoop>> loops_;
   std::optional<SearchPool> pool_;
   std::unique_ptr<Acceptor> acceptor_;

@@ -50,8 +50,6 @@ class RouterSession : public std::enable_shared_from_this<RouterSession> {
 
   // The router's PeerService, or empty if the router has not named it.
   std::string peer_address;
-  // Whether ConnectedRouters counts this session.
-  bool is_registered = false;
 
  private:
   // Takes the last reply of `reply_frame_` into account, or replaces it with a refusal.

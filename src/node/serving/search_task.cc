@@ -60,7 +60,7 @@ bool IsFetchValid(const SearchTask& task) {
   for (int position = 0; position < query.fetch_ids_size(); ++position) {
     const uint32_t shard = query.fetch_shards(position);
     if (!IsResident(task.version, shard) ||
-        !task.version->replicas[shard]->FindItem(query.fetch_ids(position))) {
+        !task.version->replicas[shard]->segment->FindRow(query.fetch_ids(position))) {
       return false;
     }
   }
@@ -95,7 +95,7 @@ std::vector<const index::Segment*> ListSegments(const SearchTask& task) {
   std::vector<const index::Segment*> segments;
   segments.reserve(task.query.shards_size());
   for (const uint32_t shard : task.query.shards()) {
-    std::ranges::copy(task.version->replicas[shard]->GetSegments(), std::back_inserter(segments));
+    segments.push_back(task.version->replicas[shard]->segment);
   }
   return segments;
 }
@@ -152,28 +152,9 @@ void FillFetchedValues(const SearchTask& task, internal::SubReply& reply) {
   for (int position = 0; position < query.fetch_ids_size(); ++position) {
     const index::Hit hit = {.id = query.fetch_ids(position)};
     records +=
-        index::EncodeHitValues(task.version->replicas[query.fetch_shards(position)]->GetSegments(),
+        index::EncodeHitValues({&task.version->replicas[query.fetch_shards(position)]->segment, 1},
                                {&hit, 1}, HasIdType(task, v1::ID_TYPE_STRING), attributes)
             .value_or("");
-  }
-}
-
-// In a first pass only routers omit blocked string ids, and one without a lease may lack the node's
-// list.
-void FillBlockedIds(const SearchTask& task, internal::SubReply& reply) {
-  const cluster::Blocklist& blocklist = task.catalog->blocklist->SelectForQuery(task.query);
-  if (task.version->loaded->manifest.columns().id_type() != v1::ID_TYPE_STRING ||
-      !blocklist.MayBlockStringIds() || blocklist.IsLoadedByRouter(task.query)) {
-    return;
-  }
-  std::string_view records = reply.hit_values();
-  for (const uint64_t id : reply.ids()) {
-    if (blocklist.BlocksStringId(index::ConsumeField(records).value_or(""))) {
-      reply.add_blocked_ids(id);
-    }
-    for (int field = 0; field < task.query.attribute_query().returned_attributes_size(); ++field) {
-      index::ConsumeField(records);
-    }
   }
 }
 
@@ -208,7 +189,7 @@ void BuildFilter(SearchTask& task) {
 index::SearchQuery MakeSearchQuery(const SearchTask& task,
                                    std::span<const index::Segment* const> segments) {
   const internal::SubQuery& query = task.query;
-  const cluster::Blocklist& blocklist = task.catalog->blocklist->SelectForQuery(query);
+  const cluster::Blocklist& blocklist = *task.catalog->blocklist;
   index::SearchQuery search{.segments = segments,
                             .vector = MakeSpan(query.vector()),
                             .plan = query.plan(),
@@ -217,11 +198,7 @@ index::SearchQuery MakeSearchQuery(const SearchTask& task,
                             .exclude_ids = MakeSpan(query.exclude_ids()),
                             .blocked_ids = blocklist.GetIds()};
   search.blocked_id_set = blocklist.GetIdSet();
-  // Reading each candidate's string is slow, so a router first omits blocked hits itself. If too
-  // few remain, it asks again and excludes their ids. An item query always excludes one id. No
-  // router sees the hits of a brute-force search.
-  if (blocklist.MayBlockStringIds() && (query.exclude_ids_size() > 1 || task.is_brute_force) &&
-      HasIdType(task, v1::ID_TYPE_STRING)) {
+  if (blocklist.MayBlockStringIds() && HasIdType(task, v1::ID_TYPE_STRING)) {
     search.is_blocked_string_id = std::bind_front(&cluster::Blocklist::BlocksStringId, &blocklist);
   }
   if (HasIdType(task, v1::ID_TYPE_STRING)) {
@@ -270,7 +247,7 @@ bool FinishIfAbandoned(SearchTask& task, TimePoint now) {
 uint64_t CountScanBytes(const SearchTask& task) {
   uint64_t row_count = 0;
   for (const uint32_t shard : task.query.shards()) {
-    row_count += task.version->replicas[shard]->CountStoredRows();
+    row_count += task.version->replicas[shard]->segment->GetRowCount();
   }
   return row_count * task.version->loaded->schema.dimension;
 }
@@ -314,9 +291,6 @@ void FillReply(const SearchTask& task, internal::SubReply& reply) {
   *reply.mutable_shards() = task.query.shards();
   if (task.query.has_lookup_id()) return FillItemVector(task, reply);
   if (!task.query.fetch_ids().empty()) return FillFetchedValues(task, reply);
-  reply.set_blocklist_fingerprint(cluster::GetBlocklistFingerprint(
-      task.catalog->blocklist->SelectForQuery(task.query).GetDigest()));
-  reply.set_applied_tag_groups(!task.query.filter().any_of_groups().empty());
   reply.set_truncated(task.result.truncated);
   std::span<const index::Hit> hits = task.result.hits;
   // A reply lists equal scores by unsigned id, whichever order has selected them.
@@ -328,7 +302,6 @@ void FillReply(const SearchTask& task, internal::SubReply& reply) {
   }
   FillHits(hits, reply);
   FillHitValues(task, hits, reply);
-  FillBlockedIds(task, reply);
 }
 
 std::vector<absl::StatusOr<index::SearchResult>> TaskSearcher::SearchTasks(
@@ -337,7 +310,7 @@ std::vector<absl::StatusOr<index::SearchResult>> TaskSearcher::SearchTasks(
   for (const TaskPointer& task : tasks) shard_count += task->query.shards_size();
   segments_.clear();
   // The queries point into `segments_`, which therefore must not reallocate.
-  segments_.reserve(shard_count * (1 + manifest::kMaxDeltaCount));
+  segments_.reserve(shard_count);
   queries_.clear();
   const bool has_faults = faults_.HasFaults();
   const TimePoint now = has_faults ? Clock::now() : TimePoint();
@@ -348,9 +321,8 @@ std::vector<absl::StatusOr<index::SearchResult>> TaskSearcher::SearchTasks(
     for (const uint32_t shard : task->query.shards()) {
       if (!shard_mask.empty() && !shard_mask[shard]) continue;
       const Replica& replica = *task->version->replicas[shard];
-      const auto segments = replica.GetSegments();
-      segments_.insert(segments_.end(), segments.begin(), segments.end());
-      if (has_faults) cold_slowdown_sum += faults_.ChargeReplica(replica, 1, now) * segments.size();
+      segments_.push_back(replica.segment);
+      if (has_faults) cold_slowdown_sum += faults_.ChargeReplica(replica, 1, now);
     }
     queries_.push_back(MakeSearchQuery(*task, std::span(segments_).subspan(first_index)));
     queries_.back().merged_lists = task->version->merged_lists;

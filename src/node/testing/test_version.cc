@@ -5,7 +5,6 @@
 #include "common/digest.h"
 #include "manifest/manifest.h"
 #include "node/replicas/version_cache.h"
-#include "node/shard_joiner.h"
 
 namespace lockstep::node {
 namespace {
@@ -74,12 +73,10 @@ std::shared_ptr<const Catalog> TestVersion::MakeCatalog(
       MakeLoadedVersion({.digest = digest_, .manifest = manifest, .schema = schema_},
                         samples.SerializeAsString())
           .value();
-  ShardJoiner joiner;
-  return std::make_shared<Catalog>(Catalog{
-      .versions = JoinVersions({&version, 1}, replicas, joiner),
-      .blocklist =
-          std::make_shared<cluster::Blocklist>(cluster::BlockedItems{std::move(blocked_ids)}),
-      .table_number = 7});
+  return std::make_shared<Catalog>(Catalog{.versions = JoinVersions({&version, 1}, replicas),
+                                           .blocklist = std::make_shared<cluster::Blocklist>(
+                                               cluster::BlockedItems{std::move(blocked_ids)}),
+                                           .table_number = 7});
 }
 
 internal::SubQuery TestVersion::MakeQuery(uint64_t request_id, const std::vector<uint32_t>& shards,

@@ -146,7 +146,7 @@ class CostMeter {
         query.set_plan(plans[i].bytes);
         for (size_t host = 0; host < hosts_.size(); ++host) {
           samples[host].batch_size = batch_size;
-          node::AddSubQuery(catalog_, version_, hosts_[host], {}, query, samples[host]);
+          node::AddSubQuery(catalog_, version_, hosts_[host], query, samples[host]);
         }
       }
     }
