@@ -1,6 +1,7 @@
 #include "builder/refresh_check.h"
 
 #include <algorithm>
+#include <limits>
 #include <map>
 #include <optional>
 #include <ranges>
@@ -8,12 +9,11 @@
 
 #include "builder/row_metadata.h"
 #include "builder/tag_field_spelling.h"
-#include "manifest/cell_shards.h"
+#include "manifest/fingerprint.h"
 #include "manifest/id_list.h"
 #include "manifest/manifest.h"
-#include "manifest/space_check.h"
 #include "manifest/stored_shard.h"
-#include "manifest/vector_comparison.h"
+#include "validation/space_check.h"
 
 namespace lockstep::builder {
 namespace {
@@ -36,9 +36,9 @@ absl::Status CheckNoDuplicateIds(const internal::Manifest& base, const BuildInpu
 absl::StatusOr<bool> HasAttributeValues(store::Store& store, const internal::Manifest& manifest,
                                         std::string_view name) {
   for (int shard = 0; shard < manifest.segments_size(); ++shard) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const manifest::ShardSample sample,
-                              manifest::ReadSummarizedSample(store, manifest, shard));
-    for (const auto& attribute : sample.fingerprint.summary().attribute_counts()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto fingerprint,
+                              manifest::ReadFingerprint(store, manifest, shard));
+    for (const auto& attribute : fingerprint.summary().attribute_counts()) {
       if (attribute.name() == name && attribute.row_count() > 0) return true;
     }
   }
@@ -49,7 +49,7 @@ absl::StatusOr<bool> HasAttributeValues(store::Store& store, const internal::Man
 // `known_vectors` if that leaves enough rows.
 std::vector<uint32_t> SampleCommonRows(const BuildInput& input, std::span<const uint32_t> rows,
                                        const manifest::RowLocations& base_locations,
-                                       const manifest::VectorsById& known_vectors) {
+                                       const validation::VectorsById& known_vectors) {
   std::vector<uint32_t> common_rows;
   std::vector<uint64_t> common_ids;
   for (const uint32_t row : rows) {
@@ -64,11 +64,11 @@ std::vector<uint32_t> SampleCommonRows(const BuildInput& input, std::span<const 
     sample.push_back(common_rows[position]);
     if (known_vectors.contains(common_ids[position])) known_sample.push_back(sample.back());
   }
-  return known_sample.size() >= 4 * manifest::kMinPairCount ? known_sample : sample;
+  return known_sample.size() >= 4 * validation::kMinPairCount ? known_sample : sample;
 }
 
 absl::Status AddShardVectors(store::Store& store, const internal::SegmentReference& segment,
-                             const std::vector<uint64_t>& ids, manifest::VectorsById& vectors) {
+                             const std::vector<uint64_t>& ids, validation::VectorsById& vectors) {
   manifest::StoredShard stored(store, segment);
   LOCKSTEP_ASSIGN_OR_RETURN(const auto layers, stored.FindLiveRows(ids));
   for (const manifest::StoredShard::LayerRows& layer : layers) {
@@ -79,7 +79,7 @@ absl::Status AddShardVectors(store::Store& store, const internal::SegmentReferen
 }
 
 // Returns the sampled pairs by the shard of the refresh.
-absl::StatusOr<std::vector<std::vector<manifest::VectorPair>>> CollectPairs(
+absl::StatusOr<std::vector<std::vector<validation::VectorPair>>> CollectPairs(
     store::Store& store, const internal::Manifest& base, const BuildInput& input,
     std::span<const std::vector<uint32_t>> shard_rows,
     const manifest::RowLocations& base_locations) {
@@ -87,9 +87,12 @@ absl::StatusOr<std::vector<std::vector<manifest::VectorPair>>> CollectPairs(
   for (const uint32_t row : shard_rows | std::views::join) {
     if (base_locations[row]) base_shards.insert(base_locations[row]->shard);
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      manifest::VectorsById base_vectors,
-      manifest::ReadFingerprints(store, base, std::vector(base_shards.begin(), base_shards.end())));
+  validation::VectorsById base_vectors;
+  for (const uint32_t shard : base_shards) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto fingerprint,
+                              manifest::ReadFingerprint(store, base, shard));
+    validation::AddVectors(fingerprint, base.dimension(), base_vectors);
+  }
   std::vector<uint32_t> rows;
   std::vector<uint32_t> row_shards;
   std::map<uint32_t, std::vector<uint64_t>> unknown_ids;
@@ -108,7 +111,7 @@ absl::StatusOr<std::vector<std::vector<manifest::VectorPair>>> CollectPairs(
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const auto values,
                             ReadVectors(input, manifest::GetSchema(base).metric, rows));
-  std::vector<std::vector<manifest::VectorPair>> shard_pairs(base.segments_size());
+  std::vector<std::vector<validation::VectorPair>> shard_pairs(base.segments_size());
   for (size_t index = 0; index < rows.size(); ++index) {
     const auto vector = index::MatrixView{values, base.dimension()}.GetRow(index);
     const uint64_t id = input.ids[rows[index]];
@@ -175,47 +178,42 @@ absl::Status CheckEmptyAttributes(store::Store& store, const internal::Manifest&
 absl::Status CheckRefreshSpace(store::Store& store, const internal::Manifest& base,
                                const internal::Manifest& refresh, const BuildInput& input,
                                std::span<const std::vector<uint32_t>> shard_rows,
-                               const manifest::RowLocations& base_locations, bool trust_space) {
+                               const manifest::RowLocations& base_locations, bool trust_space,
+                               const validation::LogReplayer& replay_log) {
   if (input.ids.empty()) return absl::OkStatus();
   const auto is_in_base = [](const auto& location) { return location.has_value(); };
   if (!trust_space &&
       std::ranges::none_of(std::span(base_locations).first(input.ids.size()), is_in_base)) {
     return absl::FailedPreconditionError(
         fmt::format("{} has no id in common with base \"{}\", so space \"{}\" cannot be verified; "
-                    "pass --trust-space if the vectors come from the same model",
+                    "give the base and the refresh --probes, or pass --trust-space if the vectors "
+                    "come from the same model",
                     input.files.ids, base.name(), base.space()));
   }
   LOCKSTEP_ASSIGN_OR_RETURN(auto shard_pairs,
                             CollectPairs(store, base, input, shard_rows, base_locations));
   // So few common items may all have changed, which `trust_space` asserts.
-  const size_t min_pair_count = trust_space ? manifest::kMinPairCount : 1;
-  if (!manifest::HasCellShards(base) || base.refreshes_by_hash()) {
-    return manifest::CheckVectorPairs(store, base, refresh, std::move(shard_pairs), min_pair_count);
+  const size_t min_pair_count = trust_space ? validation::kMinPairCount : 1;
+  if (!replay_log)
+    return validation::CheckVectorPairs(store, base, refresh, std::move(shard_pairs),
+                                        min_pair_count);
+  uint64_t position = std::numeric_limits<uint64_t>::max();
+  for (const auto& location : base_locations) {
+    if (location) position = std::min(position, base.segments(location->shard).log_position());
   }
-  // All items of a shard of cells may really change, but they then lose their similarities.
-  std::vector<manifest::VectorPair> pooled_pairs;
-  for (uint32_t shard = 0; shard < shard_pairs.size(); ++shard) {
-    if (manifest::IsFromAnotherModel(shard_pairs[shard])) {
-      LOCKSTEP_RETURN_IF_ERROR(manifest::CheckPooledPairs(store, base, refresh, shard_pairs[shard],
-                                                          fmt::format("shard {}", shard)));
-    }
-    for (manifest::VectorPair& pair : shard_pairs[shard])
-      pair.weight = static_cast<double>(shard_rows[shard].size()) / shard_pairs[shard].size();
-    std::ranges::move(shard_pairs[shard], std::back_inserter(pooled_pairs));
-  }
-  if (pooled_pairs.size() < min_pair_count) return absl::OkStatus();
-  return manifest::CheckPooledPairs(store, base, refresh, std::move(pooled_pairs),
-                                    "the refreshed shards");
+  return validation::CheckUnwrittenPairs(store, base, refresh, std::move(shard_pairs),
+                                         min_pair_count, replay_log, position);
 }
 
 absl::Status CheckRefresh(store::Store& store, const internal::Manifest& base,
                           const internal::Manifest& refresh, const BuildInput& input,
                           const manifest::RowLocations& base_locations,
-                          std::span<const uint32_t> shards, bool trust_space) {
+                          std::span<const uint32_t> shards, bool trust_space,
+                          const validation::LogReplayer& replay_log) {
   LOCKSTEP_RETURN_IF_ERROR(CheckRefreshInput(base, input, shards));
   LOCKSTEP_RETURN_IF_ERROR(CheckNoDuplicateIds(base, input, base_locations, shards));
   return CheckRefreshSpace(store, base, refresh, input, input.shard_rows, base_locations,
-                           trust_space);
+                           trust_space, replay_log);
 }
 
 }  // namespace lockstep::builder

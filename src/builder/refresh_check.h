@@ -9,6 +9,7 @@
 #include "common/status.h"
 #include "manifest/id_list.h"
 #include "store/store.h"
+#include "validation/written_ids.h"
 
 namespace lockstep::builder {
 
@@ -32,7 +33,8 @@ absl::Status CheckEmptyAttributes(store::Store& store, const internal::Manifest&
 absl::Status CheckRefreshSpace(store::Store& store, const internal::Manifest& base,
                                const internal::Manifest& refresh, const BuildInput& input,
                                std::span<const std::vector<uint32_t>> shard_rows,
-                               const manifest::RowLocations& base_locations, bool trust_space);
+                               const manifest::RowLocations& base_locations, bool trust_space,
+                               const validation::LogReplayer& replay_log = {});
 
 // Checks that `input` can replace the ascending `shards` of `base` to make `refresh`: it has the
 // base's use of tags, all of its rows are in those shards, none of its ids is in
@@ -42,6 +44,7 @@ absl::Status CheckRefreshSpace(store::Store& store, const internal::Manifest& ba
 absl::Status CheckRefresh(store::Store& store, const internal::Manifest& base,
                           const internal::Manifest& refresh, const BuildInput& input,
                           const manifest::RowLocations& base_locations,
-                          std::span<const uint32_t> shards, bool trust_space);
+                          std::span<const uint32_t> shards, bool trust_space,
+                          const validation::LogReplayer& replay_log = {});
 
 }  // namespace lockstep::builder

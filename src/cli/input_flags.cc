@@ -1,8 +1,10 @@
 #include "cli/input_flags.h"
 
+#include "absl/strings/ascii.h"
+
 namespace lockstep::cli {
 
-void AddInputFlags(CLI::App& command, builder::InputFiles& files, std::string& delete_ids_file) {
+void AddInputFlags(CLI::App& command, builder::InputFiles& files) {
   // An unset shell variable must not select the default, such as row numbers for ids.
   const CLI::Validator not_empty(
       [](const std::string& path) { return path.empty() ? "the path is empty" : ""; }, "");
@@ -26,10 +28,20 @@ void AddInputFlags(CLI::App& command, builder::InputFiles& files, std::string& d
   command
       .add_option("--tags", files.tags, "Text file with one line of comma-separated tags per row")
       ->check(not_empty);
+  const auto set_tag_separator = [&files](const std::string& text) {
+    const bool is_tab = text == "tab" || text == "\t" || text == "\\t";
+    if (!is_tab && (text.size() != 1 || text == "\"" || text == "=" ||
+                    !(absl::ascii_ispunct(text[0]) || text == " "))) {
+      throw CLI::ValidationError(
+          "--tag-separator", "expected tab, a space, or one punctuation character but \" and =");
+    }
+    files.tag_separator = is_tab ? '\t' : text[0];
+  };
   command
-      .add_option("--delete-ids", delete_ids_file,
-                  "With --upsert: a file of the ids to remove, in the format of the base's ids")
-      ->check(not_empty);
+      .add_option_function<std::string>(
+          "--tag-separator", set_tag_separator,
+          "The character between the tags of a line of --tags, or tab (default: a comma)")
+      ->type_name("CHAR");
   const auto set_attributes = [&files](const std::vector<std::string>& arguments) {
     files.attributes.clear();
     for (const std::string& argument : arguments) {
@@ -42,6 +54,11 @@ void AddInputFlags(CLI::App& command, builder::InputFiles& files, std::string& d
   command.add_option_function<std::vector<std::string>>(
       "--attribute", set_attributes,
       "NAME=FILE or NAME:TYPE=FILE: a numeric .npy file, or text with one value per line");
+}
+
+void AddInputFlags(CLI::App& command, builder::InputFiles& files, std::string& delete_ids_file) {
+  AddInputFlags(command, files);
+  command.add_option("--delete-ids", delete_ids_file, "A file of the ids to remove");
 }
 
 }  // namespace lockstep::cli

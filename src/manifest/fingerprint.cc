@@ -46,16 +46,19 @@ internal::ContentSummary SummarizeSegment(const index::Segment& segment,
     const index::TaggedRows rows = tags.GetRows(tag);
     size_t live_count = rows.row_count;
     if (!dead_rows.empty()) rows.VisitRows([&](size_t row) { live_count -= is_dead[row] ? 1 : 0; });
-    if (live_count < kMinListedTagShare * segment.GetRowCount()) {
-      unlisted_count += live_count;
-      continue;
-    }
-    internal::ContentSummary::NamedCount& entry = *summary.add_tag_counts();
-    entry.set_name(std::string(tags.GetName(tag)));
-    entry.set_row_count(live_count);
+    const bool is_counted = IsCountedTag(live_count, segment.GetRowCount());
+    internal::ContentSummary::NamedCount entry;
     rows.VisitRows([&](size_t row) {
       if (is_sampled[row]) entry.add_sampled_ids(segment.GetIds()[row]);
     });
+    if (is_counted) {
+      entry.set_row_count(live_count);
+    } else {
+      unlisted_count += live_count;
+      if (entry.sampled_ids().empty()) continue;
+    }
+    entry.set_name(std::string(tags.GetName(tag)));
+    *summary.add_tag_counts() = std::move(entry);
   }
   if (unlisted_count > 0) summary.add_tag_counts()->set_row_count(unlisted_count);
   return summary;
@@ -175,6 +178,10 @@ ShardSample MergeFingerprints(const internal::SegmentReference& segment,
 
 }  // namespace
 
+bool IsCountedTag(uint64_t tag_row_count, uint64_t segment_row_count) {
+  return tag_row_count >= kMinListedTagShare * segment_row_count;
+}
+
 absl::StatusOr<internal::ContentSummary> SummarizeLiveRows(
     store::Store& store, const internal::SegmentReference& segment,
     std::span<const uint64_t> omitted_ids) {
@@ -254,7 +261,6 @@ absl::StatusOr<internal::Fingerprint> ReadFingerprint(store::Store& store,
                             ReadLayerFingerprints(store, segment, manifest.dimension()));
   internal::Fingerprint fingerprint =
       MergeFingerprints(segment, parts, manifest.dimension()).fingerprint;
-  fingerprint.clear_summary();
   return fingerprint;
 }
 

@@ -15,6 +15,10 @@ namespace lockstep::manifest {
 
 inline constexpr size_t kFingerprintRowCount = 256;
 
+// Returns whether the summary of a segment has the row count of a tag under its name. That of any
+// other tag is part of the entry without a name.
+bool IsCountedTag(uint64_t tag_row_count, uint64_t segment_row_count);
+
 internal::Fingerprint ComputeFingerprint(const index::Segment& segment,
                                          const internal::SegmentAnswers& answers);
 
@@ -31,7 +35,7 @@ absl::StatusOr<internal::Fingerprint> ReadFingerprintBlob(store::Store& store,
                                                           const internal::BlobReference& blob,
                                                           uint32_t dimension);
 
-// Returns the sampled live rows of `shard`, without a summary. Its hits include dead rows. Fails
+// Returns the sampled live rows of `shard`. Its hits include dead rows. Fails
 // with DATA_LOSS if a blob is missing or corrupt.
 absl::StatusOr<internal::Fingerprint> ReadFingerprint(store::Store& store,
                                                       const internal::Manifest& manifest,

@@ -4,9 +4,9 @@
 #include <cmath>
 #include <variant>
 
-#include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
 #include "builder/input/text_lines.h"
+#include "builder/input/text_type.h"
 #include "builder/input/vector_file.h"
 #include "common/text.h"
 #include "manifest/names.h"
@@ -47,13 +47,15 @@ absl::StatusOr<std::string> EncodeNumber(long double number, bool is_integer, Va
       fmt::format("{} is not a finite value of type {}", rounded, index::GetValueTypeName(type)));
 }
 
-absl::StatusOr<std::string> EncodeNumberText(std::string_view text, ValueType file_type,
+absl::StatusOr<std::string> EncodeNumberText(std::string_view text, size_t row, ValueType file_type,
                                              ValueType type) {
   if (text.empty()) return "";
   if (const auto number = ParseNumber(text))
     return EncodeNumber(*number, IsExactInteger(*number, text), file_type, type);
-  return absl::InvalidArgumentError(fmt::format("{} is not a number, but the attribute has type {}",
-                                                QuoteText(text), index::GetValueTypeName(type)));
+  return absl::InvalidArgumentError(
+      fmt::format("{} is not a number, but the attribute has type {}; in line {}, write a number "
+                  "as 1250.5, or nothing for a missing value",
+                  QuoteText(text), index::GetValueTypeName(type), row + 1));
 }
 
 template <typename Encode>
@@ -69,43 +71,15 @@ absl::Status EncodeRows(const std::string& path, size_t row_count, Encode encode
 
 bool IsNanText(std::string_view text) { return text == "nan" || text == "NaN"; }
 
-std::string_view RemoveMinusSign(std::string_view text) {
-  return text.substr(text.starts_with('-') ? 1 : 0);
-}
-
-// For the text of a number: whether it is a code such as 007, +49 or 12E4, which as a number could
-// equal another code.
-bool IsCode(std::string_view text) {
-  const std::string_view digits = RemoveMinusSign(text);
-  return digits.starts_with('+') ||
-         (digits.size() > 1 && digits[0] == '0' && absl::ascii_isdigit(digits[1])) ||
-         (digits.find_first_of(".+-") == std::string_view::npos &&
-          !std::ranges::all_of(digits, absl::ascii_isdigit));
-}
-
-// Codes and integers of 30 digits stay strings. Integers with a decimal point are float64, unless
-// that would round one.
-ValueType InferTextType(const index::ValueList& lines) {
-  bool has_number = false;
-  bool has_float_syntax = false;
-  bool has_fraction = false;
-  bool has_large_integer = false;
-  for (size_t row = 0; row < lines.GetRowCount(); ++row) {
-    const std::string_view text = lines.GetValue(row);
-    if (text.empty()) continue;
-    const std::optional<long double> number = ParseNumber(text);
-    if (!number || IsCode(text)) return ValueType::kString;
-    has_number = true;
-    if (RemoveMinusSign(text).find_first_of(".+-") != std::string_view::npos) {
-      has_float_syntax = true;
-      has_fraction |= !IsExactInteger(*number, text);
-    } else if (*number < -0x1p63 || *number >= 0x1p63) {
-      return ValueType::kString;
-    }
-    has_large_integer |= *number != static_cast<double>(*number);
-  }
-  if (has_fraction || (has_float_syntax && !has_large_integer)) return ValueType::kFloat64;
-  return has_number ? ValueType::kInt64 : ValueType::kString;
+// For a file without a declared type, whose inferred type is string.
+absl::Status CheckLinesAreStrings(const AttributeFile& file, const index::ValueList& lines) {
+  const std::optional<size_t> row = FindIrregularNumber(lines);
+  if (!row) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format(
+      "{0}: row {1} (line {2}): {3} is not a plain number, so attribute \"{4}\" would be stored as "
+      "strings although it seems to be numeric; write numbers as 1250.5 and a missing value as an "
+      "empty line, or declare strings with --attribute {4}:string=FILE",
+      file.path, *row, *row + 1, QuoteText(lines.GetValue(*row)), file.name));
 }
 
 absl::StatusOr<ConvertedAttribute> ReadTextAttribute(const AttributeFile& file,
@@ -118,6 +92,8 @@ absl::StatusOr<ConvertedAttribute> ReadTextAttribute(const AttributeFile& file,
   }));
   const ValueType file_type = file.type ? *file.type : InferTextType(lines);
   const ValueType type = stored_type.value_or(file_type);
+  if (!file.type && !stored_type && type == ValueType::kString)
+    LOCKSTEP_RETURN_IF_ERROR(CheckLinesAreStrings(file, lines));
   const bool has_numbers_as_strings = type == ValueType::kString && file_type != type;
   if (type == ValueType::kString && file.type.value_or(type) == type) {
     return ConvertedAttribute{{file.name, type, std::move(lines)}, has_numbers_as_strings};
@@ -127,7 +103,7 @@ absl::StatusOr<ConvertedAttribute> ReadTextAttribute(const AttributeFile& file,
       file_type == ValueType::kString && (file.type || type == ValueType::kInt64);
   const auto encode_row = [&](size_t row) -> absl::StatusOr<std::string> {
     const std::string_view text = lines.GetValue(row);
-    LOCKSTEP_ASSIGN_OR_RETURN(std::string value, EncodeNumberText(text, file_type, type));
+    LOCKSTEP_ASSIGN_OR_RETURN(std::string value, EncodeNumberText(text, row, file_type, type));
     if (!may_have_codes || value.empty() || !IsCode(text)) return value;
     return absl::InvalidArgumentError(fmt::format(
         "{0} is a string, but the attribute has type {1}; only a full build changes the type, and "

@@ -17,6 +17,7 @@ struct AttributeFile {
   std::string path;
   // By default, an array keeps its float type, and its integers are int64 or, if one is too large,
   // strings. Text is int64 if all lines are plain integers, else float64 if all are plain numbers.
+  // Text that is numeric apart from a few lines needs a declared type.
   // No type rounds an integer above 2^53: such a row is an error.
   std::optional<index::ValueType> type;
   // The file replaces the other one of `name` if the base stores that attribute as strings.

@@ -30,12 +30,30 @@ TEST(AttributeFileTest, TextIsNumericOnlyIfThatMergesNoCodes) {
            {"7\n007\n", ValueType::kString},
            {"12E4\n120000\n", ValueType::kString},
            {"1\n123456789012345678901\n", ValueType::kString},
-           {"19,99\n", ValueType::kString},
+           {"38\n40\n42\nM\nXL\n", ValueType::kString},
+           {"01234\n12345\nn/a\n", ValueType::kString},
+           {"1.2.3\n1.10.0\n2\n", ValueType::kString},
+           {"2027-01-08\n08.01.2027\n", ValueType::kString},
+           {"acme\nn/a\nacme\n3\n", ValueType::kString},
+           {"DE\nNA\n", ValueType::kString},
            {"\n\n", ValueType::kString}}) {
     const absl::StatusOr<index::Attribute> attribute = ReadText(text);
     ASSERT_OK(attribute);
     EXPECT_EQ(attribute->type, expected_type) << text;
   }
+}
+
+TEST(AttributeFileTest, NumericTextWithAnIrregularLineNeedsADeclaredType) {
+  for (const std::string line : {"n/a", "NULL", "unknown", "1,250.0", "1.250,00", "1 250", "19,99",
+                                 "$5", "5 €", "12%", "(3.5)", "+5", "1e3"}) {
+    const std::string text = "9.5\n\n" + line + "\n12\n";
+    const absl::Status status = ReadText(text).status();
+    EXPECT_THAT(status, HasError(absl::StatusCode::kInvalidArgument, "values.txt: row 2 (line 3)"));
+    EXPECT_THAT(status.ToString(), testing::HasSubstr("--attribute a:string=FILE")) << line;
+    EXPECT_EQ(ReadText(text, ValueType::kString)->values.GetValue(2), line);
+  }
+  for (const std::string_view text : {"19,99\n5,00\n", "n/a\nn/a\nNULL\n7\n"})
+    EXPECT_THAT(ReadText(text), HasError(absl::StatusCode::kInvalidArgument, "(line 1)"));
 }
 
 TEST(AttributeFileTest, ValueThatDoesNotFitTheTypeNamesItsRow) {

@@ -88,7 +88,7 @@ absl::Status AssignShards(BuildInput& input, uint32_t shard_count) {
 
 absl::Status LoadTags(BuildInput& input) {
   if (input.files.tags.empty()) return absl::OkStatus();
-  LOCKSTEP_ASSIGN_OR_RETURN(input.tags, ReadTagFile(input.files.tags));
+  LOCKSTEP_ASSIGN_OR_RETURN(input.tags, ReadTagFile(input.files.tags, input.files.tag_separator));
   return CheckRowCount(input, input.files.tags, input.tags->offsets.size() - 1);
 }
 

@@ -29,6 +29,8 @@ struct InputFiles {
   // `ids` is a text file of string ids.
   bool has_string_ids = false;
   std::vector<AttributeFile> attributes;
+  // Of the tags in a line of `tags`.
+  std::optional<char> tag_separator;
 };
 
 struct BuildInput {

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <span>
 
 #include "common/status.h"
@@ -14,8 +15,10 @@ namespace lockstep::builder {
 
 inline constexpr size_t kMaxTagBytes = 256;
 
-// The result has one offset more than the file has lines.
-absl::StatusOr<index::RowTags> ReadTagFile(const std::filesystem::path& path);
+// The result has one offset more than the file has lines. Without `separator`, that is a comma, and
+// a file that seems to have another one is refused.
+absl::StatusOr<index::RowTags> ReadTagFile(const std::filesystem::path& path,
+                                           std::optional<char> separator = std::nullopt);
 
 // Returns the tags of `rows`, with only the names that those rows use.
 index::RowTags SelectRowTags(const index::RowTags& tags, std::span<const uint32_t> rows);

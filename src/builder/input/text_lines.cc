@@ -28,25 +28,26 @@ absl::StatusOr<std::string> ConsumeQuotedField(std::string_view& text) {
 
 }  // namespace
 
-absl::Status SplitFields(std::string_view text, std::vector<std::string>& fields) {
+absl::Status SplitFields(std::string_view text, std::vector<std::string>& fields, char separator) {
   fields.clear();
   while (true) {
-    std::string_view field = TrimText(text.substr(0, text.find(',')));
+    std::string_view field = TrimText(text.substr(0, text.find(separator)));
     if (field.starts_with('"')) {
       text.remove_prefix(field.data() - text.data());
       LOCKSTEP_ASSIGN_OR_RETURN(const std::string content, ConsumeQuotedField(text));
-      if (!TrimText(text.substr(0, text.find(','))).empty()) {
+      if (!TrimText(text.substr(0, text.find(separator))).empty()) {
         return absl::InvalidArgumentError(
-            fmt::format("expected a comma after the quoted field {}, got {}", QuoteText(content),
-                        QuoteText(text)));
+            fmt::format("expected {} after the quoted field {}, got {}",
+                        separator == ',' ? "a comma" : QuoteText({&separator, 1}),
+                        QuoteText(content), QuoteText(text)));
       }
       fields.push_back(content);
     } else {
       fields.emplace_back(field);
     }
-    const size_t comma = text.find(',');
-    if (comma == std::string_view::npos) return absl::OkStatus();
-    text.remove_prefix(comma + 1);
+    const size_t end = text.find(separator);
+    if (end == std::string_view::npos) return absl::OkStatus();
+    text.remove_prefix(end + 1);
   }
 }
 

@@ -16,8 +16,9 @@ inline constexpr size_t kMaxLineBytes = 1 << 20;
 using TextConsumer = std::function<absl::Status(std::string_view text)>;
 
 // Replaces `fields` by those of the CSV record `text`, empty ones included. A field in double
-// quotes may hold commas, and "" for a quote. Any other is trimmed.
-absl::Status SplitFields(std::string_view text, std::vector<std::string>& fields);
+// quotes may hold the separator, and "" for a quote. Any other is trimmed.
+absl::Status SplitFields(std::string_view text, std::vector<std::string>& fields,
+                         char separator = ',');
 
 // Calls `read_line` for each line of a file or pipe, after TrimText, which also removes CR and byte
 // order marks. Stops at the first error and adds the path and the position to it. A line longer

@@ -1,0 +1,26 @@
+// Detects a version that lost or garbled much of the active catalog. docs/rollouts.md lists the
+// checks, and journal/content-gate.md explains their limits.
+
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "common/status.h"
+#include "lockstep/v1/admin.pb.h"
+#include "store/store.h"
+#include "validation/written_ids.h"
+
+namespace lockstep::validation {
+
+// Returns the checks that apply to these versions. They skip what the log has changed since the
+// older export. Fails with DATA_LOSS if a blob is missing or corrupt. Other errors are transient.
+absl::StatusOr<std::vector<v1::ContentCheck>> CompareContent(store::Store& store,
+                                                             const internal::Manifest& active,
+                                                             const internal::Manifest& candidate,
+                                                             const LogReplayer& replay_log);
+
+// Fails with FAILED_PRECONDITION and the figures if one of `checks` exceeds its limit.
+absl::Status CheckContentLimits(std::span<const v1::ContentCheck> checks);
+
+}  // namespace lockstep::validation

@@ -1,0 +1,178 @@
+#include "validation/content_profile.h"
+
+#include <algorithm>
+#include <mutex>
+#include <numeric>
+
+#include "change_log/change_values.h"
+#include "common/parallel.h"
+#include "common/text.h"
+#include "manifest/fingerprint.h"
+#include "manifest/id_hash.h"
+#include "manifest/manifest.h"
+#include "manifest/stored_shard.h"
+
+namespace lockstep::validation {
+namespace {
+
+constexpr size_t kMaxConcurrentReadCount = 8;
+
+// Adds the counts of `summary` times `factor`.
+void AddSummary(const internal::ContentSummary& summary, double factor, ContentProfile& profile) {
+  for (const auto& tag : summary.tag_counts()) {
+    // The stored form of one input depends on the release that built it.
+    ContentProfile::Tag& entry = profile.tags[NormalizeText(tag.name(), /*strips_selectors=*/true)];
+    entry.item_count += factor * tag.row_count();
+    entry.sampled_ids.insert(tag.sampled_ids().begin(), tag.sampled_ids().end());
+  }
+  for (const auto& attribute : summary.attribute_counts())
+    profile.attribute_counts[attribute.name()] += factor * attribute.row_count();
+}
+
+void AddShard(const internal::SegmentReference& segment, const internal::Fingerprint& fingerprint,
+              uint32_t dimension, ContentProfile& profile) {
+  const uint64_t item_count = segment.row_count();
+  profile.item_count += item_count;
+  AddSummary(fingerprint.summary(), 1, profile);
+  AddVectors(fingerprint, dimension, profile.sampled_vectors);
+  for (const uint64_t id : fingerprint.ids())
+    profile.sample_weights[id] = GetSampleWeight(segment, fingerprint);
+  AddVectors(fingerprint, dimension, profile.known_vectors);
+  AddVectors(fingerprint.hits(), dimension, profile.known_vectors);
+  profile.hit_ids.insert(fingerprint.hits().ids().begin(), fingerprint.hits().ids().end());
+  if (static_cast<uint64_t>(fingerprint.ids_size()) < item_count) {
+    uint64_t hash_limit = 0;
+    for (const uint64_t id : fingerprint.ids())
+      hash_limit = std::max(hash_limit, manifest::GetSamplingHash(id));
+    profile.complete_hash_limit = std::min(profile.complete_hash_limit, hash_limit);
+  }
+}
+
+void AddAnswers(const internal::SampleSet& samples, uint32_t dimension, ContentProfile& profile) {
+  const index::MatrixView queries{
+      std::span(samples.query_values().data(), samples.query_values_size()), dimension};
+  for (const internal::SegmentAnswers& segment : samples.segment_answers()) {
+    for (size_t query = 0; query < std::min<size_t>(segment.answers_size(), queries.GetRowCount());
+         ++query) {
+      if (query == profile.answers.size()) {
+        profile.answers.push_back({{queries.GetRow(query).begin(), queries.GetRow(query).end()}});
+      }
+      const internal::ExpectedAnswer& answer = segment.answers(static_cast<int>(query));
+      for (int rank = 0; rank < std::min(answer.ids_size(), answer.scores_size()); ++rank) {
+        profile.answers[query].scores[answer.ids(rank)] = answer.scores(rank);
+        profile.hit_ids.insert(answer.ids(rank));
+      }
+    }
+  }
+}
+
+// Counts the tags and attribute values of `segment` that `written` covers, under the names that its
+// fingerprint uses.
+internal::ContentSummary SummarizeWrittenRows(const index::Segment& segment,
+                                              const WrittenIds& written) {
+  internal::ContentSummary summary;
+  const std::span<const uint64_t> ids = segment.GetIds();
+  for (const index::AttributeIndex& attribute : segment.GetAttributes()) {
+    uint64_t row_count = 0;
+    for (size_t row = 0; row < ids.size(); ++row) {
+      if (attribute.GetCodes()[row] != index::AttributeIndex::kMissingCode &&
+          written.HasAttribute(ids[row], attribute.GetName())) {
+        ++row_count;
+      }
+    }
+    auto& entry = *summary.add_attribute_counts();
+    entry.set_name(std::string(attribute.GetName()));
+    entry.set_row_count(row_count);
+  }
+  const index::TagIndex& tags = segment.GetTags();
+  auto& infrequent_entry = *summary.add_tag_counts();
+  for (size_t tag = 0; tag < tags.GetTagCount(); ++tag) {
+    const index::TaggedRows rows = tags.GetRows(tag);
+    const bool is_counted = manifest::IsCountedTag(rows.row_count, ids.size());
+    auto& entry = is_counted ? *summary.add_tag_counts() : infrequent_entry;
+    if (is_counted) entry.set_name(std::string(tags.GetName(tag)));
+    const std::string_view field = change_log::GetTagField(tags.GetName(tag));
+    rows.VisitRows([&](size_t row) {
+      if (written.HasTagField(ids[row], field)) entry.set_row_count(entry.row_count() + 1);
+    });
+  }
+  return summary;
+}
+
+}  // namespace
+
+absl::StatusOr<ContentProfile> ReadContentProfile(store::Store& store,
+                                                  const internal::Manifest& manifest,
+                                                  std::optional<uint32_t> omitted_shard) {
+  std::vector<internal::Fingerprint> fingerprints(manifest.segments_size());
+  const auto read_shard = [&](size_t shard) -> absl::Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(fingerprints[shard],
+                              manifest::ReadFingerprint(store, manifest, shard));
+    return absl::OkStatus();
+  };
+  LOCKSTEP_RETURN_IF_ERROR(
+      AddContext(RunInParallel(fingerprints.size(), read_shard, kMaxConcurrentReadCount),
+                 fmt::format("cannot compare the content of version \"{}\"", manifest.name())));
+
+  ContentProfile profile{.name = manifest.name(), .metric = manifest::GetSchema(manifest).metric};
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::SampleSet samples,
+                            manifest::ReadSamples(store, manifest));
+  AddAnswers(samples, manifest.dimension(), profile);
+  profile.omitted_shard = omitted_shard;
+  for (uint32_t shard = 0; shard < fingerprints.size(); ++shard) {
+    const internal::SegmentReference& segment = manifest.segments(static_cast<int>(shard));
+    const auto& ids = fingerprints[shard].ids();
+    profile.shards.push_back({segment.row_count(), {ids.begin(), ids.end()}});
+    if (shard != omitted_shard)
+      AddShard(segment, fingerprints[shard], manifest.dimension(), profile);
+  }
+  return profile;
+}
+
+void OmitWrittenSamples(const WrittenIds& written, ContentProfile& profile) {
+  for (const auto& [id, vector] : profile.known_vectors) {
+    if (!written.HasItem(id)) continue;
+    profile.written_ids.insert(id);
+    profile.sampled_vectors.erase(id);
+  }
+}
+
+absl::Status SubtractWrittenCounts(store::Store& store, const internal::Manifest& manifest,
+                                   const WrittenIds& written, ContentProfile& profile) {
+  std::mutex mutex;
+  const auto subtract_shard = [&](size_t shard) -> absl::Status {
+    manifest::StoredShard stored(store, manifest.segments(static_cast<int>(shard)));
+    LOCKSTEP_ASSIGN_OR_RETURN(const index::Segment* const segment, stored.LoadMetadata(0));
+    const uint64_t item_count =
+        std::ranges::count_if(segment->GetIds(), [&](uint64_t id) { return written.HasItem(id); });
+    const internal::ContentSummary summary = SummarizeWrittenRows(*segment, written);
+    const std::scoped_lock lock(mutex);
+    profile.shards[shard].item_count -= item_count;
+    if (shard == profile.omitted_shard) return absl::OkStatus();
+    profile.item_count -= item_count;
+    AddSummary(summary, -1, profile);
+    return absl::OkStatus();
+  };
+  return AddContext(RunInParallel(profile.shards.size(), subtract_shard, kMaxConcurrentReadCount),
+                    fmt::format("cannot compare the content of version \"{}\"", manifest.name()));
+}
+
+double ComputeDegenerateShare(const ContentProfile& profile) {
+  // By vector: the weights of the sampled rows that have it.
+  absl::flat_hash_map<std::vector<float>, std::vector<double>> weights_by_vector;
+  for (const auto& [id, vector] : profile.sampled_vectors)
+    weights_by_vector[vector].push_back(profile.sample_weights.at(id));
+  double zero_count = 0;
+  double repeated_count = 0;
+  for (const auto& [vector, weights] : weights_by_vector) {
+    const double item_count = std::accumulate(weights.begin(), weights.end(), 0.0);
+    if (std::ranges::count(vector, 0.0F) == std::ssize(vector)) {
+      zero_count += item_count;
+    } else {
+      repeated_count = std::max(repeated_count, item_count - std::ranges::max(weights));
+    }
+  }
+  return std::min(1.0, ComputeShare(zero_count + repeated_count, profile.item_count));
+}
+
+}  // namespace lockstep::validation

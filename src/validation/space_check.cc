@@ -1,0 +1,108 @@
+#include "validation/space_check.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "manifest/fingerprint.h"
+#include "manifest/manifest.h"
+
+namespace lockstep::validation {
+namespace {
+
+using PairsById = absl::flat_hash_map<uint64_t, VectorPair>;
+
+void AddReferenceRows(const internal::Manifest& reference, uint32_t shard,
+                      const internal::Fingerprint& fingerprint, PairsById& rows) {
+  VectorsById vectors;
+  AddVectors(fingerprint, reference.dimension(), vectors);
+  const double weight = GetSampleWeight(reference.segments(shard), fingerprint);
+  for (auto& [id, vector] : vectors)
+    rows[id] = {.reference = std::move(vector), .id = id, .weight = weight};
+}
+
+// Compares the fingerprints of `candidate` with `reference_rows`, which may lack shards if
+// `has_loss`.
+absl::Status CompareRows(store::Store& store, const internal::Manifest& reference,
+                         const internal::Manifest& candidate, PairsById reference_rows,
+                         bool has_loss, const LogReplayer& replay_log) {
+  std::vector<std::vector<VectorPair>> shard_pairs(candidate.segments_size());
+  bool sampled_all_rows = true;
+  for (const uint32_t shard : manifest::ListUnsharedShards(candidate, reference)) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto fingerprint,
+                              manifest::ReadFingerprint(store, candidate, shard));
+    sampled_all_rows &= candidate.segments(shard).row_count() <= manifest::kFingerprintRowCount;
+    VectorsById vectors;
+    AddVectors(fingerprint, candidate.dimension(), vectors);
+    for (auto& [id, vector] : vectors) {
+      auto entry = reference_rows.extract(id);
+      if (!entry) continue;
+      VectorPair& pair = shard_pairs[shard].emplace_back(std::move(entry.mapped()));
+      pair.candidate = std::move(vector);
+      pair.weight = std::max(pair.weight, GetSampleWeight(candidate.segments(shard), fingerprint));
+    }
+  }
+  return CheckUnwrittenPairs(store, reference, candidate, std::move(shard_pairs),
+                             sampled_all_rows && !has_loss ? 1 : kMinPairCount, replay_log,
+                             FindOldestPosition(reference, candidate));
+}
+
+}  // namespace
+
+absl::Status CheckUnwrittenPairs(store::Store& store, const internal::Manifest& reference,
+                                 const internal::Manifest& candidate,
+                                 std::vector<std::vector<VectorPair>> shard_pairs,
+                                 size_t min_pooled_count, const LogReplayer& replay_log,
+                                 uint64_t position) {
+  const absl::Status status =
+      CheckVectorPairs(store, reference, candidate, shard_pairs, min_pooled_count);
+  if (!absl::IsFailedPrecondition(status)) return status;
+  absl::flat_hash_set<uint64_t> ids;
+  for (const VectorPair& pair : shard_pairs | std::views::join) ids.insert(pair.id);
+  LOCKSTEP_ASSIGN_OR_RETURN(const WrittenIds written,
+                            WrittenIds::Read(replay_log, position, reference, candidate,
+                                             [&](uint64_t id) { return ids.contains(id); }));
+  for (std::vector<VectorPair>& pairs : shard_pairs)
+    std::erase_if(pairs, [&](const VectorPair& pair) { return written.HasItem(pair.id); });
+  return CheckVectorPairs(store, reference, candidate, std::move(shard_pairs), min_pooled_count);
+}
+
+absl::Status CheckSameSpace(store::Store& store, const internal::Manifest& reference,
+                            const internal::Manifest& candidate, const LogReplayer& replay_log) {
+  if (reference.space() != candidate.space()) return absl::OkStatus();
+  if (reference.dimension() != candidate.dimension()) {
+    return MakeMislabelledError(
+        reference, candidate,
+        fmt::format("its dimension is {}, not {}", candidate.dimension(), reference.dimension()));
+  }
+  absl::Status loss;
+  PairsById reference_rows;
+  std::vector<uint32_t> lost_shards;
+  for (const uint32_t shard : manifest::ListUnsharedShards(reference, candidate)) {
+    const auto fingerprint = manifest::ReadFingerprint(store, reference, shard);
+    if (absl::IsDataLoss(fingerprint.status())) {
+      loss.Update(fingerprint.status());
+      lost_shards.push_back(shard);
+      continue;
+    }
+    LOCKSTEP_RETURN_IF_ERROR(fingerprint.status());
+    AddReferenceRows(reference, shard, *fingerprint, reference_rows);
+  }
+  const auto compare_rows = [&] {
+    return CompareRows(store, reference, candidate, reference_rows, !loss.ok(), replay_log);
+  };
+  absl::Status status = compare_rows();
+  if (absl::IsFailedPrecondition(status) && !loss.ok()) {
+    // The remaining shards may hold only items that really changed. Segments are much larger than
+    // fingerprints, so they are read only to confirm a refusal.
+    for (const uint32_t shard : lost_shards) {
+      const auto fingerprint = manifest::ResampleShard(store, reference, shard);
+      if (absl::IsDataLoss(fingerprint.status())) continue;
+      LOCKSTEP_RETURN_IF_ERROR(fingerprint.status());
+      AddReferenceRows(reference, shard, *fingerprint, reference_rows);
+    }
+    status = compare_rows();
+  }
+  return status.ok() ? loss : status;
+}
+
+}  // namespace lockstep::validation

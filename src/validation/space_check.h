@@ -1,0 +1,30 @@
+// Verifies a space name: the items common to two versions of one space have similar vectors. This
+// finds another model in most of a shard. Only probes (manifest/probes.h) find it in fewer rows.
+
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "common/status.h"
+#include "store/store.h"
+#include "validation/displacement.h"
+#include "validation/written_ids.h"
+
+namespace lockstep::validation {
+
+// Like CheckVectorPairs. Before a refusal, it drops the pairs whose vectors the log has replaced
+// after `position`, and judges the others.
+absl::Status CheckUnwrittenPairs(store::Store& store, const internal::Manifest& reference,
+                                 const internal::Manifest& candidate,
+                                 std::vector<std::vector<VectorPair>> shard_pairs,
+                                 size_t min_pooled_count, const LogReplayer& replay_log,
+                                 uint64_t position);
+
+// Fails with FAILED_PRECONDITION if `candidate` has the space label of `reference` and the
+// readable rows contradict it, or else with DATA_LOSS if a fingerprint is missing or corrupt. Other
+// errors are transient. Versions with other labels, or without common sampled ids, pass.
+absl::Status CheckSameSpace(store::Store& store, const internal::Manifest& reference,
+                            const internal::Manifest& candidate, const LogReplayer& replay_log);
+
+}  // namespace lockstep::validation
