@@ -5,28 +5,29 @@
 #include <algorithm>
 #include <optional>
 
-#include "builder/cell_sharding.h"
 #include "builder/input/vector_file.h"
+#include "builder/outlier_ids.h"
+#include "builder/probe_files.h"
 #include "builder/refresh_check.h"
 #include "builder/shard_builder.h"
 #include "builder/shard_list.h"
-#include "builder/upsert/hashed_refresh.h"
-#include "builder/upsert/outlier_ids.h"
-#include "builder/upsert/string_id_resolver.h"
-#include "builder/upsert/upsert.h"
+#include "builder/string_id_resolver.h"
+#include "builder/tag_fields.h"
 #include "builder/version_calibration.h"
 #include "common/process.h"
-#include "manifest/cell_shards.h"
+#include "manifest/byte_view.h"
 #include "manifest/id_list.h"
+#include "manifest/id_overrides.h"
 
 namespace lockstep::builder {
 namespace {
 
 absl::StatusOr<ManifestBuilder> BuildAllShards(store::Store& store, const VersionOptions& version,
-                                               BuildInput& input, uint64_t memory_limit_bytes) {
+                                               const BuildInput& input,
+                                               uint64_t memory_limit_bytes) {
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
                             CreateManifestBuilder(version, input, input.ids.size()));
-  LOCKSTEP_RETURN_IF_ERROR(AssignRowsByCell(builder, input));
+  if (input.tags.has_value()) AddFoundTagFields(input.tags->names, builder.manifest);
   LOCKSTEP_RETURN_IF_ERROR(
       BuildShards(store, input, ListAllShards(version.shard_count), memory_limit_bytes, builder));
   return builder;
@@ -35,7 +36,7 @@ absl::StatusOr<ManifestBuilder> BuildAllShards(store::Store& store, const Versio
 // Returns nothing, and sets `fallback_reason`, if the version needs an exact index instead.
 absl::StatusOr<std::optional<ManifestBuilder>> BuildIvfShards(store::Store& store,
                                                               const BuildOptions& options,
-                                                              BuildInput& input,
+                                                              const BuildInput& input,
                                                               std::string& fallback_reason) {
   const VersionOptions& version = options.version;
   if (!version.queries_file.empty()) {
@@ -52,7 +53,7 @@ absl::StatusOr<std::optional<ManifestBuilder>> BuildIvfShards(store::Store& stor
   LOCKSTEP_ASSIGN_OR_RETURN(const index::Calibration calibration,
                             CalibrateVersion(store, ListAllShards(version.shard_count),
                                              options.memory_limit_bytes, builder));
-  if (version.rebuild_source ? calibration.meets_gates : calibration.beats_exact) return builder;
+  if (version.is_copy ? calibration.meets_gates : calibration.beats_exact) return builder;
   fallback_reason =
       fmt::format("ivf cannot beat exact on this catalog at recall {}", version.target_recall);
   return std::nullopt;
@@ -87,24 +88,19 @@ absl::StatusOr<manifest::RowLocations> LocateInputRows(store::Store& store,
   return locations;
 }
 
-void SetRefreshScope(std::span<const uint32_t> shards, ManifestBuilder& builder) {
-  internal::RefreshScope& scope = *builder.samples.mutable_refresh_scope();
-  for (const uint32_t shard : shards) {
-    scope.add_shards(shard);
-    scope.set_base_item_count(scope.base_item_count() +
-                              manifest::GetLiveRowCount(builder.manifest.segments(shard)));
+// Returns whether the probes show that `input` is in the space of the base. A base without probes
+// gets those of the refresh.
+absl::StatusOr<bool> VerifyRefreshProbes(std::span<const std::string> paths,
+                                         const BuildInput& input, internal::Manifest& refresh) {
+  if (refresh.probes().empty()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto probes, ReadProbeFiles(paths, refresh.dimension()));
+    refresh.set_probes(std::string(manifest::ViewBytes(probes)));
+    return false;
   }
-}
-
-// Adds `input.shard_rows` as deltas. None of their ids is in the version yet.
-absl::Status AddRowsAsDeltas(store::Store& store, const BuildOptions& options, BuildInput input,
-                             ManifestBuilder& builder) {
-  const internal::Manifest base = builder.manifest;
-  ChangeSet changes{.input = std::move(input)};
-  for (const auto& rows : changes.input.shard_rows)
-    changes.updates.push_back({.added_count = rows.size()});
-  changes.rows.written_digests = manifest::RowDigests(base, changes.input.ids.size());
-  return ApplyChanges(store, options, base, {.trust_space = true}, changes, builder);
+  if (input.ids.empty() && paths.empty()) return false;
+  LOCKSTEP_RETURN_IF_ERROR(
+      CheckProbeFiles(paths, refresh, fmt::format("base \"{}\"", refresh.base_name())));
+  return true;
 }
 
 }  // namespace
@@ -115,26 +111,25 @@ uint64_t GetDefaultBuildMemoryLimit() {
 
 absl::StatusOr<manifest::StoredManifest> BuildVersion(store::Store& store,
                                                       const BuildOptions& options) {
-  LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input,
+  LOCKSTEP_ASSIGN_OR_RETURN(const BuildInput input,
                             LoadBuildInput(options.files, options.version.shard_count));
-  return BuildVersion(store, options, input);
+  LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder, BuildSegments(store, options, input));
+  LOCKSTEP_RETURN_IF_ERROR(
+      manifest::SetIdOverrides(store, !options.files.shard_assignment.empty(), builder.manifest));
+  return PublishVersion(store, builder);
 }
 
-absl::StatusOr<manifest::StoredManifest> BuildVersion(store::Store& store,
-                                                      const BuildOptions& options,
-                                                      BuildInput& input) {
+absl::StatusOr<ManifestBuilder> BuildSegments(store::Store& store, const BuildOptions& options,
+                                              const BuildInput& input) {
   VersionOptions version = options.version;
   if (version.index_type == index::IndexType::kIvf) {
     std::string& fallback_reason = version.fallback_reason;
     LOCKSTEP_ASSIGN_OR_RETURN(std::optional<ManifestBuilder> builder,
                               BuildIvfShards(store, options, input, fallback_reason));
-    if (builder.has_value()) return PublishVersion(store, *builder);
-    if (version.rebuild_source) {
+    if (builder.has_value()) return *std::move(builder);
+    if (version.is_copy) {
       return absl::FailedPreconditionError(fallback_reason +
                                            ", and a rebuild keeps the index of its source");
-    }
-    if (version.sharding == Sharding::kCells) {
-      return absl::FailedPreconditionError(fallback_reason + ", and --sharding cells needs ivf");
     }
     if (options.requires_index) {
       return absl::FailedPreconditionError(fallback_reason + ", and --require-index is set");
@@ -142,9 +137,7 @@ absl::StatusOr<manifest::StoredManifest> BuildVersion(store::Store& store,
     spdlog::warn("{}; building an exact index", fallback_reason);
     version.index_type = index::IndexType::kExact;
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
-                            BuildAllShards(store, version, input, options.memory_limit_bytes));
-  return PublishVersion(store, builder);
+  return BuildAllShards(store, version, input, options.memory_limit_bytes);
 }
 
 absl::StatusOr<manifest::StoredManifest> BuildRefresh(store::Store& store,
@@ -152,24 +145,20 @@ absl::StatusOr<manifest::StoredManifest> BuildRefresh(store::Store& store,
                                                       const manifest::StoredManifest& base,
                                                       const std::vector<uint32_t>& shards,
                                                       bool trust_space) {
-  if (base.manifest.refreshes_by_hash())
-    return BuildHashedRefresh(store, options, base, shards, trust_space);
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
                             DeriveManifestBuilder(store, options.version, base));
   LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadBuildInput(options.files, base.manifest));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const bool has_same_probes,
+      VerifyRefreshProbes(options.version.probe_files, input, builder.manifest));
   LOCKSTEP_RETURN_IF_ERROR(
       CheckRefreshTagFields(store, base.manifest, input, options.version.tag_fields));
   LOCKSTEP_ASSIGN_OR_RETURN(const manifest::RowLocations base_locations,
                             LocateInputRows(store, base.manifest, input));
   LOCKSTEP_RETURN_IF_ERROR(CheckEmptyAttributes(store, base.manifest, input));
-  AddOtherTagsField(input, builder.samples);
-  if (manifest::HasCellShards(base.manifest)) SetRefreshScope(shards, builder);
-  LOCKSTEP_RETURN_IF_ERROR(AssignRefreshedRows(builder, base_locations, shards, input));
+  if (input.tags.has_value()) AddFoundTagFields(input.tags->names, builder.manifest);
   LOCKSTEP_RETURN_IF_ERROR(CheckRefresh(store, base.manifest, builder.manifest, input,
-                                        base_locations, shards, trust_space));
-  // A row outside its cell's shard would add its shard to every query for that cell.
-  LOCKSTEP_ASSIGN_OR_RETURN(auto moved_rows,
-                            MoveRefreshedRows(builder, base_locations, shards, input));
+                                        base_locations, shards, trust_space || has_same_probes));
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint64_t> outlier_ids,
                             FindRefreshOutlierIds(store, builder, input, base_locations, shards,
                                                   options.memory_limit_bytes));
@@ -181,10 +170,8 @@ absl::StatusOr<manifest::StoredManifest> BuildRefresh(store::Store& store,
   if (builder.quantizer != nullptr)
     LOCKSTEP_RETURN_IF_ERROR(
         VerifyRefreshRecall(store, shards, options.memory_limit_bytes, builder));
-  if (!std::ranges::all_of(moved_rows, &std::vector<uint32_t>::empty)) {
-    input.shard_rows = std::move(moved_rows);
-    LOCKSTEP_RETURN_IF_ERROR(AddRowsAsDeltas(store, options, std::move(input), builder));
-  }
+  LOCKSTEP_RETURN_IF_ERROR(manifest::UpdateIdOverrides(
+      store, base.manifest, shards, !options.files.shard_assignment.empty(), builder.manifest));
   return PublishVersion(store, builder);
 }
 

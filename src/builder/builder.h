@@ -31,13 +31,12 @@ struct BuildOptions {
 // rebuild keeps an ivf index at any cost, and fails if that cannot meet the recall target.
 absl::StatusOr<manifest::StoredManifest> BuildVersion(store::Store& store,
                                                       const BuildOptions& options);
-// The same from `input`, in place of `options.files`.
-absl::StatusOr<manifest::StoredManifest> BuildVersion(store::Store& store,
-                                                      const BuildOptions& options,
-                                                      BuildInput& input);
+// Builds the segments of all shards from `input`, in place of `options.files`, and calibrates them.
+absl::StatusOr<ManifestBuilder> BuildSegments(store::Store& store, const BuildOptions& options,
+                                              const BuildInput& input);
 
-// Replaces the ascending `shards` of `base`. Of `options.version`, only the name and the space are
-// used; everything else comes from the base.
+// Replaces the ascending `shards` of `base`, from which the schema comes. If `base` has probes, the
+// refresh must bring the same ones.
 absl::StatusOr<manifest::StoredManifest> BuildRefresh(store::Store& store,
                                                       const BuildOptions& options,
                                                       const manifest::StoredManifest& base,

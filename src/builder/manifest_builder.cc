@@ -3,11 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <cmath>
-#include <set>
 
-#include "builder/cell_sharding.h"
-#include "builder/row_metadata.h"
+#include "builder/probe_files.h"
 #include "builder/tag_field_spelling.h"
+#include "builder/tag_fields.h"
 #include "builder/vector_storage.h"
 #include "builder/version_calibration.h"
 #include "common/digest.h"
@@ -15,8 +14,8 @@
 #include "index/ivf/calibration/calibration.h"
 #include "index/ivf/training/training.h"
 #include "index/kernels/score.h"
+#include "manifest/byte_view.h"
 #include "manifest/id_list.h"
-#include "manifest/merged_size.h"
 
 namespace lockstep::builder {
 namespace {
@@ -28,6 +27,7 @@ constexpr size_t kCheckedRowCount = 256;
 // The smallest training sample, per square root of the item count.
 constexpr double kMinTrainingRowsPerRoot = 200;
 constexpr uint32_t kAnswerK = 10;
+constexpr size_t kBuildIdLength = 32;
 
 absl::StatusOr<std::vector<float>> ChooseSampleQueries(const VersionOptions& options,
                                                        const BuildInput& input) {
@@ -77,34 +77,19 @@ absl::Status CheckBlobExists(store::Store& store, const internal::BlobReference&
   return object.status();
 }
 
-// A derived version is published in the current format, with the layers of `manifest`.
-void ConvertMergedSizes(internal::Manifest& manifest) {
-  const auto convert_layer = [&](auto& layer) {
-    layer.set_merged_size_bytes(manifest::ConvertMergedSize(
-        manifest.format_version(), manifest.dimension(), layer.merged_size_bytes()));
-  };
-  for (internal::SegmentReference& segment : *manifest.mutable_segments()) {
-    convert_layer(segment);
-    if (segment.has_changes())
-      std::ranges::for_each(*segment.mutable_changes()->mutable_deltas(), convert_layer);
-  }
+std::string ComputeBuildId(const internal::Manifest& manifest) {
+  std::string content = manifest.name();
+  for (const internal::SegmentReference& segment : manifest.segments())
+    content += segment.blob().digest();
+  return ComputeDigest(content).substr(0, kBuildIdLength);
+}
+
+void SetLogPosition(std::optional<uint64_t> position, ManifestBuilder& builder) {
+  builder.manifest.set_has_log_position(position.has_value());
+  builder.log_position = position.value_or(0);
 }
 
 }  // namespace
-
-// kOtherTagsField alone is not recorded.
-void AddTagFields(std::span<const std::string> fields, internal::SampleSet& samples) {
-  std::set<std::string> all_fields(samples.tag_fields().begin(), samples.tag_fields().end());
-  all_fields.insert(fields.begin(), fields.end());
-  if (all_fields.size() == 1) all_fields.erase(std::string(kOtherTagsField));
-  *samples.mutable_tag_fields() = {all_fields.begin(), all_fields.end()};
-}
-
-void AddOtherTagsField(const BuildInput& input, internal::SampleSet& samples) {
-  const std::vector fields(samples.tag_fields().begin(), samples.tag_fields().end());
-  if (HasTagOutsideFields(input, fields))
-    AddTagFields(std::vector{std::string(kOtherTagsField)}, samples);
-}
 
 absl::StatusOr<ManifestBuilder> CreateManifestBuilder(const VersionOptions& options,
                                                       const BuildInput& input,
@@ -112,7 +97,7 @@ absl::StatusOr<ManifestBuilder> CreateManifestBuilder(const VersionOptions& opti
   if (input.ids.empty()) return absl::InvalidArgumentError(input.files.vectors + " has no rows");
   ManifestBuilder builder;
   internal::Manifest& manifest = builder.manifest;
-  manifest.set_format_version(manifest::kMinWrittenFormatVersion);
+  manifest.set_format_version(manifest::kFormatVersion);
   manifest.set_name(options.name);
   manifest.set_space(options.space);
   manifest.set_metric(std::string(index::GetMetricName(options.metric)));
@@ -120,6 +105,10 @@ absl::StatusOr<ManifestBuilder> CreateManifestBuilder(const VersionOptions& opti
   manifest.set_fallback_reason(options.fallback_reason);
   manifest.set_dimension(input.vectors->GetDimension());
   SetColumnSchema(input, manifest);
+  SetLogPosition(options.log_position, builder);
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> probes,
+                            ReadProbeFiles(options.probe_files, manifest.dimension()));
+  manifest.set_probes(std::string(manifest::ViewBytes(probes)));
   for (uint32_t shard = 0; shard < options.shard_count; ++shard) {
     manifest.add_segments();
     builder.samples.add_segment_answers();
@@ -130,10 +119,9 @@ absl::StatusOr<ManifestBuilder> CreateManifestBuilder(const VersionOptions& opti
   builder.samples.set_tags_keep_selectors(options.tags_keep_selectors);
   if (options.rebuild_source) *builder.samples.mutable_rebuild_source() = *options.rebuild_source;
   // A rebuild has the fields of its source, and a sample may lack the tags of a field.
-  if (!options.rebuild_source && input.ids.size() == total_row_count)
+  if (!options.is_copy && input.ids.size() == total_row_count)
     LOCKSTEP_RETURN_IF_ERROR(CheckTagFieldSpelling(input, options.tag_fields));
-  AddTagFields(options.tag_fields, builder.samples);
-  AddOtherTagsField(input, builder.samples);
+  DeclareTagFields(options.tag_fields, options.derived_tag_fields, manifest, builder.samples);
   LOCKSTEP_ASSIGN_OR_RETURN(
       const std::vector<float> sample_values,
       ReadVectors(input, options.metric, manifest::SelectSample(input.ids, kCheckedRowCount)));
@@ -150,8 +138,6 @@ absl::StatusOr<ManifestBuilder> CreateManifestBuilder(const VersionOptions& opti
     }
     manifest.mutable_recall()->set_target(options.target_recall);
     LOCKSTEP_RETURN_IF_ERROR(TrainVersionQuantizer(input, total_row_count, builder));
-    if (options.sharding != Sharding::kHash) ChooseCellShards(builder);
-    manifest.set_refreshes_by_hash(options.sharding == Sharding::kCellsRefreshedByHash);
   }
   return builder;
 }
@@ -178,22 +164,16 @@ absl::StatusOr<ManifestBuilder> DeriveManifestBuilder(store::Store& store,
   }
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder, LoadManifestBuilder(store, base.manifest));
   builder.manifest.set_name(options.name);
-  ConvertMergedSizes(builder.manifest);
   builder.base_merged_sizes = ListMergedSizes(builder.manifest);
-  builder.samples.clear_refresh_scope();
   builder.manifest.set_base_name(base.manifest.name());
   builder.manifest.set_base_manifest_digest(base.blob.digest());
-  builder.manifest.clear_upsert();
-  if (!options.tag_fields.empty() && builder.samples.tag_fields().empty()) {
-    builder.samples.add_tag_fields(std::string(kOtherTagsField));
-  }
-  AddTagFields(options.tag_fields, builder.samples);
+  SetLogPosition(options.log_position, builder);
+  DeclareTagFields(options.tag_fields, options.derived_tag_fields, builder.manifest,
+                   builder.samples);
   return builder;
 }
 
 absl::Status PutSharedBlobs(store::Store& store, ManifestBuilder& builder) {
-  if (builder.quantizer != nullptr)
-    builder.manifest.set_format_version(manifest::kMaxFormatVersion);
   const std::string samples = builder.samples.SerializeAsString();
   if (ComputeDigest(samples) != builder.manifest.samples().digest()) {
     LOCKSTEP_ASSIGN_OR_RETURN(*builder.manifest.mutable_samples(), store::PutBlob(store, samples));
@@ -212,6 +192,8 @@ absl::StatusOr<manifest::StoredManifest> PublishVersion(store::Store& store,
   LOCKSTEP_RETURN_IF_ERROR(RunInParallel(
       blobs.size(), [&](size_t index) { return CheckBlobExists(store, blobs[index]); }));
   LOCKSTEP_RETURN_IF_ERROR(AddMergedTagSizes(store, builder.base_merged_sizes, builder.manifest));
+  if (builder.manifest.build_id().empty())
+    builder.manifest.set_build_id(ComputeBuildId(builder.manifest));
   return manifest::PublishManifest(store, builder.manifest);
 }
 

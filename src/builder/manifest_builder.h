@@ -21,14 +21,6 @@ inline constexpr size_t kMinCalibrationQueryCount = 100;
 // The first sample queries, which have an expected answer for every segment.
 inline constexpr size_t kAnsweredQueryCount = 8;
 
-enum class Sharding : uint8_t {
-  kHash,
-  // Shards hold neighbouring cells. Requires ivf.
-  kCells,
-  // The same, for the rebuild of a version with Manifest.refreshes_by_hash.
-  kCellsRefreshedByHash,
-};
-
 // What a user chooses about a full version.
 struct VersionOptions {
   std::string name;
@@ -41,12 +33,18 @@ struct VersionOptions {
   // Required for ivf. Without it, the sample queries are drawn from the items.
   std::string queries_file;
   double target_recall = 0.95;
-  Sharding sharding = Sharding::kHash;
   // Those that the tag file has; see kOtherTagsField.
   std::vector<std::string> tag_fields;
+  std::vector<std::string> derived_tag_fields;
+  // The end of the change log before the export began.
+  std::optional<uint64_t> log_position;
+  // Whose log `log_position` refers to.
+  std::string cluster_name = "default";
+  std::vector<std::string> probe_files;
   // As in SampleSet. False only for the rebuild of a version that lacks it.
   bool tags_keep_selectors = true;
-  // These are set for a rebuild, which keeps `index_type`, and the reason for it, of its source.
+  // The input is a stored version, whose `index_type`, `fallback_reason` and tag fields are kept.
+  bool is_copy = false;
   std::optional<internal::RebuildSource> rebuild_source;
   std::string fallback_reason;
 };
@@ -57,19 +55,16 @@ struct ManifestBuilder {
   internal::SampleSet samples;
   // Null for an exact index.
   std::shared_ptr<const index::Quantizer> quantizer;
-  // Those of the base, for a refresh or an upsert.
+  // Those of the base, for a refresh.
   MergedSizes base_merged_sizes;
+  // Of the segments that are written from now on.
+  uint64_t log_position = 0;
 
   index::MatrixView GetQueries() const {
     return {std::span(samples.query_values().data(), samples.query_values_size()),
             manifest.dimension()};
   }
 };
-
-// Adds `fields` to `samples.tag_fields`.
-void AddTagFields(std::span<const std::string> fields, internal::SampleSet& samples);
-// Adds kOtherTagsField if a tag of `input` has no other, so that an upsert of one field keeps it.
-void AddOtherTagsField(const BuildInput& input, internal::SampleSet& samples);
 
 // Returns a builder without segments. Chooses the sample queries and, for ivf, trains the quantizer
 // on `input`, which is all or a uniform sample of the `total_row_count` items.
@@ -81,8 +76,8 @@ absl::StatusOr<ManifestBuilder> CreateManifestBuilder(const VersionOptions& opti
 absl::StatusOr<ManifestBuilder> LoadManifestBuilder(store::Store& store,
                                                     const internal::Manifest& manifest);
 
-// Returns a builder with the content of `base`, for a refresh or an upsert. Of `options`, only the
-// name and, if set, the space and the tag fields are used.
+// Returns a builder with the content of `base`, for a refresh. Of `options`, only the name, the
+// space, the tag fields and the log position are used.
 absl::StatusOr<ManifestBuilder> DeriveManifestBuilder(store::Store& store,
                                                       const VersionOptions& options,
                                                       const manifest::StoredManifest& base);
@@ -90,7 +85,8 @@ absl::StatusOr<ManifestBuilder> DeriveManifestBuilder(store::Store& store,
 // Writes the samples and the quantizer, and refers to them in the manifest.
 absl::Status PutSharedBlobs(store::Store& store, ManifestBuilder& builder);
 
-// Publishes the version after checking that the store has every blob of it.
+// Publishes the version after checking that the store has every blob of it. A version without a
+// build id gets one that depends only on its name and its segments.
 absl::StatusOr<manifest::StoredManifest> PublishVersion(store::Store& store,
                                                         ManifestBuilder& builder);
 

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "common/parallel.h"
-#include "manifest/cell_shards.h"
 #include "manifest/fingerprint.h"
 
 namespace lockstep::builder {
@@ -22,9 +21,8 @@ struct TagGrowth {
   }
 };
 
-template <typename Reference>
-struct Layer {
-  Reference* reference = nullptr;
+struct SegmentTags {
+  internal::SegmentReference* reference = nullptr;
   bool is_new = false;
   absl::flat_hash_map<std::string, uint64_t> tag_counts;
 
@@ -37,59 +35,56 @@ struct Layer {
   }
 };
 
-template <typename Reference>
 absl::Status ReadTagCounts(store::Store& store, const internal::Manifest& manifest,
-                           std::vector<Layer<Reference>>& layers) {
-  return RunInParallel(layers.size(), [&](size_t index) -> absl::Status {
-    Layer<Reference>& layer = layers[index];
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        const internal::Fingerprint fingerprint,
-        manifest::ReadFingerprintBlob(store, layer.reference->fingerprint(), manifest.dimension()));
+                           std::vector<SegmentTags>& segments) {
+  return RunInParallel(segments.size(), [&](size_t index) -> absl::Status {
+    SegmentTags& segment = segments[index];
+    LOCKSTEP_ASSIGN_OR_RETURN(const internal::Fingerprint fingerprint,
+                              manifest::ReadFingerprintBlob(store, segment.reference->fingerprint(),
+                                                            manifest.dimension()));
     for (const auto& tag : fingerprint.summary().tag_counts()) {
-      if (!tag.name().empty()) layer.tag_counts[tag.name()] = tag.row_count();
+      if (!tag.name().empty()) segment.tag_counts[tag.name()] = tag.row_count();
     }
     return absl::OkStatus();
   });
 }
 
-// Either form bounds the size of `tag` in a merge of any of `layers`, if all of them count the
-// same one. The sizes of the base's layers are final, and which form they count is not recorded. So
-// new layers count a form in which those do not grow, or else the larger form.
-template <typename Reference>
-void AddTagGrowth(const std::string& tag, const std::vector<Layer<Reference>>& layers) {
+// Either form bounds the size of `tag` in a merge of any of `segments`, if all of them count the
+// same one. The sizes of the base's segments are final, and which form they count is not recorded.
+// So new segments count a form in which those do not grow, or else the larger form.
+void AddTagGrowth(const std::string& tag, const std::vector<SegmentTags>& segments) {
   TagGrowth total;
   TagGrowth base_total;
-  for (const auto& layer : layers) {
-    const TagGrowth growth = layer.ComputeGrowth(tag);
+  for (const auto& segment : segments) {
+    const TagGrowth growth = segment.ComputeGrowth(tag);
     total.AddGrowth(growth);
-    if (!layer.is_new) base_total.AddGrowth(growth);
+    if (!segment.is_new) base_total.AddGrowth(growth);
   }
   const bool uses_bitmap = std::pair(base_total.bitmap_bytes, total.bitmap_bytes) <
                            std::pair(base_total.list_bytes, total.list_bytes);
   const bool grows_in_base = std::min(base_total.bitmap_bytes, base_total.list_bytes) > 0;
-  for (const auto& layer : layers) {
-    if (!layer.is_new) continue;
-    const TagGrowth growth = layer.ComputeGrowth(tag);
+  for (const auto& segment : segments) {
+    if (!segment.is_new) continue;
+    const TagGrowth growth = segment.ComputeGrowth(tag);
     const uint64_t growth_bytes = std::max(uses_bitmap || grows_in_base ? growth.bitmap_bytes : 0,
                                            !uses_bitmap || grows_in_base ? growth.list_bytes : 0);
-    layer.reference->set_merged_size_bytes(
-        layer.reference->merged_size_bytes() +
+    segment.reference->set_merged_size_bytes(
+        segment.reference->merged_size_bytes() +
         std::min({growth_bytes, total.bitmap_bytes, total.list_bytes}));
   }
 }
 
-template <typename Reference>
 absl::Status AddGrowthOfAllTags(store::Store& store, const internal::Manifest& manifest,
-                                std::vector<Layer<Reference>>& layers) {
-  if (std::ranges::none_of(layers, &Layer<Reference>::is_new)) return absl::OkStatus();
-  LOCKSTEP_RETURN_IF_ERROR(ReadTagCounts(store, manifest, layers));
+                                std::vector<SegmentTags>& segments) {
+  if (std::ranges::none_of(segments, &SegmentTags::is_new)) return absl::OkStatus();
+  LOCKSTEP_RETURN_IF_ERROR(ReadTagCounts(store, manifest, segments));
   std::set<std::string> bitmap_tags;
-  for (const auto& layer : layers) {
-    for (const auto& [tag, row_count] : layer.tag_counts) {
-      if (layer.ComputeGrowth(tag).list_bytes > 0) bitmap_tags.insert(tag);
+  for (const auto& segment : segments) {
+    for (const auto& [tag, row_count] : segment.tag_counts) {
+      if (segment.ComputeGrowth(tag).list_bytes > 0) bitmap_tags.insert(tag);
     }
   }
-  for (const std::string& tag : bitmap_tags) AddTagGrowth(tag, layers);
+  for (const std::string& tag : bitmap_tags) AddTagGrowth(tag, segments);
   return absl::OkStatus();
 }
 
@@ -99,33 +94,22 @@ MergedSizes ListMergedSizes(const internal::Manifest& manifest) {
   MergedSizes sizes;
   for (const internal::SegmentReference& segment : manifest.segments()) {
     sizes[segment.blob().digest()] = segment.merged_size_bytes();
-    for (const internal::DeltaReference& delta : segment.changes().deltas())
-      sizes[delta.blob().digest()] = delta.merged_size_bytes();
   }
   return sizes;
 }
 
 absl::Status AddMergedTagSizes(store::Store& store, const MergedSizes& base_sizes,
                                internal::Manifest& manifest) {
-  // Shards of cells are not merged with one another, and neither are segments with deltas.
-  if (!manifest.has_tags() || manifest::HasCellShards(manifest)) return absl::OkStatus();
-  std::vector<Layer<internal::SegmentReference>> segments;
-  std::vector<Layer<internal::DeltaReference>> deltas;
-  for (int shard = 0; shard < manifest.segments_size(); ++shard) {
-    const auto add_layer = [&](auto& reference, auto& layers) {
-      if (reference.merged_size_bytes() == 0) return;
-      const auto entry = base_sizes.find(reference.blob().digest());
-      const bool is_new = entry == base_sizes.end();
-      if (!is_new) reference.set_merged_size_bytes(entry->second);
-      layers.push_back({&reference, is_new});
-    };
-    internal::SegmentReference& segment = *manifest.mutable_segments(shard);
-    add_layer(segment, segments);
-    if (!segment.has_changes()) continue;
-    for (auto& delta : *segment.mutable_changes()->mutable_deltas()) add_layer(delta, deltas);
+  if (!manifest.has_tags()) return absl::OkStatus();
+  std::vector<SegmentTags> segments;
+  for (internal::SegmentReference& reference : *manifest.mutable_segments()) {
+    if (reference.merged_size_bytes() == 0) continue;
+    const auto entry = base_sizes.find(reference.blob().digest());
+    const bool is_new = entry == base_sizes.end();
+    if (!is_new) reference.set_merged_size_bytes(entry->second);
+    segments.push_back({&reference, is_new});
   }
-  LOCKSTEP_RETURN_IF_ERROR(AddGrowthOfAllTags(store, manifest, segments));
-  return AddGrowthOfAllTags(store, manifest, deltas);
+  return AddGrowthOfAllTags(store, manifest, segments);
 }
 
 }  // namespace lockstep::builder

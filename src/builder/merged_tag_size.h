@@ -12,13 +12,13 @@
 
 namespace lockstep::builder {
 
-// The `merged_size_bytes` of segments and deltas, by digest.
+// The `merged_size_bytes` of segments, by digest.
 using MergedSizes = absl::flat_hash_map<std::string, uint64_t>;
 
 MergedSizes ListMergedSizes(const internal::Manifest& manifest);
 
-// Adds the growth of the tags to the `merged_size_bytes` of the new layers of
-// `manifest`. A layer in `base_sizes` gets its size from there.
+// Adds the growth of the tags to the `merged_size_bytes` of the new segments of
+// `manifest`. A segment in `base_sizes` gets its size from there.
 absl::Status AddMergedTagSizes(store::Store& store, const MergedSizes& base_sizes,
                                internal::Manifest& manifest);
 

@@ -1,12 +1,22 @@
 #pragma once
 
 #include "builder/builder.h"
+#include "common/status.h"
+#include "manifest/manifest.h"
+#include "store/store.h"
 
 namespace lockstep::builder {
 
-// Publishes the live rows of `source` as a full version in the current format. Of `options`, only
-// the name, the query file and the memory limit are used; without a query file, the sample queries
-// are those of `source`. The vectors are copied to an unnamed file in the temporary directory.
+// Builds the segments of `input`, which has the rows of a stored version, with the schema, the tag
+// fields and the probes of that version. Of `options`, only the name, the query file, the rebuild
+// source and the memory limit are used; without a query file, the queries are those of `samples`.
+absl::StatusOr<ManifestBuilder> RebuildSegments(store::Store& store, BuildOptions options,
+                                                const internal::Manifest& source,
+                                                const internal::SampleSet& samples,
+                                                BuildInput input);
+
+// Publishes the rows of `source` as a full version with the same shards and export positions.
+// `options` is as in RebuildSegments.
 absl::StatusOr<manifest::StoredManifest> RebuildVersion(store::Store& store, BuildOptions options,
                                                         const manifest::StoredManifest& source);
 

@@ -22,7 +22,7 @@ struct RowMetadata {
 };
 
 // A tag that starts with NAME= belongs to the field NAME, if there is one, and any other to this.
-// A column name may follow it, so that an upsert of only some such columns is refused.
+// A column name may follow it.
 inline constexpr std::string_view kOtherTagsField = "*";
 inline bool HasNoPrefix(std::string_view field) { return field.starts_with(kOtherTagsField); }
 
@@ -30,26 +30,11 @@ inline bool IsTagOfField(std::string_view tag, std::string_view field) {
   return tag.starts_with(field) && tag.substr(field.size()).starts_with('=');
 }
 
-// Returns whether `input` has a tag that belongs to none of `fields`, unless that list is empty.
-bool HasTagOutsideFields(const BuildInput& input, std::span<const std::string> fields);
-
-// The fields of the tags that an upsert does and does not have. Without `kept`, it has all.
-struct TagFields {
-  std::vector<std::string> replaced;
-  std::vector<std::string> kept;
-};
-
 // Both return `rows` in the given order.
 RowMetadata SelectRows(const BuildInput& input, std::span<const uint32_t> rows);
 RowMetadata SelectRows(const index::Segment& segment, std::span<const uint32_t> rows);
 
 // Unless one of them has no rows, both have the same attributes.
 void AppendRows(const RowMetadata& source, RowMetadata& target);
-
-// `input_rows` are the rows of `input` with the ids of `target`. Replaces those of the tags and
-// attributes of `target` that `input` has. Fails if a row would get a second value of a tag field
-// that the upsert keeps.
-absl::Status ReplaceFields(const BuildInput& input, std::span<const uint32_t> input_rows,
-                           const TagFields& tag_fields, RowMetadata& target);
 
 }  // namespace lockstep::builder

@@ -2,16 +2,13 @@
 
 #include <algorithm>
 
-#include "builder/cell_sharding.h"
-#include "builder/upsert/string_id_resolver.h"
+#include "builder/string_id_resolver.h"
 #include "builder/vector_storage.h"
 #include "index/kernels/score.h"
 #include "index/merged_lists.h"
 #include "index/segment/segment_builder.h"
 #include "manifest/byte_view.h"
-#include "manifest/delta.h"
 #include "manifest/fingerprint.h"
-#include "manifest/row_digests.h"
 
 namespace lockstep::builder {
 namespace {
@@ -48,12 +45,11 @@ internal::SegmentAnswers ComputeExpectedAnswers(const index::Segment& segment,
   return answers;
 }
 
-template <typename Reference>
-absl::Status PutIdChecks(store::Store& store, const index::Segment& segment, Reference& reference) {
-  if (!segment.GetStringIds().IsPresent()) return absl::OkStatus();
-  LOCKSTEP_ASSIGN_OR_RETURN(*reference.mutable_id_checks(),
-                            store::PutBlob(store, manifest::ViewBytes(ComputeIdChecks(segment))));
-  return absl::OkStatus();
+std::vector<uint64_t> ListAscendingIds(const index::Segment& segment) {
+  std::vector<uint64_t> ids(segment.GetRowCount());
+  std::ranges::transform(segment.GetRowsById(), ids.begin(),
+                         [&](uint32_t row) { return segment.GetIds()[row]; });
+  return ids;
 }
 
 }  // namespace
@@ -86,59 +82,28 @@ absl::StatusOr<EncodedSegment> EncodeSegment(const ManifestBuilder& builder, uin
   return encoded;
 }
 
-absl::Status PutBaseSegment(store::Store& store, const EncodedSegment& encoded,
-                            ManifestBuilder& builder) {
+absl::Status PutSegment(store::Store& store, const EncodedSegment& encoded,
+                        ManifestBuilder& builder) {
   const index::Segment& segment = *encoded.segment;
   internal::SegmentReference reference;
   reference.set_row_count(segment.GetRowCount());
-  reference.set_cells(DescribeSegmentCells(builder, segment));
-  LOCKSTEP_RETURN_IF_ERROR(PutIdChecks(store, segment, reference));
+  reference.set_log_position(builder.log_position);
+  if (segment.GetStringIds().IsPresent()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(*reference.mutable_id_checks(),
+                              store::PutBlob(store, manifest::ViewBytes(ComputeIdChecks(segment))));
+  }
   reference.set_merged_size_bytes(
       index::MergedLists::EstimateSizeBytes(segment, builder.quantizer.get()));
   LOCKSTEP_ASSIGN_OR_RETURN(*reference.mutable_blob(),
                             store::PutBlob(store, encoded.bytes.GetStringView()));
-  LOCKSTEP_RETURN_IF_ERROR(
-      manifest::PutLayerDigests(store, reference.blob(), manifest::ComputeLayerDigests(segment)));
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      *reference.mutable_ids(),
-      store::PutBlob(store, manifest::ViewBytes(manifest::ListSortedIds(segment))));
+  LOCKSTEP_ASSIGN_OR_RETURN(*reference.mutable_ids(),
+                            store::PutBlob(store, manifest::ViewBytes(ListAscendingIds(segment))));
   const internal::SegmentAnswers answers = ComputeExpectedAnswers(segment, builder);
   LOCKSTEP_ASSIGN_OR_RETURN(
       *reference.mutable_fingerprint(),
       store::PutBlob(store, manifest::ComputeFingerprint(segment, answers).SerializeAsString()));
   *builder.samples.mutable_segment_answers(segment.GetShard()) = answers;
   *builder.manifest.mutable_segments(segment.GetShard()) = std::move(reference);
-  return absl::OkStatus();
-}
-
-absl::Status PutDelta(store::Store& store, const EncodedSegment& encoded,
-                      std::span<const uint64_t> deleted_ids, ManifestBuilder& builder) {
-  const index::Segment& segment = *encoded.segment;
-  internal::SegmentReference& reference = *builder.manifest.mutable_segments(segment.GetShard());
-  std::string cells = DescribeSegmentCells(builder, segment, reference);
-  internal::DeltaReference& delta = *reference.mutable_changes()->add_deltas();
-  delta.set_row_count(segment.GetRowCount());
-  delta.set_cells(std::move(cells));
-  delta.set_merged_size_bytes(
-      index::MergedLists::EstimateSizeBytes(segment, builder.quantizer.get()));
-  delta.set_deleted_id_count(deleted_ids.size());
-  LOCKSTEP_RETURN_IF_ERROR(PutIdChecks(store, segment, delta));
-  internal::DeltaTrailer trailer;
-  trailer.mutable_deleted_ids()->Add(deleted_ids.begin(), deleted_ids.end());
-  *trailer.mutable_answers() = ComputeExpectedAnswers(segment, builder);
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      *delta.mutable_blob(),
-      store::PutBlob(store, manifest::SerializeDelta(encoded.bytes.GetStringView(), trailer)));
-  LOCKSTEP_RETURN_IF_ERROR(
-      manifest::PutLayerDigests(store, delta.blob(), manifest::ComputeLayerDigests(segment)));
-  std::vector<uint64_t> ids = manifest::ListSortedIds(segment);
-  ids.insert(ids.end(), deleted_ids.begin(), deleted_ids.end());
-  LOCKSTEP_ASSIGN_OR_RETURN(*delta.mutable_ids(), store::PutBlob(store, manifest::ViewBytes(ids)));
-  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Fingerprint fingerprint,
-                            manifest::ComputeDeltaFingerprint(store, builder.manifest, segment,
-                                                              trailer.answers(), deleted_ids));
-  LOCKSTEP_ASSIGN_OR_RETURN(*delta.mutable_fingerprint(),
-                            store::PutBlob(store, fingerprint.SerializeAsString()));
   return absl::OkStatus();
 }
 

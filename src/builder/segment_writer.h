@@ -1,4 +1,4 @@
-// Encodes the rows of one shard, and writes the result as a base segment or as a delta.
+// Encodes the rows of one shard, and writes the result to the store.
 
 #pragma once
 
@@ -30,12 +30,7 @@ absl::StatusOr<EncodedSegment> EncodeSegment(const ManifestBuilder& builder, uin
 
 // Makes the segment the whole content of its shard. Writes only the elements of `builder` that
 // belong to that shard, so shards can be written concurrently.
-absl::Status PutBaseSegment(store::Store& store, const EncodedSegment& encoded,
-                            ManifestBuilder& builder);
-
-// Appends the segment to the deltas of its shard, whose live_row_count is already the new one.
-// `deleted_ids` is ascending, and has no id of the segment. As concurrent as PutBaseSegment.
-absl::Status PutDelta(store::Store& store, const EncodedSegment& encoded,
-                      std::span<const uint64_t> deleted_ids, ManifestBuilder& builder);
+absl::Status PutSegment(store::Store& store, const EncodedSegment& encoded,
+                        ManifestBuilder& builder);
 
 }  // namespace lockstep::builder

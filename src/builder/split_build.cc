@@ -2,27 +2,27 @@
 
 #include <fmt/ranges.h>
 #include <oneapi/tbb/parallel_sort.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <map>
-#include <ranges>
 #include <set>
 
 #include "absl/random/random.h"
-#include "builder/cell_sharding.h"
+#include "builder/probe_files.h"
 #include "builder/row_metadata.h"
-#include "builder/sample_overlap.h"
 #include "builder/shard_builder.h"
 #include "builder/shard_list.h"
 #include "builder/tag_field_spelling.h"
+#include "builder/tag_fields.h"
 #include "builder/version_calibration.h"
 #include "common/digest.h"
 #include "common/parallel.h"
-#include "manifest/cell_shards.h"
+#include "manifest/fingerprint.h"
 #include "manifest/id_list.h"
-#include "manifest/space_check.h"
-#include "manifest/vector_comparison.h"
+#include "manifest/id_overrides.h"
 #include "net/json.h"
+#include "validation/displacement.h"
 
 namespace lockstep::builder {
 namespace {
@@ -31,6 +31,8 @@ constexpr std::string_view kPlanFileName = "plan.json";
 constexpr uint64_t kMaxRecordBytes = 16 << 20;
 // For the comparison of workers with one another.
 constexpr size_t kInputSampleRowCount = 1024;
+// The size of the vectors that --step prepare keeps for the comparison with the workers.
+constexpr size_t kPlanSampleBytes = 32 << 20;
 // For a worker whose input is one small shard.
 constexpr size_t kShardSampleRowCount = 16;
 
@@ -74,19 +76,13 @@ absl::StatusOr<internal::BuildPlan> ReadPlan(store::Store& store, const std::str
   LOCKSTEP_RETURN_IF_ERROR(plan.status());
   LOCKSTEP_RETURN_IF_ERROR(
       AddContext(manifest::ValidateManifestHeader(plan->manifest()), GetPlanKey(name)));
-  if (plan->manifest().has_quantizer() &&
-      plan->manifest().format_version() < manifest::kMaxFormatVersion) {
-    return absl::FailedPreconditionError(fmt::format(
-        "the ivf build of version \"{}\" was prepared in format {}, and this release builds format "
-        "{}; repeat it from --step prepare",
-        name, plan->manifest().format_version(), manifest::kMaxFormatVersion));
-  }
   return plan;
 }
 
 absl::StatusOr<LoadedPlan> LoadPlan(store::Store& store, const std::string& name) {
   LOCKSTEP_ASSIGN_OR_RETURN(const internal::BuildPlan plan, ReadPlan(store, name));
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder, LoadManifestBuilder(store, plan.manifest()));
+  builder.log_position = manifest::GetExportPosition(plan.manifest());
   return LoadedPlan{ComputeDigest(plan.SerializeAsString()), plan.total_row_count(),
                     std::move(builder), plan.input()};
 }
@@ -104,18 +100,18 @@ std::set<uint32_t> SampleInputRows(const BuildInput& input, size_t row_count) {
   return rows;
 }
 
-// Stores `sample`, to which it adds the vectors of `rows` by id.
+// Stores the vectors of `sampled_rows` by id.
 absl::StatusOr<internal::StepInput> DescribeInput(store::Store& store, const BuildOptions& options,
                                                   const BuildInput& input, index::Metric metric,
-                                                  const std::set<uint32_t>& sampled_rows,
-                                                  internal::Fingerprint sample = {}) {
+                                                  const std::set<uint32_t>& sampled_rows) {
   internal::StepInput description;
   description.set_has_ids(!input.files.ids.empty());
   description.set_has_tags(input.tags.has_value());
   description.set_has_shard_assignment(!input.files.shard_assignment.empty());
   const std::set tag_fields(options.version.tag_fields.begin(), options.version.tag_fields.end());
   description.mutable_tag_fields()->Assign(tag_fields.begin(), tag_fields.end());
-  if (input.ids.empty()) return description;
+  if (sampled_rows.empty()) return description;
+  internal::Fingerprint sample;
   const std::vector rows(sampled_rows.begin(), sampled_rows.end());
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> values, ReadVectors(input, metric, rows));
   for (const uint32_t row : rows) sample.add_ids(input.ids[row]);
@@ -125,66 +121,39 @@ absl::StatusOr<internal::StepInput> DescribeInput(store::Store& store, const Bui
   return description;
 }
 
-absl::StatusOr<manifest::VectorsById> ReadInputSample(store::Store& store,
-                                                      const internal::StepInput& input,
-                                                      uint32_t dimension) {
-  manifest::VectorsById vectors;
+absl::StatusOr<validation::VectorsById> ReadInputSample(store::Store& store,
+                                                        const internal::StepInput& input,
+                                                        uint32_t dimension) {
+  validation::VectorsById vectors;
   if (!input.has_sample()) return vectors;
   LOCKSTEP_ASSIGN_OR_RETURN(const internal::Fingerprint sample,
                             manifest::ReadFingerprintBlob(store, input.sample(), dimension));
-  manifest::AddVectors(sample, dimension, vectors);
+  validation::AddVectors(sample, dimension, vectors);
   return vectors;
 }
 
-// Returns the vectors of the plan's sample if --step prepare had no ids.
-absl::StatusOr<internal::Fingerprint> ReadSampleWithoutIds(store::Store& store,
-                                                           const LoadedPlan& plan) {
-  if (!plan.input.has_sample() || plan.input.has_ids()) return internal::Fingerprint();
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      const internal::Fingerprint sample,
-      manifest::ReadFingerprintBlob(store, plan.input.sample(), plan.builder.manifest.dimension()));
-  return sample.hits();
-}
-
-// `shard_pairs` is as in manifest::CheckVectorPairs.
+// `shard_pairs` is as in validation::CheckVectorPairs.
 absl::StatusOr<bool> AreInDifferentSpaces(
     store::Store& store, const internal::Manifest& manifest,
-    std::vector<std::vector<manifest::VectorPair>> shard_pairs) {
-  const absl::Status status = manifest::CheckVectorPairs(
+    std::vector<std::vector<validation::VectorPair>> shard_pairs) {
+  const absl::Status status = validation::CheckVectorPairs(
       store, manifest, manifest, std::move(shard_pairs), /*min_pooled_count=*/1);
   if (absl::IsFailedPrecondition(status)) return true;
   LOCKSTEP_RETURN_IF_ERROR(status);
   return false;
 }
 
-// Returns whether some of the pairs are from another model. Those may be too few to decide the
-// median of any shard, as the rows of a partly overwritten file are with hashed shards or cells.
-bool HasPairsFromAnotherModel(const internal::Manifest& manifest,
-                              std::span<const std::vector<manifest::VectorPair>> shard_pairs) {
-  std::vector<manifest::VectorPair> pairs;
-  for (const auto& shard : shard_pairs) pairs.insert(pairs.end(), shard.begin(), shard.end());
-  manifest::SortPairs(pairs);
-  const bool normalize = manifest::GetSchema(manifest).metric == index::Metric::kCosine;
-  return manifest::CountPairsFromAnotherModel(pairs, normalize) > 0;
-}
-
-// Returns whether each large shard of `input` has an item of the plan's sample, and `input` at
-// least one. `shard_pairs` has the common ids, of `sampled_id_count` that are comparable.
-bool HasSampledIds(const LoadedPlan& plan, const BuildInput& input, size_t sampled_id_count,
-                   std::span<const std::vector<manifest::VectorPair>> shard_pairs) {
-  bool has_common_id = false;
-  bool has_uncompared_shard = false;
-  for (size_t shard = 0; shard < shard_pairs.size(); ++shard) {
-    const size_t required_count = CountRequiredMatches(input.shard_rows[shard].size(),
-                                                       sampled_id_count, plan.total_row_count);
-    has_common_id |= !shard_pairs[shard].empty();
-    has_uncompared_shard |= shard_pairs[shard].empty() && required_count > 0;
-  }
-  return has_common_id && !has_uncompared_shard;
+absl::Status CheckStepProbes(const BuildOptions& options, const internal::Manifest& prepared) {
+  const std::string source = fmt::format("--step prepare of version \"{}\"", prepared.name());
+  if (!prepared.probes().empty())
+    return CheckProbeFiles(options.version.probe_files, prepared, source);
+  if (options.version.probe_files.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "--probes cannot be compared, because {} had none; repeat that step with --probes", source));
 }
 
 absl::Status CheckWorkerInput(store::Store& store, const LoadedPlan& plan, const BuildInput& input,
-                              const SampleMatches& matches, bool trust_space) {
+                              bool trust_space) {
   const internal::Manifest& manifest = plan.builder.manifest;
   for (const auto& [flag, is_omitted] :
        {std::pair("--ids", plan.input.has_ids() && input.files.ids.empty()),
@@ -197,7 +166,7 @@ absl::Status CheckWorkerInput(store::Store& store, const LoadedPlan& plan, const
                     manifest.name(), flag));
   }
   LOCKSTEP_RETURN_IF_ERROR(CheckAllAttributesGiven(input, manifest));
-  LOCKSTEP_ASSIGN_OR_RETURN(manifest::VectorsById prepared_vectors,
+  LOCKSTEP_ASSIGN_OR_RETURN(validation::VectorsById prepared_vectors,
                             ReadInputSample(store, plan.input, manifest.dimension()));
   // Row numbers are not comparable with ids.
   if (plan.input.has_ids() == input.files.ids.empty()) prepared_vectors.clear();
@@ -211,7 +180,7 @@ absl::Status CheckWorkerInput(store::Store& store, const LoadedPlan& plan, const
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> values,
                             ReadVectors(input, manifest::GetSchema(manifest).metric, rows));
-  std::vector<std::vector<manifest::VectorPair>> shard_pairs(input.shard_rows.size());
+  std::vector<std::vector<validation::VectorPair>> shard_pairs(input.shard_rows.size());
   for (size_t index = 0; index < rows.size(); ++index) {
     const auto vector = index::MatrixView{values, manifest.dimension()}.GetRow(index);
     const uint64_t id = input.ids[rows[index]];
@@ -220,28 +189,27 @@ absl::Status CheckWorkerInput(store::Store& store, const LoadedPlan& plan, const
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const bool is_other_space,
                             AreInDifferentSpaces(store, manifest, shard_pairs));
-  if (is_other_space || (!trust_space && HasPairsFromAnotherModel(manifest, shard_pairs))) {
+  if (is_other_space) {
     return absl::FailedPreconditionError(
         fmt::format("{} is in another space than the input of --step prepare of version \"{}\": "
                     "common ids have unrelated vectors",
                     input.files.vectors, manifest.name()));
   }
-  // PublishSplitBuild compares a whole catalog with the sample and with every other worker.
-  if (trust_space || !plan.input.has_sample() || input.ids.empty() ||
+  // PublishSplitBuild compares a whole catalog with every other worker.
+  if (trust_space || !manifest.probes().empty() || !rows.empty() || input.ids.empty() ||
       input.ids.size() >= plan.total_row_count) {
     return absl::OkStatus();
   }
-  if (HasSampledIds(plan, input, prepared_vectors.size(), shard_pairs) ||
-      matches.HasExpectedShare(input, plan.total_row_count)) {
+  if (prepared_vectors.empty()) {
+    spdlog::warn("the space of {} is not verified: --step prepare had neither --probes nor --ids",
+                 input.files.vectors);
     return absl::OkStatus();
   }
   return absl::FailedPreconditionError(fmt::format(
-      "{} may be in another space than the input of --step prepare of version \"{}\": a shard "
-      "lacks its share of the items that prepare sampled (at most {}); either that is no uniform "
-      "sample of the same export, or it is too small for a part with {} of {} items; pass "
-      "--trust-space if the vectors come from the same model",
-      input.files.vectors, manifest.name(), GetMaxPlanSampleRowCount(manifest.dimension()),
-      input.ids.size(), plan.total_row_count));
+      "{} may be in another space than the input of --step prepare of version \"{}\": it has none "
+      "of the {} ids that prepare sampled; give every step --probes, or pass --trust-space if the "
+      "vectors come from the same model",
+      input.files.vectors, manifest.name(), prepared_vectors.size()));
 }
 
 // Whether a worker has kOtherTagsField depends on its rows.
@@ -285,12 +253,12 @@ absl::Status CheckUniqueIds(const internal::Manifest& manifest, const ShardIds& 
       fmt::format("duplicate id {} is in shards {}", *duplicate, fmt::join(shards, " and ")));
 }
 
-// `inputs` are those of the workers, by shard. Those of an earlier release are not recorded.
+// `inputs` are those of the workers, by shard.
 absl::Status CompareWorkerInputs(store::Store& store, const internal::Manifest& manifest,
                                  const std::map<uint32_t, internal::StepInput>& inputs,
-                                 const ShardIds& shard_ids, bool trust_space) {
+                                 const ShardIds& shard_ids) {
   std::set<std::string> sample_digests;
-  manifest::VectorsById earlier_vectors;
+  validation::VectorsById earlier_vectors;
   for (const auto& [shard, input] : inputs) {
     const auto& [first_shard, first_input] = *inputs.begin();
     const bool has_same_fields = ListNamedTagFields(input) == ListNamedTagFields(first_input);
@@ -300,64 +268,49 @@ absl::Status CompareWorkerInputs(store::Store& store, const internal::Manifest& 
                       has_same_fields ? "and without --ids" : "different values of --tag-field"));
     }
     if (!sample_digests.insert(input.sample().digest()).second) continue;
-    LOCKSTEP_ASSIGN_OR_RETURN(const manifest::VectorsById vectors,
+    LOCKSTEP_ASSIGN_OR_RETURN(const validation::VectorsById vectors,
                               ReadInputSample(store, input, manifest.dimension()));
-    std::vector<std::vector<manifest::VectorPair>> shard_pairs(shard_ids.size() + 1);
+    std::vector<std::vector<validation::VectorPair>> shard_pairs(shard_ids.size() + 1);
     for (const auto& [id, vector] : vectors) {
       const auto [earlier, is_new] = earlier_vectors.try_emplace(id, vector);
       if (is_new) continue;
-      // A shard of cells may hold only items that really changed.
-      const size_t group = manifest::HasCellShards(manifest) ? 0 : FindShard(shard_ids, id);
-      shard_pairs[group].push_back({earlier->second, vector, id});
+      shard_pairs[FindShard(shard_ids, id)].push_back({earlier->second, vector, id});
     }
     LOCKSTEP_ASSIGN_OR_RETURN(const bool is_other_space,
                               AreInDifferentSpaces(store, manifest, shard_pairs));
-    if (is_other_space || (!trust_space && HasPairsFromAnotherModel(manifest, shard_pairs))) {
+    if (is_other_space) {
       return absl::FailedPreconditionError(fmt::format(
           "the --vectors of shard {} are in another space than those of lower shards; build the "
-          "shards of the wrong input again{}",
-          shard, is_other_space ? "" : ", or pass --trust-space if all come from one model"));
+          "shards of the wrong input again",
+          shard));
     }
   }
   return absl::OkStatus();
 }
 
-// Without ids, a sampled vector that the version lacks may belong to an item that changed, or to a
-// row from another model. `inputs` is as in CompareWorkerInputs.
-absl::Status CheckSampleIsSubset(store::Store& store, const LoadedPlan& plan,
-                                 const std::map<uint32_t, internal::StepInput>& inputs,
-                                 const ShardIds& shard_ids) {
-  if (inputs.empty()) return absl::OkStatus();
-  const internal::Manifest& manifest = plan.builder.manifest;
-  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Fingerprint sample, ReadSampleWithoutIds(store, plan));
-  SampleIndexes missing = IndexSample(sample, manifest.dimension());
-  std::map<std::string, std::vector<uint32_t>> shards_by_digest;
-  for (const auto& [shard, input] : inputs)
-    shards_by_digest[input.sample().digest()].push_back(shard);
-  for (const auto& [digest, shards] : shards_by_digest) {
-    if (missing.empty()) break;
-    LOCKSTEP_ASSIGN_OR_RETURN(const manifest::VectorsById vectors,
-                              ReadInputSample(store, inputs.at(shards[0]), manifest.dimension()));
-    for (const auto& [id, vector] : vectors) {
-      // The version has only those rows of a worker that are in its shards.
-      const auto has_id = [&](uint32_t shard) {
-        return std::ranges::binary_search(shard_ids[shard], id);
-      };
-      if (std::ranges::any_of(shards, has_id)) missing.erase(vector);
+// `shard_positions` has the export position of each shard, from any step.
+absl::Status SetShardPositions(std::optional<uint64_t> default_position,
+                               std::span<const std::optional<uint64_t>> shard_positions,
+                               internal::Manifest& manifest) {
+  manifest.set_has_log_position(true);
+  for (int shard = 0; shard < manifest.segments_size(); ++shard) {
+    const std::optional<uint64_t> recorded_position = shard_positions[shard];
+    if (recorded_position && default_position && recorded_position != default_position) {
+      return absl::InvalidArgumentError(
+          fmt::format("--log-position is {}, but shard {} was built with {}", *default_position,
+                      shard, *recorded_position));
     }
+    if (!recorded_position && !default_position) manifest.set_has_log_position(false);
+    manifest.mutable_segments(shard)->set_log_position(
+        recorded_position.value_or(default_position.value_or(0)));
   }
-  if (missing.empty()) return absl::OkStatus();
-  return absl::FailedPreconditionError(fmt::format(
-      "some shards of version \"{}\" may be in another space than the input of --step prepare: "
-      "that step had no --ids, and {} of its {} sampled vectors are in no shard, such as row {}; "
-      "build the shards of a wrong input again, give --step prepare the --ids of a sample from "
-      "another export, or pass --trust-space if all vectors come from one model",
-      manifest.name(), missing.size(), sample.ids_size(),
-      sample.ids(static_cast<int>(std::ranges::min(missing | std::views::values)))));
+  return absl::OkStatus();
 }
 
-absl::Status AddParts(store::Store& store, const std::string& name, bool trust_space,
-                      LoadedPlan& plan) {
+absl::Status AddParts(store::Store& store, const VersionOptions& options, LoadedPlan& plan) {
+  const std::string& name = options.name;
+  std::vector<std::optional<uint64_t>> shard_positions;
+  bool has_assigned_shards = false;
   internal::Manifest& manifest = plan.builder.manifest;
   std::vector<uint32_t> missing_shards;
   std::vector<uint32_t> untagged_shards;
@@ -371,7 +324,11 @@ absl::Status AddParts(store::Store& store, const std::string& name, bool trust_s
     LOCKSTEP_RETURN_IF_ERROR(part.status());
     *manifest.mutable_segments(shard) = part->segment();
     *plan.builder.samples.mutable_segment_answers(shard) = part->answers();
-    if (part->has_input()) inputs[shard] = part->input();
+    inputs[shard] = part->input();
+    has_assigned_shards |= part->input().has_shard_assignment();
+    shard_positions.emplace_back();
+    if (manifest.has_log_position() || part->segment().log_position() > 0)
+      shard_positions.back() = part->segment().log_position();
     if (part->has_tags()) {
       manifest.set_has_tags(true);
     } else {
@@ -389,10 +346,9 @@ absl::Status AddParts(store::Store& store, const std::string& name, bool trust_s
                     fmt::join(untagged_shards, ",")));
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const ShardIds shard_ids, ReadShardIds(store, manifest));
-  LOCKSTEP_RETURN_IF_ERROR(CompareWorkerInputs(store, manifest, inputs, shard_ids, trust_space));
+  LOCKSTEP_RETURN_IF_ERROR(CompareWorkerInputs(store, manifest, inputs, shard_ids));
   for (const auto& [shard, input] : inputs) {
-    const auto& fields = input.tag_fields();
-    AddTagFields(std::vector(fields.begin(), fields.end()), plan.builder.samples);
+    DeclareTagFields(ListNamedTagFields(input), {}, manifest, plan.builder.samples);
   }
   if (manifest::GetRowCount(manifest) != plan.total_row_count) {
     return absl::FailedPreconditionError(
@@ -405,7 +361,9 @@ absl::Status AddParts(store::Store& store, const std::string& name, bool trust_s
       AddContext(CheckStoredTagFieldSpelling(store, manifest,
                                              std::vector(tag_fields.begin(), tag_fields.end())),
                  "repeat the steps that had the wrong flag"));
-  return trust_space ? absl::OkStatus() : CheckSampleIsSubset(store, plan, inputs, shard_ids);
+  LOCKSTEP_RETURN_IF_ERROR(AddStoredTagFields(store, manifest));
+  LOCKSTEP_RETURN_IF_ERROR(SetShardPositions(options.log_position, shard_positions, manifest));
+  return manifest::SetIdOverrides(store, has_assigned_shards, manifest);
 }
 
 // A column without values gets the type string, which the rest of the catalog may not have.
@@ -434,8 +392,7 @@ absl::Status RepeatPublishedShards(store::Store& store, const BuildOptions& opti
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint32_t> shards,
                             ParseShardList(shard_list, published.segments_size()));
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder, LoadManifestBuilder(store, published));
-  LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadBuildInput(options.files, published));
-  LOCKSTEP_RETURN_IF_ERROR(AssignRowsByCell(builder, input));
+  LOCKSTEP_ASSIGN_OR_RETURN(const BuildInput input, LoadBuildInput(options.files, published));
   LOCKSTEP_RETURN_IF_ERROR(BuildShards(store, input, shards, options.memory_limit_bytes, builder));
   for (const uint32_t shard : shards) {
     if (builder.manifest.segments(shard).blob().digest() !=
@@ -462,20 +419,22 @@ absl::Status PrepareSplitBuild(store::Store& store, const BuildOptions& options,
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
                             CreateManifestBuilder(options.version, input, plan.total_row_count()));
   LOCKSTEP_RETURN_IF_ERROR(PutSharedBlobs(store, builder));
+  for (internal::SegmentReference& segment : *builder.manifest.mutable_segments()) {
+    segment.set_log_position(builder.log_position);
+    segment.set_absent_log_position(builder.log_position);
+  }
   *plan.mutable_manifest() = builder.manifest;
-  internal::Fingerprint sample;
   std::set<uint32_t> sampled_rows;
   if (!input.files.ids.empty()) {
-    sampled_rows = SampleInputRows(input, GetMaxPlanSampleRowCount(builder.manifest.dimension()));
-  } else {
+    sampled_rows =
+        SampleInputRows(input, kPlanSampleBytes / (builder.manifest.dimension() * sizeof(float)));
+  } else if (!is_sample) {
     // The row numbers of a sample are no ids.
-    if (!is_sample) sampled_rows = SampleInputRows(input, kInputSampleRowCount);
-    LOCKSTEP_ASSIGN_OR_RETURN(*sample.mutable_hits(),
-                              SelectOverlapSample(input, options.version.metric));
+    sampled_rows = SampleInputRows(input, kInputSampleRowCount);
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(*plan.mutable_input(),
-                            DescribeInput(store, options, input, options.version.metric,
-                                          sampled_rows, std::move(sample)));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      *plan.mutable_input(),
+      DescribeInput(store, options, input, options.version.metric, sampled_rows));
   LOCKSTEP_RETURN_IF_ERROR(DeleteBuildRecords(store, options.version.name));
   return store.PutObject(GetPlanKey(options.version.name), FormatJson(plan),
                          store::PutMode::kReplace);
@@ -503,27 +462,20 @@ absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
   const internal::Manifest& manifest = plan.builder.manifest;
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint32_t> shards,
                             ParseShardList(shard_list, manifest.segments_size()));
-  LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadBuildInput(options.files, manifest));
+  LOCKSTEP_ASSIGN_OR_RETURN(const BuildInput input, LoadBuildInput(options.files, manifest));
   const index::Metric metric = manifest::GetSchema(manifest).metric;
-  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Fingerprint sample, ReadSampleWithoutIds(store, plan));
-  LOCKSTEP_ASSIGN_OR_RETURN(const SampleMatches matches,
-                            SampleMatches::Find(input, metric, sample));
-  LOCKSTEP_RETURN_IF_ERROR(CheckWorkerInput(store, plan, input, matches, trust_space));
-  std::set<uint32_t> sampled_rows = SampleInputRows(input, kInputSampleRowCount);
-  LOCKSTEP_RETURN_IF_ERROR(AssignRowsByCell(plan.builder, input));
-  // For CheckSampleIsSubset.
-  for (const uint32_t shard : shards) {
-    for (const uint32_t row : matches.SelectRows(input.shard_rows[shard])) sampled_rows.insert(row);
-  }
-  LOCKSTEP_ASSIGN_OR_RETURN(internal::StepInput description,
-                            DescribeInput(store, options, input, metric, sampled_rows));
-  AddTagFields(options.version.tag_fields, plan.builder.samples);
+  LOCKSTEP_RETURN_IF_ERROR(CheckStepProbes(options, manifest));
+  LOCKSTEP_RETURN_IF_ERROR(CheckWorkerInput(store, plan, input, trust_space));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const internal::StepInput description,
+      DescribeInput(store, options, input, metric, SampleInputRows(input, kInputSampleRowCount)));
+  plan.builder.log_position = options.version.log_position.value_or(plan.builder.log_position);
+  DeclareTagFields(options.version.tag_fields, {}, plan.builder.manifest, plan.builder.samples);
   const std::vector fields(plan.builder.samples.tag_fields().begin(),
                            plan.builder.samples.tag_fields().end());
   // A part of the catalog may lack the tags of a field, so AddParts checks those.
   if (input.ids.size() >= plan.total_row_count)
     LOCKSTEP_RETURN_IF_ERROR(CheckTagFieldSpelling(input, fields));
-  if (HasTagOutsideFields(input, fields)) description.add_tag_fields(std::string(kOtherTagsField));
   LOCKSTEP_RETURN_IF_ERROR(
       BuildShards(store, input, shards, options.memory_limit_bytes, plan.builder));
   // The parts of an abandoned attempt are never published, but would replace those of the next.
@@ -546,8 +498,7 @@ absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
 }
 
 absl::StatusOr<manifest::StoredManifest> PublishSplitBuild(store::Store& store,
-                                                           const BuildOptions& options,
-                                                           bool trust_space) {
+                                                           const BuildOptions& options) {
   const std::string& name = options.version.name;
   absl::StatusOr<LoadedPlan> plan = LoadPlan(store, name);
   if (absl::IsNotFound(plan.status())) {
@@ -556,7 +507,9 @@ absl::StatusOr<manifest::StoredManifest> PublishSplitBuild(store::Store& store,
       return manifest::PublishManifest(store, published->manifest);
   }
   LOCKSTEP_RETURN_IF_ERROR(plan.status());
-  LOCKSTEP_RETURN_IF_ERROR(AddParts(store, name, trust_space, *plan));
+  if (!options.version.probe_files.empty())
+    LOCKSTEP_RETURN_IF_ERROR(CheckStepProbes(options, plan->builder.manifest));
+  LOCKSTEP_RETURN_IF_ERROR(AddParts(store, options.version, *plan));
   if (plan->builder.quantizer != nullptr) {
     LOCKSTEP_ASSIGN_OR_RETURN(
         const index::Calibration calibration,

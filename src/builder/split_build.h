@@ -27,18 +27,17 @@ absl::StatusOr<internal::Manifest> ReadSplitBuildManifest(store::Store& store,
                                                           const std::string& name);
 
 // Builds the shards of `shard_list` (see ParseShardList) from an input that has all of their rows;
-// other rows are ignored. Of `options.version`, only the name and the tag fields are used. Fails if
-// the input lacks a file that PrepareSplitBuild had, or is in another space. Without `trust_space`,
-// a part of the catalog must also share items with the input of that step.
+// other rows are ignored. The shards get the log position of this step, or else that of
+// PrepareSplitBuild. Fails if the input lacks a file that PrepareSplitBuild had, or is in another
+// space. Without probes or `trust_space`, a part of the catalog must share an id with the ids that
+// that step sampled.
 absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
                               const std::vector<std::string>& shard_list, bool trust_space = false);
 
 // Checks that every shard was built from the current plan and from the same kind of input, that the
-// rows add up, and that no id is in two shards. Without `trust_space`, the shards must also have
-// every vector of a sample without ids. Then calibrates and publishes.
+// rows add up, and that no id is in two shards. Then calibrates and publishes.
 absl::StatusOr<manifest::StoredManifest> PublishSplitBuild(store::Store& store,
-                                                           const BuildOptions& options,
-                                                           bool trust_space = false);
+                                                           const BuildOptions& options);
 
 // Returns the blobs that the object `key` below kBuildPrefix refers to.
 absl::StatusOr<std::vector<internal::BlobReference>> ListSplitBuildBlobs(store::Store& store,

@@ -5,11 +5,9 @@
 #include <algorithm>
 #include <optional>
 
-#include "builder/hashed_sample.h"
 #include "builder/input/vector_file.h"
 #include "common/parallel.h"
 #include "index/kernels/score.h"
-#include "manifest/cell_shards.h"
 #include "manifest/id_hash.h"
 #include "manifest/stored_shard.h"
 
@@ -54,30 +52,9 @@ absl::Status LoadShards(store::Store& store, const ManifestBuilder& builder,
   return RunInParallel(shards.size(), [&](size_t i) -> absl::Status {
     manifest::StoredShard& stored =
         loaded.stored_shards[i].emplace(store, manifest.segments(shards[i]));
-    LOCKSTEP_ASSIGN_OR_RETURN(const manifest::ShardLayer base_layer, stored.LoadLayer(0));
-    loaded.segments[i] = base_layer.segment;
+    LOCKSTEP_ASSIGN_OR_RETURN(loaded.segments[i], stored.LoadSegment());
     return absl::OkStatus();
   });
-}
-
-absl::Status SampleRows(store::Store& store, const ManifestBuilder& builder,
-                        std::span<const uint32_t> new_shards, std::span<const uint32_t> kept_shards,
-                        uint64_t max_bytes, CalibrationSegments& loaded) {
-  spdlog::info("calibrating on a sample of all shards");
-  const auto append_sample = [&](std::span<const uint32_t> shards) -> absl::Status {
-    if (shards.empty()) return absl::OkStatus();
-    const uint64_t size_bytes =
-        max_bytes * shards.size() / (new_shards.size() + kept_shards.size());
-    LOCKSTEP_ASSIGN_OR_RETURN(auto samples, EncodeHashedSample(store, builder, shards, size_bytes,
-                                                               loaded.samples.size()));
-    for (EncodedSegment& sample : samples) {
-      loaded.segments.push_back(loaded.samples.emplace_back(std::move(sample)).segment.get());
-    }
-    return absl::OkStatus();
-  };
-  LOCKSTEP_RETURN_IF_ERROR(append_sample(new_shards));
-  loaded.item_segment_count = loaded.segments.size();
-  return append_sample(kept_shards);
 }
 
 }  // namespace
@@ -145,8 +122,8 @@ absl::StatusOr<CalibrationSegments> LoadCalibrationSegments(store::Store& store,
       std::min(kMaxCalibrationBytes,
                std::max(memory_limit_bytes / 2, kMinCalibrationShardCount * largest_shard_bytes));
   CalibrationSegments loaded;
-  LOCKSTEP_RETURN_IF_ERROR((manifest::HasCellShards(manifest) ? SampleRows : LoadShards)(
-      store, builder, filled_shards, kept_shards, max_bytes, loaded));
+  LOCKSTEP_RETURN_IF_ERROR(
+      LoadShards(store, builder, filled_shards, kept_shards, max_bytes, loaded));
   uint64_t row_count = 0;
   uint64_t searched_row_count = 0;
   for (const internal::SegmentReference& segment : manifest.segments())

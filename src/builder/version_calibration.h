@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "builder/manifest_builder.h"
-#include "builder/segment_writer.h"
 #include "common/status.h"
 #include "index/ivf/calibration/calibration.h"
 #include "manifest/stored_shard.h"
@@ -27,7 +26,7 @@ absl::StatusOr<std::vector<float>> ReadSampleQueries(const std::string& path, si
 // ones, whose expected answers the unchanged shards keep.
 absl::Status ReplaceSampleQueries(const std::string& path, ManifestBuilder& builder);
 
-// A sample of the rows of a version's base segments.
+// A sample of the rows of a version's segments.
 struct CalibrationSegments {
   // The first `item_segment_count` have the rows of the new shards.
   std::vector<const index::Segment*> segments;
@@ -35,11 +34,10 @@ struct CalibrationSegments {
   double row_fraction = 1;
   // The owners of `segments`.
   std::vector<std::optional<manifest::StoredShard>> stored_shards;
-  std::vector<EncodedSegment> samples;
 };
 
 // Loads the ascending `new_shards`, or evenly spaced ones of them, and then others, as far as half
-// of `memory_limit_bytes` allows. With cell sharding, it samples the rows of all shards.
+// of `memory_limit_bytes` allows.
 absl::StatusOr<CalibrationSegments> LoadCalibrationSegments(store::Store& store,
                                                             const ManifestBuilder& builder,
                                                             std::span<const uint32_t> new_shards,

@@ -8,12 +8,11 @@
 #include "builder/rebuild.h"
 #include "builder/shard_list.h"
 #include "builder/split_build.h"
-#include "builder/upsert/upsert.h"
 #include "cli/command.h"
 #include "cli/input_flags.h"
+#include "cli/removed_flags.h"
 #include "common/text.h"
 #include "common/units.h"
-#include "manifest/cell_shards.h"
 #include "manifest/column_schema.h"
 #include "store/store_lock.h"
 
@@ -28,15 +27,12 @@ struct BuildFlags {
   std::optional<uint32_t> shard_count;
   std::optional<std::string> metric;
   std::optional<std::string> index_type;
-  std::optional<std::string> sharding;
   std::optional<std::string> vector_type;
   std::optional<double> target_recall;
 
   std::optional<std::string> base_name;
   std::vector<std::string> refresh_shards;
   bool trust_space = false;
-  bool is_upsert = false;
-  builder::UpsertOptions upsert;
 
   std::string step;
   std::optional<uint64_t> total_row_count;
@@ -49,7 +45,6 @@ absl::Status PrintPublished(const absl::StatusOr<manifest::StoredManifest>& publ
   uint64_t size_bytes = 0;
   for (const auto& segment : manifest.segments()) {
     size_bytes += segment.blob().size_bytes();
-    for (const auto& delta : segment.changes().deltas()) size_bytes += delta.blob().size_bytes();
   }
   fmt::print(
       "published version \"{}\" in space \"{}\": {} items of dimension {}, {} shards, "
@@ -62,15 +57,7 @@ absl::Status PrintPublished(const absl::StatusOr<manifest::StoredManifest>& publ
   if (!manifest.fallback_reason().empty()) {
     fmt::print("exact in place of ivf: {}\n", manifest.fallback_reason());
   }
-  if (manifest.has_upsert()) {
-    const internal::UpsertSummary& upsert = manifest.upsert();
-    fmt::print("upsert of \"{}\": {} added, {} replaced, {} deleted; merged {} shards; wrote {}\n",
-               manifest.base_name(), upsert.added_count(), upsert.replaced_count(),
-               upsert.deleted_count(), upsert.merged_shards_size(),
-               FormatSize(upsert.written_bytes()));
-  } else if (manifest.refreshes_by_hash() && manifest::IsRefresh(manifest)) {
-    fmt::print("recall was not measured: the refresh keeps the calibration of its base\n");
-  } else if (manifest.has_recall()) {
+  if (manifest.has_recall()) {
     const internal::MeasuredRecall& recall = manifest.recall();
     fmt::print(
         "recall at k={} on {} held-out queries: mean {:.3f}, first percentile {:.3f}, "
@@ -95,9 +82,6 @@ absl::Status CheckInheritedFlags(const BuildFlags& flags, const internal::Manife
   LOCKSTEP_RETURN_IF_ERROR(
       check_flag("--shards", flags.shard_count, static_cast<uint32_t>(manifest.segments_size())));
   LOCKSTEP_RETURN_IF_ERROR(check_flag("--metric", flags.metric, manifest.metric()));
-  LOCKSTEP_RETURN_IF_ERROR(
-      check_flag("--sharding", flags.sharding,
-                 std::string(manifest::HasCellShards(manifest) ? "cells" : "hash")));
   // A version that uses float16 only where that is lossless has the values of float32.
   LOCKSTEP_RETURN_IF_ERROR(
       check_flag("--vector-type", flags.vector_type,
@@ -111,11 +95,6 @@ absl::Status CheckInheritedFlags(const BuildFlags& flags, const internal::Manife
   return check_flag("--recall", flags.target_recall, manifest.recall().target());
 }
 
-void WarnOfUnusedQueries(const BuildFlags& flags, std::string_view source) {
-  if (flags.options.version.queries_file.empty()) return;
-  spdlog::warn("--queries is not used: the version keeps the sample queries of {}", source);
-}
-
 absl::Status ContinueSplitBuild(store::Store& store, const BuildFlags& flags) {
   const builder::VersionOptions& version = flags.options.version;
   LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest prepared,
@@ -126,10 +105,16 @@ absl::Status ContinueSplitBuild(store::Store& store, const BuildFlags& flags) {
                     prepared.space()));
   }
   LOCKSTEP_RETURN_IF_ERROR(CheckInheritedFlags(flags, prepared, "the build was prepared with"));
-  WarnOfUnusedQueries(flags, "--step prepare");
+  for (const std::string& field : version.derived_tag_fields) {
+    if (std::ranges::count(prepared.derived_tag_fields(), field) > 0) continue;
+    return absl::InvalidArgumentError(
+        fmt::format("the build was prepared without --derived-tag-field {}", field));
+  }
+  if (!version.queries_file.empty())
+    spdlog::warn("--queries is not used: the version keeps the sample queries of --step prepare");
   if (flags.step == "shards")
     return builder::BuildSplitShards(store, flags.options, flags.only_shards, flags.trust_space);
-  return PrintPublished(builder::PublishSplitBuild(store, flags.options, flags.trust_space));
+  return PrintPublished(builder::PublishSplitBuild(store, flags.options));
 }
 
 // A job that takes --base from the active version, and is retried after its rollout, names its own
@@ -142,16 +127,11 @@ absl::StatusOr<manifest::StoredManifest> ReadBase(store::Store& store, const Bui
   return manifest::ReadManifest(store, base.manifest.base_name());
 }
 
-absl::Status BuildOnBase(store::Store& store, BuildFlags& flags) {
+absl::Status BuildOnBase(store::Store& store, const BuildFlags& flags) {
   LOCKSTEP_ASSIGN_OR_RETURN(const manifest::StoredManifest base, ReadBase(store, flags));
   const uint32_t shard_count = base.manifest.segments_size();
   LOCKSTEP_RETURN_IF_ERROR(
-      CheckInheritedFlags(flags, base.manifest, "a refresh or an upsert keeps its base's value,"));
-  if (flags.is_upsert) {
-    WarnOfUnusedQueries(flags, "its base");
-    flags.upsert.trust_space = flags.trust_space;
-    return PrintPublished(builder::BuildUpsert(store, flags.options, base, flags.upsert));
-  }
+      CheckInheritedFlags(flags, base.manifest, "a refresh keeps its base's value,"));
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint32_t> shards,
                             builder::ParseShardList(flags.refresh_shards, shard_count));
   return PrintPublished(
@@ -166,9 +146,9 @@ absl::Status CompleteVersionOptions(BuildFlags& flags) {
     LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateName("space", version.space));
   }
   for (std::string& field : version.tag_fields) field = NormalizeText(field);
+  for (std::string& field : version.derived_tag_fields) field = NormalizeText(field);
   version.shard_count = flags.shard_count.value_or(version.shard_count);
   version.target_recall = flags.target_recall.value_or(version.target_recall);
-  if (flags.sharding == "cells") version.sharding = builder::Sharding::kCells;
   if (!(version.target_recall > 0 && version.target_recall <= 1)) {
     return absl::InvalidArgumentError(
         fmt::format("--recall is {}, expected above 0 and at most 1", version.target_recall));
@@ -210,23 +190,6 @@ absl::Status RunRebuild(const BuildFlags& flags) {
   return PrintPublished(builder::RebuildVersion(*store, flags.options, source));
 }
 
-void CheckUpsertFlags(const CLI::App& command) {
-  const auto has_any = [&](std::initializer_list<const char*> names) {
-    return std::ranges::any_of(names, [&](const char* name) { return command.count(name) > 0; });
-  };
-  const bool has_ids = has_any({"--ids", "--string-ids"});
-  const bool has_fields = has_any({"--vectors", "--tags", "--attribute"});
-  if (has_ids && !has_fields) throw CLI::RequiresError("--ids", "--vectors, --tags or --attribute");
-  if (!has_ids && (has_fields || has_any({"--shard-assignment"})))
-    throw CLI::RequiredError("--ids");
-  // The base's space may have changed since the vectors were computed.
-  if (has_any({"--vectors"}) && !has_any({"--space"})) {
-    throw CLI::RequiresError("--upsert with --vectors", "--space, the space of those vectors");
-  }
-  if (!has_ids && !has_any({"--delete-ids"}))
-    throw CLI::RequiresError("--upsert", "--ids or --delete-ids");
-}
-
 // CLI11 turns the exceptions into usage errors.
 void CheckFlagCombination(const CLI::App& command, const BuildFlags& flags) {
   const auto require_flag = [&](bool required, const std::string& name) {
@@ -238,22 +201,16 @@ void CheckFlagCombination(const CLI::App& command, const BuildFlags& flags) {
     }
   };
   const bool creates_version = flags.step.empty() || flags.step == "prepare";
-  if (flags.is_upsert) {
-    CheckUpsertFlags(command);
-  } else if (flags.base_name) {
+  if (flags.base_name) {
     if (command.count("--refresh-shards") == 0)
-      throw CLI::RequiresError("--base", "--refresh-shards or --upsert");
+      throw CLI::RequiresError("--base", "--refresh-shards");
     if (flags.options.files.ids.empty()) throw CLI::RequiresError("--base", "--ids");
   }
-  require_flag(creates_version && !flags.is_upsert, "--space");
-  require_flag(flags.step != "publish" && !flags.is_upsert, "--vectors");
+  require_flag(creates_version, "--space");
+  require_flag(flags.step != "publish", "--vectors");
   require_flag(flags.step == "shards", "--only-shards");
   limit_to_step("--only-shards", "shards");
   limit_to_step("--total-items", "prepare");
-  if (creates_version && !flags.base_name && flags.sharding == "cells" &&
-      flags.index_type != "ivf") {
-    throw CLI::RequiresError("--sharding cells", "--index ivf");
-  }
   if (creates_version && !flags.base_name && flags.index_type == "ivf" &&
       command.count("--queries") == 0) {
     throw CLI::RequiresError("--index ivf", "--queries");
@@ -266,11 +223,11 @@ void AddSchemaFlags(CLI::App& command, BuildFlags& flags) {
       ->check([](const std::string& name) { return name.empty() ? "the name is empty" : ""; });
   command.add_option("--shards", flags.shard_count, "Number of shards (default: 48)")
       ->check(CLI::Range(1U, manifest::kMaxShardCount));
-  command
-      .add_option(
-          "--sharding", flags.sharding,
-          "By the hash of the id, or by ivf cells, so that a query skips shards (default: hash)")
-      ->check(CLI::IsMember({"hash", "cells"}));
+  command.add_option("--sharding")->group("")->check([](const std::string& value) {
+    return value == "hash" ? ""
+                           : "shards of cells were removed; omit the flag for hashed shards. "
+                             "`lockstep migrate` converts stored versions";
+  });
   command.add_option("--metric", flags.metric, "Score function (default: dot)")
       ->check(CLI::IsMember({"dot", "cosine", "l2"}));
   command.add_option("--index", flags.index_type, "Index type (default: exact)")
@@ -288,39 +245,49 @@ void AddSchemaFlags(CLI::App& command, BuildFlags& flags) {
 }
 
 void AddRefreshFlags(CLI::App& command, BuildFlags& flags) {
-  CLI::Option* const base = command.add_option("--base", flags.base_name,
-                                               "Version that a refresh or an upsert starts from");
-  CLI::Option* const refresh_shards =
-      command
-          .add_option("--refresh-shards", flags.refresh_shards,
-                      "Shards whose complete new content is the input, such as 0,1,2 or 0-5")
-          ->delimiter(',')
-          ->needs(base);
+  CLI::Option* const base =
+      command.add_option("--base", flags.base_name, "Version that a refresh starts from");
+  command
+      .add_option("--refresh-shards", flags.refresh_shards,
+                  "Shards whose complete new content is the input, such as 0,1,2 or 0-5")
+      ->delimiter(',')
+      ->needs(base);
   base->excludes("--step");
-  CLI::Option* const upsert =
-      command
-          .add_flag("--upsert", flags.is_upsert,
-                    "Add or replace the rows of the input, and keep all other rows of --base")
-          ->needs(base)
-          ->excludes(refresh_shards);
-  command.get_option("--delete-ids")->needs(upsert);
-  command
-      .add_option("--max-merged-shards", flags.upsert.max_merged_shard_count,
-                  "The most shards that an upsert merges (default: in proportion to the change)")
-      ->needs(upsert);
-  command
-      .add_option(
-          "--tag-field", flags.options.version.tag_fields,
-          "--tags has the tags NAME=VALUE of this name, or with * those of no such name; an "
-          "upsert keeps the tags of the other names")
-      ->allow_extra_args(false)
-      ->needs("--tags");
   command.add_flag("--require-index", flags.options.requires_index,
                    "Fail instead of building an exact index in place of --index ivf");
-  command.add_flag(
-      "--trust-space", flags.trust_space,
-      "Accept a refresh that has under 9 ids in common with its base, an upsert that "
-      "appears to be in another space, or a split build without the items of --step prepare");
+  command.add_flag("--trust-space", flags.trust_space,
+                   "Without probes: accept a refresh that has under 9 ids in common with its base, "
+                   "or a part of a split build without the ids of --step prepare");
+}
+
+void AddExportFlags(CLI::App& command, builder::VersionOptions& version) {
+  command.add_option("--log-position", version.log_position,
+                     "What `lockstep log-position` printed before the export began; later writes "
+                     "apply to the version");
+  AddClusterNameFlag(command, version.cluster_name);
+  command
+      .add_option("--probes", version.probe_files,
+                  "The encoder's vectors for the space's probe inputs; repeat it for each worker")
+      ->allow_extra_args(false);
+  command
+      .add_option("--tag-field", version.tag_fields,
+                  "Declares that --tags has tags NAME=VALUE of this name")
+      ->allow_extra_args(false)
+      ->needs("--tags");
+  command
+      .add_option("--derived-tag-field", version.derived_tag_fields,
+                  "A model computes the tags NAME=VALUE of this name, so the content gate does not "
+                  "compare them")
+      ->allow_extra_args(false)
+      ->check([](const std::string& name) {
+        const bool is_valid = !name.empty() && name.find_first_of("=*") == std::string::npos;
+        return is_valid ? "" : "expected the NAME of tags NAME=VALUE";
+      });
+}
+
+void AddRemovedUpsertFlags(CLI::App& command) {
+  for (const char* const name : {"--upsert", "--delete-ids", "--max-merged-shards"})
+    AddRemovedFlag(command, name, "change and delete items with `lockstep write`");
 }
 
 void AddSplitBuildFlags(CLI::App& command, BuildFlags& flags) {
@@ -349,7 +316,9 @@ void AddOutputFlags(CLI::App& command, BuildFlags& flags) {
 CommandRunner ConfigureBuild(CLI::App& command) {
   const auto flags = std::make_shared<BuildFlags>();
   AddOutputFlags(command, *flags);
-  AddInputFlags(command, flags->options.files, flags->upsert.delete_ids_file);
+  AddInputFlags(command, flags->options.files);
+  AddRemovedUpsertFlags(command);
+  AddExportFlags(command, flags->options.version);
   AddSchemaFlags(command, *flags);
   AddSplitBuildFlags(command, *flags);
   AddRefreshFlags(command, *flags);
@@ -366,9 +335,9 @@ CommandRunner ConfigureRebuild(CLI::App& command) {
   return [flags] { return RunRebuild(*flags); };
 }
 
-const Command kRebuildCommand("rebuild",
-                              "Publish the items of a stored version again, in the current format",
-                              ConfigureRebuild);
+const Command kRebuildCommand(
+    "rebuild", "Publish the items of a stored version again, with a newly trained index",
+    ConfigureRebuild);
 const Command kBuildCommand("build", "Build a version from vector files and publish it to a store",
                             ConfigureBuild);
 

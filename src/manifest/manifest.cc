@@ -1,9 +1,11 @@
 #include "manifest/manifest.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "common/digest.h"
 #include "manifest/column_schema.h"
+#include "manifest/probes.h"
 #include "net/json.h"
 
 namespace lockstep::manifest {
@@ -40,7 +42,8 @@ std::vector<NamedBlob> ListNamedBlobs(const internal::SegmentReference& segment)
       blobs.push_back({prefix + "id_checks", &layer.id_checks(), &layer.blob()});
   };
   add_layer("", segment);
-  if (segment.has_evidence()) blobs.push_back({"evidence", &segment.evidence(), &segment.blob()});
+  if (segment.has_id_overrides())
+    blobs.push_back({"id_overrides", &segment.id_overrides(), &segment.id_overrides()});
   for (int index = 0; index < segment.changes().deltas_size(); ++index) {
     add_layer(fmt::format("changes.deltas[{}].", index), segment.changes().deltas(index));
   }
@@ -65,6 +68,8 @@ absl::Status ValidateManifest(const internal::Manifest& manifest) {
   if (const auto duplicate = std::ranges::adjacent_find(digests); duplicate != digests.end()) {
     return absl::InvalidArgumentError(fmt::format("two shards have segment {}", *duplicate));
   }
+  if (!manifest.probes().empty())
+    LOCKSTEP_RETURN_IF_ERROR(ValidateProbes(GetProbeValues(manifest), manifest.dimension()));
   LOCKSTEP_RETURN_IF_ERROR(ValidateBlob("samples", manifest.samples()));
   if (const auto& history = manifest.upsert_history(); history.has_sample()) {
     LOCKSTEP_RETURN_IF_ERROR(ValidateBlob("upsert_history.sample", history.sample()));
@@ -99,9 +104,7 @@ std::string GetVersionKey(std::string_view name) {
 }
 
 std::string SerializeManifest(const internal::Manifest& manifest) {
-  internal::Manifest marked = manifest;
-  marked.set_format_version(std::max(manifest.format_version(), kMinWrittenFormatVersion));
-  return FormatJson(marked, JsonLayout::kIndented);
+  return FormatJson(manifest, JsonLayout::kIndented);
 }
 
 absl::StatusOr<internal::Manifest> ParseManifest(std::string_view bytes) {
@@ -113,8 +116,10 @@ absl::StatusOr<internal::Manifest> ParseManifest(std::string_view bytes) {
 }
 
 absl::Status ValidateManifestHeader(const internal::Manifest& manifest) {
-  LOCKSTEP_RETURN_IF_ERROR(
-      ValidateRange("format_version", manifest.format_version(), kMaxFormatVersion));
+  if (manifest.format_version() != kFormatVersion) {
+    return absl::InvalidArgumentError(fmt::format("format_version is {}, expected {}",
+                                                  manifest.format_version(), kFormatVersion));
+  }
   LOCKSTEP_RETURN_IF_ERROR(ValidateName("version", manifest.name()));
   LOCKSTEP_RETURN_IF_ERROR(ValidateColumnSchema(manifest.columns()));
   LOCKSTEP_RETURN_IF_ERROR(ValidateName("space", manifest.space()));
@@ -140,11 +145,20 @@ uint64_t GetRowCount(const internal::Manifest& manifest) {
   return row_count;
 }
 
+uint64_t GetExportPosition(const internal::Manifest& manifest) {
+  uint64_t position = std::numeric_limits<uint64_t>::max();
+  for (const internal::SegmentReference& segment : manifest.segments())
+    position = std::min({position, segment.log_position(), segment.absent_log_position()});
+  return position;
+}
+
 std::vector<uint32_t> ListUnsharedShards(const internal::Manifest& manifest,
                                          const internal::Manifest& other) {
   const auto join_digests = [](const internal::SegmentReference& segment) {
     std::string digests;
-    for (const NamedBlob& named : ListNamedBlobs(segment)) digests += named.blob->digest();
+    for (const NamedBlob& named : ListNamedBlobs(segment)) {
+      if (named.blob != &segment.id_overrides()) digests += named.blob->digest();
+    }
     return digests;
   };
   std::set<std::string> other_shards;
@@ -233,8 +247,7 @@ absl::StatusOr<StoredManifest> PublishManifest(store::Store& store,
   const std::string bytes = SerializeManifest(manifest);
   if (bytes.size() > kMaxManifestBytes) {
     return absl::ResourceExhaustedError(fmt::format(
-        "the manifest of version \"{}\" would have {} bytes, and the limit is {}; build a full "
-        "version, which has no deltas, or use fewer shards",
+        "the manifest of version \"{}\" would have {} bytes, and the limit is {}; use fewer shards",
         manifest.name(), bytes.size(), kMaxManifestBytes));
   }
   const std::string key = GetVersionKey(manifest.name());

@@ -30,7 +30,6 @@ struct StoredManifest {
 
 std::string GetVersionKey(std::string_view name);
 
-// Raises format_version to kMinWrittenFormatVersion.
 std::string SerializeManifest(const internal::Manifest& manifest);
 // Validates every field. Fails with DATA_LOSS.
 absl::StatusOr<internal::Manifest> ParseManifest(std::string_view bytes);
@@ -46,6 +45,8 @@ inline bool IsRefresh(const internal::Manifest& manifest) {
 // Both count the rows that a search can return.
 uint64_t GetLiveRowCount(const internal::SegmentReference& segment);
 uint64_t GetRowCount(const internal::Manifest& manifest);
+// Returns the lowest export position of the shards. The version needs the change log after it.
+uint64_t GetExportPosition(const internal::Manifest& manifest);
 // Returns the shards of `manifest` whose base segment and deltas `other` does not have.
 std::vector<uint32_t> ListUnsharedShards(const internal::Manifest& manifest,
                                          const internal::Manifest& other);

@@ -1,6 +1,5 @@
 #include "manifest/rebuild_source.h"
 
-#include <algorithm>
 #include <optional>
 
 namespace lockstep::manifest {
@@ -13,27 +12,6 @@ absl::StatusOr<std::optional<internal::RebuildSource>> ReadRebuildSource(
   LOCKSTEP_ASSIGN_OR_RETURN(const internal::SampleSet samples, ReadSamples(store, manifest));
   if (!samples.has_rebuild_source()) return std::nullopt;
   return samples.rebuild_source();
-}
-
-// Follows the upserts from `version_blob` back to `source` or a rebuild of it, and returns the
-// upsert count of that version. Fails with NOT_FOUND if they lead to another one.
-absl::StatusOr<uint64_t> CountSourceUpserts(store::Store& store,
-                                            const internal::BlobReference& version_blob,
-                                            const internal::RebuildSource& source) {
-  StoredManifest version{.blob = version_blob};
-  LOCKSTEP_ASSIGN_OR_RETURN(version.manifest, ReadManifestBlob(store, version_blob));
-  while (version.manifest.has_upsert() && version.blob.digest() != source.manifest_digest()) {
-    const std::string base_digest = version.manifest.base_manifest_digest();
-    if (base_digest == source.manifest_digest())
-      return std::max<uint64_t>(version.manifest.upsert_history().upsert_count(), 1) - 1;
-    LOCKSTEP_ASSIGN_OR_RETURN(version, ReadManifest(store, version.manifest.base_name()));
-    // Garbage collection frees a name for another version.
-    if (version.blob.digest() != base_digest) return absl::NotFoundError("the base was deleted");
-  }
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto resolved, ResolveRebuildSource(store, version));
-  if (resolved.manifest_digest() != source.manifest_digest())
-    return absl::NotFoundError("the source is no base");
-  return version.manifest.upsert_history().upsert_count();
 }
 
 }  // namespace
@@ -57,13 +35,20 @@ absl::StatusOr<uint64_t> CheckRebuildSource(store::Store& store,
                                             const internal::Manifest& candidate,
                                             const std::string& active_name,
                                             const internal::BlobReference& active_blob) {
+  LOCKSTEP_RETURN_IF_ERROR(CheckRebuildOfActive(store, candidate, active_name, active_blob));
+  return 0;
+}
+
+absl::Status CheckRebuildOfActive(store::Store& store, const internal::Manifest& candidate,
+                                  const std::string& active_name,
+                                  const internal::BlobReference& active_blob) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto source, ReadRebuildSource(store, candidate));
-  if (!source.has_value()) return 0;
-  const absl::StatusOr<uint64_t> upsert_count = CountSourceUpserts(store, active_blob, *source);
-  if (upsert_count.ok()) return *upsert_count;
-  // A deleted or corrupt manifest between the two versions may be that of a refresh.
-  if (!absl::IsNotFound(upsert_count.status()) && !absl::IsDataLoss(upsert_count.status()))
-    LOCKSTEP_RETURN_IF_ERROR(upsert_count.status());
+  if (!source.has_value() || source->manifest_digest() == active_blob.digest())
+    return absl::OkStatus();
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest active, ReadManifestBlob(store, active_blob));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto active_source, ReadRebuildSource(store, active));
+  if (active_source.has_value() && active_source->manifest_digest() == source->manifest_digest())
+    return absl::OkStatus();
   return absl::FailedPreconditionError(
       fmt::format("version {0} is a rebuild of {1}, which is not the active version ({2}); run "
                   "`rebuild --from {2}`, or use --force to serve the items of {1}",

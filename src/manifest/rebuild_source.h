@@ -15,9 +15,11 @@ absl::StatusOr<internal::RebuildSource> ResolveRebuildSource(store::Store& store
 // Returns whether `rebuild` wrote `version`.
 absl::StatusOr<bool> IsRebuild(store::Store& store, const internal::Manifest& version);
 
-// Fails with FAILED_PRECONDITION if `candidate` is a rebuild, unless the active version has the
-// items of its source or derives from them by upserts alone, which CheckIncludesUpserts covers.
-// Returns the UpsertHistory.upsert_count of that source, and 0 for another candidate.
+// Fails with FAILED_PRECONDITION if `candidate` is a rebuild, unless the active version is its
+// source or another rebuild of that.
+absl::Status CheckRebuildOfActive(store::Store& store, const internal::Manifest& candidate,
+                                  const std::string& active_name,
+                                  const internal::BlobReference& active_blob);
 absl::StatusOr<uint64_t> CheckRebuildSource(store::Store& store,
                                             const internal::Manifest& candidate,
                                             const std::string& active_name,

@@ -43,6 +43,15 @@ class StoredShard {
   absl::StatusOr<std::vector<LayerRows>> FindLiveRows(std::vector<uint64_t> ids,
                                                       bool needs_vectors = true);
 
+  absl::StatusOr<const index::Segment*> LoadSegment() {
+    LOCKSTEP_ASSIGN_OR_RETURN(const ShardLayer layer, LoadLayer(0));
+    return layer.segment;
+  }
+  absl::StatusOr<const index::Segment*> LoadMetadata() { return LoadMetadata(0); }
+  absl::StatusOr<LayerRows> FindRows(std::vector<uint64_t> ids, bool needs_vectors = true) {
+    return TakeLayerRows(0, ids, needs_vectors);
+  }
+
  private:
   struct Layer {
     PageBuffer buffer;

@@ -1,10 +1,7 @@
-#include "builder/upsert/outlier_ids.h"
-
-#include <spdlog/spdlog.h>
+#include "builder/outlier_ids.h"
 
 #include <algorithm>
 #include <bit>
-#include <map>
 #include <string_view>
 
 #include "builder/shard_list.h"
@@ -18,9 +15,6 @@
 namespace lockstep::builder {
 namespace {
 
-// A shard's newest deltas are read up to this many rows, plus this fraction of its base segment.
-constexpr double kMinRecentRowCount = 64;
-constexpr double kRecentRowFraction = 0.001;
 // A refresh replaces a vector if it changes a larger fraction of VectorSketch::order_bits (0.5 for
 // unrelated vectors), or the squared norm by a larger factor.
 constexpr double kMaxChangedBitFraction = 0.2;
@@ -30,54 +24,6 @@ constexpr float kMaxSquaredNormRatio = 2;
 constexpr double kMinCalibratedRowFraction = 0.05;
 // More measured outliers than this fraction of the catalog are worth reading a sample of it.
 constexpr double kMaxUnconfirmedRowFraction = 0.001;
-
-// A row of a delta that is not in the outlier cell.
-struct InlierLocation {
-  uint64_t id;
-  size_t shard;
-  // The lowest ShardMerge::merged_delta_count that rewrites the row.
-  size_t merged_delta_count;
-};
-
-struct DeltaRows {
-  std::vector<uint64_t> ids;
-  std::vector<float> values;
-  std::vector<InlierLocation> inliers;
-};
-
-absl::StatusOr<DeltaRows> ReadRecentRows(store::Store& store, const ManifestBuilder& builder) {
-  const internal::Manifest& manifest = builder.manifest;
-  const index::Quantizer& quantizer = *builder.quantizer;
-  std::vector<DeltaRows> shard_rows(manifest.segments_size());
-  LOCKSTEP_RETURN_IF_ERROR(RunInParallel(shard_rows.size(), [&](size_t shard) -> absl::Status {
-    DeltaRows& rows = shard_rows[shard];
-    manifest::StoredShard stored(store, manifest.segments(shard));
-    const auto max_row_count = static_cast<uint64_t>(
-        kMinRecentRowCount + kRecentRowFraction * static_cast<double>(stored.GetRowCount(0)));
-    for (size_t layer = stored.GetLayerCount() - 1;
-         layer > 0 && rows.ids.size() + stored.GetRowCount(layer) <= max_row_count; --layer) {
-      if (stored.GetRowCount(layer) == 0) continue;
-      LOCKSTEP_ASSIGN_OR_RETURN(const manifest::ShardLayer delta, stored.LoadLayer(layer));
-      std::ranges::copy(delta.segment->GetIds(), std::back_inserter(rows.ids));
-      LOCKSTEP_RETURN_IF_ERROR(quantizer.CheckSegment(*delta.segment));
-      const std::vector<uint32_t> cells = index::ListKnownCells(*delta.segment, &quantizer);
-      for (size_t row = 0; row < cells.size(); ++row) {
-        std::ranges::copy(delta.segment->GetVector(row), std::back_inserter(rows.values));
-        if (cells[row] == quantizer.GetModel().GetOutlierCell()) continue;
-        rows.inliers.push_back(
-            {delta.segment->GetIds()[row], shard, stored.GetLayerCount() - layer});
-      }
-    }
-    return absl::OkStatus();
-  }));
-  DeltaRows all_rows;
-  for (const DeltaRows& rows : shard_rows) {
-    std::ranges::copy(rows.ids, std::back_inserter(all_rows.ids));
-    std::ranges::copy(rows.values, std::back_inserter(all_rows.values));
-    std::ranges::copy(rows.inliers, std::back_inserter(all_rows.inliers));
-  }
-  return all_rows;
-}
 
 // The model's k-th scores can be too low, and ordinary rows below the true ones then count as
 // missed hits. A result that would slow every search is therefore replaced by one with measured
@@ -103,39 +49,31 @@ absl::StatusOr<std::vector<uint32_t>> DetectOutlierRows(store::Store& store,
   return std::move(outliers.rows);
 }
 
-// Checks the ascending `input_rows` of `input` and `delta_rows` as one set of rows.
-absl::StatusOr<std::vector<uint64_t>> DetectOutlierIds(
-    store::Store& store, const ManifestBuilder& builder, uint64_t memory_limit_bytes,
-    const BuildInput& input, std::span<const uint32_t> input_rows, const DeltaRows& delta_rows) {
+// Checks the ascending `input_rows` of `input` as one set of rows.
+absl::StatusOr<std::vector<uint64_t>> DetectOutlierIds(store::Store& store,
+                                                       const ManifestBuilder& builder,
+                                                       uint64_t memory_limit_bytes,
+                                                       const BuildInput& input,
+                                                       std::span<const uint32_t> input_rows) {
   const index::Schema& schema = builder.quantizer->GetSchema();
   const auto read_vectors =
       [&](std::span<const uint32_t> rows) -> absl::StatusOr<std::vector<float>> {
-    std::vector<uint32_t> file_rows;
-    for (const uint32_t row : rows) {
-      if (row < input_rows.size()) file_rows.push_back(input_rows[row]);
-    }
-    LOCKSTEP_ASSIGN_OR_RETURN(auto values, ReadVectors(input, schema.metric, file_rows));
-    const index::MatrixView delta_vectors = {delta_rows.values, schema.dimension};
-    for (const uint32_t row : rows.subspan(file_rows.size()))
-      std::ranges::copy(delta_vectors.GetRow(row - input_rows.size()), std::back_inserter(values));
-    return values;
+    std::vector<uint32_t> file_rows(rows.size());
+    std::ranges::transform(rows, file_rows.begin(), [&](uint32_t row) { return input_rows[row]; });
+    return ReadVectors(input, schema.metric, file_rows);
   };
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      const std::vector<uint32_t> outlier_rows,
-      DetectOutlierRows(store, builder, memory_limit_bytes,
-                        {.quantizer = builder.quantizer.get(),
-                         .calibration = builder.manifest.calibration(),
-                         .target_recall = builder.manifest.recall().target(),
-                         .sample_queries = builder.GetQueries(),
-                         .row_count = input_rows.size() + delta_rows.ids.size(),
-                         .read_vectors = read_vectors}));
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint32_t> outlier_rows,
+                            DetectOutlierRows(store, builder, memory_limit_bytes,
+                                              {.quantizer = builder.quantizer.get(),
+                                               .calibration = builder.manifest.calibration(),
+                                               .target_recall = builder.manifest.recall().target(),
+                                               .sample_queries = builder.GetQueries(),
+                                               .row_count = input_rows.size(),
+                                               .read_vectors = read_vectors}));
   std::vector<uint64_t> ids(outlier_rows.size());
-  std::ranges::transform(outlier_rows, ids.begin(), [&](uint32_t row) {
-    return row < input_rows.size() ? input.ids[input_rows[row]]
-                                   : delta_rows.ids[row - input_rows.size()];
-  });
+  std::ranges::transform(outlier_rows, ids.begin(),
+                         [&](uint32_t row) { return input.ids[input_rows[row]]; });
   std::ranges::sort(ids);
-  ids.erase(std::ranges::unique(ids).begin(), ids.end());
   return ids;
 }
 
@@ -191,75 +129,42 @@ bool IsVectorReplaced(const index::Schema& schema, const VectorSketch& old_sketc
 
 struct ShardComparison {
   // The ascending input rows whose ids the stored shard has.
-  std::map<size_t, std::vector<uint32_t>> rows_by_layer;
+  std::vector<uint32_t> common_rows;
   // The input rows whose vectors differ from the stored ones, and those that differ much.
   std::vector<uint32_t> changed_rows;
   std::vector<uint32_t> replaced_rows;
   std::vector<uint64_t> stored_outlier_ids;
 };
 
-// Requires `comparison.rows_by_layer`, and sets its other members.
+// Requires `comparison.common_rows`, and sets its other members.
 absl::Status CompareStoredShard(store::Store& store, const ManifestBuilder& builder,
                                 std::span<const VectorSketch> sketches, const BuildInput& input,
                                 uint32_t shard, ShardComparison& comparison) {
   manifest::StoredShard stored(store, builder.manifest.segments(shard));
-  for (size_t layer = 0; layer < stored.GetLayerCount(); ++layer) {
-    const absl::StatusOr<manifest::ShardLayer> loaded = stored.LoadLayer(layer);
-    // A refresh can replace a shard whose blob is lost or damaged.
-    if (absl::IsNotFound(loaded.status()) || absl::IsDataLoss(loaded.status())) continue;
-    LOCKSTEP_RETURN_IF_ERROR(loaded.status());
-    if (loaded->segment == nullptr) continue;
-    const auto cells = index::ListKnownCells(*loaded->segment, builder.quantizer.get());
-    for (size_t row = 0; row < cells.size(); ++row) {
-      if (cells[row] == builder.quantizer->GetModel().GetOutlierCell())
-        comparison.stored_outlier_ids.push_back(loaded->segment->GetIds()[row]);
-    }
-    for (const uint32_t row : comparison.rows_by_layer[layer]) {
-      const std::optional<size_t> stored_row = loaded->segment->FindRow(input.ids[row]);
-      if (!stored_row) continue;
-      const VectorSketch old_sketch = SketchVector(loaded->segment->GetVector(*stored_row));
-      const bool is_replaced =
-          IsVectorReplaced(loaded->segment->GetSchema(), old_sketch, sketches[row]);
-      if (is_replaced) comparison.replaced_rows.push_back(row);
-      if (is_replaced || old_sketch.hash != sketches[row].hash)
-        comparison.changed_rows.push_back(row);
-    }
+  const absl::StatusOr<const index::Segment*> loaded = stored.LoadSegment();
+  // A refresh can replace a shard whose blob is lost or damaged.
+  if (absl::IsNotFound(loaded.status()) || absl::IsDataLoss(loaded.status()))
+    return absl::OkStatus();
+  LOCKSTEP_RETURN_IF_ERROR(loaded.status());
+  const index::Segment& segment = **loaded;
+  const auto cells = index::ListKnownCells(segment, builder.quantizer.get());
+  for (size_t row = 0; row < cells.size(); ++row) {
+    if (cells[row] == builder.quantizer->GetModel().GetOutlierCell())
+      comparison.stored_outlier_ids.push_back(segment.GetIds()[row]);
+  }
+  for (const uint32_t row : comparison.common_rows) {
+    const std::optional<size_t> stored_row = segment.FindRow(input.ids[row]);
+    if (!stored_row) continue;
+    const VectorSketch old_sketch = SketchVector(segment.GetVector(*stored_row));
+    const bool is_replaced = IsVectorReplaced(segment.GetSchema(), old_sketch, sketches[row]);
+    if (is_replaced) comparison.replaced_rows.push_back(row);
+    if (is_replaced || old_sketch.hash != sketches[row].hash)
+      comparison.changed_rows.push_back(row);
   }
   return absl::OkStatus();
 }
 
 }  // namespace
-
-absl::Status SelectOutlierIds(store::Store& store, const ManifestBuilder& builder,
-                              uint64_t memory_limit_bytes, ChangeSet& changes) {
-  const BuildInput& input = changes.input;
-  if (builder.quantizer == nullptr || !builder.quantizer->HasCells() || input.vectors == nullptr)
-    return absl::OkStatus();
-  std::vector<uint32_t> input_rows;
-  for (const auto& rows : input.shard_rows) std::ranges::copy(rows, std::back_inserter(input_rows));
-  if (input_rows.empty()) return absl::OkStatus();
-  std::ranges::sort(input_rows);
-  std::vector<uint64_t>& ids = changes.outlier_ids;
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      ids, DetectOutlierIds(store, builder, memory_limit_bytes, input, input_rows, {}));
-  LOCKSTEP_ASSIGN_OR_RETURN(const DeltaRows recent_rows, ReadRecentRows(store, builder));
-  if (recent_rows.ids.size() >= input_rows.size()) {
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        const std::vector<uint64_t> joint_ids,
-        DetectOutlierIds(store, builder, memory_limit_bytes, input, input_rows, recent_rows));
-    ids = manifest::UniteIds(ids, joint_ids);
-    for (const InlierLocation& inlier : recent_rows.inliers) {
-      ShardMerge& merge = changes.updates[inlier.shard].merge;
-      if (!merge.merges_base && std::ranges::binary_search(joint_ids, inlier.id))
-        merge.merged_delta_count = std::max(merge.merged_delta_count, inlier.merged_delta_count);
-    }
-  }
-  if (!ids.empty()) {
-    spdlog::info("the quantizer does not describe {} changed rows, so every search scans them",
-                 ids.size());
-  }
-  return absl::OkStatus();
-}
 
 absl::StatusOr<std::vector<uint64_t>> FindRefreshOutlierIds(
     store::Store& store, const ManifestBuilder& builder, const BuildInput& input,
@@ -271,14 +176,14 @@ absl::StatusOr<std::vector<uint64_t>> FindRefreshOutlierIds(
   std::vector<ShardComparison> comparisons(builder.manifest.segments_size());
   for (uint32_t row = 0; row < base_locations.size(); ++row) {
     if (const auto& location = base_locations[row]) {
-      comparisons[location->shard].rows_by_layer[location->layer].push_back(row);
+      comparisons[location->shard].common_rows.push_back(row);
     } else {
       new_rows.push_back(row);
     }
   }
   if (!new_rows.empty()) {
     LOCKSTEP_ASSIGN_OR_RETURN(
-        ids, DetectOutlierIds(store, builder, memory_limit_bytes, input, new_rows, {}));
+        ids, DetectOutlierIds(store, builder, memory_limit_bytes, input, new_rows));
   }
   if (new_rows.size() == input.ids.size()) return ids;
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<VectorSketch> sketches, SketchInput(input));
@@ -307,9 +212,8 @@ absl::StatusOr<std::vector<uint64_t>> FindRefreshOutlierIds(
   for (std::vector<uint32_t>* rows : {&changed_rows, &replaced_rows}) {
     if (rows->empty() || is_calibrated(*rows)) continue;
     std::ranges::sort(*rows);
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        const auto outlier_ids,
-        DetectOutlierIds(store, builder, memory_limit_bytes, input, *rows, {}));
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto outlier_ids,
+                              DetectOutlierIds(store, builder, memory_limit_bytes, input, *rows));
     std::ranges::copy(outlier_ids, std::back_inserter(ids));
   }
   std::ranges::sort(ids);

@@ -1,3 +1,5 @@
+// Finds the rows of a refresh that an `ivf` search would miss unless they are in the outlier cell.
+
 #pragma once
 
 #include <cstdint>
@@ -5,17 +7,11 @@
 #include <vector>
 
 #include "builder/manifest_builder.h"
-#include "builder/upsert/change_set.h"
 #include "common/status.h"
+#include "manifest/id_list.h"
 #include "store/store.h"
 
 namespace lockstep::builder {
-
-// Sets `changes.outlier_ids` to the ids that an `ivf` search would miss unless they are in the
-// outlier cell. Small upserts add up, so the rows of the newest small deltas are checked along with
-// the input. Extends the merges of `changes` to the deltas whose rows must move to that cell.
-absl::Status SelectOutlierIds(store::Store& store, const ManifestBuilder& builder,
-                              uint64_t memory_limit_bytes, ChangeSet& changes);
 
 // For a refresh of `shards`: returns the ascending ids that the base has in the outlier cell of
 // those shards, and the new or changed rows of `input` that need it.

@@ -1,4 +1,4 @@
-#include "builder/upsert/string_id_resolver.h"
+#include "builder/string_id_resolver.h"
 
 #include <oneapi/tbb/parallel_for.h>
 #include <oneapi/tbb/parallel_sort.h>
@@ -61,8 +61,7 @@ absl::StatusOr<ResolvedIds> ResolveStringIds(store::Store& store, const internal
   tbb::parallel_sort(inputs);
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<StoredId> stored, FindBaseIds(store, base, inputs));
 
-  ResolvedIds resolved = {.ids = std::vector<uint64_t>(inputs.size()),
-                          .checks = std::vector<uint64_t>(inputs.size())};
+  ResolvedIds resolved = {.ids = std::vector<uint64_t>(inputs.size())};
   resolved.base_locations.reserve(stored.size());
   auto next_stored = stored.begin();
   // The ids of the current hash that are taken, by the base or by earlier inputs.
@@ -75,7 +74,6 @@ absl::StatusOr<ResolvedIds> ResolveStringIds(store::Store& store, const internal
       taken.push_back(*next_stored);
       resolved.base_locations[next_stored->id] = next_stored->location;
     }
-    resolved.checks[inputs[index].position] = check;
     uint64_t& id = resolved.ids[inputs[index].position];
     if (const auto same = std::ranges::find(taken, check, &StoredId::check); same != taken.end()) {
       id = same->id;

@@ -1,4 +1,4 @@
-// Finds the items that the string ids of an upsert name, although different strings can have one
+// Finds the items that the string ids of a refresh name, although different strings can have one
 // hash. It reads no segment: each has a blob with a second hash of its strings.
 
 #pragma once
@@ -25,9 +25,7 @@ struct ResolvedIds {
   // By string. Equal strings have equal ids, and a string that is not in the base has an id that no
   // other string of the base or of the input has.
   std::vector<uint64_t> ids;
-  // By string: index::StringIdDigest::check.
-  std::vector<uint64_t> checks;
-  // Includes those of `ids` that are live in the base.
+  // Includes those of `ids` that are in the base.
   absl::flat_hash_map<uint64_t, std::optional<manifest::RowLocation>> base_locations;
 };
 
