@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "index/filter/bitmap.h"
 #include "index/filter/passing_rows.h"
 #include "index/rescorer.h"
 
@@ -41,8 +42,17 @@ SearchResult ScoreLowestIds(const SearchQuery& query, InstructionSet instruction
   std::vector<uint64_t> bitmap;
   uint64_t row_count = 0;
   for (const Segment* segment : query.segments) {
-    const bool has_bitmap = CanRejectRows(*segment, query.filter);
+    const bool has_bitmap = CanRejectRows(*segment, query.filter) || !segment->HasIndex();
     if (has_bitmap && FindPassingRows(*segment, query.filter, bitmap) == 0) continue;
+    const auto score_row = [&](uint32_t row) {
+      const RowReference reference = {segment, row};
+      rescorer.RescoreRows({&reference, 1});
+      ++row_count;
+    };
+    if (!segment->HasIndex()) {
+      VisitBits(bitmap, score_row);
+      continue;
+    }
     // The rows ascend by unsigned id, so the negative ids come last.
     const std::span<const uint32_t> rows = segment->GetRowsById();
     const size_t first_index =
@@ -53,9 +63,7 @@ SearchResult ScoreLowestIds(const SearchQuery& query, InstructionSet instruction
       const uint32_t row = rows[(first_index + offset) % rows.size()];
       if (has_bitmap && !HasBit(bitmap, row)) continue;
       if (!rescorer.CanChangeResult({.id = segment->GetIds()[row], .score = 0})) break;
-      const RowReference reference = {segment, row};
-      rescorer.RescoreRows({&reference, 1});
-      ++row_count;
+      score_row(row);
     }
   }
   SearchResult result = rescorer.FinishQuery();

@@ -118,9 +118,7 @@ void Rescorer::AddScoredRows(std::span<const RowReference> rows, SortKey min_key
 
 bool Rescorer::AddToGroup(const RowReference& row, const Hit& hit) {
   if (rejected_count_ > kMaxGroupRejectionsPerHit * required_count_) return true;
-  const AttributeIndex* const attribute =
-      FindAttribute(row.segment->GetAttributes(), query_->group_attribute);
-  const std::string_view value = attribute != nullptr ? attribute->GetValue(row.row) : "";
+  const std::string_view value = row.segment->FindColumn(query_->group_attribute).GetValue(row.row);
   if (value.empty()) return true;
   auto& heap = groups_[value];
   heap.push_back(hit);

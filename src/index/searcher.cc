@@ -1,5 +1,6 @@
 #include "index/searcher.h"
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <optional>
@@ -21,6 +22,11 @@ absl::Status ValidateQuery(const SearchQuery& query, const Schema& schema,
   const bool needs_quantizer = schema.type == IndexType::kIvf && !query.is_brute_force;
   if (needs_quantizer) LOCKSTEP_RETURN_IF_ERROR(CheckQuantizer(quantizer, schema));
   for (const Segment* segment : query.segments) {
+    // The written rows of an `ivf` version may be searched exactly.
+    if (segment->GetChanges() != nullptr &&
+        segment->GetSchema() == Schema{schema.metric, IndexType::kExact, schema.dimension}) {
+      continue;
+    }
     if (segment->GetSchema() != schema) {
       return absl::InvalidArgumentError(fmt::format(
           "the segment of shard {} differs from the batch in metric, index type or dimension",
@@ -67,6 +73,25 @@ absl::Status MakeScanLimitError(const SearchQuery& query) {
       fmt::format("the search would scan more than {} rows", query.max_scanned_row_count));
 }
 
+// Returns what the exact search of `segments` adds to SearchResult::GetCost.
+uint64_t EstimateExactCost(std::span<const Segment* const> segments) {
+  uint64_t cost = 0;
+  for (const Segment* segment : segments) {
+    cost += segment->GetRowCount() * (segment->HasIndex() ? 1 : SearchResult::kRefiningCost);
+  }
+  return cost;
+}
+
+// `other` is the result of `query` for other segments.
+void MergeResults(const SearchQuery& query, const SearchResult& other, SearchResult& result) {
+  std::vector<Hit> hits(result.hits.size() + other.hits.size());
+  std::ranges::merge(result.hits, other.hits, hits.begin(), query.rank_order);
+  result.truncated |= other.truncated || hits.size() > query.limit;
+  hits.resize(std::min<size_t>(hits.size(), query.limit));
+  result.hits = std::move(hits);
+  result.scanned_row_count += other.scanned_row_count;
+}
+
 }  // namespace
 
 Searcher::Searcher(InstructionSet instruction_set)
@@ -81,6 +106,8 @@ std::vector<absl::StatusOr<SearchResult>> Searcher::Search(std::span<const Searc
   std::vector<absl::StatusOr<SearchResult>> results(queries.size(), SearchResult());
   std::vector<SearchQuery> exact_queries;
   std::vector<size_t> result_indexes;
+  // For an `ivf` query with written rows, its segments with lists and then the others.
+  std::vector<std::vector<const Segment*>> ordered_segments;
   const Schema* schema = nullptr;
   for (size_t i = 0; i < queries.size(); ++i) {
     if (queries[i].segments.empty()) continue;
@@ -91,20 +118,46 @@ std::vector<absl::StatusOr<SearchResult>> Searcher::Search(std::span<const Searc
       results[i] = ScoreAllRows(queries[i], instruction_set_);
     } else if (ScoresAllRowsZero(schema->metric, queries[i].vector)) {
       results[i] = ScoreLowestIds(queries[i], instruction_set_);
-    } else if (schema->type == IndexType::kIvf) {
+    } else if (std::ranges::all_of(queries[i].segments, &Segment::HasLists)) {
       results[i] = SearchIvf(queries[i], *quantizer);
     } else {
+      SearchQuery query = queries[i];
+      if (schema->type == IndexType::kIvf) {
+        results[i] = SearchLists(query, *quantizer, ordered_segments.emplace_back());
+        if (!results[i].ok()) continue;
+      }
       // The exact search's lower bounds count the items of every group.
-      exact_queries.emplace_back(queries[i]).max_group_count = 0;
+      query.max_group_count = 0;
+      exact_queries.push_back(std::move(query));
       result_indexes.push_back(i);
     }
   }
   if (exact_queries.empty()) return results;
   auto exact_results = exact_searcher_->Search(exact_queries, *schema);
   for (size_t i = 0; i < result_indexes.size(); ++i) {
-    results[result_indexes[i]] = std::move(exact_results[i]);
+    absl::StatusOr<SearchResult>& result = results[result_indexes[i]];
+    if (schema->type == IndexType::kIvf && exact_results[i].ok()) {
+      MergeResults(exact_queries[i], *exact_results[i], *result);
+    } else {
+      result = std::move(exact_results[i]);
+    }
   }
   return results;
+}
+
+absl::StatusOr<SearchResult> Searcher::SearchLists(SearchQuery& query, const Quantizer& quantizer,
+                                                   std::vector<const Segment*>& segments) {
+  segments.assign(query.segments.begin(), query.segments.end());
+  const std::span<const Segment* const> exact_segments =
+      std::ranges::stable_partition(segments, &Segment::HasLists);
+  const uint64_t exact_cost = EstimateExactCost(exact_segments);
+  if (exact_cost > query.max_scanned_row_count) return MakeScanLimitError(query);
+  query.max_scanned_row_count -= exact_cost;
+  query.segments = std::span(segments).first(segments.size() - exact_segments.size());
+  LOCKSTEP_ASSIGN_OR_RETURN(SearchResult result, SearchIvf(query, quantizer));
+  query.segments = exact_segments;
+  if (result.truncated && !result.hits.empty()) query.minimum_score = result.hits.back().score;
+  return result;
 }
 
 absl::StatusOr<SearchResult> Searcher::SearchIvf(const SearchQuery& query,

@@ -32,6 +32,10 @@ class Searcher {
                                                    const Quantizer* quantizer);
 
  private:
+  // Searches those segments of `query` that have lists, and makes it the query for the others.
+  // `segments` holds the array that it then refers to.
+  absl::StatusOr<SearchResult> SearchLists(SearchQuery& query, const Quantizer& quantizer,
+                                           std::vector<const Segment*>& segments);
   absl::StatusOr<SearchResult> SearchIvf(const SearchQuery& query, const Quantizer& quantizer);
 
   InstructionSet instruction_set_;

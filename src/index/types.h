@@ -121,7 +121,7 @@ struct SearchQuery {
   // Two ascending lists of ids to omit: the request's, and the cluster's blocklist.
   std::span<const uint64_t> exclude_ids;
   std::span<const uint64_t> blocked_ids;
-  // Optional: the same ids as blocked_ids. A long list is much slower to search.
+  // If not null, it replaces blocked_ids. A long list is much slower to search.
   const IdSet* blocked_id_set = nullptr;
   // Optional, for segments with string ids: returns whether to omit an item.
   std::function<bool(std::string_view)> is_blocked_string_id;

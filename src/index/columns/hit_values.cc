@@ -77,18 +77,16 @@ std::optional<std::string> EncodeHitValues(std::span<const Segment* const> segme
     for (const HitRow& row : rows) segments[row.segment]->GetStringIds().PrefetchOffset(row.row);
     fill_field([&](HitRow row) { return segments[row.segment]->GetStringIds().GetValue(row.row); });
   }
-  std::vector<const AttributeIndex*> indexes(segments.size());
+  std::vector<AttributeColumn> columns(segments.size());
   for (const std::string_view name : attributes) {
     for (size_t segment = 0; segment < segments.size(); ++segment) {
-      indexes[segment] = FindAttribute(segments[segment]->GetAttributes(), name);
+      columns[segment] = segments[segment]->FindColumn(name);
     }
     for (const HitRow& row : rows) {
-      if (indexes[row.segment] != nullptr)
-        __builtin_prefetch(&indexes[row.segment]->GetCodes()[row.row]);
+      if (const AttributeIndex* const stored = columns[row.segment].stored)
+        __builtin_prefetch(&stored->GetCodes()[row.row]);
     }
-    fill_field([&](HitRow row) {
-      return indexes[row.segment] == nullptr ? "" : indexes[row.segment]->GetValue(row.row);
-    });
+    fill_field([&](HitRow row) { return columns[row.segment].GetValue(row.row); });
     if (size_bytes > max_bytes) break;
   }
   if (size_bytes > max_bytes) return std::nullopt;

@@ -1,7 +1,5 @@
 #include "index/columns/segment_columns.h"
 
-#include <algorithm>
-
 namespace lockstep::index {
 
 absl::Status EncodeColumns(const Columns& columns, std::span<const uint32_t> input_rows,
@@ -36,9 +34,9 @@ Columns SelectColumns(const Segment& segment, std::span<const uint32_t> rows) {
 std::optional<size_t> FindStringId(const Segment& segment, std::string_view string_id,
                                    uint64_t hash) {
   if (!segment.GetStringIds().IsPresent()) return std::nullopt;
-  const auto get_hash = [&](uint32_t row) { return GetStringHash(segment.GetIds()[row]); };
-  for (const uint32_t row : std::ranges::equal_range(segment.GetRowsById(), hash, {}, get_hash)) {
-    if (!segment.IsDeleted(row) && segment.GetStringIds().GetValue(row) == string_id) return row;
+  for (uint64_t offset = 0; offset < (IsHashedId(hash) ? kMaxCollisionCount : 1); ++offset) {
+    const std::optional<size_t> row = segment.FindRow(hash + offset);
+    if (row.has_value() && segment.GetStringIds().GetValue(*row) == string_id) return row;
   }
   return std::nullopt;
 }

@@ -50,6 +50,9 @@ absl::Status EncodeStringIds(const ValueList& string_ids, std::span<const uint32
 class StringIdList {
  public:
   static absl::StatusOr<StringIdList> Open(const SegmentFile& file);
+  StringIdList() = default;
+  StringIdList(std::span<const uint32_t> offsets, std::span<const char> bytes)
+      : offsets_(offsets), bytes_(bytes) {}
 
   // False for a segment with integer ids, which allows no other call.
   bool IsPresent() const { return !offsets_.empty(); }

@@ -6,6 +6,8 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "common/metrics.h"
+#include "index/exact/exact_index.h"
+#include "index/filter/bitmap.h"
 #include "index/filter/passing_rows.h"
 
 namespace lockstep::index {
@@ -18,21 +20,23 @@ constexpr size_t kMaxBatchHitCount = kMaxBatchSize * kMaxRetainedLimit;
 // Rescoring one row costs about as much as scanning this many rows in a batch.
 constexpr size_t kRescoreCostInRows = 64;
 
-struct SegmentQueries {
+struct SegmentQuery {
   const Segment* segment;
-  std::vector<size_t> query_indexes;
+  size_t query_index;
 };
 
-// A query that lists a segment twice gets it once.
-std::vector<SegmentQueries> GroupQueriesBySegment(std::span<const SearchQuery> queries) {
-  std::vector<SegmentQueries> groups;
-  absl::flat_hash_map<const Segment*, size_t> group_indexes;
+// The segments of a group have the same rows, and may differ in their changes. A query that lists a
+// segment twice gets it once.
+std::vector<std::vector<SegmentQuery>> GroupQueriesBySegment(std::span<const SearchQuery> queries) {
+  std::vector<std::vector<SegmentQuery>> groups;
+  absl::flat_hash_map<const void*, size_t> group_indexes;
   for (size_t i = 0; i < queries.size(); ++i) {
     for (const Segment* segment : queries[i].segments) {
-      const auto [entry, is_new] = group_indexes.try_emplace(segment, groups.size());
-      if (is_new) groups.push_back({.segment = segment});
-      std::vector<size_t>& query_indexes = groups[entry->second].query_indexes;
-      if (query_indexes.empty() || query_indexes.back() != i) query_indexes.push_back(i);
+      const auto [entry, is_new] =
+          group_indexes.try_emplace(segment->GetIds().data(), groups.size());
+      if (is_new) groups.emplace_back();
+      std::vector<SegmentQuery>& group = groups[entry->second];
+      if (group.empty() || group.back().query_index != i) group.push_back({segment, i});
     }
   }
   return groups;
@@ -129,11 +133,12 @@ void ExactSearcher::SearchBatch(std::span<const SearchQuery> queries, Metric met
     states_[i].candidates.StartQuery(queries[i], metric, instruction_set_);
     states_[i].scanned_row_count = 0;
   }
-  for (const auto& [segment, query_indexes] : GroupQueriesBySegment(queries)) {
+  for (const std::vector<SegmentQuery>& group : GroupQueriesBySegment(queries)) {
     scan_queries_.clear();
-    for (const size_t i : query_indexes)
+    for (const auto& [segment, i] : group) {
       SearchOrQueueScan(*segment, extent, queries[i], states_[i]);
-    scanner_.ScanSegment(*segment, extent, scan_queries_);
+    }
+    if (!scan_queries_.empty()) scanner_.ScanSegment(*group.front().segment, extent, scan_queries_);
   }
   for (size_t i = 0; i < queries.size(); ++i) {
     SearchResult result = states_[i].candidates.FinishQuery();
@@ -145,17 +150,21 @@ void ExactSearcher::SearchBatch(std::span<const SearchQuery> queries, Metric met
 
 void ExactSearcher::SearchOrQueueScan(const Segment& segment, ScanExtent extent,
                                       const SearchQuery& query, QueryState& state) {
+  // A sample may omit a segment, which only lowers the estimate.
+  if (extent == ScanExtent::kSample &&
+      (!segment.HasIndex() || segment.GetExactIndex().GetTileCount() < kSampleStride)) {
+    return;
+  }
   size_t passing_count = segment.GetRowCount();
   state.passing_rows.clear();
-  if (CanRejectRows(segment, query.filter)) {
+  if (CanRejectRows(segment, query.filter) || !segment.HasIndex()) {
     passing_count = FindPassingRows(segment, query.filter, state.passing_rows);
   }
   if (passing_count == 0) return;
-  // A sample may omit a segment, which only lowers the estimate.
-  if (passing_count * kRescoreCostInRows < segment.GetRowCount()) {
+  if (passing_count * kRescoreCostInRows < segment.GetRowCount() || !segment.HasIndex()) {
     if (extent == ScanExtent::kAllRows) RescorePassingRows(segment, state);
   } else {
-    scan_queries_.push_back({query.vector, state.passing_rows, &state.candidates});
+    scan_queries_.push_back({&segment, query.vector, state.passing_rows, &state.candidates});
     state.scanned_row_count += segment.GetRowCount();
   }
 }

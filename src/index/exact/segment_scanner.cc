@@ -73,7 +73,7 @@ void SegmentScanner::AddCandidates(const Segment& segment, size_t tile, const Ti
     const size_t row = std::countr_zero(row_mask);
     const double product = bounds.scale * match.products[row];
     // Rounding is monotonic and the score is a float32, so the rounded bounds still hold.
-    query.candidates->AddCandidate({.row = {&segment, static_cast<uint32_t>(first_row + row)},
+    query.candidates->AddCandidate({.row = {query.segment, static_cast<uint32_t>(first_row + row)},
                                     .lower_bound = static_cast<float>(bounds.lower + product),
                                     .upper_bound = static_cast<float>(bounds.upper + product)});
   }

@@ -13,6 +13,8 @@
 namespace lockstep::index {
 
 struct ScanQuery {
+  // The scanned segment, with the changes that this query sees.
+  const Segment* segment;
   std::span<const float> vector;
   // The rows that pass the query's filter, one word per tile. Empty without a filter.
   std::span<const uint64_t> passing_rows;

@@ -20,9 +20,23 @@ size_t FindFirstRow(std::span<const uint32_t> rows, size_t row, size_t start_ind
 
 }  // namespace
 
-void FilterMatcher::StartFilter(const FilterIndex& index, const TagFilter* filter) {
+void ListChangedColumns(const RowChanges& changes, const TagFilter& filter,
+                        std::vector<const ColumnChanges*>& columns) {
+  if (changes.tags.row_count > 0 && HasTagConditions(filter)) columns.push_back(&changes.tags);
+  const auto add_attribute = [&](std::string_view name) {
+    if (const ColumnChanges* const column = changes.FindAttribute(name)) columns.push_back(column);
+  };
+  for (const ValueRange& range : filter.ranges) add_attribute(range.attribute);
+  if (!filter.excluded_values.empty()) add_attribute(filter.excluded_attribute);
+}
+
+void FilterMatcher::StartFilter(const FilterIndex& index, const TagFilter* filter,
+                                const RowChanges* changes) {
   index_ = &index;
-  max_passing_count_ = attribute_matcher_.StartFilter(index.attributes, index.row_count, filter);
+  max_passing_count_ =
+      attribute_matcher_.StartFilter(index.attributes, index.row_count, filter, changes);
+  max_tagged_count_ = max_passing_count_ == 0 ? 0 : index.row_count;
+  changed_tags_ = nullptr;
   terms_.clear();
   clauses_.clear();
   merged_bitmaps_.clear();
@@ -31,10 +45,17 @@ void FilterMatcher::StartFilter(const FilterIndex& index, const TagFilter* filte
   AddClause(filter->any_of, false);
   for (const std::vector<std::string>& names : filter->any_of_groups) AddClause(names, false);
   AddClause(filter->none_of, true);
+  size_t changed_count = 0;
+  if (changes != nullptr && changes->tags.row_count > 0 && HasTagConditions(*filter)) {
+    changed_tags_ = &changes->tags;
+    changed_count = changes->tags.row_count;
+    changed_tag_matcher_.StartFilter(*filter);
+  }
+  max_passing_count_ = std::min(max_passing_count_, max_tagged_count_ + changed_count);
 }
 
 void FilterMatcher::AddClause(std::span<const std::string> names, bool is_negated) {
-  if (names.empty() || max_passing_count_ == 0) return;
+  if (names.empty() || max_tagged_count_ == 0) return;
   const size_t first_term = terms_.size();
   size_t next_tag = 0;
   size_t total_count = 0;
@@ -48,8 +69,8 @@ void FilterMatcher::AddClause(std::span<const std::string> names, bool is_negate
     if (const std::optional<size_t> tag = index_->tags.FindTag(name, next_tag)) add_term(*tag);
     for (const TagIndex::Alias& alias : index_->tags.FindAliases(name)) add_term(alias.tag);
   }
-  max_passing_count_ =
-      std::min(max_passing_count_, is_negated ? index_->row_count - max_count : total_count);
+  max_tagged_count_ =
+      std::min(max_tagged_count_, is_negated ? index_->row_count - max_count : total_count);
   if (terms_.size() - first_term > kMaxLazyTermCount) MergeTerms(first_term);
   clauses_.push_back({first_term, terms_.size(), is_negated});
 }
@@ -80,6 +101,23 @@ void FilterMatcher::FillMasks(size_t first_word, std::span<uint64_t> masks) {
   if (64 * (first_word + masks.size()) > index_->row_count) {
     masks.back() = (uint64_t{1} << (index_->row_count % 64)) - 1;
   }
+  if (changed_tags_ != nullptr) candidates_.assign(masks.begin(), masks.end());
+  ClearMasksByStoredTags(first_word, masks);
+  if (changed_tags_ != nullptr) {
+    changed_tags_->ReplaceMasks(
+        first_word, candidates_, masks, [&](const ValueBlock& block, uint64_t rows) {
+          return block.MatchValues(
+              rows, [&](std::string_view tags) { return changed_tag_matcher_.MatchTags(tags); });
+        });
+  }
+  attribute_matcher_.ClearMasks(first_word, masks);
+}
+
+void FilterMatcher::ClearMasksByStoredTags(size_t first_word, std::span<uint64_t> masks) {
+  if (max_tagged_count_ == 0) {
+    std::ranges::fill(masks, 0);
+    return;
+  }
   for (const Clause& clause : clauses_) {
     clause_masks_.assign(masks.size(), 0);
     for (size_t i = clause.first_term; i < clause.end_term; ++i) {
@@ -88,7 +126,6 @@ void FilterMatcher::FillMasks(size_t first_word, std::span<uint64_t> masks) {
     const uint64_t inversion = clause.is_negated ? ~uint64_t{0} : 0;
     for (size_t i = 0; i < masks.size(); ++i) masks[i] &= clause_masks_[i] ^ inversion;
   }
-  attribute_matcher_.ClearMasks(first_word, masks);
 }
 
 void FilterMatcher::FillBitmap(std::vector<uint64_t>& bitmap) {

@@ -6,25 +6,36 @@
 #include <vector>
 
 #include "index/columns/attribute_matcher.h"
+#include "index/filter/changed_tag_matcher.h"
 #include "index/filter/filter_index.h"
+#include "index/live/row_changes.h"
 #include "index/types.h"
 
 namespace lockstep::index {
 
+inline bool HasTagConditions(const TagFilter& filter) {
+  return !(filter.all_of.empty() && filter.any_of.empty() && filter.none_of.empty() &&
+           filter.any_of_groups.empty());
+}
+
 // Returns whether `filter`, which may be null, can reject a row.
 inline bool HasConditions(const TagFilter* filter) {
-  return filter != nullptr && !(filter->all_of.empty() && filter->any_of.empty() &&
-                                filter->none_of.empty() && filter->any_of_groups.empty() &&
-                                filter->ranges.empty() && filter->excluded_values.empty());
+  return filter != nullptr &&
+         (HasTagConditions(*filter) || !filter->ranges.empty() || !filter->excluded_values.empty());
 }
+
+// Appends the columns of `changes` that `filter` reads and that have a changed row.
+void ListChangedColumns(const RowChanges& changes, const TagFilter& filter,
+                        std::vector<const ColumnChanges*>& columns);
 
 // Evaluates a filter on ranges of rows, in time proportional to the range, so that a scan of a few
 // lists never evaluates a whole segment. Not thread-safe.
 class FilterMatcher {
  public:
-  // `index` outlives the following calls. `filter` may be null. Many tags are found faster if they
-  // are in ascending order.
-  void StartFilter(const FilterIndex& index, const TagFilter* filter);
+  // The arguments outlive the following calls. `filter` and `changes` may be null, and deleted rows
+  // may pass. Many tags are found faster if they are in ascending order.
+  void StartFilter(const FilterIndex& index, const TagFilter* filter,
+                   const RowChanges* changes = nullptr);
 
   size_t GetRowCount() const { return index_->row_count; }
   // No more rows than this pass.
@@ -55,9 +66,16 @@ class FilterMatcher {
   // Replaces the terms from `first_term` on with one bitmap of their union.
   void MergeTerms(size_t first_term);
   static void AddTermMasks(Term& term, size_t first_word, std::span<uint64_t> masks);
+  void ClearMasksByStoredTags(size_t first_word, std::span<uint64_t> masks);
 
   const FilterIndex* index_ = nullptr;
   size_t max_passing_count_ = 0;
+  // The same by the stored tags alone.
+  size_t max_tagged_count_ = 0;
+  // Null unless the filter reads a changed tag.
+  const ColumnChanges* changed_tags_ = nullptr;
+  ChangedTagMatcher changed_tag_matcher_;
+  std::vector<uint64_t> candidates_;
   std::vector<Term> terms_;
   std::vector<Clause> clauses_;
   std::vector<std::vector<uint64_t>> merged_bitmaps_;

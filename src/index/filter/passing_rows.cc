@@ -7,19 +7,21 @@
 namespace lockstep::index {
 
 bool CanRejectRows(const Segment& segment, const TagFilter* filter) {
-  return HasConditions(filter) || !segment.GetDeletedRows().empty();
+  return HasConditions(filter) || segment.GetLiveRowCount() < segment.GetRowCount();
 }
 
 size_t FindPassingRows(const Segment& segment, const TagFilter* filter,
                        std::vector<uint64_t>& bitmap) {
   FilterMatcher matcher;
-  matcher.StartFilter(segment.GetFilterIndex(), filter);
+  matcher.StartFilter(segment.GetFilterIndex(), filter, segment.GetChanges());
   matcher.FillBitmap(bitmap);
-  const std::span<const uint64_t> deleted_rows = segment.GetDeletedRows();
-  return CallVectorized(GetInstructionSet(), [&] {
-    for (size_t i = 0; i < deleted_rows.size(); ++i) bitmap[i] &= ~deleted_rows[i];
-    return CountBits(bitmap);
-  });
+  if (segment.GetLiveRowCount() < segment.GetRowCount()) {
+    const ColumnChanges& deleted_rows = segment.GetChanges()->deleted_rows;
+    for (size_t i = 0; i < bitmap.size(); ++i) {
+      if (bitmap[i] != 0) bitmap[i] &= ~deleted_rows.GetRowMask(i);
+    }
+  }
+  return CallVectorized(GetInstructionSet(), [&] { return CountBits(bitmap); });
 }
 
 }  // namespace lockstep::index

@@ -7,6 +7,16 @@
 
 namespace lockstep::index {
 
+// The field of the tags without a name.
+inline constexpr std::string_view kUnnamedTagField = "*";
+
+// Returns the NAME of a tag NAME=VALUE, and otherwise kUnnamedTagField.
+inline std::string_view GetTagField(std::string_view tag) {
+  const size_t separator = tag.find('=');
+  return separator == 0 || separator == std::string_view::npos ? kUnnamedTagField
+                                                               : tag.substr(0, separator);
+}
+
 // A change of one item, as it affects one version. The caller owns everything referenced.
 struct ItemChange {
   // kPut replaces the item by an empty one without a vector, and then applies the other fields.
@@ -38,8 +48,7 @@ struct ItemChange {
   // Applied in order. An attribute that the version lacks is ignored.
   std::vector<AttributeValue> attributes;
 
-  // Applied in this order, to all tags but those of derived fields. "*" is the field of the tags
-  // without a name.
+  // Applied in this order, to all tags but those of derived fields.
   bool clear_tags = false;
   std::vector<std::string_view> clear_tag_fields;
   std::vector<std::string_view> remove_tags;

@@ -55,11 +55,29 @@ absl::StatusOr<std::unique_ptr<Segment>> Segment::OpenRows(const SegmentFile& fi
   return segment;
 }
 
-std::unique_ptr<Segment> Segment::WithDeletedRows(std::span<const uint32_t> rows) const {
-  auto view = std::make_unique<Segment>(*this);
-  view->deleted_rows_.assign(rows.empty() ? 0 : GetWordCount(GetRowCount()), 0);
-  SetBits(rows, view->deleted_rows_);
+Segment Segment::ViewRows(SegmentProperties properties, std::span<const uint64_t> ids,
+                          std::span<const float> vectors, StringIdList string_ids,
+                          const RowChanges* changes) {
+  Segment segment;
+  segment.properties_ = properties;
+  segment.filter_index_.row_count = segment.properties_.row_count = ids.size();
+  segment.ids_ = ids;
+  segment.vectors_ = std::as_bytes(vectors);
+  segment.vector_size_bytes_ = properties.schema.dimension * sizeof(float);
+  segment.string_ids_ = string_ids;
+  segment.changes_ = changes;
+  return segment;
+}
+
+Segment Segment::WithChanges(const RowChanges* changes) const {
+  Segment view = *this;
+  view.changes_ = changes;
   return view;
+}
+
+AttributeColumn Segment::FindColumn(std::string_view attribute) const {
+  return {FindAttribute(GetAttributes(), attribute),
+          changes_ != nullptr ? changes_->FindAttribute(attribute) : nullptr};
 }
 
 std::vector<float> Segment::GetVector(size_t row) const {
@@ -78,6 +96,13 @@ void Segment::ReadVectors(size_t first_row, std::span<float> values) const {
 }
 
 std::optional<size_t> Segment::FindRow(uint64_t id) const {
+  if (rows_by_id_.empty()) {
+    // Only the last row with the id can be live.
+    for (size_t row = ids_.size(); row-- > 0;) {
+      if (ids_[row] == id) return IsDeleted(row) ? std::nullopt : std::optional(row);
+    }
+    return std::nullopt;
+  }
   const auto found =
       std::ranges::lower_bound(rows_by_id_, id, {}, [this](uint32_t row) { return ids_[row]; });
   if (found == rows_by_id_.end() || ids_[*found] != id || IsDeleted(*found)) return std::nullopt;

@@ -10,15 +10,27 @@
 
 #include "common/status.h"
 #include "index/columns/string_ids.h"
-#include "index/filter/bitmap.h"
 #include "index/filter/filter_index.h"
 #include "index/ivf/format/list_directory.h"
+#include "index/live/row_changes.h"
 #include "index/segment/segment_file.h"
 #include "index/types.h"
 
 namespace lockstep::index {
 
 class ExactIndex;
+
+// The values of one attribute in a segment. Either member may be null.
+struct AttributeColumn {
+  std::string_view GetValue(size_t row) const {
+    if (const auto value = changes != nullptr ? changes->FindValue(row) : std::nullopt)
+      return *value;
+    return stored != nullptr ? stored->GetValue(row) : std::string_view();
+  }
+
+  const AttributeIndex* stored = nullptr;
+  const ColumnChanges* changes = nullptr;
+};
 
 // An immutable view of a segment file: one shard's items and their index. Thread-safe.
 class Segment {
@@ -30,9 +42,15 @@ class Segment {
   // Opens all but the codes of `exact`, so the result cannot be searched.
   static absl::StatusOr<std::unique_ptr<Segment>> OpenRows(const SegmentFile& file);
 
-  // Returns a view of the same bytes in which `rows`, and no others, are deleted: no search returns
-  // them, and FindRow does not find them. The other accessors still include them.
-  std::unique_ptr<Segment> WithDeletedRows(std::span<const uint32_t> rows) const;
+  // Returns a segment without an index, stored tags or stored attributes, in which deleted rows may
+  // repeat an id. The arguments outlive it, and the row count is that of `ids`.
+  static Segment ViewRows(SegmentProperties properties, std::span<const uint64_t> ids,
+                          std::span<const float> vectors, StringIdList string_ids,
+                          const RowChanges* changes);
+
+  // Returns a view of the same bytes with `changes`, which outlives it. Searches, FindRow and
+  // FindColumn apply the changes. The other accessors return what is stored.
+  Segment WithChanges(const RowChanges* changes) const;
 
   const Schema& GetSchema() const { return properties_.schema; }
   uint32_t GetShard() const { return properties_.shard; }
@@ -57,16 +75,25 @@ class Segment {
     if (size_bytes % 64 != 0) __builtin_prefetch(bytes + size_bytes - 1, 0, 0);
   }
   std::optional<size_t> FindRow(uint64_t id) const;
-  // All rows, in ascending order of id.
+  // All rows, in ascending order of id. Empty for a segment of ViewRows.
   std::span<const uint32_t> GetRowsById() const { return rows_by_id_; }
   const FilterIndex& GetFilterIndex() const { return filter_index_; }
   const TagIndex& GetTags() const { return filter_index_.tags; }
   std::span<const AttributeIndex> GetAttributes() const { return filter_index_.attributes; }
   const StringIdList& GetStringIds() const { return string_ids_; }
-  // A bitmap; empty if no row is deleted.
-  std::span<const uint64_t> GetDeletedRows() const { return deleted_rows_; }
-  bool IsDeleted(size_t row) const { return !deleted_rows_.empty() && HasBit(deleted_rows_, row); }
+  AttributeColumn FindColumn(std::string_view attribute) const;
 
+  // Null for a segment as it was opened.
+  const RowChanges* GetChanges() const { return changes_; }
+  size_t GetLiveRowCount() const {
+    return GetRowCount() - (changes_ != nullptr ? changes_->deleted_rows.row_count : 0);
+  }
+  bool IsDeleted(size_t row) const {
+    return changes_ != nullptr &&
+           (changes_->deleted_rows.GetRowMask(row / 64) >> row % 64 & 1) != 0;
+  }
+
+  bool HasIndex() const { return exact_index_ != nullptr || HasLists(); }
   // Each needs the index type that it belongs to: `exact`, and `ivf`.
   const ExactIndex& GetExactIndex() const { return *exact_index_; }
   const ListDirectory& GetLists() const { return *lists_; }
@@ -86,7 +113,7 @@ class Segment {
   StringIdList string_ids_;
   std::shared_ptr<const ExactIndex> exact_index_;
   std::shared_ptr<const ListDirectory> lists_;
-  std::vector<uint64_t> deleted_rows_;
+  const RowChanges* changes_ = nullptr;
 };
 
 }  // namespace lockstep::index

@@ -144,8 +144,13 @@ std::optional<SearchResult> IvfSearch::ContinueQuery(uint64_t max_cost) {
   if (scores_all_rows_) {
     if (rows_.GetMaxPassingCount() * SearchResult::kRescoringCost > max_cost) return std::nullopt;
     for (RowSet::Table& table : rows_.GetTables()) {
-      if (table.matcher.GetMaxPassingCount() == 0) continue;
-      rows_.AppendRows(table, 0, table.matcher.GetRowCount(), queued_rows_);
+      if (table.has_changes) {
+        rows_.ListPassingRows(table, references_);
+        rescorer_.RescoreRows(references_);
+        work_.rescored_row_count += references_.size();
+      } else if (table.matcher.GetMaxPassingCount() > 0) {
+        rows_.AppendRows(table, 0, table.matcher.GetRowCount(), queued_rows_);
+      }
     }
     work_.scanned_row_count += queued_rows_.size();
     ScanQueuedRows();

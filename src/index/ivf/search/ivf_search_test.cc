@@ -10,6 +10,7 @@
 #include "index/ivf/format/ivf_model.h"
 #include "index/ivf/planning/search_parameters.h"
 #include "index/kernels/score.h"
+#include "index/live/live_shard.h"
 #include "index/searcher.h"
 #include "index/testing/test_ivf_version.h"
 
@@ -353,14 +354,15 @@ TEST_P(IvfSearchTest, GivesTheSameHitsInABatch) {
 TEST_P(IvfSearchTest, OmitsDeletedRowsOfMergedLists) {
   const TestIvfVersion& version = GetCatalog().version;
   const std::vector<Hit> best = SearchCatalog(GetCatalog(), {.vector = vector_, .limit = 40}).hits;
-  std::vector<std::unique_ptr<Segment>> views;
+  std::vector<std::shared_ptr<const ShardSnapshot>> snapshots;
   std::vector<const Segment*> segments;
   for (const Segment* segment : version.segments) {
-    std::vector<uint32_t> rows;
+    LiveShard shard({std::shared_ptr<void>(), segment}, {});
     for (const Hit& hit : best) {
-      if (const auto row = segment->FindRow(hit.id)) rows.push_back(*row);
+      ASSERT_TRUE(shard.ApplyChange({ItemChange::Operation::kDelete, hit.id}).ok());
     }
-    segments.push_back(views.emplace_back(segment->WithDeletedRows(rows)).get());
+    shard.Commit(1);
+    segments.push_back(snapshots.emplace_back(shard.GetSnapshot(1))->segments.front());
   }
   const PlanRequest request = {vector_, 30};
   const std::string plan = version.planner->PlanQueries({&request, 1}).front().bytes;

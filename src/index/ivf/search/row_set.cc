@@ -8,6 +8,7 @@
 #include "index/filter/bitmap.h"
 #include "index/filter/excluded_ids.h"
 #include "index/filter/id_set.h"
+#include "index/filter/passing_rows.h"
 
 namespace lockstep::index {
 namespace {
@@ -27,6 +28,7 @@ constexpr size_t kSampledWordCount = 32;
 void RowSet::StartQuery(const SearchQuery& query, const IvfModel& model) {
   dimension_ = model.centroids.dimension;
   outlier_cell_ = model.GetOutlierCell();
+  filter_ = query.filter;
   has_conditions_ = HasConditions(query.filter);
   masked_fraction_ = static_cast<float>(CountBlockedIds(query)) / model.row_count;
   masked_ids_ = masked_fraction_ >= kMinMaskedFraction ? query.blocked_id_set : nullptr;
@@ -39,7 +41,7 @@ void RowSet::StartQuery(const SearchQuery& query, const IvfModel& model) {
   for (const auto& merged : query.merged_lists) AddMergedLists(*merged, query.filter);
   for (const Segment* segment : unassigned_segments_) {
     if (segment->GetRowCount() == 0) continue;
-    AddTable(segment->GetLists(), segment->GetFilterIndex(), query.filter);
+    AddTable(segment->GetLists(), segment->GetFilterIndex(), query.filter, segment->GetChanges());
     segments_.push_back(segment);
   }
 }
@@ -58,11 +60,12 @@ void RowSet::AddMergedLists(const MergedLists& merged, const TagFilter* filter) 
   const float fraction = static_cast<float>(row_count) /
                          static_cast<float>(std::max<size_t>(merged.GetRowSources().size(), 1));
   if (fraction >= kMinMergedFraction) {
-    AddTable(merged.GetLists(), merged.GetFilterIndex(), filter);
+    AddTable(merged.GetLists(), merged.GetFilterIndex(), filter, nullptr);
     Table& table = GetTables().back();
     table.merged = &merged;
     table.first_segment = first_segment;
     table.has_unnamed_segments = row_count < merged.GetRowSources().size();
+    if (has_conditions_) StartSegmentFilters(table, *filter);
     for (size_t row = 0; page_codes_.size() < page_tables_.size(); row += kPageRowCount) {
       page_codes_.push_back(merged.GetFineCodes() + row * GetFineCodeSizeBytes(dimension_));
     }
@@ -75,19 +78,69 @@ void RowSet::AddMergedLists(const MergedLists& merged, const TagFilter* filter) 
 }
 
 void RowSet::AddTable(const ListDirectory& lists, const FilterIndex& filter_index,
-                      const TagFilter* filter) {
+                      const TagFilter* filter, const RowChanges* changes) {
   if (tables_.size() == table_count_) tables_.emplace_back();
   Table& table = tables_[table_count_];
   table.lists = &lists;
   table.merged = nullptr;
-  table.has_unnamed_segments = false;
+  table.has_unnamed_segments = table.has_changes = false;
   table.first_row = page_tables_.size() * kPageRowCount;
   table.first_segment = segments_.size();
-  table.matcher.StartFilter(filter_index, filter);
+  table.matcher.StartFilter(filter_index, filter, changes);
   page_tables_.resize(page_tables_.size() + filter_index.row_count / kPageRowCount + 1,
                       table_count_++);
   row_count_ += filter_index.row_count;
   max_passing_count_ += table.matcher.GetMaxPassingCount();
+}
+
+void RowSet::StartSegmentFilters(Table& table, const TagFilter& filter) {
+  segment_filters_.resize(std::max(segment_filters_.size(), segments_.size()));
+  for (size_t i = table.first_segment; i < segments_.size(); ++i) {
+    SegmentFilter& state = segment_filters_[i];
+    state.changed_columns.clear();
+    const RowChanges* const changes =
+        segments_[i] != nullptr ? segments_[i]->GetChanges() : nullptr;
+    if (changes != nullptr) ListChangedColumns(*changes, filter, state.changed_columns);
+    if (state.changed_columns.empty()) continue;
+    table.has_changes = true;
+    state.matcher.StartFilter(segments_[i]->GetFilterIndex(), &filter, changes);
+    state.word = UINT32_MAX;
+    size_t changed_count = 0;
+    for (const ColumnChanges* column : state.changed_columns) changed_count += column->row_count;
+    max_passing_count_ += std::min(changed_count, state.matcher.GetMaxPassingCount());
+  }
+}
+
+void RowSet::ApplyChanges(const Table& table, uint32_t begin, uint32_t end,
+                          std::span<uint64_t> masks) {
+  constexpr uint32_t kRowCount = MergedLists::kMaxSegmentRowCount;
+  const uint32_t* const sources = table.merged->GetRowSources().data();
+  for (uint32_t row = begin; row < end; ++row) {
+    SegmentFilter& state = segment_filters_[table.first_segment + sources[row] / kRowCount];
+    if (state.changed_columns.empty()) continue;
+    const uint32_t segment_row = sources[row] % kRowCount;
+    if (state.word != segment_row / 64) {
+      state.word = segment_row / 64;
+      state.changed_rows = 0;
+      for (const ColumnChanges* column : state.changed_columns) {
+        state.changed_rows |= column->GetRowMask(state.word);
+      }
+      if (state.changed_rows != 0) state.matcher.FillMasks(state.word, {&state.passing_rows, 1});
+    }
+    const uint64_t changed = (state.changed_rows >> segment_row % 64 & 1) << row % 64;
+    const uint64_t passing = state.passing_rows >> segment_row % 64 << row % 64;
+    uint64_t& mask = masks[row / 64 - begin / 64];
+    mask = (mask & ~changed) | (passing & changed);
+  }
+}
+
+void RowSet::ListPassingRows(const Table& table, std::vector<RowReference>& references) {
+  references.clear();
+  for (const Segment* segment :
+       std::span(segments_).subspan(table.first_segment, table.merged->GetSegmentCount())) {
+    if (segment == nullptr || FindPassingRows(*segment, filter_, masks_) == 0) continue;
+    VisitBits(masks_, [&](uint32_t row) { references.push_back({segment, row}); });
+  }
 }
 
 float RowSet::GetUnmaskedBlockedFraction() const {
@@ -107,6 +160,10 @@ float RowSet::EstimatePassingFraction() {
     for (; word < word_count; word += stride) {
       uint64_t mask = 0;
       table.matcher.FillMasks(word, {&mask, 1});
+      if (table.has_changes) {
+        ApplyChanges(table, 64 * word, std::min(64 * (word + 1), table.matcher.GetRowCount()),
+                     {&mask, 1});
+      }
       sampled_count += std::popcount(mask);
     }
     word -= word_count;
@@ -120,6 +177,7 @@ float RowSet::EstimatePassingFraction() {
 void RowSet::FillMasks(Table& table, uint32_t begin, uint32_t end) {
   masks_.resize(GetWordCount(end) - begin / 64);
   table.matcher.FillMasks(begin / 64, masks_);
+  if (table.has_changes) ApplyChanges(table, begin, end, masks_);
   masks_.front() &= ~uint64_t{0} << begin % 64;
   masks_.back() &= ~uint64_t{0} >> -end % 64;
   if (!table.has_unnamed_segments) return;

@@ -27,7 +27,10 @@ class RowSet {
     size_t first_segment = 0;
     // The rows of the segments that the query does not name are masked, as by a filter.
     bool has_unnamed_segments = false;
+    // Applies changes only to a segment's own rows.
     FilterMatcher matcher;
+    // For merged lists: the filter reads a changed value of one of the segments.
+    bool has_changes = false;
   };
 
   // What `query` refers to, but for its array of segments, outlives the following calls.
@@ -58,6 +61,8 @@ class RowSet {
   }
   // Appends the numbers of the passing rows of any table from `begin` up to `end`.
   void AppendRows(Table& table, uint32_t begin, uint32_t end, std::vector<uint32_t>& rows);
+  // Makes `references` all passing rows of a table with `has_changes`.
+  void ListPassingRows(const Table& table, std::vector<RowReference>& references);
 
   // For CodeScanner::RefineRows.
   std::span<const uint8_t* const> GetFineCodePages() const { return page_codes_; }
@@ -65,6 +70,17 @@ class RowSet {
   bool IsInOutlierCell(uint32_t row) const;
 
  private:
+  // The filter on one segment of merged lists.
+  struct SegmentFilter {
+    // Those that the filter reads. If there are none, the merged filter data is valid.
+    std::vector<const ColumnChanges*> changed_columns;
+    FilterMatcher matcher;
+    // The word that was evaluated last, its changed rows, and those of them that pass.
+    uint32_t word = 0;
+    uint64_t changed_rows = 0;
+    uint64_t passing_rows = 0;
+  };
+
   RowRange MakeRange(const Table& table, uint32_t begin, uint32_t end, CellTerms cell) const {
     return {table.merged->GetBlocks() + begin / kBlockRowCount * GetBlockSizeBytes(dimension_),
             table.first_row + begin, table.first_row + end, cell};
@@ -73,7 +89,11 @@ class RowSet {
                           std::vector<RowRange>& ranges);
   void AddMergedLists(const MergedLists& merged, const TagFilter* filter);
   void AddTable(const ListDirectory& lists, const FilterIndex& filter_index,
-                const TagFilter* filter);
+                const TagFilter* filter, const RowChanges* changes);
+  void StartSegmentFilters(Table& table, const TagFilter& filter);
+  // Corrects the bits of the changed rows of a merged table from `begin` up to `end`. `masks`
+  // starts at the word of `begin`.
+  void ApplyChanges(const Table& table, uint32_t begin, uint32_t end, std::span<uint64_t> masks);
   const Table& FindTable(uint32_t row) const { return tables_[page_tables_[row / kPageRowCount]]; }
   RowReference ResolveRow(const Table& table, uint32_t table_row) const;
   // Makes `masks_` the passing rows from `begin` up to `end`, from the word of `begin` on.
@@ -93,6 +113,9 @@ class RowSet {
   // Null unless the query names it.
   std::vector<const Segment*> segments_;
   std::vector<const Segment*> unassigned_segments_;
+  // By element of `segments_`, for the tables with `has_changes`.
+  std::vector<SegmentFilter> segment_filters_;
+  const TagFilter* filter_ = nullptr;
   bool has_conditions_ = false;
   // The blocklist if it counts as a filter, and its size over that of the catalog.
   const IdSet* masked_ids_ = nullptr;

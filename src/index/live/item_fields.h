@@ -1,0 +1,39 @@
+// The tags and attributes of one item, and what a change does to them.
+
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "index/filter/tag_index.h"
+#include "index/live/item_change.h"
+#include "index/live/live_shard.h"
+#include "index/segment/segment.h"
+
+namespace lockstep::index {
+
+struct ItemFields {
+  // Without repetitions.
+  std::vector<std::string> tags;
+  // One value for each of LiveShardOptions::attributes.
+  std::vector<std::string> attributes;
+};
+
+// `stored_tags` is the result of DecodeTags for the segment's tags.
+std::vector<std::string> ReadTags(const Segment& segment, const RowTags& stored_tags, size_t row);
+std::vector<std::string> ReadAttributes(const Segment& segment, const LiveShardOptions& options,
+                                        size_t row);
+
+// Returns the index in `options.attributes`.
+std::optional<size_t> FindAttributeIndex(const LiveShardOptions& options, std::string_view name);
+
+// False if the change, whatever its vector action, sets and removes no tag by name.
+bool HasTagChanges(const ItemChange& change);
+void ApplyTagChanges(const ItemChange& change, const LiveShardOptions& options,
+                     std::vector<std::string>& tags);
+
+}  // namespace lockstep::index

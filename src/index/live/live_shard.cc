@@ -1,0 +1,197 @@
+#include "index/live/live_shard.h"
+
+#include <algorithm>
+#include <deque>
+#include <iterator>
+#include <utility>
+
+#include "absl/synchronization/mutex.h"
+#include "index/live/compaction.h"
+#include "index/live/item_table.h"
+
+namespace lockstep::index {
+namespace {
+
+// Keeps everything that its segments refer to.
+class PinnedSnapshot : public ShardSnapshot {
+ public:
+  // Ends the current generation.
+  PinnedSnapshot(std::shared_ptr<ShardContext> context,
+                 std::span<const std::shared_ptr<MutableSegment>> sources)
+      : context_(std::move(context)),
+        generation_(context_->generation),
+        sources_(sources.begin(), sources.end()) {
+    for (const std::shared_ptr<MutableSegment>& source : sources) {
+      segments.push_back(states_.emplace_back(source->CaptureState()).get());
+      item_count += segments.back()->GetLiveRowCount();
+      stored_row_count += segments.back()->GetRowCount();
+    }
+    context_->memory.PinGeneration(generation_);
+    context_->memory.AddBytes(GetMemoryBytes());
+    ++context_->generation;
+  }
+  PinnedSnapshot(const PinnedSnapshot&) = delete;
+  PinnedSnapshot& operator=(const PinnedSnapshot&) = delete;
+  ~PinnedSnapshot() {
+    context_->memory.AddBytes(-GetMemoryBytes());
+    context_->memory.UnpinGeneration(generation_);
+  }
+
+ private:
+  // An estimate, since snapshots share the states of unchanged segments.
+  int64_t GetMemoryBytes() const {
+    return static_cast<int64_t>(sizeof(*this) +
+                                states_.size() * (sizeof(Segment) + sizeof(RowChanges)));
+  }
+
+  std::shared_ptr<ShardContext> context_;
+  uint64_t generation_;
+  std::vector<std::shared_ptr<MutableSegment>> sources_;
+  std::vector<std::shared_ptr<const Segment>> states_;
+};
+
+struct BaseSnapshot : ShardSnapshot {
+  explicit BaseSnapshot(std::shared_ptr<const Segment> segment)
+      : ShardSnapshot{{segment.get()}, segment->GetRowCount(), segment->GetRowCount()},
+        base(std::move(segment)) {}
+
+  std::shared_ptr<const Segment> base;
+};
+
+std::shared_ptr<ShardContext> MakeContext(LiveShardOptions options) {
+  auto context = std::make_shared<ShardContext>();
+  context->options = std::move(options);
+  return context;
+}
+
+}  // namespace
+
+class LiveShard::State {
+ public:
+  struct CommittedSnapshot {
+    uint64_t position;
+    std::shared_ptr<const ShardSnapshot> snapshot;
+  };
+
+  State(const std::shared_ptr<const Segment>& base, LiveShardOptions options)
+      : context(MakeContext(std::move(options))),
+        items(context, base),
+        history{{0, std::make_shared<BaseSnapshot>(base)}} {}
+
+  void PublishSnapshot() ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex) {
+    std::shared_ptr<const ShardSnapshot> snapshot =
+        std::make_shared<PinnedSnapshot>(context, items.GetSegments());
+    const absl::MutexLock lock(&history_mutex);
+    if (history.back().position != last_position) history.push_back({last_position});
+    history.back().snapshot.swap(snapshot);
+  }
+
+  size_t CountDueSegments() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex) {
+    if (is_compacting) return 0;
+    std::vector<const Segment*> segments;
+    for (const auto& segment : items.GetSegments().subspan(1)) {
+      segments.push_back(&segment->GetNewestState());
+    }
+    return index::CountDueSegments(segments);
+  }
+
+  const std::shared_ptr<ShardContext> context;
+
+  absl::Mutex writer_mutex ABSL_ACQUIRED_BEFORE(history_mutex);
+  ItemTable items ABSL_GUARDED_BY(writer_mutex);
+  uint64_t last_position ABSL_GUARDED_BY(writer_mutex) = 0;
+  bool has_uncommitted_changes ABSL_GUARDED_BY(writer_mutex) = false;
+  bool is_compacting ABSL_GUARDED_BY(writer_mutex) = false;
+
+  absl::Mutex history_mutex;
+  // Not empty, and in ascending order of position.
+  std::deque<CommittedSnapshot> history ABSL_GUARDED_BY(history_mutex);
+};
+
+LiveShard::LiveShard(std::shared_ptr<const Segment> base, LiveShardOptions options)
+    : state_(std::make_shared<State>(std::move(base), std::move(options))) {}
+
+LiveShard::~LiveShard() = default;
+
+absl::Status LiveShard::ApplyChange(const ItemChange& change) {
+  const absl::MutexLock lock(&state_->writer_mutex);
+  LOCKSTEP_ASSIGN_OR_RETURN(const bool is_applied, state_->items.ApplyChange(change));
+  state_->has_uncommitted_changes |= is_applied;
+  return absl::OkStatus();
+}
+
+void LiveShard::Commit(uint64_t position) {
+  const absl::MutexLock lock(&state_->writer_mutex);
+  if (!std::exchange(state_->has_uncommitted_changes, false)) return;
+  LOCKSTEP_CHECK(position >= state_->last_position);
+  state_->last_position = position;
+  state_->PublishSnapshot();
+}
+
+std::shared_ptr<const ShardSnapshot> LiveShard::GetSnapshot(uint64_t position) const {
+  const absl::ReaderMutexLock lock(&state_->history_mutex);
+  const auto& history = state_->history;
+  const auto next =
+      std::ranges::upper_bound(history, position, {}, &State::CommittedSnapshot::position);
+  return next == history.begin() ? nullptr : std::prev(next)->snapshot;
+}
+
+void LiveShard::ReleaseBefore(uint64_t position) {
+  std::vector<std::shared_ptr<const ShardSnapshot>> released;
+  {
+    const absl::MutexLock lock(&state_->history_mutex);
+    auto& history = state_->history;
+    for (; history.size() > 1 && history[1].position <= position; history.pop_front()) {
+      released.push_back(std::move(history.front().snapshot));
+    }
+  }
+  released.clear();
+  state_->context->memory.FreeUnreachableBlocks();
+}
+
+bool LiveShard::NeedsCompaction() const {
+  const absl::MutexLock lock(&state_->writer_mutex);
+  return state_->CountDueSegments() > 0;
+}
+
+absl::Status LiveShard::Compact() {
+  State& state = *state_;
+  size_t first = 0;
+  std::unique_ptr<PinnedSnapshot> sources;
+  {
+    const absl::MutexLock lock(&state.writer_mutex);
+    const size_t source_count = state.CountDueSegments();
+    if (source_count == 0) return absl::OkStatus();
+    state.is_compacting = true;
+    first = state.items.GetSegments().size() - source_count;
+    const auto segments = state.items.GetSegments().subspan(first);
+    for (const std::shared_ptr<MutableSegment>& segment : segments) segment->StartRecording();
+    sources = std::make_unique<PinnedSnapshot>(state.context, segments);
+  }
+  const absl::StatusOr<CompactedSegment> compacted =
+      CompactSegments(sources->segments, state.context->options);
+  const absl::MutexLock lock(&state.writer_mutex);
+  state.is_compacting = false;
+  if (!compacted.ok()) {
+    for (const auto& segment : state.items.GetSegments()) segment->StopRecording();
+    return compacted.status();
+  }
+  state.items.ReplaceSegments(first, sources->segments.size(), *compacted);
+  // Otherwise the next commit publishes the result.
+  if (!state.has_uncommitted_changes) state.PublishSnapshot();
+  return absl::OkStatus();
+}
+
+uint64_t LiveShard::CountMissingVectors(int64_t max_time_ms) const {
+  const absl::MutexLock lock(&state_->writer_mutex);
+  return state_->items.CountMissingVectors(max_time_ms);
+}
+
+std::vector<MissingVector> LiveShard::ListMissingVectors(uint64_t min_id, size_t max_count) const {
+  const absl::MutexLock lock(&state_->writer_mutex);
+  return state_->items.ListMissingVectors(min_id, max_count);
+}
+
+uint64_t LiveShard::GetSizeBytes() const { return state_->context->memory.GetSizeBytes(); }
+
+}  // namespace lockstep::index

@@ -1,0 +1,160 @@
+#include "index/live/mutable_segment.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "index/live/tag_list.h"
+
+namespace lockstep::index {
+namespace {
+
+constexpr size_t kMinBufferRowCount = 8;
+
+struct CapturedState {
+  RowChanges changes;
+  std::shared_ptr<const void> buffer;
+  std::optional<Segment> segment;
+};
+
+template <typename Value>
+std::vector<Value> CopyWithCapacity(const std::vector<Value>& values, size_t capacity) {
+  std::vector<Value> copy;
+  copy.reserve(capacity);
+  copy.assign(values.begin(), values.end());
+  return copy;
+}
+
+SegmentProperties GetBufferProperties(const Segment& segment) {
+  const Schema& schema = segment.GetSchema();
+  return {.schema = {schema.metric, IndexType::kExact, schema.dimension},
+          .shard = segment.GetShard()};
+}
+
+}  // namespace
+
+MutableSegment::MutableSegment(std::shared_ptr<ShardContext> context,
+                               std::shared_ptr<const Segment> stored, uint64_t owned_bytes)
+    : context_(std::move(context)),
+      stored_(std::move(stored)),
+      newest_state_(stored_->WithChanges(&changes_)) {
+  CreateColumns(stored_->GetRowCount());
+  AddOwnedBytes(static_cast<int64_t>(owned_bytes));
+}
+
+MutableSegment::MutableSegment(std::shared_ptr<ShardContext> context, const Segment& base)
+    : context_(std::move(context)),
+      buffer_(std::make_shared<RowBuffer>()),
+      newest_state_(Segment::ViewRows(GetBufferProperties(base), {}, {}, {}, &changes_)) {
+  CreateColumns(kMaxAppendedRowCount);
+  if (context_->options.has_string_ids) buffer_->string_id_offsets = {0};
+}
+
+MutableSegment::~MutableSegment() { context_->memory.AddBytes(-owned_bytes_); }
+
+void MutableSegment::CreateColumns(size_t max_row_count) {
+  const auto& attributes = context_->options.attributes;
+  changes_.attributes.resize(attributes.size());
+  columns_.emplace_back(max_row_count, true, changes_.deleted_rows, context_->memory);
+  columns_.emplace_back(max_row_count, false, changes_.tags, context_->memory);
+  for (size_t i = 0; i < attributes.size(); ++i) {
+    changes_.attributes[i].name = attributes[i].name;
+    columns_.emplace_back(max_row_count, attributes[i].type != ValueType::kString,
+                          changes_.attributes[i], context_->memory);
+  }
+}
+
+void MutableSegment::AddOwnedBytes(int64_t size_bytes) {
+  owned_bytes_ += size_bytes;
+  context_->memory.AddBytes(size_bytes);
+}
+
+std::shared_ptr<const Segment> MutableSegment::CaptureState() {
+  // An earlier generation reads the same blocks if nothing has changed since.
+  if (captured_state_ != nullptr) return captured_state_;
+  const auto state = std::make_shared<CapturedState>(CapturedState{changes_, buffer_});
+  RowChanges& changes = state->changes;
+  changes.deleted_rows.generation = changes.tags.generation = context_->generation;
+  std::erase_if(changes.attributes, [](const auto& column) { return column.row_count == 0; });
+  for (ColumnChanges& column : changes.attributes) column.generation = context_->generation;
+  captured_state_ = {state, &state->segment.emplace(newest_state_.WithChanges(&changes))};
+  return captured_state_;
+}
+
+bool MutableSegment::CanAppend() const {
+  return IsBuffer() && buffer_->ids.size() < kMaxAppendedRowCount && !recorded_rows_.has_value();
+}
+
+void MutableSegment::GrowBuffer() {
+  const size_t row_count = std::max(2 * buffer_->ids.size(), kMinBufferRowCount);
+  const size_t dimension = newest_state_.GetSchema().dimension;
+  const size_t string_id_count = context_->options.has_string_ids ? row_count : 0;
+  const size_t row_bytes = sizeof(uint64_t) + dimension * sizeof(float) +
+                           (string_id_count > 0 ? sizeof(uint32_t) + kMaxValueBytes : 0);
+  // Snapshots keep the earlier buffers for some seconds, so those stay counted.
+  AddOwnedBytes(static_cast<int64_t>(row_count * row_bytes));
+  buffer_ = std::make_shared<RowBuffer>(
+      RowBuffer{CopyWithCapacity(buffer_->ids, row_count),
+                CopyWithCapacity(buffer_->values, row_count * dimension),
+                CopyWithCapacity(buffer_->string_id_offsets, string_id_count + 1),
+                CopyWithCapacity(buffer_->string_id_bytes, string_id_count * kMaxValueBytes)});
+}
+
+uint32_t MutableSegment::AppendRow(uint64_t id, std::string_view string_id,
+                                   std::span<const float> vector) {
+  if (buffer_->ids.size() == buffer_->ids.capacity()) GrowBuffer();
+  RowBuffer& buffer = *buffer_;
+  buffer.ids.push_back(id);
+  buffer.values.insert(buffer.values.end(), vector.begin(), vector.end());
+  if (context_->options.has_string_ids) {
+    buffer.string_id_bytes.insert(buffer.string_id_bytes.end(), string_id.begin(), string_id.end());
+    buffer.string_id_offsets.push_back(buffer.string_id_bytes.size());
+  }
+  newest_state_ = Segment::ViewRows(GetBufferProperties(newest_state_), buffer.ids, buffer.values,
+                                    {buffer.string_id_offsets, buffer.string_id_bytes}, &changes_);
+  captured_state_ = nullptr;
+  return buffer.ids.size() - 1;
+}
+
+void MutableSegment::SetValue(size_t column, uint32_t row, std::string_view value) {
+  columns_[column].SetValue(row, value, context_->generation);
+  captured_state_ = nullptr;
+  if (recorded_rows_.has_value()) recorded_rows_->push_back(row);
+}
+
+void MutableSegment::DeleteRow(uint32_t row) { SetValue(kDeletedColumn, row, {}); }
+
+std::vector<std::string> MutableSegment::ReadRowTags(uint32_t row) {
+  if (stored_tags_.offsets.empty() && newest_state_.GetTags().GetTagCount() > 0) {
+    stored_tags_ = newest_state_.GetTags().DecodeTags();
+    size_t size_bytes = std::span(stored_tags_.offsets).size_bytes() +
+                        std::span(stored_tags_.name_indexes).size_bytes();
+    for (const std::string& name : stored_tags_.names) size_bytes += sizeof(name) + name.size();
+    AddOwnedBytes(static_cast<int64_t>(size_bytes));
+  }
+  return ReadTags(newest_state_, stored_tags_, row);
+}
+
+void MutableSegment::SetTags(uint32_t row, std::span<const std::string> tags) {
+  SetValue(kTagColumn, row, EncodeTagList(tags));
+}
+
+void MutableSegment::SetAttribute(uint32_t row, size_t attribute, std::string_view value) {
+  SetValue(kFirstAttributeColumn + attribute, row, value);
+}
+
+std::vector<uint32_t> MutableSegment::StopRecording() {
+  return std::exchange(recorded_rows_, std::nullopt).value_or(std::vector<uint32_t>());
+}
+
+void MutableSegment::CopyChanges(uint32_t row, const MutableSegment& source, uint32_t source_row) {
+  const auto copy_value = [&](size_t column, const ColumnChanges& changes) {
+    if (const auto value = changes.FindValue(source_row)) SetValue(column, row, *value);
+  };
+  copy_value(kDeletedColumn, source.changes_.deleted_rows);
+  copy_value(kTagColumn, source.changes_.tags);
+  for (size_t i = 0; i < source.changes_.attributes.size(); ++i) {
+    copy_value(kFirstAttributeColumn + i, source.changes_.attributes[i]);
+  }
+}
+
+}  // namespace lockstep::index

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "index/live/change_memory.h"
+#include "index/live/row_changes.h"
+
+namespace lockstep::index {
+
+// Writes the blocks that a ColumnChanges reads. Not thread-safe, but readers of earlier generations
+// may run concurrently.
+class VersionedColumn {
+ public:
+  // With `has_numbers`, each value is empty or has kNumberBytes. `changes` and `memory` outlive the
+  // column, which keeps `changes` at its newest values.
+  VersionedColumn(size_t max_row_count, bool has_numbers, ColumnChanges& changes,
+                  ChangeMemory& memory);
+  VersionedColumn(const VersionedColumn&) = delete;
+  VersionedColumn& operator=(const VersionedColumn&) = delete;
+  ~VersionedColumn();
+
+  // `generation` has no reader yet, and never decreases. Copies at most one block.
+  void SetValue(size_t row, std::string_view value, uint64_t generation);
+
+ private:
+  ValueBlock& GetWritableBlock(size_t word, uint64_t generation);
+
+  size_t word_count_;
+  bool has_numbers_;
+  ColumnChanges& changes_;
+  ChangeMemory& memory_;
+  // Owns the blocks. Empty until the first change.
+  std::vector<std::atomic<ValueBlock*>> newest_blocks_;
+};
+
+}  // namespace lockstep::index
