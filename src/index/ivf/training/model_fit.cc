@@ -1,6 +1,7 @@
 #include "index/ivf/training/model_fit.h"
 
 #include <oneapi/tbb/parallel_for.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <cmath>
@@ -8,6 +9,7 @@
 
 #include "common/median.h"
 #include "index/ivf/format/vector_transform.h"
+#include "index/ivf/training/group_cells.h"
 #include "index/ivf/training/norm_bands.h"
 #include "index/kernels/cell_assigner.h"
 #include "index/kernels/score.h"
@@ -272,7 +274,7 @@ TrainingSample PrepareSample(const Schema& schema, MatrixView rows, MatrixView q
 }
 
 IvfModel FitModel(const TrainingSample& sample, size_t point_count, const QueryMetric& metric,
-                  MatrixView centers) {
+                  MatrixView centers, bool adds_group_cells) {
   const MatrixView points = {sample.GetPoints().values.first(point_count * centers.dimension),
                              centers.dimension};
   IvfModel model = {
@@ -288,6 +290,11 @@ IvfModel FitModel(const TrainingSample& sample, size_t point_count, const QueryM
   SetBandNorms(sample, point_count, model);
   SetAssigner(metric, centers, model);
   std::vector<std::vector<uint32_t>> members = AssignPoints(points, model);
+  if (adds_group_cells && AddGroupCells(points, members, model)) {
+    spdlog::info("added {} cells for groups of rows that fit no cell",
+                 model.assigner_offsets.size() - members.size());
+    members = AssignPoints(points, model);
+  }
   const size_t cell_count = members.size();
   std::vector<uint32_t>& outlier_members =
       members.emplace_back(std::min<size_t>(point_count, 10'000));

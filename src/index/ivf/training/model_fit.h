@@ -39,8 +39,8 @@ TrainingSample PrepareSample(const Schema& schema, MatrixView rows, MatrixView q
                              uint64_t total_row_count, bool has_prior);
 
 // `centers` are those of cells of the sample's points times `metric`. The statistics come from the
-// first `point_count` points. Uses oneTBB.
+// first `point_count` points. `adds_group_cells` applies AddGroupCells. Uses oneTBB.
 IvfModel FitModel(const TrainingSample& sample, size_t point_count, const QueryMetric& metric,
-                  MatrixView centers);
+                  MatrixView centers, bool adds_group_cells);
 
 }  // namespace lockstep::index

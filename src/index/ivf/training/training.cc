@@ -74,12 +74,13 @@ class Partitioning {
     const size_t point_count =
         std::max(kMeasuredPointsPerCell * cell_count, kMinMeasuredPointCount);
     return FitModel(sample_, std::min(sample_.norms.size(), point_count), metric_,
-                    kmeans_.GetCenters());
+                    kmeans_.GetCenters(), /*adds_group_cells=*/false);
   }
 
   IvfModel RefineCells() {
     kmeans_.RefineCells();
-    return FitModel(sample_, sample_.norms.size(), metric_, kmeans_.GetCenters());
+    return FitModel(sample_, sample_.norms.size(), metric_, kmeans_.GetCenters(),
+                    /*adds_group_cells=*/true);
   }
 
  private:
