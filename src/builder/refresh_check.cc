@@ -70,21 +70,18 @@ std::vector<uint32_t> SampleCommonRows(const BuildInput& input, std::span<const 
 absl::Status AddShardVectors(store::Store& store, const internal::SegmentReference& segment,
                              const std::vector<uint64_t>& ids, validation::VectorsById& vectors) {
   manifest::StoredShard stored(store, segment);
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto layers, stored.FindLiveRows(ids));
-  for (const manifest::StoredShard::LayerRows& layer : layers) {
-    for (const uint32_t row : layer.rows)
-      vectors[layer.segment->GetIds()[row]] = layer.segment->GetVector(row);
-  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto found, stored.FindRows(ids));
+  for (const uint32_t row : found.rows)
+    vectors[found.segment->GetIds()[row]] = found.segment->GetVector(row);
   return absl::OkStatus();
 }
 
 // Returns the sampled pairs by the shard of the refresh.
 absl::StatusOr<std::vector<std::vector<validation::VectorPair>>> CollectPairs(
     store::Store& store, const internal::Manifest& base, const BuildInput& input,
-    std::span<const std::vector<uint32_t>> shard_rows,
     const manifest::RowLocations& base_locations) {
   std::set<uint32_t> base_shards;
-  for (const uint32_t row : shard_rows | std::views::join) {
+  for (const uint32_t row : input.shard_rows | std::views::join) {
     if (base_locations[row]) base_shards.insert(base_locations[row]->shard);
   }
   validation::VectorsById base_vectors;
@@ -96,9 +93,9 @@ absl::StatusOr<std::vector<std::vector<validation::VectorPair>>> CollectPairs(
   std::vector<uint32_t> rows;
   std::vector<uint32_t> row_shards;
   std::map<uint32_t, std::vector<uint64_t>> unknown_ids;
-  for (uint32_t shard = 0; shard < shard_rows.size(); ++shard) {
+  for (uint32_t shard = 0; shard < input.shard_rows.size(); ++shard) {
     for (const uint32_t row :
-         SampleCommonRows(input, shard_rows[shard], base_locations, base_vectors)) {
+         SampleCommonRows(input, input.shard_rows[shard], base_locations, base_vectors)) {
       rows.push_back(row);
       row_shards.push_back(shard);
       const uint64_t id = input.ids[row];
@@ -121,8 +118,6 @@ absl::StatusOr<std::vector<std::vector<validation::VectorPair>>> CollectPairs(
   return shard_pairs;
 }
 
-}  // namespace
-
 absl::Status CheckRefreshInput(const internal::Manifest& base, const BuildInput& input,
                                std::span<const uint32_t> shards) {
   if (base.has_tags() && !input.tags.has_value() && !input.ids.empty()) {
@@ -143,14 +138,43 @@ absl::Status CheckRefreshInput(const internal::Manifest& base, const BuildInput&
   return absl::OkStatus();
 }
 
+absl::Status CheckRefreshSpace(store::Store& store, const internal::Manifest& base,
+                               const internal::Manifest& refresh, const BuildInput& input,
+                               const manifest::RowLocations& base_locations, bool trust_space,
+                               const validation::LogReplayer& replay_log) {
+  if (input.ids.empty()) return absl::OkStatus();
+  const auto is_in_base = [](const auto& location) { return location.has_value(); };
+  if (!trust_space &&
+      std::ranges::none_of(std::span(base_locations).first(input.ids.size()), is_in_base)) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} has no id in common with base \"{}\", so space \"{}\" cannot be verified; "
+                    "give the base and the refresh --probes, or pass --trust-space if the vectors "
+                    "come from the same model",
+                    input.files.ids, base.name(), base.space()));
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(auto shard_pairs, CollectPairs(store, base, input, base_locations));
+  // So few common items may all have changed, which `trust_space` asserts.
+  const size_t min_pair_count = trust_space ? validation::kMinPairCount : 1;
+  if (!replay_log)
+    return validation::CheckVectorPairs(store, base, refresh, std::move(shard_pairs),
+                                        min_pair_count);
+  uint64_t position = std::numeric_limits<uint64_t>::max();
+  for (const auto& location : base_locations) {
+    if (location) position = std::min(position, base.segments(location->shard).log_position());
+  }
+  return validation::CheckUnwrittenPairs(store, base, refresh, std::move(shard_pairs),
+                                         min_pair_count, replay_log, position);
+}
+
+}  // namespace
+
 absl::Status CheckRefreshTagFields(store::Store& store, const internal::Manifest& base,
                                    const BuildInput& input,
                                    std::span<const std::string> tag_fields) {
   if (tag_fields.empty()) return absl::OkStatus();
   LOCKSTEP_ASSIGN_OR_RETURN(const internal::SampleSet samples, manifest::ReadSamples(store, base));
   for (const std::string& field : samples.tag_fields()) {
-    if (field == kOtherTagsField || std::ranges::count(tag_fields, field) > 0) continue;
-    if (HasNoPrefix(field) && std::ranges::count(tag_fields, kOtherTagsField) > 0) continue;
+    if (HasNoPrefix(field) || std::ranges::count(tag_fields, field) > 0) continue;
     return absl::InvalidArgumentError(
         fmt::format("base \"{}\" has --tag-field {}, which the refreshed items would lose",
                     base.name(), field));
@@ -175,36 +199,6 @@ absl::Status CheckEmptyAttributes(store::Store& store, const internal::Manifest&
   return absl::OkStatus();
 }
 
-absl::Status CheckRefreshSpace(store::Store& store, const internal::Manifest& base,
-                               const internal::Manifest& refresh, const BuildInput& input,
-                               std::span<const std::vector<uint32_t>> shard_rows,
-                               const manifest::RowLocations& base_locations, bool trust_space,
-                               const validation::LogReplayer& replay_log) {
-  if (input.ids.empty()) return absl::OkStatus();
-  const auto is_in_base = [](const auto& location) { return location.has_value(); };
-  if (!trust_space &&
-      std::ranges::none_of(std::span(base_locations).first(input.ids.size()), is_in_base)) {
-    return absl::FailedPreconditionError(
-        fmt::format("{} has no id in common with base \"{}\", so space \"{}\" cannot be verified; "
-                    "give the base and the refresh --probes, or pass --trust-space if the vectors "
-                    "come from the same model",
-                    input.files.ids, base.name(), base.space()));
-  }
-  LOCKSTEP_ASSIGN_OR_RETURN(auto shard_pairs,
-                            CollectPairs(store, base, input, shard_rows, base_locations));
-  // So few common items may all have changed, which `trust_space` asserts.
-  const size_t min_pair_count = trust_space ? validation::kMinPairCount : 1;
-  if (!replay_log)
-    return validation::CheckVectorPairs(store, base, refresh, std::move(shard_pairs),
-                                        min_pair_count);
-  uint64_t position = std::numeric_limits<uint64_t>::max();
-  for (const auto& location : base_locations) {
-    if (location) position = std::min(position, base.segments(location->shard).log_position());
-  }
-  return validation::CheckUnwrittenPairs(store, base, refresh, std::move(shard_pairs),
-                                         min_pair_count, replay_log, position);
-}
-
 absl::Status CheckRefresh(store::Store& store, const internal::Manifest& base,
                           const internal::Manifest& refresh, const BuildInput& input,
                           const manifest::RowLocations& base_locations,
@@ -212,8 +206,7 @@ absl::Status CheckRefresh(store::Store& store, const internal::Manifest& base,
                           const validation::LogReplayer& replay_log) {
   LOCKSTEP_RETURN_IF_ERROR(CheckRefreshInput(base, input, shards));
   LOCKSTEP_RETURN_IF_ERROR(CheckNoDuplicateIds(base, input, base_locations, shards));
-  return CheckRefreshSpace(store, base, refresh, input, input.shard_rows, base_locations,
-                           trust_space, replay_log);
+  return CheckRefreshSpace(store, base, refresh, input, base_locations, trust_space, replay_log);
 }
 
 }  // namespace lockstep::builder

@@ -70,7 +70,7 @@ absl::Status CheckStoredTagFieldSpelling(store::Store& store, const internal::Ma
   for (const internal::SegmentReference& reference : manifest.segments()) {
     if (std::ranges::none_of(fields, is_unused)) break;
     manifest::StoredShard shard(store, reference);
-    LOCKSTEP_ASSIGN_OR_RETURN(const index::Segment* const segment, shard.LoadMetadata(0));
+    LOCKSTEP_ASSIGN_OR_RETURN(const index::Segment* const segment, shard.LoadMetadata());
     for (size_t index = 0; index < segment->GetTags().GetTagCount(); ++index) {
       const std::string_view tag = segment->GetTags().GetName(index);
       if (tag.find('=') != std::string_view::npos &&

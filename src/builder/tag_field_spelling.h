@@ -13,11 +13,11 @@ namespace lockstep::builder {
 
 // Fails if no tag of `input` has one of `fields` that `base_fields` lacks, and a tag NAME=VALUE has
 // an unlisted NAME that differs from it only in case, or by one added, removed, replaced or
-// transposed byte. Not for upserts, in which the advice to list NAME would erase its tags.
+// transposed byte.
 absl::Status CheckTagFieldSpelling(const BuildInput& input, std::span<const std::string> fields,
                                    std::span<const std::string> base_fields = {});
 
-// The same for the tags of the base segments of `manifest`. Reads their metadata until it has found
+// The same for the tags of the segments of `manifest`. Reads their metadata until it has found
 // a tag of each of `fields`.
 absl::Status CheckStoredTagFieldSpelling(store::Store& store, const internal::Manifest& manifest,
                                          std::span<const std::string> fields);

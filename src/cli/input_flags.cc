@@ -56,9 +56,4 @@ void AddInputFlags(CLI::App& command, builder::InputFiles& files) {
       "NAME=FILE or NAME:TYPE=FILE: a numeric .npy file, or text with one value per line");
 }
 
-void AddInputFlags(CLI::App& command, builder::InputFiles& files, std::string& delete_ids_file) {
-  AddInputFlags(command, files);
-  command.add_option("--delete-ids", delete_ids_file, "A file of the ids to remove");
-}
-
 }  // namespace lockstep::cli

@@ -8,6 +8,5 @@ namespace lockstep::cli {
 
 // Adds the flags that name the files of the items. `files` must outlive `command`.
 void AddInputFlags(CLI::App& command, builder::InputFiles& files);
-void AddInputFlags(CLI::App& command, builder::InputFiles& files, std::string& delete_ids_file);
 
 }  // namespace lockstep::cli

@@ -142,7 +142,7 @@ absl::Status SubtractWrittenCounts(store::Store& store, const internal::Manifest
   std::mutex mutex;
   const auto subtract_shard = [&](size_t shard) -> absl::Status {
     manifest::StoredShard stored(store, manifest.segments(static_cast<int>(shard)));
-    LOCKSTEP_ASSIGN_OR_RETURN(const index::Segment* const segment, stored.LoadMetadata(0));
+    LOCKSTEP_ASSIGN_OR_RETURN(const index::Segment* const segment, stored.LoadMetadata());
     const uint64_t item_count =
         std::ranges::count_if(segment->GetIds(), [&](uint64_t id) { return written.HasItem(id); });
     const internal::ContentSummary summary = SummarizeWrittenRows(*segment, written);

@@ -1,12 +1,13 @@
-#include "manifest/space_check.h"
+#include "validation/space_check.h"
 
 #include <algorithm>
 
 #include "builder/testing/test_version.h"
 #include "common/testing/assertions.h"
 #include "store/testing/test_store.h"
+#include "validation/testing/test_log.h"
 
-namespace lockstep::manifest {
+namespace lockstep::validation {
 namespace {
 
 using absl::StatusCode;
@@ -15,10 +16,10 @@ constexpr size_t kValueCount = 3000 * 16;
 
 class SpaceCheckTest : public ::testing::Test {
  protected:
-  absl::Status CheckCandidate() {
+  absl::Status CheckCandidate(const LogReplayer& replay_log = MakeTestLog()) {
     const store::TestStore store;
     return CheckSameSpace(*store, BuildTestVersion(*store, reference_).manifest,
-                          BuildTestVersion(*store, candidate_).manifest);
+                          BuildTestVersion(*store, candidate_).manifest, replay_log);
   }
 
   // Gives new vectors to the first `fraction` of the candidate's items.
@@ -82,18 +83,26 @@ TEST_F(SpaceCheckTest, AcceptsVersionsWithoutCommonIds) {
   EXPECT_OK(CheckCandidate());
 }
 
+TEST_F(SpaceCheckTest, SkipsOnlyTheVectorsThatTheLogReplaced) {
+  ReplaceItems(0.8);
+  EXPECT_OK(CheckCandidate(MakeTestLog(MakeChanges(0, 2400, SetPut))));
+  EXPECT_THAT(CheckCandidate(MakeTestLog(MakeChanges(2400, 3000, SetPut))), IsMislabelled());
+  EXPECT_THAT(CheckCandidate(MakeTestLog(MakeChanges(0, 3000, SetPriceUpdate))), IsMislabelled());
+}
+
 TEST_F(SpaceCheckTest, ReusedSegmentsDoNotOutvoteAChangedOne) {
   const store::TestStore store;
   ReplaceItems(1);
   const internal::Manifest reference = BuildTestVersion(*store, reference_).manifest;
   internal::Manifest mixed = reference;
   *mixed.mutable_segments(2) = BuildTestVersion(*store, candidate_).manifest.segments(2);
-  EXPECT_THAT(CheckSameSpace(*store, reference, mixed),
+  EXPECT_THAT(CheckSameSpace(*store, reference, mixed, MakeTestLog()),
               HasError(StatusCode::kFailedPrecondition, "in shard 2"));
 
   ASSERT_OK(store->DeleteObject(store::GetBlobKey(mixed.segments(2).fingerprint().digest())));
-  EXPECT_THAT(CheckSameSpace(*store, reference, mixed), HasError(StatusCode::kDataLoss, "missing"));
+  EXPECT_THAT(CheckSameSpace(*store, reference, mixed, MakeTestLog()),
+              HasError(StatusCode::kDataLoss, "missing"));
 }
 
 }  // namespace
-}  // namespace lockstep::manifest
+}  // namespace lockstep::validation

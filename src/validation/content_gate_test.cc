@@ -1,0 +1,83 @@
+#include "validation/content_gate.h"
+
+#include "builder/testing/test_version.h"
+#include "common/testing/assertions.h"
+#include "manifest/fingerprint.h"
+#include "store/testing/test_store.h"
+#include "validation/testing/test_log.h"
+
+namespace lockstep::validation {
+namespace {
+
+class ContentGateTest : public ::testing::Test {
+ protected:
+  // Returns `manifest_` with a summary in which every row has the stored tag `name`.
+  internal::Manifest AddTag(const std::string& name) {
+    internal::Manifest manifest = manifest_;
+    for (internal::SegmentReference& segment : *manifest.mutable_segments()) {
+      internal::Fingerprint fingerprint =
+          manifest::ReadFingerprintBlob(*store_, segment.fingerprint(), manifest.dimension())
+              .value();
+      auto& tag = *fingerprint.mutable_summary()->add_tag_counts();
+      tag.set_name(name);
+      tag.set_row_count(segment.row_count());
+      *segment.mutable_fingerprint() =
+          store::PutBlob(*store_, fingerprint.SerializeAsString()).value();
+    }
+    return manifest;
+  }
+
+  absl::Status CompareTags(const std::string& active_name, const std::string& candidate_name) {
+    return CheckContentLimits(
+        CompareContent(*store_, AddTag(active_name), AddTag(candidate_name), MakeTestLog())
+            .value());
+  }
+
+  // Compares `manifest_` with a version of its first `item_count` items.
+  absl::Status CompareTruncated(size_t item_count, std::vector<v1::Change> changes) {
+    std::vector<float> values = builder::MakeGaussianValues(16'000, 1);
+    values.resize(16 * item_count);
+    const auto candidate =
+        builder::BuildTestVersion(*store_, {.name = "v2", .values = values}).manifest;
+    return CheckContentLimits(
+        CompareContent(*store_, manifest_, candidate, MakeTestLog(std::move(changes))).value());
+  }
+
+  store::TestStore store_;
+  internal::Manifest manifest_ =
+      builder::BuildTestVersion(*store_,
+                                {.name = "v1", .values = builder::MakeGaussianValues(16'000, 1)})
+          .manifest;
+};
+
+TEST_F(ContentGateTest, TagThatAnotherReleaseStoredInAnotherFormIsNotLost) {
+  EXPECT_OK(CompareTags("cafe\u0301", "caf\u00e9"));
+  EXPECT_OK(CompareTags("\u2764", "\u2764\ufe0f"));
+  EXPECT_THAT(CompareTags("cafe", "caf\u00e9"),
+              HasError(absl::StatusCode::kFailedPrecondition, "lost_tag is 100%"));
+}
+
+TEST_F(ContentGateTest, OnlyItemsThatTheLogDeletedMayBeMissing) {
+  const auto has_lost_items = HasError(absl::StatusCode::kFailedPrecondition, "lost_items is 60%");
+  EXPECT_THAT(CompareTruncated(400, {}), has_lost_items);
+  EXPECT_THAT(CompareTruncated(400, MakeChanges(0, 1000, SetPriceUpdate)), has_lost_items);
+  EXPECT_THAT(CompareTruncated(400, MakeChanges(1000, 1600, SetDelete)), has_lost_items);
+  EXPECT_OK(CompareTruncated(400, MakeChanges(400, 1000, SetDelete)));
+  EXPECT_THAT(CompareTruncated(400, MakeChanges(800, 1000, SetDelete)),
+              HasError(absl::StatusCode::kFailedPrecondition, "has 800, apart from written items"));
+}
+
+TEST_F(ContentGateTest, ChangesThatBothExportsIncludeExcuseNothing) {
+  const std::vector<float> values = builder::MakeGaussianValues(6400, 1);
+  internal::Manifest candidate =
+      builder::BuildTestVersion(*store_, {.name = "v2", .values = values}).manifest;
+  for (internal::Manifest* const manifest : {&manifest_, &candidate}) {
+    for (auto& segment : *manifest->mutable_segments()) segment.set_log_position(1);
+  }
+  const LogReplayer replay_log = MakeTestLog(MakeChanges(400, 1000, SetDelete));
+  EXPECT_THAT(CheckContentLimits(CompareContent(*store_, manifest_, candidate, replay_log).value()),
+              HasError(absl::StatusCode::kFailedPrecondition, "lost_items is 60%"));
+}
+
+}  // namespace
+}  // namespace lockstep::validation
