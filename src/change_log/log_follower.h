@@ -25,7 +25,8 @@ struct FollowerStatus {
   // Of the entries that the subscriber has received.
   internal::LogHistory history;
   // Since the follower's start, it has reached an end of the log that the leader, the store or a
-  // caught-up node confirmed. Before that, its disk may be old, and the process answers nothing.
+  // caught-up node confirmed, and has had a table of that log's epoch. Before that, its disk or
+  // etcd may be old, and the process answers nothing.
   bool is_caught_up = false;
   // The follower holds entries whose positions others have taken. The process answers nothing.
   bool is_diverged = false;

@@ -1,3 +1,5 @@
+// What commands that have no leader read from a store's logs.
+
 #pragma once
 
 #include <chrono>
@@ -5,8 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "common/status.h"
-#include "lockstep/internal/change_log.pb.h"
+#include "change_log/entry.h"
 #include "store/store.h"
 
 namespace lockstep::change_log {
@@ -17,6 +18,11 @@ absl::StatusOr<std::vector<std::string>> ListClusterNames(store::Store& store);
 // Reads a cluster's state without a leader. It is empty if the cluster has no log.
 absl::StatusOr<internal::LogState> ReadLogState(store::Store& store,
                                                 const std::string& cluster_name);
+
+// Visits the changes after `position` without a leader.
+absl::StatusOr<ReplayResult> ReplayStoredChanges(store::Store& store,
+                                                 const std::string& cluster_name, uint64_t position,
+                                                 const ChangeVisitor& visitor);
 
 // Returns the objects of a cluster's log that were written before `time` and that newer checkpoints
 // have replaced. Delete them in this order. That needs no lock, and stops no write.

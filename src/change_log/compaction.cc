@@ -1,0 +1,94 @@
+#include "change_log/compaction.h"
+
+#include <algorithm>
+#include <ranges>
+#include <string>
+
+#include "absl/container/flat_hash_set.h"
+#include "change_log/change_values.h"
+
+namespace lockstep::change_log {
+namespace {
+
+using NameSet = absl::flat_hash_set<std::string>;
+
+template <typename Predicate>
+void EraseNames(google::protobuf::RepeatedPtrField<std::string>& names, Predicate is_replaced) {
+  names.erase(std::remove_if(names.begin(), names.end(), is_replaced), names.end());
+}
+
+// What the updates after some point set. Unless a put or a delete lies between them, an item that
+// an update changes exists for all later ones, so those replace it.
+class LaterChanges {
+ public:
+  // Each removes the replaced parts of the next older change, and returns whether any remains.
+  bool CompactUpdate(v1::UpdateItem& update) {
+    if (has_vectors_) update.clear_vectors();
+    has_vectors_ |= !update.vectors().empty();
+    for (auto value = update.mutable_attributes()->begin();
+         value != update.mutable_attributes()->end();) {
+      value = attributes_.insert(value->first).second ? std::next(value)
+                                                      : update.mutable_attributes()->erase(value);
+    }
+    EraseNames(*update.mutable_clear_attributes(),
+               [&](const std::string& name) { return !attributes_.insert(name).second; });
+    const auto is_tag_replaced = [&](const std::string& tag) {
+      return clears_tags_ || tag_fields_.contains(std::string(GetTagField(tag))) ||
+             !tags_.insert(tag).second;
+    };
+    EraseNames(*update.mutable_add_tags(), is_tag_replaced);
+    EraseNames(*update.mutable_remove_tags(), is_tag_replaced);
+    EraseNames(*update.mutable_clear_tag_fields(), [&](const std::string& field) {
+      return clears_tags_ || !tag_fields_.insert(field).second;
+    });
+    if (clears_tags_) update.set_clear_tags(false);
+    clears_tags_ |= update.clear_tags();
+
+    const bool is_empty = update.vectors().empty() && update.attributes().empty() &&
+                          update.clear_attributes_size() == 0 && !update.clear_tags() &&
+                          update.clear_tag_fields().empty() && update.remove_tags().empty() &&
+                          update.add_tags().empty();
+    if (is_empty && (!update.create_if_absent() || next_creates_)) return false;
+    next_creates_ = update.create_if_absent();
+    return true;
+  }
+
+  bool CompactAddedVector(const v1::AddVector& addition) {
+    if (has_vectors_ || !spaces_.insert(addition.vector().space()).second) return false;
+    next_creates_ = false;
+    return true;
+  }
+
+ private:
+  NameSet attributes_;
+  NameSet tags_;
+  NameSet tag_fields_;
+  NameSet spaces_;
+  bool clears_tags_ = false;
+  bool has_vectors_ = false;
+  // The oldest remaining change has `create_if_absent`.
+  bool next_creates_ = false;
+};
+
+}  // namespace
+
+void CompactRecords(std::vector<internal::ChangeRecord>& records) {
+  if (records.size() < 2) return;
+  std::vector<internal::ChangeRecord> kept;
+  LaterChanges later;
+  for (internal::ChangeRecord& record : std::views::reverse(records)) {
+    v1::Change& change = *record.mutable_change();
+    if (change.has_put() || change.has_delete_()) {
+      kept.push_back(std::move(record));
+      break;
+    }
+    if (change.has_update() ? later.CompactUpdate(*change.mutable_update())
+                            : later.CompactAddedVector(change.add_vector())) {
+      kept.push_back(std::move(record));
+    }
+  }
+  std::ranges::reverse(kept);
+  records = std::move(kept);
+}
+
+}  // namespace lockstep::change_log

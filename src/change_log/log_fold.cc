@@ -1,0 +1,160 @@
+#include "change_log/log_fold.h"
+
+#include <algorithm>
+
+#include "change_log/change_values.h"
+#include "lockstep/internal/table.pb.h"
+
+namespace lockstep::change_log {
+
+absl::Status AdvanceHistory(const Entry& entry, internal::LogHistory& history) {
+  const internal::LogEntry& message = entry.message;
+  if (entry.GetPosition() != history.end().position() + 1 ||
+      message.previous_digest() != history.end_digest()) {
+    return absl::DataLossError(fmt::format("log entry {} does not follow entry {}",
+                                           entry.GetPosition(), history.end().position()));
+  }
+  if (entry.GetPosition() == 1) history.set_cluster_id(message.cluster_id());
+  if (entry.GetPosition() == 1 || message.point().term() != history.end().term()) {
+    *history.add_term_starts() = message.point();
+  }
+  *history.mutable_end() = message.point();
+  history.set_end_digest(std::string(entry.GetDigest()));
+  const internal::LogCommands& commands = message.commands();
+  for (const internal::MergedFork& fork : commands.merged_forks()) {
+    *history.add_merged_forks() = fork;
+  }
+  if (internal::RoutingTable table;
+      !commands.table().empty() && table.ParseFromString(commands.table())) {
+    history.set_epoch(table.epoch());
+  }
+  if (!commands.takedowns().empty()) history.set_takedown_position(entry.GetPosition());
+  history.set_checkpoint_position(
+      std::max(history.checkpoint_position(), commands.checkpoint_position()));
+  history.set_truncated_position(
+      std::max(history.truncated_position(), commands.truncated_position()));
+  return absl::OkStatus();
+}
+
+LogFold::LogFold(const internal::LogCheckpoint& checkpoint) : state_(checkpoint.state()) {
+  for (const auto& producer : checkpoint.producers()) RecordProducer(producer);
+  for (const auto& receipt : checkpoint.receipts()) RecordReceipt(receipt);
+}
+
+absl::Status LogFold::ApplyEntry(const Entry& entry) {
+  LOCKSTEP_RETURN_IF_ERROR(AdvanceHistory(entry, *state_.mutable_history()));
+  const internal::LogEntry& message = entry.message;
+  state_.set_time_ms(message.time_ms());
+  if (!message.changes().empty()) state_.set_change_position(entry.GetPosition());
+  for (const v1::Change& change : message.changes()) {
+    RecordTagFields(change.has_put() ? change.put().tags() : change.update().add_tags());
+  }
+  for (const auto& producer : message.producers()) RecordProducer(producer);
+  const internal::LogCommands& commands = message.commands();
+  if (!commands.table().empty()) {
+    state_.set_table(commands.table());
+    state_.set_table_position(entry.GetPosition());
+  }
+  for (const auto& receipt : commands.receipts()) RecordReceipt(receipt);
+  for (const internal::Space& space : commands.spaces()) {
+    (*state_.mutable_spaces())[space.name()] = space;
+  }
+  for (const internal::AttributeSchema& attribute : commands.attributes()) {
+    (*state_.mutable_attributes())[attribute.name()] = attribute.type();
+  }
+  for (const std::string& digest : commands.accepted_manifest_digests()) {
+    if (std::ranges::count(state_.accepted_manifest_digests(), digest) == 0) {
+      state_.add_accepted_manifest_digests(digest);
+    }
+  }
+  return absl::OkStatus();
+}
+
+uint64_t LogFold::GetLastSequence(const std::string& producer_id) const {
+  const auto producer = producers_.find(producer_id);
+  return producer == producers_.end() ? 0 : producer->second.sequence;
+}
+
+std::optional<uint64_t> LogFold::FindReceipt(uint64_t request_hash) const {
+  const auto receipt = rollout_ids_.find(request_hash);
+  if (receipt == rollout_ids_.end()) return std::nullopt;
+  return receipt->second;
+}
+
+internal::LogCheckpoint LogFold::StartCheckpoint() {
+  internal::LogCheckpoint checkpoint;
+  *checkpoint.mutable_state() = state_;
+  std::vector<std::pair<std::string, Producer>> producers(producers_.begin(), producers_.end());
+  std::ranges::sort(producers, {}, [](const auto& entry) { return entry.second.write_index; });
+  for (const auto& [producer_id, producer] : producers) {
+    if (producers_.size() > kMaxProducerCount) {
+      producers_.erase(producer_id);
+      continue;
+    }
+    internal::ProducerSequence& kept = *checkpoint.add_producers();
+    kept.set_producer_id(producer_id);
+    kept.set_sequence(producer.sequence);
+  }
+  for (const uint64_t request_hash : receipt_order_) {
+    internal::CommandReceipt& receipt = *checkpoint.add_receipts();
+    receipt.set_request_hash(request_hash);
+    receipt.set_rollout_id(rollout_ids_.at(request_hash));
+  }
+  return checkpoint;
+}
+
+void LogFold::RecordProducer(const internal::ProducerSequence& producer) {
+  Producer& known = producers_[producer.producer_id()];
+  known = {std::max(known.sequence, producer.sequence()), ++write_count_};
+}
+
+void LogFold::RecordReceipt(const internal::CommandReceipt& receipt) {
+  if (!rollout_ids_.emplace(receipt.request_hash(), receipt.rollout_id()).second) return;
+  receipt_order_.push_back(receipt.request_hash());
+  if (receipt_order_.size() > kMaxReceiptCount) {
+    rollout_ids_.erase(receipt_order_.front());
+    receipt_order_.pop_front();
+  }
+}
+
+void LogFold::RecordTagFields(const google::protobuf::RepeatedPtrField<std::string>& tags) {
+  auto& fields = *state_.mutable_tag_fields();
+  for (const std::string& tag : tags) {
+    const std::string_view field = GetTagField(tag);
+    if (field == kUnnamedTagField || fields.size() >= kMaxTagFieldCount) continue;
+    const auto index = std::lower_bound(fields.begin(), fields.end(), field) - fields.begin();
+    if (index < fields.size() && fields[static_cast<int>(index)] == field) continue;
+    fields.Add(std::string(field));
+    std::rotate(fields.begin() + index, fields.end() - 1, fields.end());
+  }
+}
+
+void BlockedIds::ApplyTakedown(const internal::Takedown& takedown) {
+  if (takedown.clears_list()) *this = {};
+  ids.insert(takedown.added_ids().begin(), takedown.added_ids().end());
+  string_ids.insert(takedown.added_string_ids().begin(), takedown.added_string_ids().end());
+  for (const uint64_t id : takedown.removed_ids()) ids.erase(id);
+  for (const std::string& id : takedown.removed_string_ids()) string_ids.erase(id);
+}
+
+internal::Takedown BlockedIds::MakeTakedown() const {
+  internal::Takedown takedown;
+  takedown.mutable_added_ids()->Add(ids.begin(), ids.end());
+  takedown.mutable_added_string_ids()->Add(string_ids.begin(), string_ids.end());
+  return takedown;
+}
+
+std::vector<PartReference> ListParts(const internal::LogCheckpoint& checkpoint) {
+  std::vector<PartReference> parts;
+  if (checkpoint.has_blocklist()) {
+    parts.push_back({checkpoint.state().history().takedown_position(), checkpoint.blocklist()});
+  }
+  for (const internal::CheckpointRun& run : checkpoint.runs()) {
+    for (const internal::BlobReference& blob : run.parts()) {
+      parts.push_back({run.last_position(), blob});
+    }
+  }
+  return parts;
+}
+
+}  // namespace lockstep::change_log

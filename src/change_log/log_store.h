@@ -1,0 +1,72 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "change_log/log_reader.h"
+#include "store/store.h"
+
+namespace lockstep::change_log {
+
+// The longest intact log in a store.
+struct StoredLog {
+  // The newest intact one, or empty.
+  internal::LogCheckpoint checkpoint;
+  LogFold fold;
+  // DATA_LOSS if the store has later objects that do not continue this log.
+  absl::Status damage;
+
+  uint64_t GetCheckpointPosition() const { return checkpoint.state().history().end().position(); }
+};
+
+// One cluster's log in the store, or in a process's copy of it. Keys are those of log_keys.h.
+// Thread-safe.
+class LogStore {
+ public:
+  LogStore(TaskScheduler& scheduler, store::Store& store, const std::string& cluster_name)
+      : scheduler_(scheduler), store_(store), prefix_(GetClusterPrefix(cluster_name)) {}
+
+  const std::string& GetPrefix() const { return prefix_; }
+  absl::StatusOr<std::string> ReadObject(const std::string& key) const;
+  // The store must outlive the result.
+  ObjectSource MakeSource() const { return std::bind_front(&LogStore::ReadObject, *this); }
+  absl::Status PutObject(const std::string& key, std::string_view bytes,
+                         store::PutMode mode = store::PutMode::kReplace) const;
+  absl::Status DeleteObject(const std::string& key) const;
+  // The keys of the result are relative to the cluster's prefix too.
+  absl::StatusOr<std::vector<store::ObjectInfo>> ListObjects(std::string_view prefix) const;
+  // Returns the positions below kEntryPrefix or kCheckpointPrefix, ascending.
+  absl::StatusOr<std::vector<uint64_t>> ListPositions(std::string_view prefix) const;
+
+  // Fails with NOT_FOUND, or with DATA_LOSS for a corrupt entry.
+  absl::StatusOr<EntryPointer> ReadEntry(uint64_t position) const;
+  // `visitor`, if set, gets the entries after the checkpoint.
+  absl::StatusOr<StoredLog> LoadLog(const EntryVisitor& visitor = nullptr) const;
+  LogReader MakeReader(const StoredLog& log) const {
+    return {scheduler_, {MakeSource()}, log.fold.GetHistory(), log.GetCheckpointPosition()};
+  }
+
+  // Returns whether the store still has the last entry of `history`. gc deletes in ascending order,
+  // so it had then freed no later key before this call.
+  absl::StatusOr<bool> HoldsEnd(const internal::LogHistory& history) const;
+
+  // Stores `entry`, which follows `history`, unless the store has it already. Fails with ABORTED if
+  // another writer has used its position, and with DATA_LOSS if the store has lost the entry before
+  // it. After any other error the entry may or may not be stored.
+  absl::Status AppendEntry(const Entry& entry, const internal::LogHistory& history) const;
+  // HoldsEnd, with the two final errors of AppendEntry in place of false.
+  absl::Status CheckEnd(const internal::LogHistory& history) const;
+
+  // Stores the reader's checkpoint with those of its parts that are missing, and returns it.
+  absl::StatusOr<internal::LogCheckpoint> CopyCheckpoint(const LogReader& reader) const;
+  // Returns the objects that `checkpoint` replaces, in the order in which to delete them.
+  absl::StatusOr<std::vector<store::ObjectInfo>> ListReplacedObjects(
+      const internal::LogCheckpoint& checkpoint) const;
+
+ private:
+  TaskScheduler& scheduler_;
+  store::Store& store_;
+  const std::string prefix_;
+};
+
+}  // namespace lockstep::change_log

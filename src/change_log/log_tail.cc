@@ -1,0 +1,167 @@
+#include "change_log/log_tail.h"
+
+#include "absl/strings/numbers.h"
+#include "change_log/history.h"
+
+namespace lockstep::change_log {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kMaxEntryCount = 2000;
+constexpr uint64_t kMaxSavedBytes = 16 << 20;
+// While the disk is slow or full.
+constexpr uint64_t kMaxUnsavedBytes = 128 << 20;
+// A caller's short timeout covers a response of this size.
+constexpr size_t kMaxResponseBytes = 2 << 20;
+constexpr Duration kMaxWait = 1s;
+
+bool IsLogKey(std::string_view key) {
+  for (const std::string_view prefix : {kEntryPrefix, kCheckpointPrefix, kPartPrefix}) {
+    if (key.starts_with(prefix) && key.size() > prefix.size()) {
+      return key.find_first_not_of("0123456789abcdef-", prefix.size()) == std::string_view::npos;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+void LogTail::ResetHistory(internal::LogHistory history) {
+  const absl::MutexLock lock(&mutex_);
+  if (!ContainsPoint(history, history_.end())) checkpoint_position_ = saved_position_ = 0;
+  history_ = std::move(history);
+  entries_.clear();
+  entry_bytes_ = 0;
+  confirmation_.reset();
+  changed_->NotifyAll();
+}
+
+absl::Status LogTail::AppendEntry(const Entry& entry) {
+  auto bytes = std::make_shared<const std::string>(entry.bytes);
+  const absl::MutexLock lock(&mutex_);
+  LOCKSTEP_RETURN_IF_ERROR(AdvanceHistory(entry, history_));
+  entry_bytes_ += bytes->size();
+  entries_.push_back(std::move(bytes));
+  DropOldEntries();
+  changed_->NotifyAll();
+  return absl::OkStatus();
+}
+
+void LogTail::SetBackedRange(uint64_t checkpoint_position, uint64_t saved_position) {
+  const absl::MutexLock lock(&mutex_);
+  checkpoint_position_ = checkpoint_position;
+  saved_position_ = saved_position;
+  DropOldEntries();
+}
+
+void LogTail::SetConfirmation(std::optional<Confirmation> confirmation) {
+  const absl::MutexLock lock(&mutex_);
+  confirmation_ = confirmation;
+  changed_->NotifyAll();
+}
+
+void LogTail::DropOldEntries() {
+  while (!entries_.empty()) {
+    const bool is_saved = GetFirstPosition() <= saved_position_;
+    if (is_saved ? entries_.size() <= kMaxEntryCount && entry_bytes_ <= kMaxSavedBytes
+                 : entries_.size() == 1 || entry_bytes_ <= kMaxUnsavedBytes) {
+      return;
+    }
+    entry_bytes_ -= entries_.front()->size();
+    entries_.pop_front();
+  }
+}
+
+uint64_t LogTail::GetCheckpointPosition() const {
+  const bool has_all_entries = saved_position_ + 1 >= GetFirstPosition();
+  return has_all_entries ? checkpoint_position_ : history_.checkpoint_position();
+}
+
+internal::LogHistory LogTail::GetHistory() const {
+  const absl::MutexLock lock(&mutex_);
+  return history_;
+}
+
+void LogTail::WaitForChange(const internal::LogPoint& end, TimePoint deadline,
+                            const std::stop_token& stop_token) const {
+  const absl::MutexLock lock(&mutex_);
+  changed_->WaitUntil(mutex_, deadline, stop_token, [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+    return history_.end().position() != end.position() || history_.end().term() != end.term();
+  });
+}
+
+LogReader LogTail::MakeReader(uint64_t position, std::vector<ObjectSource> fallbacks) const {
+  fallbacks.insert(fallbacks.begin(), std::bind_front(&LogTail::ReadObject, this));
+  const absl::MutexLock lock(&mutex_);
+  const bool is_in_memory = position + 1 >= GetFirstPosition();
+  return {scheduler_, std::move(fallbacks), history_,
+          is_in_memory && position > 0 ? 0 : GetCheckpointPosition()};
+}
+
+absl::StatusOr<std::string> LogTail::ReadObject(const std::string& key) const {
+  std::shared_ptr<const std::string> bytes;
+  if (uint64_t position = 0; key.starts_with(kEntryPrefix) &&
+                             absl::SimpleAtoi(key.substr(kEntryPrefix.size()), &position)) {
+    const absl::MutexLock lock(&mutex_);
+    if (position >= GetFirstPosition() && position <= history_.end().position()) {
+      bytes = entries_[position - GetFirstPosition()];
+    }
+  }
+  if (bytes) return *bytes;
+  return backing_(key);
+}
+
+absl::StatusOr<internal::ReadLogResponse> LogTail::ReadLog(
+    const internal::ReadLogRequest& request, const std::stop_token& stop_token) const {
+  internal::ReadLogResponse response;
+  if (!request.object_key().empty()) {
+    if (!IsLogKey(request.object_key())) {
+      return absl::InvalidArgumentError("object_key is not a key of the change log");
+    }
+    LOCKSTEP_ASSIGN_OR_RETURN(*response.mutable_object(), ReadObject(request.object_key()));
+    return response;
+  }
+  const TimePoint start_time = scheduler_.GetTime();
+  const uint64_t position = request.after().position();
+  {
+    const absl::MutexLock lock(&mutex_);
+    const Duration wait = std::min<Duration>(request.wait_ms() * 1ms, kMaxWait);
+    const std::optional<Confirmation> old_confirmation = confirmation_;
+    changed_->WaitUntil(
+        mutex_, start_time + wait, stop_token, [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+          return history_.end().position() > position ||
+                 (confirmation_ &&
+                  (!old_confirmation || confirmation_->time > old_confirmation->time));
+        });
+  }
+  const TimePoint now = scheduler_.GetTime();
+  response.set_is_leader(is_leader_ && is_leader_());
+  const absl::MutexLock lock(&mutex_);
+  const uint64_t end_position = history_.end().position();
+  const bool holds_start = ContainsPoint(history_, request.after());
+  uint64_t sent_position = position;
+  if (holds_start && !request.omits_entries() && position + 1 >= GetFirstPosition()) {
+    for (size_t size_bytes = 0; sent_position < end_position; ++sent_position) {
+      const std::string& bytes = *entries_[sent_position + 1 - GetFirstPosition()];
+      size_bytes += bytes.size();
+      if (size_bytes > kMaxResponseBytes) break;
+      response.add_entries(bytes);
+    }
+  }
+  if (!holds_start || request.omits_entries() ||
+      (response.entries().empty() && position < end_position)) {
+    *response.mutable_history() = history_;
+    response.set_checkpoint_position(GetCheckpointPosition());
+    sent_position = end_position;
+  }
+  const std::optional<Confirmation> confirmation =
+      response.is_leader() ? Confirmation{end_position, now} : confirmation_;
+  if (confirmation && sent_position == end_position) {
+    response.set_confirmed_position(confirmation->position);
+    response.set_confirmed_age_microseconds(std::max(now - confirmation->time, Duration()) / 1us);
+  }
+  return response;
+}
+
+}  // namespace lockstep::change_log
