@@ -55,6 +55,7 @@ class GroupFinder {
                      .solve(Eigen::MatrixXd::Identity(points.dimension, points.dimension))
                      .cast<float>();
     mean_ = mean.cast<float>();
+    typical_distance_ = static_cast<float>(columns.colwise().norm().mean());
   }
 
   // Returns the whitened centres of small sets of distant points with one direction, farthest
@@ -126,7 +127,13 @@ class GroupFinder {
     return {points_.GetRow(point).data(), points_.dimension};
   }
 
-  // Returns them whitened, farthest first.
+  // Moves a point to the typical distance from the mean, so that long rows do not hide a group.
+  float GetScale(size_t point) const {
+    const float distance = (GetPoint(point) - mean_).norm();
+    return distance > 0 ? typical_distance_ / distance : 0;
+  }
+
+  // Returns them scaled and whitened, farthest first.
   std::vector<Vector> SelectCandidates() const {
     std::vector<std::pair<float, uint32_t>> distances(points_.GetRowCount());
     const Vector whitened_mean = whitening_ * mean_;
@@ -141,7 +148,7 @@ class GroupFinder {
       MultiplyMatrices({points_.values.subspan(first * points_.dimension, size), points_.dimension},
                        matrix, {batch.data(), size});
       for (Eigen::Index i = 0; i < batch.cols(); ++i) {
-        const float distance = (batch.col(i) - whitened_mean).squaredNorm();
+        const float distance = (batch.col(i) - whitened_mean).norm() * GetScale(first + i);
         distances[first + i] = {std::isfinite(distance) ? distance : 0, first + i};
       }
     });
@@ -150,12 +157,13 @@ class GroupFinder {
                               std::greater());
     std::vector<Vector> candidates;
     for (const auto& [distance, point] : std::span(distances).first(count))
-      candidates.emplace_back(whitening_ * (GetPoint(point) - mean_));
+      candidates.emplace_back(whitening_ * (GetPoint(point) - mean_) * GetScale(point));
     return candidates;
   }
 
   MatrixView points_;
   Vector mean_;
+  float typical_distance_ = 0;
   Eigen::MatrixXf whitening_;
   // By point: whether an earlier group has it.
   std::vector<bool> is_taken_;
