@@ -1,8 +1,16 @@
 #include "node/catalog.h"
 
 #include <algorithm>
+#include <tuple>
+
+#include "change_log/history.h"
 
 namespace lockstep::node {
+
+bool LogWindow::ContainsPoint(uint64_t position, uint64_t term) const {
+  return can_answer && position >= oldest_position && position <= history.end().position() &&
+         change_log::GetPoint(history, position).term() == term;
+}
 
 const ServedVersion* Catalog::FindVersion(std::string_view manifest_digest) const {
   for (const ServedVersion& version : versions) {
@@ -49,6 +57,42 @@ std::vector<ServedVersion> JoinVersions(
     if (std::ranges::any_of(served.replicas, is_warm)) served_versions.push_back(std::move(served));
   }
   return served_versions;
+}
+
+void CatalogHolder::PublishCatalog(std::shared_ptr<const Catalog> catalog) {
+  const auto get_end = [](const LogWindow& log) {
+    return std::tuple(log.can_answer, log.history.end().position(), log.history.end().term());
+  };
+  const auto end = get_end(catalog->log);
+  {
+    const absl::MutexLock lock(&mutex_);
+    catalog_.swap(catalog);
+  }
+  const absl::MutexLock lock(&listener_mutex_);
+  if (log_listener_ && end != get_end(catalog->log)) log_listener_();
+}
+
+void CatalogHolder::SetLogListener(std::function<void()> listener) {
+  const absl::MutexLock lock(&listener_mutex_);
+  log_listener_ = std::move(listener);
+}
+
+std::shared_ptr<PositionPin> CatalogHolder::CreatePin(uint64_t position) {
+  auto pin = std::make_shared<PositionPin>(position);
+  const absl::MutexLock lock(&mutex_);
+  pins_.push_back(pin);
+  return pin;
+}
+
+uint64_t CatalogHolder::FindOldestPinnedPosition() {
+  uint64_t position = kNoPinnedPosition;
+  const absl::MutexLock lock(&mutex_);
+  std::erase_if(pins_, [&](const std::weak_ptr<PositionPin>& weak_pin) {
+    const std::shared_ptr<PositionPin> pin = weak_pin.lock();
+    if (pin) position = std::min(position, pin->load());
+    return pin == nullptr;
+  });
+  return position;
 }
 
 }  // namespace lockstep::node

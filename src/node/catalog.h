@@ -3,6 +3,8 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
+#include <limits>
 #include <map>
 #include <memory>
 #include <span>
@@ -16,6 +18,8 @@
 #include "index/canary.h"
 #include "index/query_planner.h"
 #include "index/segment/segment.h"
+#include "lockstep/internal/change_log.pb.h"
+#include "node/live/version_snapshots.h"
 
 namespace lockstep::node {
 
@@ -55,14 +59,28 @@ struct ServedVersion {
   std::vector<std::shared_ptr<const Replica>> replicas;
   // For SearchQuery::merged_lists.
   std::vector<std::shared_ptr<const index::MergedLists>> merged_lists;
+  // The replicas with the changes of the log. Has a live replica for each of `replicas`.
+  std::shared_ptr<const VersionSnapshots> snapshots;
+};
+
+// The log positions at which a node answers.
+struct LogWindow {
+  // See FollowerStatus::CanAnswer.
+  bool can_answer = false;
+  // Every replica of the catalog has the entries up to its end.
+  internal::LogHistory history;
+  uint64_t oldest_position = 0;
+
+  bool ContainsPoint(uint64_t position, uint64_t term) const;
 };
 
 // Immutable. A query pins its replicas by holding the catalog.
 struct Catalog {
   // Only versions with at least one warm replica.
   std::vector<ServedVersion> versions;
-  // Null until it has been loaded; the node answers no search before that.
-  std::shared_ptr<const cluster::Blocklist> blocklist;
+  LogWindow log;
+  // Has at least the takedowns up to the end of `log`. Never null.
+  cluster::BlocklistPointer blocklist = std::make_shared<cluster::Blocklist>();
   uint64_t table_number = 0;
   // See ReplyFrame.cluster_hash.
   uint64_t cluster_hash = 0;
@@ -82,7 +100,12 @@ std::vector<ServedVersion> JoinVersions(
     std::span<const std::shared_ptr<const LoadedVersion>> versions,
     const ReplicaMap& warm_replicas);
 
-// Passes catalogs from the thread that builds them to the threads that search. Thread-safe.
+// The node keeps the states from this log position on, for as long as the pin exists.
+using PositionPin = std::atomic<uint64_t>;
+inline constexpr uint64_t kNoPinnedPosition = std::numeric_limits<uint64_t>::max();
+
+// Passes catalogs from the threads that build them to the threads that search, and the positions
+// that those need back. Thread-safe.
 class CatalogHolder {
  public:
   // Never null.
@@ -91,14 +114,21 @@ class CatalogHolder {
     return catalog_;
   }
 
-  void PublishCatalog(std::shared_ptr<const Catalog> catalog) {
-    const absl::MutexLock lock(&mutex_);
-    catalog_.swap(catalog);
-  }
+  void PublishCatalog(std::shared_ptr<const Catalog> catalog);
+
+  // `listener` is called, under a lock, after each catalog with another ReplyFrame.log_end. It may
+  // be null.
+  void SetLogListener(std::function<void()> listener);
+
+  std::shared_ptr<PositionPin> CreatePin(uint64_t position = kNoPinnedPosition);
+  uint64_t FindOldestPinnedPosition();
 
  private:
   mutable absl::Mutex mutex_;
   std::shared_ptr<const Catalog> catalog_ ABSL_GUARDED_BY(mutex_) = std::make_shared<Catalog>();
+  std::vector<std::weak_ptr<PositionPin>> pins_ ABSL_GUARDED_BY(mutex_);
+  absl::Mutex listener_mutex_;
+  std::function<void()> log_listener_ ABSL_GUARDED_BY(listener_mutex_);
 };
 
 }  // namespace lockstep::node

@@ -9,6 +9,7 @@
 #include "node/node_reporter.h"
 #include "node/replicas/replica_manager.h"
 #include "node/serving/exact_search.h"
+#include "node/serving/missing_vectors.h"
 
 namespace lockstep::node {
 namespace {
@@ -30,7 +31,11 @@ class NodeRole final : public Node {
                   .index_memory_limit_bytes = options.index_memory_limit_bytes,
                   .release_bytes_per_second = options.release_bytes_per_second,
                   .warm_up = options.warm_up,
-                  .thread_count = options.thread_count},
+                  .thread_count = options.thread_count,
+                  .replay_changes =
+                      [&runtime](uint64_t position, const auto& visitor) {
+                        return runtime.GetLogFollower().ReplayChanges(position, visitor);
+                      }},
                  runtime.GetBlobCache(), pacer_, faults_, catalog_) {}
 
   absl::StatusOr<QueryServer*> StartQueryServer(
@@ -66,11 +71,22 @@ class NodeRole final : public Node {
   void StopServing() override {
     report_thread_ = {};
     query_server_.reset();
+    manager_.GetLiveManager().Stop();
   }
 
   void AdoptTable(const cluster::TablePointer& table) override { manager_.SetTable(table); }
   void AdoptBlocklist(const cluster::BlocklistPointer& blocklist, bool /*is_verified*/) override {
-    manager_.SetBlocklist(blocklist);
+    manager_.GetLiveManager().SetBlocklist(blocklist);
+  }
+  void ResetLog(const internal::LogHistory& history,
+                const internal::Takedown& /*blocklist*/) override {
+    manager_.GetLiveManager().ResetLog(history);
+  }
+  void ApplyEntry(const change_log::EntryPointer& entry) override {
+    manager_.GetLiveManager().ApplyEntry(entry);
+  }
+  void UpdateLogStatus(const change_log::FollowerStatusPointer& status) override {
+    manager_.GetLiveManager().UpdateLogStatus(status);
   }
 
   // A peer without replicas has no load and fetches at its highest rate, so this node limits it.
@@ -99,11 +115,22 @@ class NodeRole final : public Node {
     return node::SearchExactly(request, catalog_, is_cancelled, response);
   }
 
+  absl::Status ListShardMissingVectors(const internal::ShardMissingVectorsRequest& request,
+                                       internal::ShardMissingVectorsResponse& response) override {
+    return ListMissingVectors(*catalog_.GetCatalog(), request, response);
+  }
+
   absl::Status CheckReadiness() const override {
     if (stopping_) return absl::UnavailableError("the node is stopping");
     if (!runtime_.GetMember().IsInitialized())
       return absl::UnavailableError("the node has not reached etcd");
     const cluster::TablePointer table = manager_.GetTable();
+    if (table->has_active() && !catalog_.GetCatalog()->log.can_answer) {
+      return absl::UnavailableError(
+          runtime_.GetLogFollower().GetStatus()->is_diverged
+              ? "the node holds entries that the store's change log lacks: run `lockstep restore`"
+              : "the node has not caught up with the change log");
+    }
     if (table->has_active() && !manager_.HasCaughtUp()) {
       return absl::UnavailableError("the node is loading its replicas of the versions in use");
     }

@@ -17,11 +17,24 @@ constexpr Duration kBusyWindow = std::chrono::seconds(2);
 constexpr double kMinBusyChange = 0.05;
 
 void UpdateGauges(const internal::NodeReport& report) {
-  GetGauge("lockstep_node_index_bytes", "Bytes reserved for replicas.").Set(report.index_bytes());
+  GetGauge("lockstep_node_index_bytes", "Bytes reserved for replicas and their changes.")
+      .Set(report.index_bytes());
   GetGauge("lockstep_node_peak_index_bytes", "The maximum of lockstep_node_index_bytes.")
       .Set(report.peak_index_bytes());
   GetGauge("lockstep_node_index_memory_limit_bytes", "The limit of lockstep_node_index_bytes.")
       .Set(report.index_memory_limit_bytes());
+  GetGauge("lockstep_node_live_bytes", "The part of lockstep_node_index_bytes that holds changes.")
+      .Set(report.live_bytes());
+  GetGauge("lockstep_node_memory_full", "1 while the node's memory makes the leader refuse writes.")
+      .Set(report.is_memory_full());
+  GetGauge("lockstep_node_log_position", "The last entry of the change log that the node applied.")
+      .Set(report.log().end().position());
+  uint64_t missing_count = 0;
+  for (const internal::ManifestReport& manifest : report.manifests()) {
+    for (const auto& missing : manifest.missing_vectors()) missing_count += missing.count();
+  }
+  GetGauge("lockstep_node_missing_vectors", "Items without a vector, over the resident versions.")
+      .Set(missing_count);
   GetGauge("lockstep_node_table_number", "The routing table that the node has reconciled.")
       .Set(report.table_number());
   for (const auto& [state, label] : {std::pair{internal::REPLICA_STATE_FETCHING, "fetching"},

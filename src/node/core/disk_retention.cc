@@ -6,8 +6,11 @@ namespace lockstep::node {
 
 void DiskRetention::RecordManifest(const std::string& manifest_digest,
                                    const internal::Manifest& manifest) {
-  digests_by_manifest_[manifest_digest] = {manifest.quantizer().digest(),
-                                           manifest.samples().digest()};
+  std::vector<std::string>& digests = digests_by_manifest_[manifest_digest] = {
+      manifest.quantizer().digest(), manifest.samples().digest()};
+  for (const internal::SegmentReference& segment : manifest.segments()) {
+    if (segment.has_id_overrides()) digests.push_back(segment.id_overrides().digest());
+  }
 }
 
 bool DiskRetention::HasManifest(const std::string& manifest_digest) const {

@@ -24,7 +24,7 @@ class DiskRetention {
  public:
   explicit DiskRetention(std::string node_name) : node_name_(std::move(node_name)) {}
 
-  // Makes the manifest's quantizer and samples stay for as long as the manifest does.
+  // Makes the manifest's quantizer, samples and id overrides stay for as long as the manifest does.
   void RecordManifest(const std::string& manifest_digest, const internal::Manifest& manifest);
   bool HasManifest(const std::string& manifest_digest) const;
 

@@ -63,6 +63,9 @@ class Reconciler {
   // Returns whether a load waits only because merged lists exceed the shares.
   bool IsBlockedByMergedLists() const { return is_blocked_by_merged_lists_; }
 
+  // The memory of the log's changes. It is never refused, and leaves less for loads and merges.
+  void SetLiveBytes(uint64_t size_bytes);
+
   bool IsUnloading() const;
   // Returns whether the replica is loading or queued, without an error so far.
   bool IsExpectedWarm(const std::string& digest) const;
@@ -111,6 +114,7 @@ class Reconciler {
   // The sums over the replicas.
   uint64_t reserved_bytes_ = 0;
   uint64_t merged_share_bytes_ = 0;
+  uint64_t live_bytes_ = 0;
   // Of the merged lists that exist or are being built.
   uint64_t merged_bytes_ = 0;
   // Of the largest ReserveMergedBytes call that waits for unloading replicas.

@@ -22,6 +22,21 @@ uint64_t GetRequiredTableNumber(const internal::RoutingTable& table, const std::
   return number;
 }
 
+// Replaces the values that change with every write by those of `published`.
+void CopyLogProgress(const internal::NodeReport& published, internal::NodeReport& report) {
+  if (published.log().has_end()) *report.mutable_log()->mutable_end() = published.log().end();
+  if (report.has_log()) report.mutable_log()->set_disk_bytes(published.log().disk_bytes());
+  report.set_index_bytes(report.index_bytes() - report.live_bytes() + published.live_bytes());
+  report.set_live_bytes(published.live_bytes());
+  report.set_peak_index_bytes(published.peak_index_bytes());
+  for (internal::ManifestReport& manifest : *report.mutable_manifests()) {
+    const auto found = std::ranges::find(published.manifests(), manifest.manifest_digest(),
+                                         &internal::ManifestReport::manifest_digest);
+    if (found == published.manifests().end()) continue;
+    *manifest.mutable_missing_vectors() = found->missing_vectors();
+  }
+}
+
 }  // namespace
 
 bool ReportThrottle::AdmitReport(const internal::NodeReport& report,
@@ -37,10 +52,16 @@ bool ReportThrottle::AdmitReport(const internal::NodeReport& report,
     return false;
   }
   if (!change_time_) change_time_ = now;
-  if (now - *change_time_ < phase_ * cluster::GetSpreadPeriod(table) && !IsUrgent(report, table)) {
+  CopyLogProgress(published_, rounded);
+  if (now - publish_time_ < kProgressInterval &&
+      rounded.SerializeAsString() == published_.SerializeAsString()) {
+    return false;
+  }
+  if (now - *change_time_ < phase_ * cluster::GetSpreadPeriod(table) && !IsUrgent(rounded, table)) {
     return false;
   }
   published_ = report;
+  publish_time_ = now;
   change_time_.reset();
   return true;
 }

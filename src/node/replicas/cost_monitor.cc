@@ -166,6 +166,14 @@ bool IsLoading(const internal::ReplicaReport* replica) {
   return replica->state() < internal::REPLICA_STATE_WARM && replica->error().empty();
 }
 
+bool HasIncompleteShards(const internal::VersionEntry& version,
+                         const internal::NodeReport& report) {
+  return std::ranges::any_of(report.manifests(), [&](const internal::ManifestReport& manifest) {
+    return manifest.manifest_digest() == version.manifest().digest() &&
+           !manifest.incomplete_shards().empty();
+  });
+}
+
 }  // namespace
 
 void CostMonitor::AmendReport(const internal::RoutingTable& table,
@@ -181,7 +189,8 @@ void CostMonitor::AmendReport(const internal::RoutingTable& table,
   for (const internal::VersionEntry* entry : cluster::ListVersions(table)) {
     const ServedVersion* version = catalog->FindVersion(entry->manifest().digest());
     const auto replicas = ListReplicaReports(*entry, report);
-    if (version == nullptr || !catalog->blocklist || std::ranges::any_of(replicas, IsLoading)) {
+    if (version == nullptr || HasIncompleteShards(*entry, report) ||
+        std::ranges::any_of(replicas, IsLoading)) {
       continue;
     }
     Layout layout{.shard_count = ListResidentShards(*version).size()};

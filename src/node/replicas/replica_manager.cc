@@ -74,6 +74,15 @@ ReplicaManager::ReplicaManager(const ReplicaManagerOptions& options, cluster::Bl
                   std::clamp(options.thread_count, kMinFetchConcurrency, kMaxFetchConcurrency)),
       list_merger_({options.node_name, reconciler_, page_pool_, unmapper_,
                     std::bind_front(&ReplicaManager::ApplyChange, this)}),
+      live_manager_({.catalog = catalog,
+                     .unmapper = unmapper_,
+                     .replay_changes = options.replay_changes,
+                     .load_blob =
+                         [this](const internal::BlobReference& blob) {
+                           return environment_.blob_cache.LoadBlob(
+                               {blob, cluster::ChoosePeers(*GetTable(), environment_.node_name)});
+                         },
+                     .request_step = [this] { ApplyChange([] {}); }}),
       cost_monitor_(faults, [this] { ApplyChange([] {}); }),
       cache_thread_(std::bind_front(&ReplicaManager::RunCacheThread, this)) {
   boost::asio::post(unmapper_, [] {
@@ -83,7 +92,7 @@ ReplicaManager::ReplicaManager(const ReplicaManagerOptions& options, cluster::Bl
 }
 
 ReplicaManager::~ReplicaManager() {
-  catalog_.PublishCatalog(std::make_shared<Catalog>());
+  live_manager_.Stop();
   cost_monitor_.CancelMeasurement();
   list_merger_.WaitForMerge();
   {
@@ -126,10 +135,6 @@ cluster::TablePointer ReplicaManager::GetTable() const {
   return table_;
 }
 
-void ReplicaManager::SetBlocklist(std::shared_ptr<const cluster::Blocklist> blocklist) {
-  ApplyChange([&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { blocklist_.swap(blocklist); });
-}
-
 bool ReplicaManager::HasCaughtUp() const {
   const absl::MutexLock lock(&mutex_);
   return caught_up_;
@@ -137,26 +142,36 @@ bool ReplicaManager::HasCaughtUp() const {
 
 internal::NodeReport ReplicaManager::RunStep(TimePoint deadline,
                                              const std::stop_token& stop_token) {
-  Step step = ReconcileReplicas(deadline, stop_token);
+  WaitForChange(deadline, stop_token);
+  Step step = ReconcileReplicas(live_manager_.CountLiveBytes());
   step.catalog.versions = JoinVersions(step.versions, step.warm_replicas);
-  absl::ReleasableMutexLock lock(&mutex_);
-  for (ServedVersion& version : step.catalog.versions) list_merger_.AttachLists(version);
-  catalog_.PublishCatalog(std::make_shared<const Catalog>(std::move(step.catalog)));
-  caught_up_ = caught_up_ || step.has_caught_up;
-  lock.Release();
+  {
+    const absl::MutexLock lock(&mutex_);
+    for (ServedVersion& version : step.catalog.versions) list_merger_.AttachLists(version);
+  }
+  live_manager_.PublishReplicas(std::move(step.catalog), step.report);
+  if (step.has_caught_up && !live_manager_.IsCatchingUp(step.table->active().manifest().digest()) &&
+      !live_manager_.IsCatchingUp(step.table->previous().manifest().digest())) {
+    const absl::MutexLock lock(&mutex_);
+    caught_up_ = true;
+  }
   cost_monitor_.AmendReport(*step.table, catalog_.GetCatalog(), step.report);
   return std::move(step.report);
 }
 
-ReplicaManager::Step ReplicaManager::ReconcileReplicas(TimePoint deadline,
-                                                       const std::stop_token& stop_token) {
-  std::vector<std::jthread> ended_threads;
+void ReplicaManager::WaitForChange(TimePoint deadline, const std::stop_token& stop_token) {
   const absl::MutexLock lock(&mutex_);
   deadline = std::min(deadline, reconciler_.GetNextRetryTime(Clock::now()).value_or(deadline));
   changed_condition_.WaitUntil(mutex_, stop_token, deadline,
                                [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return changed_; });
   changed_ = false;
+}
+
+ReplicaManager::Step ReplicaManager::ReconcileReplicas(uint64_t live_bytes) {
+  std::vector<std::jthread> ended_threads;
+  const absl::MutexLock lock(&mutex_);
   ended_threads.swap(ended_threads_);
+  reconciler_.SetLiveBytes(live_bytes);
 
   const TimePoint now = Clock::now();
   if (reconciler_.NeedsMemoryHeadroom(now)) {
@@ -184,8 +199,7 @@ ReplicaManager::Step ReplicaManager::ReconcileReplicas(TimePoint deadline,
   Step step = {.table = table_,
                .versions = versions,
                .warm_replicas = warm_replicas_,
-               .catalog = {.blocklist = blocklist_,
-                           .table_number = table_->number(),
+               .catalog = {.table_number = table_->number(),
                            .cluster_hash = cluster::HashClusterIdentity(*table_)}};
   internal::NodeReport& report = step.report;
   reconciler_.FillReport(report);
@@ -193,7 +207,8 @@ ReplicaManager::Step ReplicaManager::ReconcileReplicas(TimePoint deadline,
   for (const auto& version : versions)
     *report.add_manifests() = ReportManifest(*version, *table_, now);
   report.set_fetched_segment_count(fetched_segment_count_);
-  step.has_caught_up = blocklist_ && !reconciler_.IsLoadingVersionInUse(*table_) &&
+  // A node without a table cannot know what it lacks.
+  step.has_caught_up = table_->number() > 0 && !reconciler_.IsLoadingVersionInUse(*table_) &&
                        !list_merger_.IsAwaitingMerge(table_->active());
   return step;
 }

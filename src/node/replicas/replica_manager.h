@@ -7,6 +7,7 @@
 
 #include "common/stoppable_condition.h"
 #include "node/core/disk_retention.h"
+#include "node/live/live_manager.h"
 #include "node/replicas/cost_monitor.h"
 #include "node/replicas/list_merger.h"
 #include "node/replicas/replica_stager.h"
@@ -19,6 +20,8 @@ struct ReplicaManagerOptions {
   uint64_t release_bytes_per_second = kDefaultReleaseRate;
   WarmUpOptions warm_up;
   uint32_t thread_count = 1;
+  // Not called before the first step, nor after LiveManager::Stop.
+  ReplayFunction replay_changes;
 };
 
 // Carries out the Reconciler's decisions. Low-priority threads do the work: one per replica that is
@@ -35,7 +38,7 @@ class ReplicaManager {
 
   void SetTable(cluster::TablePointer table);
   cluster::TablePointer GetTable() const;
-  void SetBlocklist(std::shared_ptr<const cluster::Blocklist> blocklist);
+  LiveManager& GetLiveManager() { return live_manager_; }
 
   // Waits until something changes, `deadline` passes or `stop_token` is stopped. Then reconciles
   // and publishes a catalog, and returns the replica and manifest fields of a report that is true
@@ -43,7 +46,7 @@ class ReplicaManager {
   internal::NodeReport RunStep(TimePoint deadline, const std::stop_token& stop_token);
 
   // Returns whether Reconciler::IsLoadingVersionInUse has been false at least once, with the lists
-  // of the active version merged.
+  // of the active version merged and the changes of the log applied.
   bool HasCaughtUp() const;
 
  private:
@@ -57,9 +60,9 @@ class ReplicaManager {
     bool has_caught_up = false;
   };
 
-  // The part of RunStep that waits, and starts and cancels loads.
-  Step ReconcileReplicas(TimePoint deadline, const std::stop_token& stop_token)
-      ABSL_LOCKS_EXCLUDED(mutex_);
+  void WaitForChange(TimePoint deadline, const std::stop_token& stop_token);
+  // The part of RunStep that starts and cancels loads.
+  Step ReconcileReplicas(uint64_t live_bytes) ABSL_LOCKS_EXCLUDED(mutex_);
   // Runs `change` under the mutex, and wakes RunStep.
   void ApplyChange(const std::function<void()>& change);
   void RunStagingThread(const LoadAction& action, const std::stop_token& stop_token);
@@ -87,7 +90,6 @@ class ReplicaManager {
   std::string next_manifest_digest_ ABSL_GUARDED_BY(mutex_);
   TimePoint next_start_time_ ABSL_GUARDED_BY(mutex_);
   cluster::TablePointer table_ ABSL_GUARDED_BY(mutex_) = std::make_shared<internal::RoutingTable>();
-  std::shared_ptr<const cluster::Blocklist> blocklist_ ABSL_GUARDED_BY(mutex_);
   Reconciler reconciler_ ABSL_GUARDED_BY(mutex_);
   ReplicaMap warm_replicas_ ABSL_GUARDED_BY(mutex_);
   uint64_t fetched_segment_count_ ABSL_GUARDED_BY(mutex_) = 0;
@@ -96,6 +98,7 @@ class ReplicaManager {
   std::vector<std::jthread> ended_threads_ ABSL_GUARDED_BY(mutex_);
   boost::asio::thread_pool unmapper_{1};
   ListMerger list_merger_;
+  LiveManager live_manager_;
   // Used by RunStep only.
   CostMonitor cost_monitor_;
   std::jthread cache_thread_;

@@ -38,6 +38,19 @@ absl::StatusOr<SearchCost> TimeBatch(const SearchSample& sample, size_t batch_in
   return cost;
 }
 
+// The changes come and go with each export, so the cost of a version is that of its segments.
+std::shared_ptr<const VersionSnapshot> MakeBaseSnapshot(const ServedVersion& version,
+                                                        std::span<const uint32_t> shards) {
+  auto snapshot = std::make_shared<VersionSnapshot>();
+  snapshot->shards.resize(version.replicas.size());
+  for (const uint32_t shard : shards) {
+    const index::Segment* segment = version.replicas[shard]->segment;
+    snapshot->shards[shard] = std::make_shared<index::ShardSnapshot>(
+        index::ShardSnapshot{{segment}, segment->GetRowCount(), segment->GetRowCount()});
+  }
+  return snapshot;
+}
+
 }  // namespace
 
 void AddSubQuery(const std::shared_ptr<const Catalog>& catalog, const ServedVersion& version,
@@ -52,6 +65,7 @@ void AddSubQuery(const std::shared_ptr<const Catalog>& catalog, const ServedVers
   task.query = std::move(query);
   task.catalog = catalog;
   task.version = &version;
+  task.snapshot = MakeBaseSnapshot(version, shards);
   task.filter = cluster::MakeIndexFilter(cluster::NormalizeFilterTags(task.query.filter()),
                                          task.query.attribute_query());
   task.code = internal::SUB_REPLY_CODE_OK;

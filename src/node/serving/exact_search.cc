@@ -36,11 +36,16 @@ absl::Status CheckOutcome(const SearchTask& task) {
   if (task.code == internal::SUB_REPLY_CODE_NOT_RESIDENT) {
     return absl::UnavailableError(fmt::format("shard {} is not resident", task.query.shards(0)));
   }
+  if (task.code == internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE) {
+    return absl::UnavailableError(
+        fmt::format("the node lacks the state at log position {}", task.query.log_position()));
+  }
   return absl::InvalidArgumentError("the query is not valid for the version");
 }
 
 // Adds the hits or the item vector that `shard` has for each query to the query's reply.
-absl::Status SearchShard(const internal::ExactSearchRequest& request, uint32_t shard,
+absl::Status SearchShard(const internal::ExactSearchRequest& request,
+                         const internal::LogPoint& point, uint32_t shard,
                          const std::shared_ptr<const Catalog>& catalog, TaskSearcher& searcher,
                          ScanPacer& pacer, internal::ExactSearchResponse& response) {
   std::vector<TaskPointer> searches;
@@ -49,6 +54,8 @@ absl::Status SearchShard(const internal::ExactSearchRequest& request, uint32_t s
     auto task = std::make_unique<SearchTask>();
     task->query = request.queries(position);
     task->query.set_manifest_digest(request.queries(0).manifest_digest());
+    task->query.set_log_position(point.position());
+    task->query.set_log_term(point.term());
     task->query.clear_shards();
     task->query.add_shards(shard);
     PrepareTask(*task, catalog, Clock::now());
@@ -86,10 +93,15 @@ absl::Status SearchShard(const internal::ExactSearchRequest& request, uint32_t s
 
 }  // namespace
 
-absl::Status SearchExactly(const internal::ExactSearchRequest& request,
-                           const CatalogHolder& catalog, const std::function<bool()>& is_cancelled,
+absl::Status SearchExactly(const internal::ExactSearchRequest& request, CatalogHolder& catalog,
+                           const std::function<bool()>& is_cancelled,
                            internal::ExactSearchResponse& response) {
   if (request.queries().empty()) return absl::OkStatus();
+  internal::LogPoint point;
+  point.set_position(request.queries(0).log_position());
+  point.set_term(request.queries(0).log_term());
+  if (point.position() == 0) point = catalog.GetCatalog()->log.history.end();
+  const std::shared_ptr<PositionPin> pin = catalog.CreatePin(point.position());
   for (int count = 0; count < request.queries_size(); ++count) response.add_replies();
   const auto search_shards = [&]() -> absl::Status {
     SetThreadName("exact-search");
@@ -101,7 +113,11 @@ absl::Status SearchExactly(const internal::ExactSearchRequest& request,
     for (const uint32_t shard : request.queries(0).shards()) {
       if (is_cancelled()) return absl::CancelledError("the exact search was cancelled");
       LOCKSTEP_RETURN_IF_ERROR(
-          SearchShard(request, shard, catalog.GetCatalog(), searcher, pacer, response));
+          SearchShard(request, point, shard, catalog.GetCatalog(), searcher, pacer, response));
+    }
+    for (internal::SubReply& reply : *response.mutable_replies()) {
+      reply.set_log_position(point.position());
+      reply.set_log_term(point.term());
     }
     response.set_cpu_seconds(ToSeconds(GetThreadCpuTime()));
     return absl::OkStatus();

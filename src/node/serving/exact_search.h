@@ -12,8 +12,8 @@ namespace lockstep::node {
 
 // Searches on a new thread of low priority, and blocks until that ends. It pins a catalog and
 // ignores `is_cancelled` for only one shard at a time, so that it delays no rollout for long.
-absl::Status SearchExactly(const internal::ExactSearchRequest& request,
-                           const CatalogHolder& catalog, const std::function<bool()>& is_cancelled,
+absl::Status SearchExactly(const internal::ExactSearchRequest& request, CatalogHolder& catalog,
+                           const std::function<bool()>& is_cancelled,
                            internal::ExactSearchResponse& response);
 
 }  // namespace lockstep::node

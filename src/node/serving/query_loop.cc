@@ -96,6 +96,15 @@ void QueryLoop::AnnounceStopping() {
   });
 }
 
+void QueryLoop::AnnounceLogEnd() {
+  if (is_log_announcement_posted_.exchange(true)) return;
+  asio::post(context_, [this] {
+    is_log_announcement_posted_ = false;
+    UpdateAnnouncement(*dependencies_.catalog.GetCatalog());
+    for (const auto& [session_id, session] : sessions_) session->RequestFlush();
+  });
+}
+
 void QueryLoop::StopThread() {
   if (own_context_ == nullptr) return;
   context_.stop();
@@ -107,16 +116,22 @@ RouterSession& QueryLoop::AddSession(uint64_t session_id) {
       std::make_shared<RouterSession>(context_, [this, session_id](internal::ReplyFrame& frame) {
         frame.set_table_number(table_number_);
         frame.set_cluster_hash(cluster_hash_);
+        if (log_end_) *frame.mutable_log_end() = *log_end_;
+        frame.set_oldest_log_position(oldest_log_position_);
         frame.set_queue_delay_microseconds(dependencies_.pool.GetQueueDelay() /
                                            std::chrono::microseconds(1));
         // The local router stops before this node does, so it gets no stopping flag.
         frame.set_stopping(stopping_ && session_id != kLocalSessionId);
       });
+  sessions_[session_id]->position_pin = dependencies_.catalog.CreatePin();
+  UpdateAnnouncement(*dependencies_.catalog.GetCatalog());
   return *sessions_[session_id];
 }
 
 void QueryLoop::ConnectRouter(ReplyHandler on_reply) {
-  AddSession(kLocalSessionId).SetLocalRouter(std::move(on_reply));
+  RouterSession& session = AddSession(kLocalSessionId);
+  session.SetLocalRouter(std::move(on_reply));
+  session.RequestFlush();
 }
 
 void QueryLoop::OpenSession(asio::ip::tcp::socket socket) {
@@ -136,6 +151,7 @@ void QueryLoop::OpenSession(asio::ip::tcp::socket socket) {
                  CloseSession(session_id);
                }}),
       dependencies_.connection_options.max_output_bytes);
+  session.RequestFlush();
 }
 
 void QueryLoop::CloseSession(uint64_t session_id) {
@@ -164,6 +180,9 @@ void QueryLoop::ReceiveFrame(uint64_t session_id, std::string_view payload) {
 void QueryLoop::UpdateAnnouncement(const Catalog& catalog) {
   table_number_ = catalog.table_number;
   cluster_hash_ = catalog.cluster_hash;
+  log_end_.reset();
+  if (catalog.log.can_answer) log_end_ = catalog.log.history.end();
+  oldest_log_position_ = catalog.log.oldest_position;
 }
 
 void QueryLoop::HandleFrame(uint64_t session_id, internal::RequestFrame& frame) {
@@ -171,8 +190,11 @@ void QueryLoop::HandleFrame(uint64_t session_id, internal::RequestFrame& frame) 
   if (session.peer_address.empty()) session.peer_address = frame.peer_address();
   const std::shared_ptr<const Catalog> catalog = dependencies_.catalog.GetCatalog();
   UpdateAnnouncement(*catalog);
-  if (frame.table_number() > table_number_ && session_id != kLocalSessionId &&
-      !cluster::AreDifferentClusters(frame.cluster_hash(), cluster_hash_)) {
+  const bool is_own_cluster = !cluster::AreDifferentClusters(frame.cluster_hash(), cluster_hash_);
+  *session.position_pin = is_own_cluster && frame.has_oldest_pinned_log_position()
+                              ? frame.oldest_pinned_log_position()
+                              : kNoPinnedPosition;
+  if (frame.table_number() > table_number_ && session_id != kLocalSessionId && is_own_cluster) {
     dependencies_.on_newer_table(frame.table_number(), session.peer_address);
   }
   session.StartFrame();
@@ -294,6 +316,7 @@ void QueryLoop::FinishTask(TaskPointer task, TimePoint now) {
     found->second->FinishTask(*task, dependencies_.faults.DrawReplyDelay());
   }
   task->paused_search.reset();
+  task->snapshot.reset();
   task->catalog.reset();
   const bool reusable = !task->query.has_filter() && task->query.exclude_ids().empty();
   if (reusable && free_tasks_.size() < kMaxFreeTaskCount) free_tasks_.push_back(std::move(task));

@@ -4,6 +4,7 @@
 #include <boost/asio/io_context.hpp>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <thread>
 #include <vector>
 
@@ -32,7 +33,7 @@ class QueryLoop final : public cluster::LocalNode {
 
   // The referenced objects outlive the loop's thread.
   struct Dependencies {
-    const CatalogHolder& catalog;
+    CatalogHolder& catalog;
     const FaultInjector& faults;
     QueryStatistics& statistics;
     SearchPool& pool;
@@ -55,6 +56,8 @@ class QueryLoop final : public cluster::LocalNode {
   void DeliverTasks(std::vector<TaskPointer> tasks);
   // Sends every router a frame with the stopping flag, which all later frames carry too.
   void AnnounceStopping();
+  // Sends every router a frame with the current end of the log.
+  void AnnounceLogEnd();
   // Joins the loop's own thread, if it has one. Tasks that are delivered afterwards are discarded.
   void StopThread();
 
@@ -87,6 +90,7 @@ class QueryLoop final : public cluster::LocalNode {
   const uint32_t loop_index_;
   const Dependencies dependencies_;
   std::atomic<size_t> connection_count_ = 0;
+  std::atomic<bool> is_log_announcement_posted_ = false;
   const std::unique_ptr<boost::asio::io_context> own_context_;
   boost::asio::io_context& context_;
 
@@ -105,6 +109,8 @@ class QueryLoop final : public cluster::LocalNode {
   // What reply frames announce.
   uint64_t table_number_ = 0;
   uint64_t cluster_hash_ = 0;
+  std::optional<internal::LogPoint> log_end_;
+  uint64_t oldest_log_position_ = 0;
   bool stopping_ = false;
   std::jthread thread_;
 };

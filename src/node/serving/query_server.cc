@@ -18,12 +18,12 @@ constexpr Duration kDrainQuietPeriod = 100ms;
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<QueryServer>> QueryServer::Start(const QueryServerOptions& options,
-                                                                const CatalogHolder& catalog,
+                                                                CatalogHolder& catalog,
                                                                 const FaultInjector& faults,
                                                                 QueryStatistics& statistics) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto tls_context,
                             MakeServerTlsContext(options.security, Audience::kCluster));
-  std::unique_ptr<QueryServer> server(new QueryServer(statistics));
+  std::unique_ptr<QueryServer> server(new QueryServer(catalog, statistics));
   server->pool_.emplace(options.thread_count, faults,
                         std::bind_front(&QueryServer::RouteFinishedTasks, server.get()));
   const QueryLoop::Dependencies dependencies{
@@ -42,11 +42,15 @@ absl::StatusOr<std::unique_ptr<QueryServer>> QueryServer::Start(const QueryServe
   asio::io_context& context = server->loops_.back()->GetContext();
   LOCKSTEP_ASSIGN_OR_RETURN(server->acceptor_, Acceptor::Open(context, options.address));
   server->port_ = server->acceptor_->GetPort();
+  catalog.SetLogListener([&loops = server->loops_] {
+    for (const auto& loop : loops) loop->AnnounceLogEnd();
+  });
   server->StartAccepting();
   return server;
 }
 
 QueryServer::~QueryServer() {
+  catalog_.SetLogListener(nullptr);
   for (const auto& loop : loops_) loop->StopThread();
   pool_.reset();
   acceptor_.reset();

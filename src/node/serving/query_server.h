@@ -28,7 +28,7 @@ class QueryServer {
  public:
   // `catalog`, `faults` and `statistics` outlive the server.
   static absl::StatusOr<std::unique_ptr<QueryServer>> Start(const QueryServerOptions& options,
-                                                            const CatalogHolder& catalog,
+                                                            CatalogHolder& catalog,
                                                             const FaultInjector& faults,
                                                             QueryStatistics& statistics);
   ~QueryServer();
@@ -45,12 +45,14 @@ class QueryServer {
   void DrainQueries(Duration timeout);
 
  private:
-  explicit QueryServer(QueryStatistics& statistics) : statistics_(statistics) {}
+  QueryServer(CatalogHolder& catalog, QueryStatistics& statistics)
+      : catalog_(catalog), statistics_(statistics) {}
 
   void StartAccepting();
   void RouteFinishedTasks(std::vector<TaskPointer> tasks);
   size_t CountConnections() const;
 
+  CatalogHolder& catalog_;
   QueryStatistics& statistics_;
   uint16_t port_ = 0;
   ScanBudget scan_budget_;

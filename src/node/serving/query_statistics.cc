@@ -28,6 +28,8 @@ QueryStatistics::QueryStatistics()
   outcome_counters_[internal::SUB_REPLY_CODE_OVERLOADED] = &GetOutcomeCounter("overloaded");
   outcome_counters_[internal::SUB_REPLY_CODE_DEADLINE_EXCEEDED] = &GetOutcomeCounter("expired");
   outcome_counters_[internal::SUB_REPLY_CODE_INVALID] = &GetOutcomeCounter("invalid");
+  outcome_counters_[internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE] =
+      &GetOutcomeCounter("position_unavailable");
 }
 
 void QueryStatistics::RecordFinished(const SearchTask& task, TimePoint now) {

@@ -50,6 +50,8 @@ class RouterSession : public std::enable_shared_from_this<RouterSession> {
 
   // The router's PeerService, or empty if the router has not named it.
   std::string peer_address;
+  // Has the last RequestFrame.oldest_pinned_log_position.
+  std::shared_ptr<PositionPin> position_pin;
 
  private:
   // Takes the last reply of `reply_frame_` into account, or replaces it with a refusal.

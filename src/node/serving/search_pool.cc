@@ -40,7 +40,7 @@ std::vector<std::vector<bool>> SplitShards(std::span<const TaskPointer> tasks,
   for (const TaskPointer& task : tasks) {
     scan_bytes += CountScanBytes(*task);
     for (const uint32_t shard : task->query.shards()) {
-      shard_loads[shard].first += 1 + task->version->replicas[shard]->segment->GetRowCount();
+      shard_loads[shard].first += 1 + task->snapshot->shards[shard]->stored_row_count;
       shard_loads[shard].second = shard;
     }
   }

@@ -49,6 +49,10 @@ bool IsSearchValid(const internal::SubQuery& query, const index::Schema& schema)
          !std::isnan(query.minimum_score()) && std::ranges::is_sorted(query.exclude_ids());
 }
 
+std::span<const index::Segment* const> GetSegments(const SearchTask& task, uint32_t shard) {
+  return task.snapshot->shards[shard]->segments;
+}
+
 bool IsFetchValid(const SearchTask& task) {
   const internal::SubQuery& query = task.query;
   if (query.fetch_ids_size() != query.fetch_shards_size() ||
@@ -59,8 +63,11 @@ bool IsFetchValid(const SearchTask& task) {
   }
   for (int position = 0; position < query.fetch_ids_size(); ++position) {
     const uint32_t shard = query.fetch_shards(position);
-    if (!IsResident(task.version, shard) ||
-        !task.version->replicas[shard]->segment->FindRow(query.fetch_ids(position))) {
+    const auto has_item = [&](const index::Segment* segment) {
+      return segment->FindRow(query.fetch_ids(position)).has_value();
+    };
+    if (shard >= task.snapshot->shards.size() || !task.snapshot->shards[shard] ||
+        std::ranges::none_of(GetSegments(task, shard), has_item)) {
       return false;
     }
   }
@@ -69,12 +76,17 @@ bool IsFetchValid(const SearchTask& task) {
 
 internal::SubReplyCode ClassifyTask(const SearchTask& task) {
   const internal::SubQuery& query = task.query;
+  if (!task.catalog->log.can_answer) return internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE;
   if (task.version == nullptr) return internal::SUB_REPLY_CODE_NOT_RESIDENT;
   if (!AreShardsValid(MakeSpan(query.shards()), task.version->replicas.size())) {
     return internal::SUB_REPLY_CODE_INVALID;
   }
   for (const uint32_t shard : query.shards()) {
     if (!IsResident(task.version, shard)) return internal::SUB_REPLY_CODE_NOT_RESIDENT;
+  }
+  const auto has_state = [&](uint32_t shard) { return task.snapshot->shards[shard] != nullptr; };
+  if (task.snapshot == nullptr || !std::ranges::all_of(query.shards(), has_state)) {
+    return internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE;
   }
   if (query.has_lookup_id()) return internal::SUB_REPLY_CODE_OK;
   if (!query.fetch_ids().empty()) {
@@ -95,11 +107,16 @@ std::vector<const index::Segment*> ListSegments(const SearchTask& task) {
   std::vector<const index::Segment*> segments;
   segments.reserve(task.query.shards_size());
   for (const uint32_t shard : task.query.shards()) {
-    segments.push_back(task.version->replicas[shard]->segment);
+    std::ranges::copy(GetSegments(task, shard), std::back_inserter(segments));
   }
   return segments;
 }
 
+bool HasIdType(const SearchTask& task, v1::IdType id_type) {
+  return task.version->loaded->manifest.columns().id_type() == id_type;
+}
+
+// A blocked item is not found.
 void FillItemVector(const SearchTask& task, internal::SubReply& reply) {
   const std::string& string_id = task.query.lookup_string_id();
   for (const index::Segment* segment : ListSegments(task)) {
@@ -107,15 +124,17 @@ void FillItemVector(const SearchTask& task, internal::SubReply& reply) {
         string_id.empty() ? segment->FindRow(task.query.lookup_id())
                           : index::FindStringId(*segment, string_id, task.query.lookup_id());
     if (!row) continue;
+    const cluster::Blocklist& blocklist = *task.catalog->blocklist;
+    if (blocklist.BlocksId(segment->GetIds()[*row]) ||
+        (HasIdType(task, v1::ID_TYPE_STRING) &&
+         blocklist.BlocksStringId(segment->GetStringIds().GetValue(*row)))) {
+      return;
+    }
     const std::vector<float> vector = segment->GetVector(*row);
     reply.mutable_item_vector()->Add(vector.begin(), vector.end());
     reply.set_item_id(segment->GetIds()[*row]);
     return;
   }
-}
-
-bool HasIdType(const SearchTask& task, v1::IdType id_type) {
-  return task.version->loaded->manifest.columns().id_type() == id_type;
 }
 
 index::RankOrder GetRankOrder(const SearchTask& task) {
@@ -151,10 +170,9 @@ void FillFetchedValues(const SearchTask& task, internal::SubReply& reply) {
   std::string& records = *reply.mutable_hit_values();
   for (int position = 0; position < query.fetch_ids_size(); ++position) {
     const index::Hit hit = {.id = query.fetch_ids(position)};
-    records +=
-        index::EncodeHitValues({&task.version->replicas[query.fetch_shards(position)]->segment, 1},
-                               {&hit, 1}, HasIdType(task, v1::ID_TYPE_STRING), attributes)
-            .value_or("");
+    records += index::EncodeHitValues(GetSegments(task, query.fetch_shards(position)), {&hit, 1},
+                                      HasIdType(task, v1::ID_TYPE_STRING), attributes)
+                   .value_or("");
   }
 }
 
@@ -195,8 +213,7 @@ index::SearchQuery MakeSearchQuery(const SearchTask& task,
                             .plan = query.plan(),
                             .limit = query.limit(),
                             .filter = query.has_filter() ? &task.filter : nullptr,
-                            .exclude_ids = MakeSpan(query.exclude_ids()),
-                            .blocked_ids = blocklist.GetIds()};
+                            .exclude_ids = MakeSpan(query.exclude_ids())};
   search.blocked_id_set = blocklist.GetIdSet();
   if (blocklist.MayBlockStringIds() && HasIdType(task, v1::ID_TYPE_STRING)) {
     search.is_blocked_string_id = std::bind_front(&cluster::Blocklist::BlocksStringId, &blocklist);
@@ -227,8 +244,11 @@ void PrepareTask(SearchTask& task, std::shared_ptr<const Catalog> catalog, TimeP
   task.result = {};
   task.paused_search = nullptr;
   task.catalog = std::move(catalog);
-  task.version =
-      task.catalog->blocklist ? task.catalog->FindVersion(query.manifest_digest()) : nullptr;
+  task.version = task.catalog->FindVersion(query.manifest_digest());
+  task.snapshot = task.version != nullptr &&
+                          task.catalog->log.ContainsPoint(query.log_position(), query.log_term())
+                      ? task.version->snapshots->GetSnapshot(query.log_position())
+                      : nullptr;
   if (task.version != nullptr) RecordUse(*task.version->loaded, query.is_bulk(), now);
   task.code = ClassifyTask(task);
   if (query.has_filter()) {
@@ -247,7 +267,7 @@ bool FinishIfAbandoned(SearchTask& task, TimePoint now) {
 uint64_t CountScanBytes(const SearchTask& task) {
   uint64_t row_count = 0;
   for (const uint32_t shard : task.query.shards()) {
-    row_count += task.version->replicas[shard]->segment->GetRowCount();
+    row_count += task.snapshot->shards[shard]->stored_row_count;
   }
   return row_count * task.version->loaded->schema.dimension;
 }
@@ -288,6 +308,8 @@ void FillReply(const SearchTask& task, internal::SubReply& reply) {
   }
   if (task.code != internal::SUB_REPLY_CODE_OK) return;
   reply.set_manifest_digest(task.version->loaded->digest);
+  reply.set_log_position(task.query.log_position());
+  reply.set_log_term(task.query.log_term());
   *reply.mutable_shards() = task.query.shards();
   if (task.query.has_lookup_id()) return FillItemVector(task, reply);
   if (!task.query.fetch_ids().empty()) return FillFetchedValues(task, reply);
@@ -306,11 +328,15 @@ void FillReply(const SearchTask& task, internal::SubReply& reply) {
 
 std::vector<absl::StatusOr<index::SearchResult>> TaskSearcher::SearchTasks(
     std::span<const TaskPointer> tasks, const std::vector<bool>& shard_mask) {
-  size_t shard_count = 0;
-  for (const TaskPointer& task : tasks) shard_count += task->query.shards_size();
+  size_t segment_count = 0;
+  for (const TaskPointer& task : tasks) {
+    for (const uint32_t shard : task->query.shards()) {
+      segment_count += GetSegments(*task, shard).size();
+    }
+  }
   segments_.clear();
   // The queries point into `segments_`, which therefore must not reallocate.
-  segments_.reserve(shard_count);
+  segments_.reserve(segment_count);
   queries_.clear();
   const bool has_faults = faults_.HasFaults();
   const TimePoint now = has_faults ? Clock::now() : TimePoint();
@@ -321,8 +347,9 @@ std::vector<absl::StatusOr<index::SearchResult>> TaskSearcher::SearchTasks(
     for (const uint32_t shard : task->query.shards()) {
       if (!shard_mask.empty() && !shard_mask[shard]) continue;
       const Replica& replica = *task->version->replicas[shard];
-      segments_.push_back(replica.segment);
-      if (has_faults) cold_slowdown_sum += faults_.ChargeReplica(replica, 1, now);
+      const auto segments = GetSegments(*task, shard);
+      segments_.insert(segments_.end(), segments.begin(), segments.end());
+      if (has_faults) cold_slowdown_sum += faults_.ChargeReplica(replica, 1, now) * segments.size();
     }
     queries_.push_back(MakeSearchQuery(*task, std::span(segments_).subspan(first_index)));
     queries_.back().merged_lists = task->version->merged_lists;

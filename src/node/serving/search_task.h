@@ -39,6 +39,8 @@ struct SearchTask {
   // Set by PrepareTask. `version` points into `catalog`.
   std::shared_ptr<const Catalog> catalog;
   const ServedVersion* version = nullptr;
+  // At the position of `query`. Has all its shards, unless the task is refused.
+  std::shared_ptr<const VersionSnapshot> snapshot;
   TimePoint deadline;
   // Set by the first thread that searches the task, because normalizing the tags of a bulk query
   // would stall an event loop.
@@ -58,8 +60,8 @@ struct SearchTask {
 
 using TaskPointer = std::unique_ptr<SearchTask>;
 
-// Validates `task.query` and pins `catalog`. A task that needs no search (a refusal, a lookup,
-// a fetch) is finished on return.
+// Validates `task.query` and pins `catalog` and the state at its log position. A task that needs no
+// search (a refusal, a lookup, a fetch) is finished on return.
 void PrepareTask(SearchTask& task, std::shared_ptr<const Catalog> catalog, TimePoint now);
 
 // Finishes the task, and returns true, if it was cancelled or its deadline has passed.

@@ -1,0 +1,106 @@
+#include "node/live/change_applier.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "change_log/history.h"
+
+namespace lockstep::node {
+namespace {
+
+bool AreEqual(const internal::LogPoint& left, const internal::LogPoint& right) {
+  return left.position() == right.position() && left.term() == right.term();
+}
+
+}  // namespace
+
+absl::Status CatchUp::ReplayChanges(const ReplayFunction& replay) {
+  uint64_t export_position = std::numeric_limits<uint64_t>::max();
+  for (const auto& [key, replica] : GetReplicas()) {
+    export_position = std::min(export_position, replica->GetExportPositions().GetLowestPosition());
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const change_log::ReplayResult result,
+      replay(export_position, [this](uint64_t position, int64_t time_ms, const v1::Change& change) {
+        replicas_.ApplyChange(position, time_ms, change);
+        return absl::OkStatus();
+      }));
+  for (const auto& [key, replica] : GetReplicas()) {
+    replica->CommitReplay(result.first_exact_position);
+  }
+  end_ = result.end;
+  return absl::OkStatus();
+}
+
+void CatchUp::ApplyEntries(const std::vector<change_log::EntryPointer>& entries) {
+  for (const change_log::EntryPointer& entry : entries) {
+    // After a gap, the end stays behind and FinishCatchUp fails.
+    if (entry->GetPosition() != end_.position() + 1) continue;
+    replicas_.ApplyEntry(entry->message);
+    end_ = entry->message.point();
+  }
+}
+
+bool ChangeApplier::ResetLog(const internal::LogHistory& history) {
+  if (AreEqual(history.end(), history_.end())) return false;
+  *this = {};
+  *history_.mutable_end() = history.end();
+  *history_.mutable_term_starts() = history.term_starts();
+  oldest_position_ = history.end().position();
+  return true;
+}
+
+void ChangeApplier::ApplyEntry(const change_log::EntryPointer& entry, TimePoint now) {
+  const internal::LogPoint& point = entry->message.point();
+  LOCKSTEP_CHECK(point.position() == history_.end().position() + 1);
+  replicas_.ApplyEntry(entry->message);
+  if (history_.term_starts().empty() || point.term() != history_.end().term()) {
+    *history_.add_term_starts() = point;
+  }
+  *history_.mutable_end() = point;
+  recent_entries_.push_back({point.position(), now});
+  if (buffered_entries_) buffered_entries_->push_back(entry);
+}
+
+void ChangeApplier::RetainReplicas(const std::set<std::string>& keys) {
+  const auto is_dropped = [&](const auto& item) { return !keys.contains(item.first); };
+  if (std::ranges::none_of(GetReplicas(), is_dropped)) return;
+  LiveReplicaSet::ReplicasByKey replicas = GetReplicas();
+  std::erase_if(replicas, is_dropped);
+  replicas_ = LiveReplicaSet(std::move(replicas));
+}
+
+void ChangeApplier::ExpirePositions(TimePoint now, uint64_t pinned_position) {
+  while (!recent_entries_.empty() && now - recent_entries_.front().time > kRetentionTime) {
+    recent_entries_.pop_front();
+  }
+  const uint64_t recent_position =
+      recent_entries_.empty() ? history_.end().position() : recent_entries_.front().position - 1;
+  oldest_position_ = std::max(oldest_position_, std::min(recent_position, pinned_position));
+}
+
+std::vector<change_log::EntryPointer> ChangeApplier::TakeBufferedEntries() {
+  if (!buffered_entries_) return {};
+  return std::exchange(*buffered_entries_, {});
+}
+
+bool ChangeApplier::CanFinishCatchUp(const CatchUp& catch_up) const {
+  return !buffered_entries_ || catch_up.GetEnd().position() <= history_.end().position();
+}
+
+absl::Status ChangeApplier::FinishCatchUp(CatchUp& catch_up) {
+  const bool is_in_log =
+      buffered_entries_ && change_log::ContainsPoint(history_, catch_up.GetEnd());
+  if (is_in_log) catch_up.ApplyEntries(TakeBufferedEntries());
+  CancelCatchUp();
+  if (!is_in_log || !AreEqual(catch_up.GetEnd(), history_.end())) {
+    return absl::AbortedError("the change log was reset during the replay");
+  }
+  LiveReplicaSet::ReplicasByKey replicas = GetReplicas();
+  replicas.insert(catch_up.GetReplicas().begin(), catch_up.GetReplicas().end());
+  replicas_ = LiveReplicaSet(std::move(replicas));
+  return absl::OkStatus();
+}
+
+}  // namespace lockstep::node

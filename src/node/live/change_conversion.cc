@@ -1,0 +1,74 @@
+#include "node/live/change_conversion.h"
+
+#include <algorithm>
+
+#include "change_log/change_values.h"
+
+namespace lockstep::node {
+namespace {
+
+using index::ItemChange;
+
+std::vector<std::string_view> ListViews(
+    const google::protobuf::RepeatedPtrField<std::string>& strings) {
+  return {strings.begin(), strings.end()};
+}
+
+void SetVector(const v1::ItemVector& vector, ItemChange& result) {
+  result.vector_action = ItemChange::VectorAction::kSet;
+  result.vector = {vector.values().data(), static_cast<size_t>(vector.values_size())};
+  result.vector_tags = ListViews(vector.tags());
+}
+
+// `operation` is a PutItem or an UpdateItem.
+void ConvertContent(const auto& operation, const std::string& space,
+                    std::span<const index::LiveShardOptions::Attribute> attributes,
+                    std::forward_list<std::string>& values, ItemChange& result) {
+  const auto& vectors = operation.vectors();
+  if (const auto vector = std::ranges::find(vectors, space, &v1::ItemVector::space);
+      vector != vectors.end()) {
+    SetVector(*vector, result);
+  } else if (!vectors.empty()) {
+    result.vector_action = ItemChange::VectorAction::kRemove;
+  }
+  for (const auto& [name, value] : operation.attributes()) {
+    const auto attribute =
+        std::ranges::lower_bound(attributes, name, {}, &index::LiveShardOptions::Attribute::name);
+    if (attribute == attributes.end() || attribute->name != name) continue;
+    // A value that does not fit the type is missing, and still replaces the older one.
+    values.push_front(change_log::ConvertValue(value, attribute->type).value_or(""));
+    result.attributes.push_back({name, values.front()});
+  }
+}
+
+}  // namespace
+
+std::optional<ItemChange> ConvertChange(
+    const v1::Change& change, const std::string& space,
+    std::span<const index::LiveShardOptions::Attribute> attributes,
+    std::forward_list<std::string>& values) {
+  ItemChange result;
+  if (change.has_put()) {
+    result.operation = ItemChange::Operation::kPut;
+    result.add_tags = ListViews(change.put().tags());
+    ConvertContent(change.put(), space, attributes, values, result);
+  } else if (change.has_update()) {
+    const v1::UpdateItem& update = change.update();
+    result.create_if_absent = update.create_if_absent();
+    for (const std::string& name : update.clear_attributes()) result.attributes.push_back({name});
+    result.clear_tags = update.clear_tags();
+    result.clear_tag_fields = ListViews(update.clear_tag_fields());
+    result.remove_tags = ListViews(update.remove_tags());
+    result.add_tags = ListViews(update.add_tags());
+    ConvertContent(update, space, attributes, values, result);
+  } else if (change.has_delete_()) {
+    result.operation = ItemChange::Operation::kDelete;
+  } else if (change.add_vector().vector().space() == space) {
+    SetVector(change.add_vector().vector(), result);
+  } else {
+    return std::nullopt;
+  }
+  return result;
+}
+
+}  // namespace lockstep::node

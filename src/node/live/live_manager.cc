@@ -1,0 +1,185 @@
+#include "node/live/live_manager.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+namespace lockstep::node {
+namespace {
+
+// An item that has lacked its vector for this long is overdue.
+constexpr std::chrono::milliseconds kMissingVectorGracePeriod = std::chrono::minutes(1);
+
+void ReportMissingVectors(const ServedVersion& version, internal::ManifestReport& report) {
+  const auto overdue_time = std::chrono::system_clock::now() - kMissingVectorGracePeriod;
+  const int64_t overdue_time_ms = overdue_time.time_since_epoch() / std::chrono::milliseconds(1);
+  for (const LiveReplicaPointer& replica : version.snapshots->GetReplicas()) {
+    const uint64_t count = replica ? replica->GetLiveShard().CountMissingVectors() : 0;
+    if (count == 0) continue;
+    internal::MissingVectorCount& missing = *report.add_missing_vectors();
+    missing.set_shard(replica->GetShard());
+    missing.set_count(count);
+    missing.set_overdue_count(replica->GetLiveShard().CountMissingVectors(overdue_time_ms));
+  }
+}
+
+internal::ManifestReport& FindManifestReport(const LoadedVersion& version,
+                                             internal::NodeReport& report) {
+  return *std::ranges::find(*report.mutable_manifests(), version.digest,
+                            &internal::ManifestReport::manifest_digest);
+}
+
+}  // namespace
+
+LiveManager::LiveManager(Environment environment)
+    : environment_(std::move(environment)),
+      catch_up_thread_(std::bind_front(&LiveManager::RunCatchUpThread, this)),
+      compaction_thread_(std::bind_front(&LiveManager::RunCompactionThread, this)) {}
+
+void LiveManager::SetBlocklist(cluster::BlocklistPointer blocklist) {
+  const absl::MutexLock lock(&mutex_);
+  catalog_.blocklist.swap(blocklist);
+  PublishCatalog();
+}
+
+void LiveManager::ResetLog(const internal::LogHistory& history) {
+  {
+    const absl::MutexLock lock(&mutex_);
+    if (!applier_.ResetLog(history)) return;
+    catalog_.versions.clear();
+    PublishCatalog();
+    changed_condition_.NotifyAll();
+  }
+  environment_.request_step();
+}
+
+void LiveManager::ApplyEntry(const change_log::EntryPointer& entry) {
+  const absl::MutexLock lock(&mutex_);
+  applier_.ApplyEntry(entry, Clock::now());
+  PublishCatalog();
+  if (!replaying_replicas_.empty()) changed_condition_.NotifyAll();
+}
+
+void LiveManager::UpdateLogStatus(const change_log::FollowerStatusPointer& status) {
+  {
+    const absl::MutexLock lock(&mutex_);
+    const change_log::FollowerStatusPointer previous = std::exchange(status_, status);
+    if (status->is_caught_up == previous->is_caught_up &&
+        status->is_diverged == previous->is_diverged &&
+        status->history.takedown_position() == previous->history.takedown_position()) {
+      return;
+    }
+    PublishCatalog();
+  }
+  environment_.request_step();
+}
+
+void LiveManager::PublishReplicas(Catalog catalog, internal::NodeReport& report) {
+  // By segment digest: the first version that lists it, which is the most urgent one.
+  std::map<std::string, const LoadedVersion*> first_versions;
+  for (const ServedVersion& version : catalog.versions) {
+    for (const auto& segment : version.loaded->manifest.segments()) {
+      first_versions.emplace(segment.blob().digest(), version.loaded.get());
+    }
+  }
+  const absl::MutexLock lock(&mutex_);
+  pending_replicas_.clear();
+  std::set<std::string> keys;
+  for (ServedVersion& version : catalog.versions) {
+    AttachReplicas(version, keys);
+    ReportMissingVectors(version, FindManifestReport(*version.loaded, report));
+  }
+  applier_.RetainReplicas(keys);
+  std::erase_if(failures_, [&](const auto& item) { return !keys.contains(item.first); });
+  ReportPendingReplicas(first_versions, report);
+  *report.mutable_log() = status_->MakeReport();
+  *report.mutable_log()->mutable_end() = applier_.GetHistory().end();
+
+  std::erase_if(catalog.versions, [](const ServedVersion& version) {
+    return std::ranges::all_of(version.replicas, std::logical_not());
+  });
+  catalog.blocklist = catalog_.blocklist;
+  catalog_ = std::move(catalog);
+  applier_.ExpirePositions(Clock::now(), environment_.catalog.FindOldestPinnedPosition());
+  PublishCatalog();
+  if (!pending_replicas_.empty()) changed_condition_.NotifyAll();
+}
+
+void LiveManager::AttachReplicas(ServedVersion& version, std::set<std::string>& keys) {
+  std::vector<LiveReplicaPointer> live_replicas(version.replicas.size());
+  for (uint32_t shard = 0; shard < version.replicas.size(); ++shard) {
+    if (!version.replicas[shard]) continue;
+    const std::string& key =
+        *keys.insert(MakeLiveReplicaKey(version.loaded->manifest, shard)).first;
+    if (const auto found = applier_.GetReplicas().find(key);
+        found != applier_.GetReplicas().end()) {
+      live_replicas[shard] = found->second;
+    } else {
+      pending_replicas_.push_back(
+          {key, version.loaded, std::exchange(version.replicas[shard], {})});
+    }
+  }
+  version.snapshots = std::make_shared<VersionSnapshots>(std::move(live_replicas));
+}
+
+void LiveManager::ReportPendingReplicas(
+    const std::map<std::string, const LoadedVersion*>& first_versions,
+    internal::NodeReport& report) const {
+  if (pending_replicas_.empty()) return;
+  std::map<std::string_view, internal::ReplicaReport*> replicas;
+  for (internal::ReplicaReport& replica : *report.mutable_replicas()) {
+    replicas.emplace(replica.segment_digest(), &replica);
+  }
+  for (const PendingReplica& pending : pending_replicas_) {
+    const uint32_t shard = pending.base->segment->GetShard();
+    FindManifestReport(*pending.version, report).add_incomplete_shards(shard);
+    const std::string& digest = pending.version->manifest.segments(shard).blob().digest();
+    internal::ReplicaReport& replica = *replicas.at(digest);
+    const auto failure = failures_.find(pending.key);
+    const absl::Status status =
+        failure != failures_.end() ? failure->second.status : absl::Status();
+    if (!status.ok()) replica.set_error(std::string(status.message()));
+    // A segment stays warm for its base while a refresh catches up.
+    if (first_versions.at(digest) != pending.version.get()) continue;
+    replica.set_state(absl::IsDataLoss(status) ? internal::REPLICA_STATE_FAILED
+                                               : internal::REPLICA_STATE_WARMING);
+  }
+}
+
+void LiveManager::PublishCatalog() {
+  catalog_.log = {.can_answer = status_->CanAnswer(),
+                  .history = applier_.GetHistory(),
+                  .oldest_position = applier_.GetOldestPosition()};
+  environment_.catalog.PublishCatalog(std::make_shared<const Catalog>(catalog_));
+}
+
+bool LiveManager::IsCatchingUp(const std::string& manifest_digest) const {
+  const absl::MutexLock lock(&mutex_);
+  for (const PendingReplica& pending : pending_replicas_) {
+    if (pending.version->digest != manifest_digest) continue;
+    const auto failure = failures_.find(pending.key);
+    if (failure == failures_.end() || !absl::IsDataLoss(failure->second.status)) return true;
+  }
+  return false;
+}
+
+uint64_t LiveManager::CountLiveBytes() const {
+  const absl::MutexLock lock(&mutex_);
+  uint64_t size_bytes = 0;
+  for (const auto* replicas : {&applier_.GetReplicas(), &replaying_replicas_}) {
+    for (const auto& [key, replica] : *replicas) size_bytes += replica->GetSizeBytes();
+  }
+  return size_bytes;
+}
+
+void LiveManager::Stop() {
+  catch_up_thread_ = {};
+  compaction_thread_ = {};
+  const absl::MutexLock lock(&mutex_);
+  applier_.RetainReplicas({});
+  pending_replicas_.clear();
+  catalog_.versions.clear();
+  PublishCatalog();
+}
+
+}  // namespace lockstep::node

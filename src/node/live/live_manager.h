@@ -1,0 +1,100 @@
+#pragma once
+
+#include <boost/asio/thread_pool.hpp>
+#include <map>
+#include <thread>
+
+#include "change_log/log_follower.h"
+#include "cluster/blobs/blob_cache.h"
+#include "common/stoppable_condition.h"
+#include "node/catalog.h"
+#include "node/live/change_applier.h"
+
+namespace lockstep::node {
+
+// Runs the ChangeApplier, and is the only publisher of the node's catalog, which therefore has only
+// replicas that hold every entry up to its end. One thread catches new replicas up, and one
+// compacts changes and frees superseded values. Thread-safe.
+class LiveManager {
+ public:
+  // The referenced objects outlive the manager.
+  struct Environment {
+    CatalogHolder& catalog;
+    // Frees dropped replicas, so that no query does.
+    boost::asio::thread_pool& unmapper;
+    ReplayFunction replay_changes;
+    std::function<absl::StatusOr<cluster::LoadedBlob>(const internal::BlobReference&)> load_blob;
+    // Requests a call of PublishReplicas. Called without a lock.
+    std::function<void()> request_step;
+  };
+
+  explicit LiveManager(Environment environment);
+
+  // These four are the calls of change_log::LogSubscriber and cluster::Role.
+  void SetBlocklist(cluster::BlocklistPointer blocklist);
+  void ResetLog(const internal::LogHistory& history);
+  void ApplyEntry(const change_log::EntryPointer& entry);
+  void UpdateLogStatus(const change_log::FollowerStatusPointer& status);
+
+  // Publishes the versions and the table fields of `catalog`, without the replicas that have not
+  // caught up, and starts to catch those up. Reports them as warming, or as incomplete shards, and
+  // adds the log and the missing vectors to `report`. Call it several times a second.
+  void PublishReplicas(Catalog catalog, internal::NodeReport& report);
+
+  // Returns whether the last PublishReplicas left out a replica of the version that can catch up.
+  bool IsCatchingUp(const std::string& manifest_digest) const;
+  // The memory of all changes.
+  uint64_t CountLiveBytes() const;
+
+  // Ends the threads, and drops all replicas. The environment's functions are not called again.
+  void Stop();
+
+ private:
+  struct PendingReplica {
+    std::string key;
+    std::shared_ptr<const LoadedVersion> version;
+    std::shared_ptr<const Replica> base;
+  };
+  struct Failure {
+    absl::Status status;
+    TimePoint retry_time;
+  };
+
+  // Replaces the replicas of `version` that have not caught up with nulls. Adds all keys to `keys`.
+  void AttachReplicas(ServedVersion& version, std::set<std::string>& keys)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void ReportPendingReplicas(const std::map<std::string, const LoadedVersion*>& first_versions,
+                             internal::NodeReport& report) const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
+  void PublishCatalog() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  // Returns the pending replicas of the most urgent version, apart from those that have just
+  // failed.
+  std::vector<PendingReplica> ChooseBatch(TimePoint now) const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
+  void RunCatchUpThread(const std::stop_token& stop_token);
+  absl::StatusOr<LiveReplicaPointer> CreateReplica(const PendingReplica& pending) const;
+  absl::Status CatchUpBatch(const std::vector<PendingReplica>& batch,
+                            const std::stop_token& stop_token);
+  absl::Status RunCatchUp(CatchUp& catch_up, const std::stop_token& stop_token);
+  // Fails if the catch-up is no longer needed, or the process is short of memory.
+  absl::Status CheckCatchUp(const std::stop_token& stop_token) const;
+  void RecordFailure(const PendingReplica& pending, const absl::Status& status);
+  void RunCompactionThread(const std::stop_token& stop_token);
+
+  const Environment environment_;
+  mutable absl::Mutex mutex_;
+  StoppableCondition changed_condition_;
+  ChangeApplier applier_ ABSL_GUARDED_BY(mutex_);
+  // Its `log` is set on publication.
+  Catalog catalog_ ABSL_GUARDED_BY(mutex_);
+  change_log::FollowerStatusPointer status_ ABSL_GUARDED_BY(mutex_) =
+      std::make_shared<change_log::FollowerStatus>();
+  // In the order of their versions in the catalog, one for each version that lists the replica.
+  std::vector<PendingReplica> pending_replicas_ ABSL_GUARDED_BY(mutex_);
+  // By key.
+  std::map<std::string, Failure> failures_ ABSL_GUARDED_BY(mutex_);
+  LiveReplicaSet::ReplicasByKey replaying_replicas_ ABSL_GUARDED_BY(mutex_);
+  std::jthread catch_up_thread_;
+  std::jthread compaction_thread_;
+};
+
+}  // namespace lockstep::node

@@ -1,0 +1,213 @@
+// The background threads of LiveManager.
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <boost/asio/post.hpp>
+
+#include "absl/cleanup/cleanup.h"
+#include "common/memory_headroom.h"
+#include "common/metrics.h"
+#include "common/process.h"
+#include "node/live/live_manager.h"
+
+namespace lockstep::node {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kRetryDelay = 1s;
+constexpr Duration kCompactionInterval = 200ms;
+// A replay calls CheckCatchUp after this many changes.
+constexpr uint64_t kCheckIntervalChangeCount = 16'384;
+// The last entries of a catch-up are applied under the lock, so they must be few.
+constexpr size_t kMaxFinalEntryCount = 2;
+
+void CompactReplica(const LiveReplica& replica) {
+  if (!replica.GetLiveShard().NeedsCompaction()) return;
+  absl::Status status;
+  try {
+    status = replica.GetLiveShard().Compact();
+  } catch (const std::bad_alloc&) {
+    status = absl::ResourceExhaustedError("out of memory: an allocation failed");
+  }
+  if (!status.ok()) {
+    spdlog::warn("cannot compact the changes of shard {}: {}", replica.GetShard(), status);
+  }
+  GetCounter("lockstep_node_compactions_total", "Compactions of a replica's changes, by outcome.",
+             {{"outcome", status.ok() ? "compacted" : "failed"}})
+      .Increment();
+}
+
+}  // namespace
+
+std::vector<LiveManager::PendingReplica> LiveManager::ChooseBatch(TimePoint now) const {
+  std::vector<PendingReplica> batch;
+  // Before that, the follower may still skip to a checkpoint, which would discard the replicas.
+  if (!status_->CanAnswer()) return batch;
+  for (const PendingReplica& pending : pending_replicas_) {
+    if (!batch.empty() && pending.version != batch.front().version) break;
+    const auto failure = failures_.find(pending.key);
+    if (failure != failures_.end() && now < failure->second.retry_time) continue;
+    if (!applier_.GetReplicas().contains(pending.key)) batch.push_back(pending);
+  }
+  return batch;
+}
+
+void LiveManager::RunCatchUpThread(const std::stop_token& stop_token) {
+  SetThreadName("catch-up");
+  LowerThreadPriority();
+  while (!stop_token.stop_requested()) {
+    // The replicas that become warm during one replay share the next.
+    std::vector<PendingReplica> batch;
+    {
+      const absl::MutexLock lock(&mutex_);
+      const auto has_batch = [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+        batch = ChooseBatch(Clock::now());
+        return !batch.empty();
+      };
+      if (!changed_condition_.WaitUntil(mutex_, stop_token, TimePoint::max(), has_batch)) return;
+    }
+    absl::Status status;
+    try {
+      status = CatchUpBatch(batch, stop_token);
+    } catch (const std::bad_alloc&) {
+      status = absl::ResourceExhaustedError("out of memory: an allocation failed");
+    }
+    GetCounter("lockstep_node_log_replays_total", "Replays for new replicas, by outcome.",
+               {{"outcome", status.ok() ? "replayed" : "failed"}})
+        .Increment();
+    if (!status.ok() && !absl::IsCancelled(status)) {
+      spdlog::warn("cannot replay the change log for {} shards of version {:?}: {}", batch.size(),
+                   batch.front().version->manifest.name(), status);
+      // The version's content is not at fault, whatever the code.
+      status = absl::UnavailableError(fmt::format("cannot replay the change log: {}", status));
+      for (const PendingReplica& pending : batch) RecordFailure(pending, status);
+    }
+    environment_.request_step();
+  }
+}
+
+absl::StatusOr<LiveReplicaPointer> LiveManager::CreateReplica(const PendingReplica& pending) const {
+  const index::Segment* segment = pending.base->segment;
+  const auto& reference = pending.version->manifest.segments(segment->GetShard());
+  internal::IdOverrides overrides;
+  if (reference.has_id_overrides()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const cluster::LoadedBlob blob,
+                              environment_.load_blob(reference.id_overrides()));
+    const std::string_view bytes = blob.buffer.GetStringView();
+    if (!overrides.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+      return absl::DataLossError("the blob does not parse");
+    }
+  }
+  auto replica = std::make_unique<LiveReplica>(
+      *pending.version, std::shared_ptr<const index::Segment>(pending.base, segment),
+      std::move(overrides));
+  return LiveReplicaPointer(replica.release(), [&unmapper = environment_.unmapper](auto* dropped) {
+    boost::asio::post(unmapper, [owned = std::unique_ptr<LiveReplica>(dropped)] {});
+  });
+}
+
+absl::Status LiveManager::CatchUpBatch(const std::vector<PendingReplica>& batch,
+                                       const std::stop_token& stop_token) {
+  LiveReplicaSet::ReplicasByKey replicas;
+  for (const PendingReplica& pending : batch) {
+    if (stop_token.stop_requested()) return absl::CancelledError("the node is stopping");
+    if (auto replica = CreateReplica(pending); replica.ok()) {
+      replicas.emplace(pending.key, *std::move(replica));
+    } else {
+      const absl::Status status =
+          AddContext(replica.status(), fmt::format("the id overrides of shard {} of version {:?}",
+                                                   pending.base->segment->GetShard(),
+                                                   pending.version->manifest.name()));
+      spdlog::warn("cannot load {}", status);
+      RecordFailure(pending, status);
+    }
+  }
+  if (replicas.empty()) return absl::OkStatus();
+  {
+    const absl::MutexLock lock(&mutex_);
+    replaying_replicas_ = replicas;
+    applier_.BeginCatchUp();
+  }
+  const absl::Cleanup end_catch_up = [this] {
+    const absl::MutexLock lock(&mutex_);
+    replaying_replicas_.clear();
+    applier_.CancelCatchUp();
+  };
+  CatchUp catch_up(std::move(replicas));
+  return RunCatchUp(catch_up, stop_token);
+}
+
+absl::Status LiveManager::RunCatchUp(CatchUp& catch_up, const std::stop_token& stop_token) {
+  uint64_t change_count = 0;
+  LOCKSTEP_RETURN_IF_ERROR(catch_up.ReplayChanges([&](uint64_t start, const auto& visitor) {
+    return environment_.replay_changes(
+        start, [&](uint64_t position, int64_t time_ms, const v1::Change& change) -> absl::Status {
+          if (++change_count % kCheckIntervalChangeCount == 0) {
+            LOCKSTEP_RETURN_IF_ERROR(CheckCatchUp(stop_token));
+          }
+          return visitor(position, time_ms, change);
+        });
+  }));
+  GetCounter("lockstep_node_replayed_changes_total", "Changes read for new replicas.")
+      .Increment(change_count);
+  for (const auto& [key, replica] : catch_up.GetReplicas()) {
+    if (!stop_token.stop_requested()) CompactReplica(*replica);
+  }
+  std::vector<change_log::EntryPointer> entries;
+  do {
+    absl::ReleasableMutexLock lock(&mutex_);
+    entries = applier_.TakeBufferedEntries();
+    lock.Release();
+    catch_up.ApplyEntries(entries);
+  } while (entries.size() > kMaxFinalEntryCount && !stop_token.stop_requested());
+  const absl::MutexLock lock(&mutex_);
+  const auto can_finish = [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+    return applier_.CanFinishCatchUp(catch_up);
+  };
+  if (!changed_condition_.WaitUntil(mutex_, stop_token, TimePoint::max(), can_finish)) {
+    return absl::CancelledError("the node is stopping");
+  }
+  LOCKSTEP_RETURN_IF_ERROR(applier_.FinishCatchUp(catch_up));
+  for (const auto& [key, replica] : catch_up.GetReplicas()) failures_.erase(key);
+  replaying_replicas_.clear();
+  return absl::OkStatus();
+}
+
+absl::Status LiveManager::CheckCatchUp(const std::stop_token& stop_token) const {
+  LOCKSTEP_RETURN_IF_ERROR(CheckMemoryHeadroom(0));
+  const absl::MutexLock lock(&mutex_);
+  for (const PendingReplica& pending : pending_replicas_) {
+    if (!stop_token.stop_requested() && replaying_replicas_.contains(pending.key)) {
+      return absl::OkStatus();
+    }
+  }
+  return absl::CancelledError("the replicas are no longer needed");
+}
+
+void LiveManager::RecordFailure(const PendingReplica& pending, const absl::Status& status) {
+  const absl::MutexLock lock(&mutex_);
+  failures_[pending.key] = {status, Clock::now() + kRetryDelay};
+}
+
+void LiveManager::RunCompactionThread(const std::stop_token& stop_token) {
+  SetThreadName("compact");
+  while (SleepFor(kCompactionInterval, stop_token)) {
+    // A long round must not delay the unloading of the replicas that it has not reached.
+    std::vector<std::weak_ptr<LiveReplica>> replicas;
+    {
+      const absl::MutexLock lock(&mutex_);
+      for (const auto& [key, replica] : applier_.GetReplicas()) replicas.push_back(replica);
+    }
+    for (const std::weak_ptr<LiveReplica>& weak_replica : replicas) {
+      const uint64_t oldest_position = environment_.catalog.GetCatalog()->log.oldest_position;
+      const LiveReplicaPointer replica = weak_replica.lock();
+      if (!replica || stop_token.stop_requested()) continue;
+      replica->GetLiveShard().ReleaseBefore(oldest_position);
+      CompactReplica(*replica);
+    }
+  }
+}
+
+}  // namespace lockstep::node

@@ -1,0 +1,83 @@
+#include "node/live/live_replica.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "change_log/change_values.h"
+#include "common/metrics.h"
+#include "node/live/change_conversion.h"
+
+namespace lockstep::node {
+namespace {
+
+index::LiveShardOptions MakeOptions(const cluster::LoadedManifest& version) {
+  const internal::Manifest& manifest = version.manifest;
+  index::LiveShardOptions options = {
+      .quantizer = version.quantizer,
+      .has_string_ids = manifest.columns().id_type() == v1::ID_TYPE_STRING,
+      .derived_tag_fields = {manifest.derived_tag_fields().begin(),
+                             manifest.derived_tag_fields().end()}};
+  for (const internal::AttributeSchema& attribute : manifest.columns().attributes()) {
+    if (const auto type = index::ParseValueType(attribute.type())) {
+      options.attributes.push_back({attribute.name(), *type});
+    }
+  }
+  return options;
+}
+
+}  // namespace
+
+std::string MakeLiveReplicaKey(const internal::Manifest& manifest, uint32_t shard) {
+  const internal::SegmentReference& segment = manifest.segments(shard);
+  return fmt::format("{} {} {} {} {} {} {:?} {} {}", segment.blob().digest(),
+                     segment.log_position(), segment.absent_log_position(),
+                     segment.id_overrides().digest(), manifest.segments_size(),
+                     manifest.quantizer().digest(), manifest.space(), manifest.derived_tag_fields(),
+                     manifest.columns().SerializeAsString());
+}
+
+LiveReplica::LiveReplica(const cluster::LoadedManifest& version,
+                         std::shared_ptr<const index::Segment> segment,
+                         internal::IdOverrides overrides)
+    : segment_(std::move(segment)),
+      key_(MakeLiveReplicaKey(version.manifest, segment_->GetShard())),
+      space_(version.manifest.space()),
+      id_type_(version.manifest.columns().id_type()),
+      shard_count_(version.manifest.segments_size()),
+      options_(MakeOptions(version)),
+      export_positions_(version.manifest, *segment_, std::move(overrides)),
+      live_shard_(std::make_unique<index::LiveShard>(segment_, options_)) {}
+
+void LiveReplica::ApplyChange(uint64_t position, int64_t time_ms, uint64_t id,
+                              const v1::Change& change) {
+  std::string_view string_id;
+  if (options_.has_string_ids) string_id = change_log::GetChangeId(change);
+  if (position <= export_positions_.FindPosition(id, string_id).value_or(position)) return;
+  std::forward_list<std::string> values;
+  auto converted = ConvertChange(change, space_, options_.attributes, values);
+  if (!converted) return;
+  converted->id = id;
+  converted->string_id = string_id;
+  converted->time_ms = time_ms;
+  uncommitted_position_ = std::max(uncommitted_position_, position);
+  if (live_shard_->ApplyChange(*converted).ok()) return;
+  // A vector that this version cannot hold, such as a zero vector with `cosine`, is missing.
+  GetCounter("lockstep_node_unusable_changes_total",
+             "Changes whose vector or id a resident version could not hold.")
+      .Increment();
+  converted->vector_action = index::ItemChange::VectorAction::kRemove;
+  live_shard_->ApplyChange(*converted).IgnoreError();
+}
+
+void LiveReplica::CommitChanges() {
+  if (HasUncommittedChanges()) live_shard_->Commit(std::exchange(uncommitted_position_, 0));
+}
+
+void LiveReplica::CommitReplay(uint64_t first_exact_position) {
+  first_position_ = std::max(first_exact_position, uncommitted_position_);
+  CommitChanges();
+}
+
+}  // namespace lockstep::node

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "cluster/blobs/loaded_manifest.h"
+#include "index/live/live_shard.h"
+#include "lockstep/v1/write.pb.h"
+#include "node/live/export_positions.h"
+
+namespace lockstep::node {
+
+// Equal for the shards of two versions only if the log gives them equal states. A refresh and its
+// base then share one LiveReplica.
+std::string MakeLiveReplicaKey(const internal::Manifest& manifest, uint32_t shard);
+
+// A replica with the changes of the log after its export. No I/O. One thread at a time may apply
+// changes; the const methods and those of GetLiveShard() are thread-safe.
+class LiveReplica {
+ public:
+  // `segment` is that of one of the shards of `version`.
+  LiveReplica(const cluster::LoadedManifest& version, std::shared_ptr<const index::Segment> segment,
+              internal::IdOverrides overrides);
+
+  const std::string& GetKey() const { return key_; }
+  v1::IdType GetIdType() const { return id_type_; }
+  uint32_t GetShard() const { return segment_->GetShard(); }
+  uint32_t GetShardCount() const { return shard_count_; }
+  const ExportPositions& GetExportPositions() const { return export_positions_; }
+  index::LiveShard& GetLiveShard() const { return *live_shard_; }
+  uint64_t GetSizeBytes() const {
+    return live_shard_->GetSizeBytes() + export_positions_.GetSizeBytes();
+  }
+
+  // Does nothing unless the id belongs to this shard and the export precedes `position`. `id` is
+  // the result of change_log::ConvertId.
+  void ApplyChange(uint64_t position, int64_t time_ms, uint64_t id, const v1::Change& change);
+  bool HasUncommittedChanges() const { return uncommitted_position_ > 0; }
+  // Makes all applied changes visible at once, at the highest of their positions.
+  void CommitChanges();
+  // Commits replayed changes, which give no state of an earlier position. Precedes GetSnapshot.
+  void CommitReplay(uint64_t first_exact_position);
+
+  // The replica has all entries up to `position`. Returns null if it lacks the state there.
+  std::shared_ptr<const index::ShardSnapshot> GetSnapshot(uint64_t position) const {
+    return position < first_position_ ? nullptr : live_shard_->GetSnapshot(position);
+  }
+
+ private:
+  const std::shared_ptr<const index::Segment> segment_;
+  const std::string key_;
+  const std::string space_;
+  const v1::IdType id_type_;
+  const uint32_t shard_count_;
+  const index::LiveShardOptions options_;
+  const ExportPositions export_positions_;
+  const std::unique_ptr<index::LiveShard> live_shard_;
+  uint64_t uncommitted_position_ = 0;
+  uint64_t first_position_ = 0;
+};
+
+using LiveReplicaPointer = std::shared_ptr<LiveReplica>;
+
+}  // namespace lockstep::node

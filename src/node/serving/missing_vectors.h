@@ -1,0 +1,15 @@
+#pragma once
+
+#include "common/status.h"
+#include "lockstep/internal/diagnostics.pb.h"
+#include "node/catalog.h"
+
+namespace lockstep::node {
+
+// Lists the items that have no vector in the version's space. The list includes the log up to at
+// least `response.log_position`. Fails with UNAVAILABLE unless `catalog` serves all the shards.
+absl::Status ListMissingVectors(const Catalog& catalog,
+                                const internal::ShardMissingVectorsRequest& request,
+                                internal::ShardMissingVectorsResponse& response);
+
+}  // namespace lockstep::node
