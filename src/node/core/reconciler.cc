@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "cluster/cluster_identity.h"
 #include "cluster/table.h"
 #include "node/core/segment_sources.h"
 
@@ -33,7 +32,7 @@ Reconciler::Reconciler(std::string node_name, uint64_t index_memory_limit_bytes,
       fetch_concurrency_(fetch_concurrency) {}
 
 ReconcileActions Reconciler::ReconcileReplicas(const internal::RoutingTable& table, TimePoint now) {
-  cluster_id_ = cluster::GetClusterIdentity(table);
+  cluster_id_ = table.cluster_id();
   table_number_ = table.number();
   const internal::NodeEntry* entry = cluster::FindNode(table, node_name_);
   if (entry == nullptr) return {};
