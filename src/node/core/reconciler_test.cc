@@ -67,6 +67,26 @@ TEST_F(ReconcilerTest, LoadWaitsUntilUnloadedBytesAreFree) {
   EXPECT_EQ(GetReport().peak_index_bytes(), 300);
 }
 
+TEST_F(ReconcilerTest, ChangesDelayAStagedReplicaButNoRepair) {
+  LoadAll({"a0"});
+  reconciler_.SetLiveBytes(110);
+  EXPECT_FALSE(GetReport().is_memory_full());
+  AssignSegments(table_, {"a0", "b0"});
+  EXPECT_THAT(StartLoads(), IsEmpty());
+  AssignSegments(table_, {"a0", "a1"}).mutable_assignments(1)->set_routable(true);
+  EXPECT_THAT(StartLoads(), ElementsAre("a1"));
+  EXPECT_EQ(GetReport().index_bytes(), 310);
+  EXPECT_EQ(GetReport().index_memory_limit_bytes(), 300);
+}
+
+TEST_F(ReconcilerTest, MemoryIsFullBeforeTheChangesReachTheLimit) {
+  LoadAll({"a0", "a1"});
+  reconciler_.SetLiveBytes(90);
+  EXPECT_TRUE(GetReport().is_memory_full());
+  reconciler_.SetLiveBytes(10);
+  EXPECT_FALSE(GetReport().is_memory_full());
+}
+
 TEST_F(ReconcilerTest, ReplicasWithoutAKnownAssignmentAreKept) {
   LoadAll({"a0"});
   table_.clear_active();

@@ -60,6 +60,23 @@ TEST_F(ReportThrottleTest, WhatTheControllerWaitsForIsReportedAtOnce) {
   EXPECT_TRUE(AdmitReport());
 }
 
+TEST_F(ReportThrottleTest, WritesAreReportedPeriodicallyAndTakedownsAtOnce) {
+  table_.mutable_nodes()->DeleteSubrange(0, 132);
+  report_.mutable_log()->mutable_end()->set_position(1);
+  EXPECT_TRUE(AdmitReport());
+  report_.mutable_log()->mutable_end()->set_position(2);
+  report_.set_index_bytes(50);
+  report_.set_live_bytes(50);
+  report_.mutable_manifests(0)->add_missing_vectors()->set_count(1);
+  EXPECT_FALSE(AdmitReport());
+  now_ += ReportThrottle::kProgressInterval;
+  EXPECT_TRUE(AdmitReport());
+  report_.mutable_log()->set_takedown_position(2);
+  EXPECT_TRUE(AdmitReport());
+  report_.set_is_memory_full(true);
+  EXPECT_TRUE(AdmitReport());
+}
+
 TEST_F(ReportThrottleTest, OnlyTheEndOfAnIdlePeriodIsUrgent) {
   report_.mutable_manifests(0)->set_idle_seconds(6);
   EXPECT_FALSE(AdmitReport());

@@ -7,13 +7,6 @@
 #include "change_log/history.h"
 
 namespace lockstep::node {
-namespace {
-
-bool AreEqual(const internal::LogPoint& left, const internal::LogPoint& right) {
-  return left.position() == right.position() && left.term() == right.term();
-}
-
-}  // namespace
 
 absl::Status CatchUp::ReplayChanges(const ReplayFunction& replay) {
   uint64_t export_position = std::numeric_limits<uint64_t>::max();
@@ -29,21 +22,21 @@ absl::Status CatchUp::ReplayChanges(const ReplayFunction& replay) {
   for (const auto& [key, replica] : GetReplicas()) {
     replica->CommitReplay(result.first_exact_position);
   }
-  end_ = result.end;
+  replay_end_ = result.end;
   return absl::OkStatus();
 }
 
 void CatchUp::ApplyEntries(const std::vector<change_log::EntryPointer>& entries) {
   for (const change_log::EntryPointer& entry : entries) {
-    // After a gap, the end stays behind and FinishCatchUp fails.
-    if (entry->GetPosition() != end_.position() + 1) continue;
-    replicas_.ApplyEntry(entry->message);
-    end_ = entry->message.point();
+    if (entry->GetPosition() > replay_end_.position()) replicas_.ApplyEntry(entry->message);
   }
 }
 
 bool ChangeApplier::ResetLog(const internal::LogHistory& history) {
-  if (AreEqual(history.end(), history_.end())) return false;
+  if (history.end().position() == history_.end().position() &&
+      history.end().term() == history_.end().term()) {
+    return false;
+  }
   *this = {};
   *history_.mutable_end() = history.end();
   *history_.mutable_term_starts() = history.term_starts();
@@ -86,17 +79,15 @@ std::vector<change_log::EntryPointer> ChangeApplier::TakeBufferedEntries() {
 }
 
 bool ChangeApplier::CanFinishCatchUp(const CatchUp& catch_up) const {
-  return !buffered_entries_ || catch_up.GetEnd().position() <= history_.end().position();
+  return !buffered_entries_ || catch_up.GetReplayEnd().position() <= history_.end().position();
 }
 
 absl::Status ChangeApplier::FinishCatchUp(CatchUp& catch_up) {
-  const bool is_in_log =
-      buffered_entries_ && change_log::ContainsPoint(history_, catch_up.GetEnd());
-  if (is_in_log) catch_up.ApplyEntries(TakeBufferedEntries());
-  CancelCatchUp();
-  if (!is_in_log || !AreEqual(catch_up.GetEnd(), history_.end())) {
+  if (!buffered_entries_ || !change_log::ContainsPoint(history_, catch_up.GetReplayEnd())) {
     return absl::AbortedError("the change log was reset during the replay");
   }
+  catch_up.ApplyEntries(TakeBufferedEntries());
+  CancelCatchUp();
   LiveReplicaSet::ReplicasByKey replicas = GetReplicas();
   replicas.insert(catch_up.GetReplicas().begin(), catch_up.GetReplicas().end());
   replicas_ = LiveReplicaSet(std::move(replicas));

@@ -29,12 +29,12 @@ class CatchUp {
   // Skips the entries that the replay has included.
   void ApplyEntries(const std::vector<change_log::EntryPointer>& entries);
 
-  const internal::LogPoint& GetEnd() const { return end_; }
+  const internal::LogPoint& GetReplayEnd() const { return replay_end_; }
   const LiveReplicaSet::ReplicasByKey& GetReplicas() const { return replicas_.GetReplicas(); }
 
  private:
   LiveReplicaSet replicas_;
-  internal::LogPoint end_;
+  internal::LogPoint replay_end_;
 };
 
 // Applies each entry to all replicas that have caught up. Not thread-safe.

@@ -2,6 +2,8 @@
 
 #include "common/testing/assertions.h"
 #include "common/testing/temporary_directory.h"
+#include "node/serving/missing_vectors.h"
+#include "node/testing/test_log.h"
 #include "node/testing/test_table.h"
 #include "node/testing/test_version.h"
 
@@ -20,10 +22,32 @@ class ReplicaManagerTest : public testing::Test {
   void StartManager(WarmUpOptions warm_up = {}) {
     manager_.reset();
     manager_.emplace(
-        ReplicaManagerOptions{
-            .node_name = kTestNodeName, .index_memory_limit_bytes = 1 << 30, .warm_up = warm_up},
+        ReplicaManagerOptions{.node_name = kTestNodeName,
+                              .index_memory_limit_bytes = 1 << 30,
+                              .warm_up = warm_up,
+                              .replay_changes = [this](uint64_t position, const auto& visitor)
+                                  -> absl::StatusOr<change_log::ReplayResult> {
+                                if (!is_log_readable_)
+                                  return absl::UnavailableError("the store is down");
+                                return log_.ReplayChanges(position, visitor);
+                              }},
         blob_cache_, pacer_, faults_, catalog_);
-    manager_->SetBlocklist(std::make_shared<cluster::Blocklist>());
+    manager_->GetLiveManager().ResetLog(log_.GetHistory());
+    manager_->GetLiveManager().UpdateLogStatus(std::make_shared<change_log::FollowerStatus>(
+        change_log::FollowerStatus{.is_caught_up = true}));
+  }
+
+  // Returns nothing unless the node answers the lookup in shard 0 at the end of the log.
+  std::optional<bool> FindItem(const internal::VersionEntry& version, uint64_t id) const {
+    internal::SubQuery query = version_.MakeQuery(1, {0});
+    query.set_manifest_digest(version.manifest().digest());
+    query.set_lookup_id(id);
+    query.set_log_position(log_.GetHistory().end().position());
+    query.set_log_term(log_.GetHistory().end().term());
+    internal::SubReply reply;
+    FillReply(*version_.MakeTask(catalog_.GetCatalog(), query), reply);
+    if (reply.code() != internal::SUB_REPLY_CODE_OK) return std::nullopt;
+    return !reply.item_vector().empty();
   }
 
   void AssignShards(const internal::VersionEntry& version, const std::vector<int>& shards) {
@@ -74,6 +98,8 @@ class ReplicaManagerTest : public testing::Test {
   FaultInjector faults_;
   CatalogHolder catalog_;
   TestVersion version_{"a"};
+  TestLog log_;
+  std::atomic<bool> is_log_readable_ = true;
   internal::RoutingTable table_;
   internal::NodeReport report_;
   std::optional<ReplicaManager> manager_;
@@ -94,7 +120,7 @@ TEST_F(ReplicaManagerTest, WarmReplicasEnterTheCatalog) {
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
   EXPECT_THAT(catalog_.GetCatalog()->FindVersion(table_.next().manifest().digest())->replicas,
               testing::ElementsAre(testing::NotNull(), nullptr, testing::NotNull()));
-  EXPECT_EQ(report_.index_bytes(),
+  EXPECT_EQ(report_.index_bytes() - report_.live_bytes(),
             table_.next().segments(0).size_bytes() + table_.next().segments(2).size_bytes());
   EXPECT_EQ(report_.fetched_segment_count(), 2);
   EXPECT_GT(report_.manifests(0).cpu_seconds_per_shard_query(), 0);
@@ -158,6 +184,80 @@ TEST_F(ReplicaManagerTest, RefreshReusesResidentSegmentsAndItsBaseKeepsAnswering
   AssignShards(table_.next(), {0});
   ASSERT_TRUE(RunUntil([&] { return catalog_.GetCatalog()->versions.size() == 2; }));
   EXPECT_EQ(report_.fetched_segment_count(), 1);
+}
+
+TEST_F(ReplicaManagerTest, ReplicaIsWarmOnlyWithTheLogAndItsMissingVectors) {
+  log_.AppendEntry({FormatDelete(1), FormatPut(2, "other space", 1)});
+  is_log_readable_ = false;
+  StageShards({0});
+  ASSERT_TRUE(RunUntil([&] { return !report_.replicas(0).error().empty(); }));
+  EXPECT_EQ(report_.replicas(0).state(), internal::REPLICA_STATE_WARMING);
+  EXPECT_THAT(report_.replicas(0).error(), HasSubstr("the store is down"));
+  EXPECT_EQ(FindItem(table_.next(), 1), std::nullopt);
+
+  is_log_readable_ = true;
+  ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
+  EXPECT_EQ(FindItem(table_.next(), 1), false);
+  EXPECT_EQ(report_.log().end().position(), 1);
+  EXPECT_GT(report_.live_bytes(), 0);
+  ASSERT_EQ(report_.manifests(0).missing_vectors_size(), 1);
+  EXPECT_EQ(report_.manifests(0).missing_vectors(0).overdue_count(), 1);
+  internal::ShardMissingVectorsRequest request;
+  request.set_manifest_digest(table_.next().manifest().digest());
+  request.add_shards(0);
+  internal::ShardMissingVectorsResponse response;
+  ASSERT_OK(ListMissingVectors(*catalog_.GetCatalog(), request, response));
+  EXPECT_THAT(response.ids(), testing::ElementsAre("2"));
+  request.add_shards(1);
+  EXPECT_TRUE(absl::IsUnavailable(ListMissingVectors(*catalog_.GetCatalog(), request, response)));
+}
+
+TEST_F(ReplicaManagerTest, SharedSegmentServesItsBaseWhileARefreshCatchesUp) {
+  log_.AppendEntry({FormatDelete(1)});
+  *table_.mutable_active() = version_.PublishTo(*store_);
+  StartManager();
+  AssignShards(table_.active(), {0});
+  ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
+  is_log_readable_ = false;
+  version_.manifest.mutable_segments(0)->set_log_position(1);
+  *table_.mutable_next() = version_.PublishTo(*store_);
+  AssignShards(table_.active(), {0});
+  ASSERT_TRUE(RunUntil([&] { return report_.manifests_size() == 2; }));
+  EXPECT_THAT(report_.manifests(1).incomplete_shards(), testing::ElementsAre(0));
+  EXPECT_EQ(report_.replicas(0).state(), REPLICA_STATE_WARM);
+
+  manager_->GetLiveManager().ApplyEntry(log_.AppendEntry({FormatDelete(2)}));
+  is_log_readable_ = true;
+  ASSERT_TRUE(RunUntil([&] { return report_.manifests(1).incomplete_shards().empty(); }));
+  EXPECT_EQ(FindItem(table_.active(), 1), false);
+  EXPECT_EQ(FindItem(table_.next(), 1), true);
+  EXPECT_EQ(FindItem(table_.active(), 2), false);
+  EXPECT_EQ(FindItem(table_.next(), 2), false);
+}
+
+TEST_F(ReplicaManagerTest, SkippedEntriesAreReplayedBeforeTheNextAnswer) {
+  StageShards({0});
+  ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
+  log_.AppendEntry({FormatDelete(1)});
+  manager_->GetLiveManager().ResetLog(log_.GetHistory());
+  EXPECT_EQ(FindItem(table_.next(), 1), std::nullopt);
+  ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
+  EXPECT_EQ(FindItem(table_.next(), 1), false);
+  EXPECT_EQ(report_.fetched_segment_count(), 1);
+}
+
+TEST_F(ReplicaManagerTest, ReplicasCatchUpWhileEntriesArrive) {
+  constexpr uint64_t kItemCount = 200;
+  StageShards({0, 1, 2});
+  std::jthread follower([&] {
+    for (uint64_t id = 0; id < kItemCount; ++id) {
+      manager_->GetLiveManager().ApplyEntry(log_.AppendEntry({FormatDelete(id)}));
+      std::this_thread::sleep_for(1ms);
+    }
+  });
+  ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
+  follower.join();
+  for (uint64_t id = 0; id < kItemCount; ++id) EXPECT_EQ(FindItem(table_.next(), id), false) << id;
 }
 
 TEST_F(ReplicaManagerTest, SubQueryResetsTheIdleTimeOfThePreviousVersion) {

@@ -7,6 +7,7 @@
 
 #include "common/testing/assertions.h"
 #include "net/frames/frame_codec.h"
+#include "node/testing/test_log.h"
 #include "node/testing/test_version.h"
 
 namespace lockstep::node {
@@ -21,7 +22,11 @@ constexpr size_t kMaxFrameBytes = 64 << 20;
 // A blocking client of the frame protocol.
 class TestClient {
  public:
-  explicit TestClient(uint16_t port) { socket_.connect({asio::ip::address_v4::loopback(), port}); }
+  explicit TestClient(uint16_t port) {
+    socket_.connect({asio::ip::address_v4::loopback(), port});
+    // The node announces the end of its log to each new connection.
+    EXPECT_TRUE(ReceiveFrame()->has_log_end());
+  }
 
   void SendBytes(std::string_view bytes) { asio::write(socket_, asio::buffer(bytes)); }
 
@@ -165,10 +170,31 @@ TEST_F(QueryServerTest, NamesTheAbsentShards) {
   EXPECT_THAT(client_.SendQuery(query).absent_shards(), ElementsAre(0, 3));
 }
 
-TEST_F(QueryServerTest, AnswersNothingBeforeTheBlocklistIsLoaded) {
-  catalog_.PublishCatalog(std::make_shared<Catalog>(Catalog{catalog_.GetCatalog()->versions}));
-  EXPECT_EQ(client_.SendQuery(version_.MakeQuery(1, {0})).code(),
-            internal::SUB_REPLY_CODE_NOT_RESIDENT);
+TEST_F(QueryServerTest, AnnouncesEachLogEndAndAnswersOnlyWithinItsWindow) {
+  Catalog catalog = *catalog_.GetCatalog();
+  TestLog log;
+  for (int count = 0; count < 3; ++count) log.AppendEntry({});
+  catalog.log = {.can_answer = true, .history = log.GetHistory(), .oldest_position = 2};
+  catalog_.PublishCatalog(std::make_shared<Catalog>(catalog));
+  const internal::ReplyFrame frame = client_.ReceiveFrame().value();
+  EXPECT_EQ(frame.log_end().position(), 3);
+  EXPECT_EQ(frame.oldest_log_position(), 2);
+  const auto send_query = [&](uint64_t position, uint64_t term = TestLog::kTerm) {
+    internal::SubQuery query = version_.MakeQuery(1, {0});
+    query.set_log_position(position);
+    query.set_log_term(term);
+    return client_.SendQuery(query);
+  };
+  EXPECT_EQ(send_query(2).log_position(), 2);
+  EXPECT_EQ(send_query(3).log_term(), TestLog::kTerm);
+  for (const internal::SubReply& reply : {send_query(1), send_query(4), send_query(3, 1)}) {
+    EXPECT_EQ(reply.code(), internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE);
+  }
+
+  catalog.log.can_answer = false;
+  catalog_.PublishCatalog(std::make_shared<Catalog>(catalog));
+  EXPECT_FALSE(client_.ReceiveFrame()->has_log_end());
+  EXPECT_EQ(send_query(3).code(), internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE);
 }
 
 TEST_F(QueryServerTest, RefusesInvalidQueries) {
@@ -198,10 +224,14 @@ TEST_F(QueryServerTest, LooksUpItems) {
   query.set_lookup_id(version_.GetItem(1, 5).id);
   EXPECT_THAT(client_.SendQuery(query).item_vector(),
               testing::ElementsAreArray(version_.GetItem(1, 5).vector));
-  query.set_lookup_id(version_.GetItem(3, 0).id);
-  const internal::SubReply reply = client_.SendQuery(query);
-  EXPECT_EQ(reply.code(), internal::SUB_REPLY_CODE_OK);
-  EXPECT_TRUE(reply.item_vector().empty());
+  const uint64_t blocked_id = version_.GetItem(1, 5).id;
+  catalog_.PublishCatalog(version_.MakeCatalog({0, 1}, {blocked_id}));
+  for (const uint64_t id : {version_.GetItem(3, 0).id, blocked_id}) {
+    query.set_lookup_id(id);
+    const internal::SubReply reply = client_.SendQuery(query);
+    EXPECT_EQ(reply.code(), internal::SUB_REPLY_CODE_OK);
+    EXPECT_TRUE(reply.item_vector().empty());
+  }
 }
 
 TEST_F(QueryServerTest, CancelledQueryGetsNoReply) {

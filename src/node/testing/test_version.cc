@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "common/digest.h"
+#include "manifest/id_hash.h"
 #include "manifest/manifest.h"
 #include "node/replicas/version_cache.h"
 
@@ -17,7 +18,7 @@ constexpr uint32_t kAnswerK = 5;
 TestVersion::TestVersion(const std::string& name, const std::vector<size_t>& row_counts,
                          uint32_t dimension, uint64_t seed)
     : schema_{.dimension = dimension}, digest_(ComputeDigest(name)) {
-  manifest.set_format_version(manifest::kMinWrittenFormatVersion);
+  manifest.set_format_version(manifest::kFormatVersion);
   manifest.set_name(name);
   manifest.set_space(name);
   manifest.set_metric("dot");
@@ -53,16 +54,44 @@ internal::VersionEntry TestVersion::PublishTo(store::Store& store) {
     segment_entry.set_digest(blob.digest());
     segment_entry.set_size_bytes(blob.size_bytes());
   }
+  const std::vector<internal::IdOverrides> overrides = MakeIdOverrides();
+  for (int shard = 0; shard < manifest.segments_size(); ++shard) {
+    if (overrides[shard].displaced_ids().empty()) continue;
+    *manifest.mutable_segments(shard)->mutable_id_overrides() =
+        store::PutBlob(store, overrides[shard].SerializeAsString()).value();
+  }
   *manifest.mutable_samples() = store::PutBlob(store, samples.SerializeAsString()).value();
   *entry.mutable_manifest() = store::PutBlob(store, manifest::SerializeManifest(manifest)).value();
   digest_ = entry.manifest().digest();
   return entry;
 }
 
+std::vector<internal::IdOverrides> TestVersion::MakeIdOverrides() const {
+  std::vector<internal::IdOverrides> overrides(items_.size());
+  for (uint32_t shard = 0; shard < items_.size(); ++shard) {
+    for (const index::TestItem& item : items_[shard]) {
+      const uint32_t hash_shard = manifest::GetDefaultShard(item.id, items_.size());
+      if (hash_shard != shard) overrides[hash_shard].add_displaced_ids(item.id);
+    }
+  }
+  return overrides;
+}
+
+LiveReplicaPointer TestVersion::MakeLiveReplica(uint32_t shard,
+                                                internal::IdOverrides overrides) const {
+  return std::make_shared<LiveReplica>(
+      cluster::LoadedManifest{.manifest = manifest, .schema = schema_},
+      std::shared_ptr<const index::Segment>(segments_[shard].segment.get(), [](auto*) {}),
+      std::move(overrides));
+}
+
 std::shared_ptr<const Catalog> TestVersion::MakeCatalog(
-    const std::vector<uint32_t>& resident_shards, std::vector<uint64_t> blocked_ids) const {
+    const std::vector<uint32_t>& resident_shards, const std::vector<uint64_t>& blocked_ids) const {
   ReplicaMap replicas;
+  std::vector<LiveReplicaPointer> live_replicas(segments_.size());
+  const std::vector<internal::IdOverrides> overrides = MakeIdOverrides();
   for (const uint32_t shard : resident_shards) {
+    live_replicas[shard] = MakeLiveReplica(shard, overrides[shard]);
     auto replica = std::make_shared<Replica>();
     replica->bytes = segments_[shard].bytes.GetBytes();
     replica->segment = segments_[shard].segment.get();
@@ -73,10 +102,17 @@ std::shared_ptr<const Catalog> TestVersion::MakeCatalog(
       MakeLoadedVersion({.digest = digest_, .manifest = manifest, .schema = schema_},
                         samples.SerializeAsString())
           .value();
-  return std::make_shared<Catalog>(Catalog{.versions = JoinVersions({&version, 1}, replicas),
-                                           .blocklist = std::make_shared<cluster::Blocklist>(
-                                               cluster::BlockedItems{std::move(blocked_ids)}),
-                                           .table_number = 7});
+  internal::Takedown takedown;
+  takedown.mutable_added_ids()->Add(blocked_ids.begin(), blocked_ids.end());
+  Catalog catalog = {
+      .versions = JoinVersions({&version, 1}, replicas),
+      .log = {.can_answer = true},
+      .blocklist = std::make_shared<cluster::Blocklist>()->ApplyTakedown(takedown, 0),
+      .table_number = 7};
+  for (ServedVersion& served : catalog.versions) {
+    served.snapshots = std::make_shared<VersionSnapshots>(live_replicas);
+  }
+  return std::make_shared<Catalog>(std::move(catalog));
 }
 
 internal::SubQuery TestVersion::MakeQuery(uint64_t request_id, const std::vector<uint32_t>& shards,
@@ -111,16 +147,15 @@ void TestVersion::ExpectCorrectReply(const internal::SubQuery& query,
   const std::vector<uint64_t> exclude_ids(query.exclude_ids().begin(), query.exclude_ids().end());
   const index::TagFilter filter{
       .all_of = {query.filter().all_of().begin(), query.filter().all_of().end()}};
-  index::SearchQuery search{.vector = vector,
-                            .limit = query.limit(),
-                            .filter = &filter,
-                            .exclude_ids = exclude_ids,
-                            .blocked_ids = blocked_ids};
+  index::SearchQuery search{
+      .vector = vector, .limit = query.limit(), .filter = &filter, .exclude_ids = exclude_ids};
   if (query.has_minimum_score()) search.minimum_score = query.minimum_score();
   std::vector<index::TestItem> items;
   for (const uint32_t shard : query.shards()) {
     items.insert(items.end(), items_[shard].begin(), items_[shard].end());
   }
+  std::erase_if(items,
+                [&](const auto& item) { return std::ranges::count(blocked_ids, item.id) > 0; });
   const index::SearchResult expected = SearchByBruteForce(schema_.metric, items, search);
   std::vector<index::Hit> hits(reply.ids_size());
   for (size_t i = 0; i < hits.size(); ++i) hits[i] = {reply.ids(i), reply.scores(i)};

@@ -28,9 +28,14 @@ class TestVersion {
   // Writes all blobs, and returns the entry for a routing table.
   internal::VersionEntry PublishTo(store::Store& store);
 
-  // The catalog must not outlive this object.
+  // Indexed by shard. PublishTo stores them.
+  std::vector<internal::IdOverrides> MakeIdOverrides() const;
+  // The replica must not outlive this object.
+  LiveReplicaPointer MakeLiveReplica(uint32_t shard, internal::IdOverrides overrides) const;
+
+  // Its log is empty. The catalog must not outlive this object.
   std::shared_ptr<const Catalog> MakeCatalog(const std::vector<uint32_t>& resident_shards,
-                                             std::vector<uint64_t> blocked_ids = {}) const;
+                                             const std::vector<uint64_t>& blocked_ids = {}) const;
 
   // The vector is drawn from `request_id`.
   internal::SubQuery MakeQuery(uint64_t request_id, const std::vector<uint32_t>& shards,
