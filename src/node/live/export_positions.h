@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <optional>
-#include <string_view>
 
 #include "index/segment/segment.h"
 #include "lockstep/internal/manifest.pb.h"
@@ -18,9 +17,9 @@ class ExportPositions {
   ExportPositions(const internal::Manifest& manifest, const index::Segment& segment,
                   internal::IdOverrides overrides);
 
-  // Returns nothing if the id belongs to another shard. In a version with string ids, `id` is the
-  // hash of `string_id`; otherwise `string_id` is empty.
-  std::optional<uint64_t> FindPosition(uint64_t id, std::string_view string_id) const;
+  // Returns nothing if the id belongs to another shard. A string id is its hash, and all strings
+  // with one hash belong to one shard.
+  std::optional<uint64_t> FindPosition(uint64_t id) const;
 
   uint64_t GetLowestPosition() const { return lowest_position_; }
   // Returns whether the segment holds an id that hashes to another shard.
@@ -28,7 +27,10 @@ class ExportPositions {
   uint64_t GetSizeBytes() const { return size_bytes_; }
 
  private:
+  uint64_t GetHash(uint64_t stored_id) const;
+
   const index::Segment& segment_;
+  const bool has_string_ids_;
   const uint32_t shard_count_;
   const uint64_t stored_position_;
   const uint64_t absent_position_;

@@ -52,14 +52,12 @@ LiveReplica::LiveReplica(const cluster::LoadedManifest& version,
 
 void LiveReplica::ApplyChange(uint64_t position, int64_t time_ms, uint64_t id,
                               const v1::Change& change) {
-  std::string_view string_id;
-  if (options_.has_string_ids) string_id = change_log::GetChangeId(change);
-  if (position <= export_positions_.FindPosition(id, string_id).value_or(position)) return;
+  if (position <= export_positions_.FindPosition(id).value_or(position)) return;
   std::forward_list<std::string> values;
   auto converted = ConvertChange(change, space_, options_.attributes, values);
   if (!converted) return;
   converted->id = id;
-  converted->string_id = string_id;
+  if (options_.has_string_ids) converted->string_id = change_log::GetChangeId(change);
   converted->time_ms = time_ms;
   uncommitted_position_ = std::max(uncommitted_position_, position);
   if (live_shard_->ApplyChange(*converted).ok()) return;
