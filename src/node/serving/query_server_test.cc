@@ -75,22 +75,23 @@ class TestClient {
 
 class QueryServerTest : public testing::Test {
  protected:
-  QueryServerTest() { catalog_.PublishCatalog(version_.MakeCatalog({0, 1, 2})); }
+  std::unique_ptr<QueryServer> StartServer() {
+    catalog_.PublishCatalog(version_.MakeCatalog({0, 1, 2}));
+    const auto on_newer_table = [this](uint64_t number, const std::string& address) {
+      EXPECT_EQ(address, "router:1");
+      newer_table_number_ = number;
+    };
+    return QueryServer::Start({.thread_count = 3, .on_newer_table = on_newer_table}, catalog_,
+                              faults_, statistics_)
+        .value();
+  }
 
   const TestVersion version_{"a", {200, 300, 0, 10}};
   CatalogHolder catalog_;
   FaultInjector faults_;
   QueryStatistics statistics_;
   std::atomic<uint64_t> newer_table_number_ = 0;
-  const std::unique_ptr<QueryServer> server_ =
-      QueryServer::Start({.thread_count = 3,
-                          .on_newer_table =
-                              [this](uint64_t number, const std::string& address) {
-                                EXPECT_EQ(address, "router:1");
-                                newer_table_number_ = number;
-                              }},
-                         catalog_, faults_, statistics_)
-          .value();
+  const std::unique_ptr<QueryServer> server_ = StartServer();
   TestClient client_{server_->GetPort()};
 };
 

@@ -1,0 +1,78 @@
+"""The memory of written items, and the capacity gate beside writes."""
+
+import re
+
+import numpy as np
+import pytest
+from harness import wait_until
+from harness.item_model import (
+    SPACES,
+    WriteError,
+    create_space,
+    draw_changes,
+    make_item_model,
+    make_put,
+    make_update,
+)
+from harness.replicas import has_replica_count
+from harness.writes import read_manifest
+
+
+def count_segment_bytes(store, name):
+    segments = read_manifest(store, name)["segments"]
+    return sum(int(segment["blob"]["size_bytes"]) for segment in segments)
+
+
+@pytest.mark.parametrize("index", ["exact", "ivf"])
+def test_refresh_is_measured_whole_before_its_activation(store, start_cluster, index):
+    model = make_item_model(20_000)
+    model.build_export(store, "v1", index=index)
+    cluster = start_cluster(nodes=2, replicas=2)
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    model.write_changes(cluster, *(make_update(row, 10**6 + row) for row in range(1000)))
+    model.build_export(store, "v2", base="v1", refresh_shards=[1])
+    cluster.run_command("rollout", "v2")
+    for node in cluster.nodes:
+        pattern = r'version "v2" costs \d+ us on ([\d.]+) shards.*x the active version'
+        assert {float(count) for count in re.findall(pattern, node.read_log())} == {6}
+
+
+def test_full_memory_refuses_writes_until_a_newer_export_frees_it(store, start_cluster):
+    model = make_item_model(6000)
+    model.build_export(store, "v1")
+    limit_bytes = 3 * count_segment_bytes(store, "v1")
+    cluster = start_cluster(index_memory_limit=limit_bytes)
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    node = cluster.nodes[0]
+    with pytest.raises(WriteError, match="RESOURCE_EXHAUSTED.*memory"):
+        for first_id in range(0, 100_000, 200):
+            rows = range(first_id, first_id + 200)
+            model.write_changes(cluster, *(make_put(row % 6000, 10**6 + row) for row in rows))
+            wait_until(lambda: node.get_metric("lockstep_node_log_position") >= model.log_position)
+    assert node.get_metric("lockstep_node_peak_index_bytes") <= limit_bytes
+    assert "memory" in cluster.run_command("status", expected_status=None).stdout
+    assert has_replica_count(cluster.get_status())
+    node.restart()
+    cluster.wait_for_status(has_replica_count)
+    model.check_cluster(cluster, "v1")
+
+    model.build_export(store, "v2")
+    cluster.run_command("rollout", "v2", "--retain=0s", "--wait-for=complete")
+    wait_until(lambda: not any(n.get_metric("lockstep_node_memory_full") for n in cluster.nodes))
+    model.write_changes(cluster, make_put(1, 1))
+    model.check_cluster(cluster, "v2")
+
+
+def test_full_rollout_fits_beside_a_day_of_changes(store, start_cluster):
+    model = make_item_model(40_000)
+    model.build_export(store, "v1")
+    cluster = start_cluster(index_memory_limit=int(1.4 * count_segment_bytes(store, "v1")))
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    create_space(cluster, SPACES[1])
+    random = np.random.default_rng(1)
+    for _ in range(10):
+        model.write_changes(cluster, *draw_changes(model, random, 100, SPACES))
+    model.build_export(store, "v2", SPACES[1])
+    model.write_changes(cluster, *draw_changes(model, random, 100, SPACES))
+    cluster.run_command("rollout", "v2")
+    model.check_cluster(cluster, "v2", SPACES[1], routers=cluster.routers[:1])
