@@ -3,7 +3,9 @@
 import shutil
 
 import pytest
+from faults.network import can_create_namespaces
 from harness import BackgroundLoad, check_answer, make_catalog, make_queries, wait_until
+from harness.binary import skip_outside_ci
 from harness.files import remove_live_directory
 from harness.upserts import read_manifest
 
@@ -151,9 +153,26 @@ def test_full_disk_serves_from_memory(cluster):
     assert node.get_metric("lockstep_failed_cache_writes_total") >= 2 * SHARD_COUNT
 
 
+def test_segment_cache_leaves_room_on_a_small_disk(cluster):
+    if not can_create_namespaces():
+        skip_outside_ci("cannot create a mount namespace")
+    node = cluster.nodes[0]
+    node.kill()
+    disk_bytes = 8 << 20
+    script = f'mount -t tmpfs -o size={disk_bytes} disk "$0" && exec "$@"'
+    prefix = [shutil.which("unshare"), "--mount", "--propagation=private", "/bin/sh", "-c", script]
+    node.argv = [*prefix, node.data_directory, *node.argv]
+    node.restart()
+    cluster.store.build_version("v2", make_catalog(100_000, shard_count=96))
+    cluster.run_command("rollout", "v2", "--wait-for=complete", "--accept-content-change")
+    assert node.get_metric("lockstep_failed_cache_writes_total") > 0
+    free_bytes = shutil.disk_usage(f"/proc/{node.pid}/root{node.data_directory}").free
+    assert 0.05 * disk_bytes < free_bytes < 0.5 * disk_bytes
+
+
 def test_rollback_after_retirement_reads_the_disk_cache(cluster):
     cluster.store.build_version("v2", make_catalog().perturb_shards(range(SHARD_COUNT)))
     cluster.run_command("rollout", "v2", "--wait-for=complete", "--retain=0s")
-    cluster.run_command("rollback")
+    cluster.run_command("rollback", "--from=v2")
     assert cluster.search(QUERIES[0]).version == "v1"
     assert [count_segment_reads(node, "remote") for node in cluster.nodes] == [2 * SHARD_COUNT] * 3

@@ -60,7 +60,10 @@ def test_nothing_is_activated_while_nodes_are_missing_in_two_zones(cluster, stor
     for node in cluster.nodes[:2]:
         node.kill()
     cluster.wait_for_status(lambda status: len(count_replicas(status)) == 4)
-    with BackgroundLoad(cluster, QUERIES) as load, cluster.start_command("activate") as activate:
+    with (
+        BackgroundLoad(cluster, QUERIES) as load,
+        cluster.start_command("activate", "v2") as activate,
+    ):
         status = cluster.wait_for_status(lambda status: not status["rollout"]["options"]["hold"])
         assert "more than one zone" in status["rollout"]["waiting_for"]
         assert status["epoch"] == 1

@@ -4,6 +4,7 @@ import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -218,14 +219,11 @@ def test_corrupt_id_overrides_fail_the_rollout(store, model, start_cluster):
 
 def test_rollout_after_writes_to_much_of_the_catalog_passes_the_gates(store, model, start_cluster):
     cluster = start_serving(start_cluster)
-    damaged_model = model.copy()
     model.write_changes(cluster, *map(make_delete, range(500)))
     model.write_changes(cluster, *(make_update(row, 10**6 + row) for row in range(500, 900)))
     model.build_export(store, "v2")
     cluster.run_command("rollout", "v2")
     model.check_cluster(cluster, "v2")
     # The same differences without writes are damage.
-    damaged_model.items = dict(list(model.items.items())[300:])
-    damaged_model.log_position = model.log_position
-    damaged_model.build_export(store, "lost")
+    replace(model, items=dict(list(model.items.items())[300:])).build_export(store, "lost")
     assert "lost_items" in cluster.run_command("rollout", "lost", expected_status=1).stderr

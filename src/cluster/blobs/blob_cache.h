@@ -66,8 +66,9 @@ absl::Status ReadCachedFile(const File& file, uint64_t offset, uint64_t chunk_by
 
 // Loads content-addressed blobs from the disk cache, a peer or the store. Whatever the source, the
 // returned memory itself has been checked against the digest. A full or failing disk only makes
-// the cache miss. Cached files do not stay in the page cache, where they would double the memory
-// that a load touches and later frees. Thread-safe.
+// the cache miss, and the cache leaves a tenth of the disk free, up to 2 GiB. Cached files do not
+// stay in the page cache, where they would double the memory that a load touches and later frees.
+// Thread-safe.
 class BlobCache {
  public:
   // `store` must outlive the cache.

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "common/metrics.h"
+#include "common/units.h"
 
 namespace lockstep::cluster {
 namespace {
@@ -12,6 +13,21 @@ namespace {
 // A stream reports its progress in steps of this size, because libcurl delivers 16 KiB at a time.
 constexpr uint64_t kStepBytes = 256 << 10;
 constexpr uint64_t kDropIntervalBytes = 2 << 20;
+
+// The cache can be refilled, so it leaves room for what cannot: the routing table, the change log,
+// and an etcd member on the same disk.
+absl::Status CheckDiskReserve(const std::filesystem::path& directory, uint64_t added_bytes) {
+  constexpr uint64_t kMaxReservedBytes = uint64_t{2} << 30;
+  std::error_code error;
+  const std::filesystem::space_info space = std::filesystem::space(directory, error);
+  const uint64_t reserved_bytes = std::min<uint64_t>(space.capacity / 10, kMaxReservedBytes);
+  if (error || space.capacity == 0 || space.available >= added_bytes + reserved_bytes) {
+    return absl::OkStatus();
+  }
+  return absl::ResourceExhaustedError(
+      fmt::format("the disk has {} free, of which the cache leaves {} to other files",
+                  FormatSize(space.available), FormatSize(reserved_bytes)));
+}
 
 }  // namespace
 
@@ -131,6 +147,10 @@ absl::Status BlobReceiver::ConsumeRange(size_t range_index) {
     offset_ += chunk.size();
     if (resident_ != nullptr) resident_->SetReadableSize(offset_);
     digester_.AddBytes(chunk);
+    if (cache_file_) {
+      const uint64_t unwritten_bytes = output_.size() - offset_ + chunk.size();
+      AbandonCacheFileOnError(CheckDiskReserve(cache_path_->parent_path(), unwritten_bytes));
+    }
     if (cache_file_) AbandonCacheFileOnError(cache_file_->AppendBytes(chunk));
     if (cache_file_ && offset_ % kDropIntervalBytes < chunk.size()) cache_file_->DropCachedPages();
     LOCKSTEP_RETURN_IF_ERROR(ReportChunk(0));
