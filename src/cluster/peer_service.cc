@@ -23,25 +23,11 @@ absl::Status ReadResidentBlob(const ResidentBlob& blob, uint64_t offset,
   return absl::OkStatus();
 }
 
-absl::StatusOr<internal::RoutingTable> CallPeer(auto method, const std::string& peer_address,
-                                                const Security& security) {
-  grpc::ClientContext context;
-  PrepareCall(context, kTableTimeout);
-  internal::RoutingTable table;
-  internal::PeerService::Stub stub(CreateChannel(peer_address, security));
-  LOCKSTEP_RETURN_IF_ERROR(
-      AddContext(FromGrpcStatus((stub.*method)(&context, {}, &table)), "peer " + peer_address));
-  return table;
-}
-
 }  // namespace
 
 PeerService::PeerService(std::function<TablePointer()> get_table, const BlobCache& cache,
-                         ChunkCallback on_chunk, ListSource get_blocklist)
-    : get_table_(std::move(get_table)),
-      cache_(cache),
-      on_chunk_(std::move(on_chunk)),
-      get_blocklist_(std::move(get_blocklist)) {}
+                         ChunkCallback on_chunk)
+    : get_table_(std::move(get_table)), cache_(cache), on_chunk_(std::move(on_chunk)) {}
 
 grpc::Status PeerService::GetTable(grpc::ServerContext*, const internal::GetTableRequest*,
                                    internal::RoutingTable* response) {
@@ -50,13 +36,6 @@ grpc::Status PeerService::GetTable(grpc::ServerContext*, const internal::GetTabl
   if (table == nullptr) return {grpc::StatusCode::UNAVAILABLE, "the process is starting"};
   *response = *table;
   return grpc::Status::OK;
-}
-
-grpc::Status PeerService::GetBlocklist(grpc::ServerContext*, const internal::GetTableRequest*,
-                                       internal::RoutingTable* response) {
-  const absl::StatusOr<internal::RoutingTable> list = get_blocklist_();
-  if (list.ok()) *response = *list;
-  return ToGrpcStatus(list.status());
 }
 
 grpc::Status PeerService::ReadBlob(grpc::ServerContext*, const internal::ReadBlobRequest* request,
@@ -89,12 +68,13 @@ grpc::Status PeerService::ReadBlob(grpc::ServerContext*, const internal::ReadBlo
 
 absl::StatusOr<internal::RoutingTable> FetchPeerTable(const std::string& peer_address,
                                                       const Security& security) {
-  return CallPeer(&internal::PeerService::Stub::GetTable, peer_address, security);
-}
-
-absl::StatusOr<internal::RoutingTable> FetchPeerBlocklist(const std::string& peer_address,
-                                                          const Security& security) {
-  return CallPeer(&internal::PeerService::Stub::GetBlocklist, peer_address, security);
+  grpc::ClientContext context;
+  PrepareCall(context, kTableTimeout);
+  internal::RoutingTable table;
+  internal::PeerService::Stub stub(CreateChannel(peer_address, security));
+  LOCKSTEP_RETURN_IF_ERROR(
+      AddContext(FromGrpcStatus(stub.GetTable(&context, {}, &table)), "peer " + peer_address));
+  return table;
 }
 
 }  // namespace lockstep::cluster

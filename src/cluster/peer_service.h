@@ -1,4 +1,4 @@
-// The server of PeerService, and the clients of its unary methods.
+// The server of PeerService, and the client of GetTable.
 
 #pragma once
 
@@ -17,16 +17,12 @@ class PeerService final : public internal::PeerService::Service {
   // Called after each chunk that is sent. It may sleep to limit the rate.
   using ChunkCallback = std::function<void(size_t chunk_bytes)>;
 
-  using ListSource = std::function<absl::StatusOr<internal::RoutingTable>()>;
-
   // `get_table` returns null until the process has loaded its saved table.
   PeerService(std::function<TablePointer()> get_table, const BlobCache& cache,
-              ChunkCallback on_chunk = nullptr, ListSource get_blocklist = nullptr);
+              ChunkCallback on_chunk = nullptr);
 
   grpc::Status GetTable(grpc::ServerContext* context, const internal::GetTableRequest* request,
                         internal::RoutingTable* response) override;
-  grpc::Status GetBlocklist(grpc::ServerContext* context, const internal::GetTableRequest* request,
-                            internal::RoutingTable* response) override;
   grpc::Status ReadBlob(grpc::ServerContext* context, const internal::ReadBlobRequest* request,
                         grpc::ServerWriter<internal::BlobChunk>* writer) override;
 
@@ -34,13 +30,10 @@ class PeerService final : public internal::PeerService::Service {
   std::function<TablePointer()> get_table_;
   const BlobCache& cache_;
   ChunkCallback on_chunk_;
-  ListSource get_blocklist_;
 };
 
-// Both block for at most 1 s.
+// Blocks for at most 1 s.
 absl::StatusOr<internal::RoutingTable> FetchPeerTable(const std::string& peer_address,
                                                       const Security& security);
-absl::StatusOr<internal::RoutingTable> FetchPeerBlocklist(const std::string& peer_address,
-                                                          const Security& security);
 
 }  // namespace lockstep::cluster

@@ -3,13 +3,11 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
-#include "cluster/blobs/loaded_manifest.h"
-#include "cluster/etcd/keys.h"
 #include "cluster/membership/table_file.h"
 #include "common/digest.h"
 #include "common/process.h"
 #include "net/acceptor.h"
-#include "store/store.h"
+#include "store/directory_store.h"
 
 namespace lockstep::cluster {
 namespace {
@@ -31,15 +29,6 @@ uint16_t ChoosePort(const ServerOptions& server, uint16_t configured_port,
   return Acceptor::Open(context, server.GetListenAddress(port)).ok() ? port : 0;
 }
 
-// After a restore of the store, the cache may have the only copy of the saved list's blobs.
-void PinBlocklistBlobs(const internal::RoutingTable& list, BlobCache& cache) {
-  std::set<std::string> digests;
-  for (const internal::BlobReference& blob : ListBlocklistBlobs(GetBlocklistRecord(list))) {
-    digests.insert(blob.digest());
-  }
-  cache.SetPinnedDigests(std::move(digests));
-}
-
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Runtime>> Runtime::Open(RuntimeOptions options) {
@@ -56,6 +45,7 @@ absl::StatusOr<std::unique_ptr<Runtime>> Runtime::Open(RuntimeOptions options) {
                       [&](grpc::ServerBuilder& builder) {
                         builder.RegisterService(&runtime->peer_service_);
                         builder.RegisterService(&runtime->diagnostic_service_);
+                        builder.RegisterService(&runtime->log_service_);
                       }));
   return runtime;
 }
@@ -65,18 +55,15 @@ Runtime::Runtime(RuntimeOptions options, File directory_lock, std::unique_ptr<st
       directory_lock_(std::move(directory_lock)),
       store_(std::move(store)),
       blob_cache_(options_.server.data_directory / "blobs", *store_, options_.server.security),
+      local_store_(store::OpenDirectoryStore(options_.server.data_directory / "log")),
       peer_service_([this] { return has_joined_ ? GetTable() : nullptr; }, blob_cache_,
-                    std::bind_front(&Runtime::PaceUpload, this),
-                    [this] { return blocklist_follower_->GetVerifiedList(); }) {
-  blocklist_follower_.emplace(MakeBlocklistSources(), [this](const auto& list, bool is_verified) {
-    for (Role* role : roles_) role->AdoptBlocklist(list, is_verified);
-  });
-}
+                    std::bind_front(&Runtime::PaceUpload, this)) {}
 
 Runtime::~Runtime() { StopPeerService(); }
 
 absl::Status Runtime::RunRoles(std::vector<Role*> roles, const std::stop_token& stop_token) {
   roles_ = std::move(roles);
+  StartLogFollower();
   absl::Status status = StartRoles();
   if (status.ok()) {
     WaitForStop(stop_token);
@@ -90,6 +77,7 @@ absl::Status Runtime::RunRoles(std::vector<Role*> roles, const std::stop_token& 
   store_->BeginShutdown();
   http_server_.reset();
   StopPeerService();
+  GetLogFollower().StopFollowing();
   for (Role* role : roles_) role->StopServing();
   {
     const absl::MutexLock lock(&mutex_);
@@ -97,42 +85,37 @@ absl::Status Runtime::RunRoles(std::vector<Role*> roles, const std::stop_token& 
   }
   // The lease ends only now that no query can start.
   member_.reset();
-  blocklist_follower_.reset();
   return status;
 }
 
-BlocklistSources Runtime::MakeBlocklistSources() {
+void Runtime::StartLogFollower() {
   const ServerOptions& server = options_.server;
-  const auto load_blob = [&](const internal::BlobReference& blob,
-                             const internal::RoutingTable& table) -> absl::StatusOr<std::string> {
-    // Peers learn of a change at the same time, and one that is paused would delay a takedown,
-    // so they are asked only when the store fails.
-    absl::StatusOr<LoadedBlob> loaded = blob_cache_.LoadBlob({blob});
-    if (!loaded.ok()) loaded = blob_cache_.LoadBlob({blob, ChoosePeers(table, server.name)});
-    LOCKSTEP_RETURN_IF_ERROR(loaded.status());
-    return std::string(loaded->buffer.GetStringView());
-  };
-  BlocklistSources sources{GetThreadScheduler(), *store_, load_blob, [&](const auto& address) {
-                             return FetchPeerBlocklist(address, server.security);
-                           }};
-  sources.report_lost_takedowns = [this](std::string report) {
-    const absl::MutexLock lock(&mutex_);
-    if (!has_joined_) return absl::UnavailableError("the process has not joined the cluster");
-    // A node and a router on one host have the same default name.
-    member_->PublishReport(fmt::format("{}{}/", kLostTakedownsKeyPrefix, GetPeerAddress()),
-                           std::move(report));
-    return absl::OkStatus();
-  };
-  const std::filesystem::path directory = server.data_directory / "blocklist";
-  if (const auto list = LoadSavedTable(directory); list.ok()) PinBlocklistBlobs(*list, blob_cache_);
-  const auto save_list = [this, directory](const internal::RoutingTable& list) {
-    LOCKSTEP_RETURN_IF_ERROR(CreateDirectories(directory));
-    LOCKSTEP_RETURN_IF_ERROR(SaveTable(directory, list));
-    PinBlocklistBlobs(list, blob_cache_);
-    return absl::OkStatus();
-  };
-  sources.saved_list = {std::bind_front(LoadSavedTable, directory), save_list};
-  return sources;
+  const bool has_node = options_.is_server || !options_.has_router;
+  log_dispatcher_.emplace(std::vector<LogConsumer*>(roles_.begin(), roles_.end()));
+  // The follower's first call of a role may ask for the follower.
+  const absl::MutexLock lock(&log_mutex_);
+  log_follower_ = change_log::LogFollower::Start({.scheduler = GetThreadScheduler(),
+                                                  .store = *store_,
+                                                  .local_store = *local_store_,
+                                                  .cluster_name = server.cluster_name,
+                                                  .node_name = has_node ? server.name : "",
+                                                  .connect =
+                                                      [&](const std::string& address) {
+                                                        return change_log::ConnectLogSource(
+                                                            address, server.security);
+                                                      }},
+                                                 *log_dispatcher_);
+}
+
+change_log::LogFollower& Runtime::GetLogFollower() const {
+  const absl::MutexLock lock(&log_mutex_);
+  return *log_follower_;
+}
+
+absl::StatusOr<std::shared_ptr<change_log::LogSource>> Runtime::GetLogSource() const {
+  const absl::MutexLock lock(&log_mutex_);
+  if (log_follower_ == nullptr) return absl::UnavailableError("the process is starting");
+  return log_follower_;
 }
 
 absl::Status Runtime::StartRoles() {
@@ -143,6 +126,11 @@ absl::Status Runtime::StartRoles() {
                                            .on_table = std::bind_front(&Runtime::AdoptTable, this),
                                            .is_server = options_.is_server}));
   has_joined_ = true;
+  {
+    const absl::MutexLock lock(&mutex_);
+    // The member passes no table before it has one.
+    GetLogFollower().FollowTable(table_);
+  }
   std::vector<HttpRoute> routes;
   for (Role* role : roles_) {
     LOCKSTEP_RETURN_IF_ERROR(role->StartServing());
@@ -190,9 +178,9 @@ void Runtime::AdoptTable(const TablePointer& table) {
   {
     const absl::MutexLock lock(&mutex_);
     table_ = table;
+    GetLogFollower().FollowTable(table);
   }
   for (Role* role : roles_) role->AdoptTable(table);
-  blocklist_follower_->FollowTable(table);
 }
 
 TablePointer Runtime::GetTable() const {
@@ -208,10 +196,6 @@ void Runtime::PaceUpload(size_t chunk_bytes) {
 absl::Status Runtime::CheckReadiness() const {
   LOCKSTEP_RETURN_IF_ERROR(CheckClusterConflict(*GetTable()));
   for (const Role* role : roles_) LOCKSTEP_RETURN_IF_ERROR(role->CheckReadiness());
-  // While the store fails, a rolling restart must leave a node that can verify the routers' lists.
-  if (GetTable()->epoch() > 0 && blocklist_follower_->IsVerificationPending()) {
-    return absl::UnavailableError("the process is verifying its blocklist");
-  }
   return absl::OkStatus();
 }
 

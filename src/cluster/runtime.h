@@ -10,9 +10,10 @@
 
 #include "absl/synchronization/mutex.h"
 #include "change_log/log_follower.h"
+#include "change_log/log_service.h"
 #include "cluster/blobs/blob_cache.h"
-#include "cluster/blocklist/blocklist_follower.h"
 #include "cluster/diagnostic_service.h"
+#include "cluster/log_dispatcher.h"
 #include "cluster/membership/member.h"
 #include "cluster/peer_service.h"
 #include "net/grpc.h"
@@ -22,8 +23,9 @@
 namespace lockstep::cluster {
 
 // A router or a node. Runtime::RunRoles calls the first five methods once each, in this order, and
-// StopServing also after a failed start. The others are thread-safe.
-class Role : public DiagnosticHandler, public change_log::LogSubscriber {
+// StopServing also after a failed start. The others are thread-safe. Those of LogConsumer may be
+// called before StartServing, and are not called once StopServing starts.
+class Role : public DiagnosticHandler, public LogConsumer {
  public:
   // The runtime has a member by now, and AdoptTable has had the first table if there is one.
   virtual absl::Status StartServing() = 0;
@@ -38,8 +40,6 @@ class Role : public DiagnosticHandler, public change_log::LogSubscriber {
 
   // See MemberOptions::on_table.
   virtual void AdoptTable(const TablePointer& table) = 0;
-  // See BlocklistFollower.
-  virtual void AdoptBlocklist(const BlocklistPointer& blocklist, bool is_verified) = 0;
   virtual absl::Status CheckReadiness() const = 0;
   // See PeerService::ChunkCallback.
   virtual void PaceUpload(size_t /*chunk_bytes*/) {}
@@ -56,8 +56,8 @@ struct RuntimeOptions {
   Duration drain_delay{};
 };
 
-// Owns a process's data directory, blob cache, routing table, blocklist, lease, PeerService and
-// HTTP port. Thread-safe, apart from RunRoles.
+// Owns a process's data directory, blob cache, routing table, copy of the log, lease, PeerService
+// and HTTP port. Thread-safe, apart from RunRoles.
 class Runtime {
  public:
   static absl::StatusOr<std::unique_ptr<Runtime>> Open(RuntimeOptions options);
@@ -70,6 +70,8 @@ class Runtime {
   const ServerOptions& GetServerOptions() const { return options_.server; }
   BlobCache& GetBlobCache() { return blob_cache_; }
   std::string GetPeerAddress() const;
+  // Valid in every call that RunRoles makes to a role, and until it returns.
+  change_log::LogFollower& GetLogFollower() const;
   // See RouterReport.instance_id. Empty if the kernel's boot id cannot be read.
   std::string LoadInstanceId() const;
   // Returns `configured_port`, or in place of 0 the port at which the saved table lists this node,
@@ -77,7 +79,6 @@ class Runtime {
   uint16_t ChooseQueryPort(uint16_t configured_port) const;
   // Valid from Role::StartServing to Role::StopServing.
   Member& GetMember() { return *member_; }
-  change_log::LogFollower& GetLogFollower() { return *log_follower_; }
   bool HasHeldLeaseSince(TimePoint time) const {
     return has_joined_ && member_->HasHeldLeaseSince(time);
   }
@@ -87,7 +88,8 @@ class Runtime {
  private:
   Runtime(RuntimeOptions options, File directory_lock, std::unique_ptr<store::Store> store);
 
-  BlocklistSources MakeBlocklistSources();
+  void StartLogFollower();
+  absl::StatusOr<std::shared_ptr<change_log::LogSource>> GetLogSource() const;
   absl::Status StartRoles();
   void AdoptTable(const TablePointer& table);
   TablePointer GetTable() const;
@@ -103,13 +105,16 @@ class Runtime {
   mutable absl::Mutex mutex_;
   TablePointer table_ ABSL_GUARDED_BY(mutex_) = std::make_shared<const internal::RoutingTable>();
   std::vector<Role*> roles_;
-  std::optional<BlocklistFollower> blocklist_follower_;
-  std::shared_ptr<change_log::LogFollower> log_follower_;
+  const std::unique_ptr<store::Store> local_store_;
+  std::optional<LogDispatcher> log_dispatcher_;
+  mutable absl::Mutex log_mutex_;
+  std::shared_ptr<change_log::LogFollower> log_follower_ ABSL_GUARDED_BY(log_mutex_);
   std::unique_ptr<Member> member_;
   // Publishes `roles_` and `member_` to the threads that started before them.
   std::atomic<bool> has_joined_ = false;
   PeerService peer_service_;
   DiagnosticService diagnostic_service_{std::bind_front(&Runtime::ListDiagnosticHandlers, this)};
+  change_log::LogService log_service_{std::bind_front(&Runtime::GetLogSource, this)};
   GrpcServer peer_server_;
   std::unique_ptr<HttpServer> http_server_;
 };

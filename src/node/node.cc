@@ -75,7 +75,7 @@ class NodeRole final : public Node {
   }
 
   void AdoptTable(const cluster::TablePointer& table) override { manager_.SetTable(table); }
-  void AdoptBlocklist(const cluster::BlocklistPointer& blocklist, bool /*is_verified*/) override {
+  void AdoptBlocklist(const cluster::BlocklistPointer& blocklist) override {
     manager_.GetLiveManager().SetBlocklist(blocklist);
   }
   void ResetLog(const internal::LogHistory& history,

@@ -84,8 +84,8 @@ void Router::StopServing() {
 
 void Router::AdoptTable(const cluster::TablePointer& table) { routes_source_.FollowTable(table); }
 
-void Router::AdoptBlocklist(const cluster::BlocklistPointer& blocklist, bool is_verified) {
-  routes_source_.SetBlocklist(is_verified ? blocklist : nullptr);
+void Router::AdoptBlocklist(const cluster::BlocklistPointer& blocklist) {
+  routes_source_.SetBlocklist(blocklist);
 }
 
 absl::Status Router::CheckReadiness() const {

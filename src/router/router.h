@@ -44,7 +44,7 @@ class Router final : public cluster::Role {
   void DrainQueries() override;
   void StopServing() override;
   void AdoptTable(const cluster::TablePointer& table) override;
-  void AdoptBlocklist(const cluster::BlocklistPointer& blocklist, bool is_verified) override;
+  void AdoptBlocklist(const cluster::BlocklistPointer& blocklist) override;
   absl::Status CheckReadiness() const override;
   absl::Status ListQuerySamples(const internal::ListQuerySamplesRequest& request,
                                 internal::ListQuerySamplesResponse& response) override {

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <vector>
+
+#include "change_log/log_follower.h"
+#include "cluster/blocklist/blocklist.h"
+
+namespace lockstep::cluster {
+
+// A router or a node, as the log reaches it.
+class LogConsumer : public change_log::LogSubscriber {
+ public:
+  // Precedes the ResetLog or the ApplyEntry that changes the list.
+  virtual void AdoptBlocklist(const BlocklistPointer& blocklist) = 0;
+};
+
+// Passes one follower's calls to the consumers of a process, which share its blocklist.
+class LogDispatcher : public change_log::LogSubscriber {
+ public:
+  explicit LogDispatcher(std::vector<LogConsumer*> consumers) : consumers_(std::move(consumers)) {}
+
+  void ResetLog(const internal::LogHistory& history, const internal::Takedown& blocklist) override;
+  void ApplyEntry(const change_log::EntryPointer& entry) override;
+  void UpdateLogStatus(const change_log::FollowerStatusPointer& status) override;
+
+ private:
+  const std::vector<LogConsumer*> consumers_;
+  BlocklistPointer blocklist_;
+};
+
+}  // namespace lockstep::cluster
