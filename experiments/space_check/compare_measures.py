@@ -3,7 +3,7 @@
 Usage: /usr/bin/python3 experiments/space_check/compare_measures.py VECTORS.npy...
 
 Each cell is the median cosine of 256 pairs, then the displacement ratio that
-src/manifest/space_check.cc uses. See journal/space-check.md.
+src/validation/displacement.cc uses. See journal/space-check.md.
 """
 
 import sys

@@ -155,9 +155,6 @@ absl::Status CheckRefreshSpace(store::Store& store, const internal::Manifest& ba
   LOCKSTEP_ASSIGN_OR_RETURN(auto shard_pairs, CollectPairs(store, base, input, base_locations));
   // So few common items may all have changed, which `trust_space` asserts.
   const size_t min_pair_count = trust_space ? validation::kMinPairCount : 1;
-  if (!replay_log)
-    return validation::CheckVectorPairs(store, base, refresh, std::move(shard_pairs),
-                                        min_pair_count);
   uint64_t position = std::numeric_limits<uint64_t>::max();
   for (const auto& location : base_locations) {
     if (location) position = std::min(position, base.segments(location->shard).log_position());

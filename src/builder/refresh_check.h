@@ -31,6 +31,6 @@ absl::Status CheckRefresh(store::Store& store, const internal::Manifest& base,
                           const internal::Manifest& refresh, const BuildInput& input,
                           const manifest::RowLocations& base_locations,
                           std::span<const uint32_t> shards, bool trust_space,
-                          const validation::LogReplayer& replay_log = {});
+                          const validation::LogReplayer& replay_log);
 
 }  // namespace lockstep::builder
