@@ -7,8 +7,6 @@ import lockstep
 import numpy as np
 import pytest
 from harness import make_catalog
-from harness.known_issues import check_guarantee, mark_known_issue
-from harness.upserts import build_upsert
 
 ITEM_COUNT = 6000
 ROWS = np.arange(ITEM_COUNT)
@@ -106,15 +104,15 @@ def test_refuses_a_few_rows_that_fill_every_answer(store, start_cluster, metric,
     catalog = make_catalog(200_150, 128, shards=None, metric=metric)
     catalog = scale_rows(catalog, ..., 1 / np.linalg.norm(catalog.vectors, axis=1, keepdims=True))
     new_rows = np.arange(200_000, 200_150)
-    base = store.build_version("v1", catalog.select_rows(np.arange(200_000)))
+    store.build_version("v1", catalog.select_rows(np.arange(200_000)))
     damaged = scale_rows(catalog, new_rows, factor)
-    build_upsert(store, "upsert", base, damaged.select_rows(new_rows))
+    store.build_version("damaged", damaged)
     store.build_version("other-queries", damaged, catalog.vectors[:100])
-    build_upsert(store, "ordinary", base, catalog.select_rows(new_rows))
-    build_upsert(store, "promoted", base, scale_rows(catalog.select_rows(new_rows[:10]), ..., 20))
+    store.build_version("ordinary", catalog)
+    store.build_version("promoted", scale_rows(catalog, new_rows[:10], 20))
     cluster = start_cluster()
     cluster.run_command("rollout", "v1")
-    for name in ["upsert", "other-queries"]:
+    for name in ["damaged", "other-queries"]:
         error = cluster.run_command("rollout", name, expected_status=1).stderr
         assert "implausible_hits is " in error
     for name in ["ordinary", "promoted"]:
@@ -127,11 +125,6 @@ def test_accepts_ordinary_nights(store, cluster):
     store.build_version("churned", make_churned_catalog())
     store.build_version("resharded", replace(GOOD, shard_count=17, shards=None))
     store.build_version("retrained", replace(RETRAINED, vectors=1000 * norms * RETRAINED.vectors))
-    categories = np.argmax(RETRAINED.vectors[:, :7], axis=1)
-    derived_tags = [
-        [*tags[:-2], f"category-{categories[row]}", tags[-1]] for row, tags in enumerate(TAGS)
-    ]
-    store.build_version("tags-of-the-model", replace(RETRAINED, tags=derived_tags))
     store.build_version("other-metric", replace(RETRAINED, metric="l2"))
     store.build_version("grown", make_catalog(10 * ITEM_COUNT, space="model-b", **grow_columns()))
     for name in store.versions:
@@ -149,66 +142,77 @@ def compute_model_fields(vectors):
     }
 
 
-def test_recomputed_tag_field_leaves_the_other_fields_checked(store, start_cluster):
-    def build_version(name, catalog, model_fields, **fields):
-        values = compute_model_fields(catalog.vectors)
-        fields |= {field: values[field] for field in model_fields}
-        tags = [[f"{field}={values[row]}" for field, values in fields.items()] for row in ROWS]
-        store.build_version(name, replace(catalog, tags=tags))
+def build_tagged_version(store, name, catalog, fields, **flags):
+    """`fields` maps a tag prefix to its value in each row."""
+    tags = [[f"{prefix}{values[row]}" for prefix, values in fields.items()] for row in ROWS]
+    store.build_version(name, replace(catalog, tags=tags), **flags)
 
+
+def plan_rollout(cluster, name, expected_status=0):
+    return cluster.run_command("rollout", name, "--dry-run", expected_status=expected_status).stderr
+
+
+def test_only_declared_fields_may_change_with_the_model(store, start_cluster):
+    def build_version(name, catalog, derived_fields):
+        fields = {f"{key}=": value for key, value in compute_model_fields(catalog.vectors).items()}
+        build_tagged_version(store, name, catalog, fields, derived_tag_field=derived_fields)
+
+    build_version("v1", GOOD, [])
+    build_version("undeclared", RETRAINED, ["cluster", "code"])
+    build_version("declared", RETRAINED, ["cluster", "code", "tier"])
     cluster = start_cluster(nodes=1, replicas=1, routers=1)
-    regions = ROWS % 5
-    shuffled_regions = np.random.default_rng(0).permutation(regions)
-    for name in ("cluster", "tier"):
-        model_fields = {"cluster", name}
-        build_version(name, GOOD, model_fields, region=regions)
-        build_version(f"{name}-right", RETRAINED, model_fields, region=regions)
-        build_version(f"{name}-shuffled", RETRAINED, model_fields, region=shuffled_regions)
-        cluster.run_command("rollout", name, "--accept-content-change")
-        cluster.run_command("rollout", f"{name}-right", "--dry-run")
-        result = cluster.run_command("rollout", f"{name}-shuffled", "--dry-run", expected_status=1)
-        assert "reassigned_tags is " in result.stderr
-    # No field stays on its ids.
-    build_version("v1", GOOD, ["cluster", "code", "tier"])
-    build_version("v2", RETRAINED, ["cluster", "code", "tier"])
-    cluster.run_command("rollout", "v1", "--accept-content-change")
-    cluster.run_command("rollout", "v2", "--dry-run")
-
-
-def is_second_model_accepted(store, start_cluster, catalogs, fields):
-    """`fields` maps a tag prefix to its values in each of the two `catalogs`."""
-    for index, catalog in enumerate(catalogs):
-        tags = [[f"{name}{values[index][row]}" for name, values in fields.items()] for row in ROWS]
-        store.build_version(f"model-{index}", replace(catalog, tags=tags))
-    cluster = start_cluster(nodes=1, replicas=1, routers=1)
-    cluster.run_command("rollout", "model-0")
-    result = cluster.run_command("rollout", "model-1", "--dry-run", expected_status=None)
-    assert result.returncode == 0 or "reassigned_tags is " in result.stderr, result.stderr
-    return result.returncode == 0
+    cluster.run_command("rollout", "v1")
+    assert "build with --derived-tag-field tier" in plan_rollout(cluster, "undeclared", 1)
+    cluster.run_command("rollout", "declared")
 
 
 CLUSTERS = [compute_model_fields(catalog.vectors)["cluster"] for catalog in (GOOD, RETRAINED)]
-SHUFFLED_VALUES = [ROWS % 5, np.random.default_rng(0).permutation(ROWS % 5)]
+SHUFFLED_ROWS = np.random.default_rng(0).permutation(ROWS)
 
 
-@mark_known_issue("tags without a NAME= form one field, and the checked fields are judged together")
-@pytest.mark.parametrize(
-    "fields",
-    [
-        {"cluster:": CLUSTERS, "region:": SHUFFLED_VALUES},
-        {"cluster=": CLUSTERS, "region=": SHUFFLED_VALUES, "category=": [ROWS % 7] * 2},
-    ],
-)
-def test_shuffled_tag_field_is_rejected_beside_other_fields(store, start_cluster, fields):
-    is_accepted = is_second_model_accepted(store, start_cluster, (GOOD, RETRAINED), fields)
-    check_guarantee(not is_accepted, "shuffled tags pass the gate")
+@pytest.mark.parametrize("value_count", [5, 2000])
+def test_shuffled_tag_field_is_rejected_beside_other_fields(store, start_cluster, value_count):
+    def build_version(name, catalog, clusters, rows):
+        fields = {"cluster=": clusters, "region=": rows % value_count}
+        fields |= {"category=": ROWS % 7, "size=": ROWS % 11, "brand-": ROWS % 13}
+        build_tagged_version(store, name, catalog, fields, derived_tag_field="cluster")
+
+    build_version("v1", GOOD, CLUSTERS[0], ROWS)
+    build_version("same-space", GOOD, CLUSTERS[0], SHUFFLED_ROWS)
+    build_version("new-space", RETRAINED, CLUSTERS[1], SHUFFLED_ROWS)
+    build_version("right", RETRAINED, CLUSTERS[1], ROWS)
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1")
+    for name in ["same-space", "new-space"]:
+        error = plan_rollout(cluster, name, 1)
+        assert "reassigned_tags is " in error and 'tags of field "region"' in error
+    plan_rollout(cluster, "right")
 
 
-@mark_known_issue("a shuffled field gives the same version")
+def test_shuffled_tags_without_a_name_are_rejected_in_a_new_space(store, start_cluster):
+    build_tagged_version(store, "v1", GOOD, {"cluster:": CLUSTERS[0], "region:": ROWS % 5})
+    fields = {"cluster:": CLUSTERS[1], "region:": SHUFFLED_ROWS % 5}
+    build_tagged_version(store, "v2", RETRAINED, fields)
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1")
+    assert "tags without a NAME= moved" in plan_rollout(cluster, "v2", 1)
+
+
+def roll_out_derived_fields(store, start_cluster, catalogs, fields):
+    """`fields` maps the name of a derived field to its values in each of the two `catalogs`."""
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    for index, catalog in enumerate(catalogs):
+        tags = {f"{name}=": values[index] for name, values in fields.items()}
+        build_tagged_version(store, f"v{index}", catalog, tags, derived_tag_field=list(fields))
+        cluster.run_command("rollout", f"v{index}")
+    return cluster
+
+
 def test_redrawn_tag_field_is_accepted_in_a_new_space(store, start_cluster):
-    fields = {"cluster=": CLUSTERS, "bucket=": SHUFFLED_VALUES}
-    is_accepted = is_second_model_accepted(store, start_cluster, (GOOD, RETRAINED), fields)
-    check_guarantee(is_accepted, "the gate rejects a right version")
+    # The second model also has fewer clusters.
+    fields = {"cluster": [CLUSTERS[0], CLUSTERS[1] % 3], "bucket": [ROWS % 5, SHUFFLED_ROWS % 5]}
+    cluster = roll_out_derived_fields(store, start_cluster, (GOOD, RETRAINED), fields)
+    assert cluster.get_status()["active"]["name"] == "v1"
 
 
 def compute_residual_codes(vectors):
@@ -224,16 +228,15 @@ def compute_residual_codes(vectors):
     return levels
 
 
-@mark_known_issue("the sample of 2 shards does not show that the codes follow the vectors")
 def test_residual_codes_are_accepted_on_two_shards(store, start_cluster):
     catalogs = [
         replace(make_catalog(ITEM_COUNT, 64, shard_count=2, seed=seed), ids=GOOD.ids, space=space)
         for seed, space in enumerate(["model-a", "model-b"])
     ]
     levels = zip(*(compute_residual_codes(catalog.vectors) for catalog in catalogs), strict=True)
-    fields = {f"code{level}=": codes for level, codes in enumerate(levels)}
-    is_accepted = is_second_model_accepted(store, start_cluster, catalogs, fields)
-    check_guarantee(is_accepted, "the gate rejects a right version")
+    fields = {f"code{level}": codes for level, codes in enumerate(levels)}
+    cluster = roll_out_derived_fields(store, start_cluster, catalogs, fields)
+    assert cluster.get_status()["active"]["name"] == "v1"
 
 
 def test_catalog_with_clusters_and_spread_norms(store, start_cluster):
@@ -283,7 +286,7 @@ def test_dry_run_prints_the_comparison_and_the_flag_overrides(store, cluster):
     exceeded = {check["name"] for check in plan["content_checks"] if check["exceeded"]}
     assert exceeded == {"lost_items", "lost_ids"}
     assert "half: active" in cluster.run_command(*arguments).stdout
-    assert "good: active" in cluster.run_command("rollback").stdout
+    assert "good: active" in cluster.run_command("rollback", "--from=half").stdout
 
 
 def test_python_client(store, cluster):

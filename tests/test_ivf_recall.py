@@ -5,7 +5,14 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from harness import SearchError, check_answer, make_catalog, make_queries, measure_recall
+from harness import (
+    SearchError,
+    check_answer,
+    make_catalog,
+    make_queries,
+    measure_recall,
+    run_lockstep,
+)
 
 ITEM_COUNT = 30_000
 DIMENSION = 96
@@ -46,12 +53,12 @@ def measure_vector_recall(cluster, version, queries, **conditions):
     return np.mean(recalls)
 
 
-def measure_item_recall(cluster, version, item_ids):
+def measure_item_recall(cluster, version, item_ids, k=K):
     recalls = []
     for item_id in map(int, item_ids):
-        answer = cluster.search(None, K, item_id=item_id)
+        answer = cluster.search(None, k, item_id=item_id)
         vector = version.catalog.vectors[item_id]
-        recalls.append(measure_recall(answer, version, vector, K, exclude_ids=[item_id]))
+        recalls.append(measure_recall(answer, version, vector, k, exclude_ids=[item_id]))
     return np.mean(recalls)
 
 
@@ -103,12 +110,9 @@ def test_query_file_that_is_sorted_by_language(cluster):
 
 
 @pytest.mark.parametrize(
-    ("metric", "sharding", "drifted_sample_count"),
-    [("dot", "hash", 0), ("dot", "hash", 5), ("l2", "hash", 0), ("cosine", "cells", 0)],
+    ("metric", "drifted_sample_count"), [("dot", 0), ("dot", 5), ("l2", 0), ("cosine", 0)]
 )
-def test_ivf_meets_its_recall_target_for_drifted_queries(
-    cluster, metric, sharding, drifted_sample_count
-):
+def test_ivf_meets_its_recall_target_for_drifted_queries(cluster, metric, drifted_sample_count):
     random, name = np.random.default_rng(0), f"drift-{metric}-{drifted_sample_count}"
     topics = random.standard_normal((100, 64), dtype=np.float32)
 
@@ -121,11 +125,9 @@ def test_ivf_meets_its_recall_target_for_drifted_queries(
     drifted_queries = random.standard_normal((40, 64), dtype=np.float32)
     vectors[:400] += np.repeat(drifted_queries, 10, axis=0)
     catalog = make_version_catalog(vectors, metric=metric)
-    if sharding == "cells":
-        catalog = replace(catalog, shards=None, shard_count=6)
     sample_queries = draw_rows(1000)
     sample_queries[:drifted_sample_count] = drifted_queries[:drifted_sample_count]
-    version = build_ivf_version(cluster, name, catalog, sample_queries, sharding=sharding)
+    version = build_ivf_version(cluster, name, catalog, sample_queries)
     for queries in [draw_rows(100), drifted_queries, draw_rows(40) + drifted_queries]:
         answers = [cluster.search(query, 10, space=name) for query in queries]
         recalls = [
@@ -133,6 +135,24 @@ def test_ivf_meets_its_recall_target_for_drifted_queries(
             for answer, query in zip(answers, queries, strict=True)
         ]
         assert np.mean(recalls) >= 0.95
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("metric", "offset_scale"), [("dot", 0.7), ("l2", 0.6)])
+def test_shifted_rows_with_ordinary_norms_are_found(cluster, tmp_path, metric, offset_scale):
+    flags = ["--items=100000", "--dimension=64", "--query-count=200", "--seed=5"]
+    run_lockstep("generate", f"--output={tmp_path}", "--distribution=trained", *flags)
+    vectors = np.load(tmp_path / "vectors.npy")
+    mean, offset = vectors.mean(axis=0), np.random.default_rng(2).standard_normal(64)
+    rows = vectors[:200] - mean
+    shifted_rows = rows + offset_scale * vectors.std() * offset
+    factors = np.linalg.norm(rows, axis=1) / np.linalg.norm(shifted_rows, axis=1)
+    vectors[:200] = mean + factors[:, None] * shifted_rows
+    catalog = make_version_catalog(vectors, metric=metric, shards=None)
+    queries = np.load(tmp_path / "calibration_queries.npy")[:1500]
+    version = build_ivf_version(cluster, f"shifted-{metric}", catalog, queries)
+    for k in [10, 100]:
+        assert measure_item_recall(cluster, version, range(200), k) >= 0.95
 
 
 def test_refresh_that_adds_a_category(cluster):

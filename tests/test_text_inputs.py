@@ -95,6 +95,52 @@ def test_blocklist_file_may_have_byte_order_marks(cluster, tmp_path):
     assert "(line 1): the line has more than" in result.stderr
 
 
+def run_text_build(directory, text, *flags, expected_status=0):
+    """Builds the version "v1", which can be published again only with the same content."""
+    np.save(directory / "vectors.npy", make_queries(4))
+    (directory / "rows.txt").write_bytes(text.encode())
+    flags += ("--store=store", "--version=v1", "--space=a", "--shards=1", "--vectors=vectors.npy")
+    return run_lockstep("build", *flags, cwd=directory, expected_status=expected_status).stderr
+
+
+@pytest.mark.parametrize(("separator", "name"), [(";", ";"), ("|", "|"), ("\t", "tab")])
+def test_other_tag_separator_must_be_declared(tmp_path, separator, name):
+    text = "\nshoes,country=de\nbags,country=fr\nhats,country=de\n"
+    other_text = text.replace(",", separator)
+    error = run_text_build(tmp_path, other_text, "--tags=rows.txt", expected_status=1)
+    assert "rows.txt: row 1 (line 2)" in error
+    assert f"--tag-separator {name}" in error.replace("'", "")
+    run_text_build(tmp_path, other_text, "--tags=rows.txt", f"--tag-separator={name}")
+    run_text_build(tmp_path, text, "--tags=rows.txt")
+
+
+def test_declared_comma_keeps_a_semicolon_in_its_tag(tmp_path):
+    run_text_build(tmp_path, "a;b\n" * 4, "--tags=rows.txt", "--tag-separator=,")
+    run_text_build(tmp_path, "a;b,\n" * 4, "--tags=rows.txt")
+    for separator in ["", ";;", "a", "=", '"']:
+        flags = ["--tags=rows.txt", "--tag-separator", separator]
+        assert "--tag-separator" in run_text_build(tmp_path, "a\n" * 4, *flags, expected_status=2)
+
+
+@pytest.mark.parametrize("value", ["n/a", "1,250.0", "19,99"])
+def test_one_irregular_price_does_not_make_the_column_strings(tmp_path, value):
+    text = f"9.5\n12\n{value}\n7\n"
+    error = run_text_build(tmp_path, text, "--attribute=price=rows.txt", expected_status=1)
+    assert f'rows.txt: row 2 (line 3): "{value}"' in error
+    assert "--attribute price:string=FILE" in error
+    error = run_text_build(tmp_path, text, "--attribute=price:float64=rows.txt", expected_status=1)
+    assert "rows.txt: row 2" in error and "line 3" in error
+    run_text_build(tmp_path, text, "--attribute=price:string=rows.txt")
+
+
+def test_write_refuses_the_same_files(cluster, tmp_path):
+    np.save(tmp_path / "ids.npy", np.arange(2))
+    (tmp_path / "tags.txt").write_text("shoes;country=de\nbags;country=fr\n")
+    flags = ["--ids", tmp_path / "ids.npy", "--tags", tmp_path / "tags.txt"]
+    error = cluster.run_command("write", *flags, expected_status=1).stderr
+    assert "tags.txt: row 0 (line 1)" in error and "--tag-separator ';'" in error
+
+
 @pytest.mark.parametrize(
     ("text", "expected_version", "expected_shard_count"),
     [

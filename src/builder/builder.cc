@@ -13,8 +13,8 @@
 #include "builder/shard_list.h"
 #include "builder/string_id_resolver.h"
 #include "builder/tag_fields.h"
-#include "change_log/log_garbage.h"
 #include "builder/version_calibration.h"
+#include "change_log/log_garbage.h"
 #include "common/process.h"
 #include "manifest/byte_view.h"
 #include "manifest/id_list.h"
@@ -158,10 +158,11 @@ absl::StatusOr<manifest::StoredManifest> BuildRefresh(store::Store& store,
                             LocateInputRows(store, base.manifest, input));
   LOCKSTEP_RETURN_IF_ERROR(CheckEmptyAttributes(store, base.manifest, input));
   if (input.tags.has_value()) AddFoundTagFields(input.tags->names, builder.manifest);
-  const auto replay_log =
-      std::bind_front(change_log::ReplayStoredChanges, std::ref(store), options.version.cluster_name);
+  const auto replay_log = std::bind_front(change_log::ReplayStoredChanges, std::ref(store),
+                                          options.version.cluster_name);
   LOCKSTEP_RETURN_IF_ERROR(CheckRefresh(store, base.manifest, builder.manifest, input,
-                                        base_locations, shards, trust_space || has_same_probes, replay_log));
+                                        base_locations, shards, trust_space || has_same_probes,
+                                        replay_log));
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint64_t> outlier_ids,
                             FindRefreshOutlierIds(store, builder, input, base_locations, shards,
                                                   options.memory_limit_bytes));

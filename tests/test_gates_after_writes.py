@@ -1,0 +1,196 @@
+"""The space check and the content gate skip what the log changed between two exports."""
+
+import lockstep
+import numpy as np
+import pytest
+from harness import make_catalog
+from harness.binary import BINARY
+from harness.writes import run_write
+
+ITEM_COUNT = 6000
+ALL_ROWS = np.arange(2 * ITEM_COUNT)
+ROWS = ALL_ROWS[:ITEM_COUNT]
+MARKED_ROWS = ROWS[::25]
+VECTORS, EDITED_VECTORS = (make_catalog(len(ALL_ROWS), seed=seed).vectors for seed in range(2))
+PROBES = make_catalog(8, seed=2).vectors
+
+
+class Shop:
+    """Has a cluster, and versions in which some rows have the tag "adult" and a discount."""
+
+    def __init__(self, store, cluster, directory, layout):
+        self.store = store
+        self.cluster = cluster
+        self.id_file = directory / "ids.txt"
+        self.has_string_ids = layout == "string ids"
+        self.ids = np.array([f"sku-{row}" for row in ALL_ROWS]) if self.has_string_ids else ALL_ROWS
+        # All marked rows are in shard 0.
+        self.shards = np.minimum(ALL_ROWS % 25, 7) if layout == "assigned shards" else None
+
+    def build_version(self, name, rows, marked_rows=MARKED_ROWS, vectors=VECTORS, **options):
+        is_marked = np.isin(rows, marked_rows)
+        regions = options.pop("regions", ALL_ROWS % 5)
+        options.setdefault("log_position", int(self.cluster.run_command("log-position").stdout))
+        lockstep.build_version(
+            self.store.uri,
+            name,
+            "model-a",
+            vectors[rows],
+            ids=self.ids[rows],
+            tags=[
+                [f"region={regions[row]}", *["adult"] * int(flag)]
+                for row, flag in zip(rows, is_marked, strict=True)
+            ],
+            attributes={"discount": np.where(is_marked, 0.5, np.nan), "price": np.ones(len(rows))},
+            shard_count=8,
+            shard_assignment=None if self.shards is None else self.shards[rows],
+            probes=PROBES,
+            binary=BINARY,
+            **options,
+        )
+        return name
+
+    def list_ids(self, rows):
+        if not self.has_string_ids:
+            return self.ids[rows]
+        self.id_file.write_text("".join(f"{item_id}\n" for item_id in self.ids[rows]))
+        return self.id_file
+
+    def write_rows(self, rows, vectors=None, **flags):
+        flags["string_ids" if self.has_string_ids else "ids"] = self.list_ids(rows)
+        if vectors is not None:
+            flags |= {"space": "model-a", "vectors": vectors[rows], "probes": PROBES}
+        run_write(self.cluster, **flags)
+
+    def write_attribute(self, rows, name, value, **flags):
+        path = self.id_file.with_name("values.npy")
+        np.save(path, np.full(len(rows), value))
+        self.write_rows(rows, attribute=f"{name}={path}", **flags)
+
+    def delete_rows(self, rows):
+        run_write(self.cluster, delete_ids=self.list_ids(rows))
+
+    def check_accepted(self, name):
+        self.cluster.run_command("rollout", name, "--dry-run")
+
+    def get_refusal(self, name):
+        return self.cluster.run_command("rollout", name, "--dry-run", expected_status=1).stderr
+
+
+@pytest.fixture
+def empty_shop(request, store, start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    return Shop(store, cluster, tmp_path, getattr(request, "param", "integer ids"))
+
+
+@pytest.fixture
+def shop(empty_shop):
+    empty_shop.cluster.run_command("rollout", empty_shop.build_version("base", ROWS))
+    return empty_shop
+
+
+in_each_layout = pytest.mark.parametrize(
+    "empty_shop", ["integer ids", "string ids", "assigned shards"], indirect=True
+)
+
+
+@in_each_layout
+def test_catalog_may_shrink_through_writes(shop):
+    shop.build_version("early", ROWS[:2000])
+    assert "lost_items is 66.7%" in shop.get_refusal("early")
+    shop.delete_rows(ROWS[2000:])
+    shop.check_accepted(shop.build_version("nightly", ROWS[:2000]))
+    shop.check_accepted(
+        shop.build_version("refresh", ROWS[:2000], base="base", refresh_shards=range(8))
+    )
+    error = shop.get_refusal(shop.build_version("truncated", ROWS[:1000]))
+    assert "it has 1000 items, and active version base has 2000, apart from written" in error
+
+
+@in_each_layout
+def test_catalog_may_grow_through_writes(shop):
+    shop.build_version("older", ROWS, vectors=VECTORS * np.float32(1.01))
+    # The new items have no tag "adult" and no discount, and fill every answer.
+    vectors = VECTORS * np.where(ALL_ROWS < ITEM_COUNT, 1, 3).astype(np.float32)[:, None]
+    shop.write_rows(ALL_ROWS[ITEM_COUNT:], vectors)
+    error = shop.get_refusal(shop.build_version("truncated", ALL_ROWS[3000:], vectors=vectors))
+    assert "lost_items is 50%" in error
+    shop.cluster.run_command("rollout", shop.build_version("nightly", ALL_ROWS, vectors=vectors))
+    shop.check_accepted("older")
+
+
+@in_each_layout
+def test_most_vectors_may_be_replaced_through_writes(shop):
+    vectors = np.where((ALL_ROWS % 10 < 7)[:, None], EDITED_VECTORS, VECTORS)
+    refresh = {"base": "base", "refresh_shards": range(8)}
+    assert "another space" in shop.get_refusal(shop.build_version("early", ROWS, vectors=vectors))
+    with pytest.raises(lockstep.BuildError, match="another space"):
+        shop.build_version("refresh", ROWS, vectors=vectors, **refresh)
+    shop.write_rows(ROWS[ROWS % 10 < 7], vectors)
+    shop.check_accepted(shop.build_version("nightly", ROWS, vectors=vectors))
+    shop.check_accepted(shop.build_version("refresh", ROWS, vectors=vectors, **refresh))
+    shop.build_version("other-model", ROWS, vectors=EDITED_VECTORS)
+    assert "another space" in shop.get_refusal("other-model")
+
+
+@in_each_layout
+def test_export_may_lack_only_the_tags_and_values_that_writes_removed(shop):
+    error = shop.get_refusal(shop.build_version("wiped", ROWS, []))
+    assert "lost_tag is 100%" in error and "lost_attribute is 100%" in error
+    tags = [[f"region={row % 5}"] for row in MARKED_ROWS]
+    shop.write_rows(MARKED_ROWS, tags=tags)
+    error = shop.get_refusal(shop.build_version("without-tags", ROWS, []))
+    assert "lost_tag" not in error and "lost_attribute is 100%" in error
+    shop.write_attribute(MARKED_ROWS, "discount", np.nan, clear_missing=True)
+    shop.check_accepted(shop.build_version("nightly", ROWS, []))
+
+
+@in_each_layout
+def test_writes_may_delete_the_items_of_a_tag_and_an_attribute(shop):
+    deleted_rows, kept_rows = np.split(MARKED_ROWS, [180])
+    shop.delete_rows(deleted_rows)
+    rows = np.setdiff1d(ROWS, deleted_rows)
+    shop.check_accepted(shop.build_version("nightly", rows, kept_rows))
+    assert "lost_attribute is 100%" in shop.get_refusal(shop.build_version("wiped", rows, []))
+    shop.delete_rows(kept_rows)
+    shop.check_accepted(shop.build_version("deleted", np.setdiff1d(ROWS, MARKED_ROWS), []))
+
+
+def test_write_of_one_field_leaves_the_rest_of_an_item_checked(shop):
+    shop.write_attribute(ROWS, "price", 2.0)
+    regions = np.random.default_rng(0).permutation(ALL_ROWS) % 5
+    assert "lost_items is 50%" in shop.get_refusal(shop.build_version("truncated", ROWS[:3000]))
+    assert "lost_attribute is 100%" in shop.get_refusal(shop.build_version("wiped", ROWS, []))
+    shop.build_version("shuffled", ROWS, regions=regions)
+    assert "reassigned_tags is " in shop.get_refusal("shuffled")
+    shop.write_rows(ROWS, tags=[[f"region={regions[row]}"] for row in ROWS], tag_field="region")
+    shop.check_accepted(shop.build_version("moved", ROWS, regions=regions))
+    error = shop.get_refusal(shop.build_version("moved-and-wiped", ROWS, [], regions=regions))
+    assert "lost_tag is 100%" in error
+
+
+def test_attribute_of_a_few_items_may_vanish(empty_shop):
+    empty_shop.cluster.run_command("rollout", empty_shop.build_version("base", ROWS, [1, 2]))
+    empty_shop.check_accepted(empty_shop.build_version("nightly", ROWS, []))
+
+
+def test_tag_may_lose_five_sixths_of_a_small_share(empty_shop):
+    rows = np.arange(288 * 40)
+    empty_shop.cluster.run_command("rollout", empty_shop.build_version("base", rows, rows[::48]))
+    error = empty_shop.get_refusal(empty_shop.build_version("nightly", rows, rows[::288]))
+    assert "lost_attribute is 83" in error and "lost_tag" not in error
+
+
+@pytest.mark.parametrize("repair", ["delete", "replace"])
+def test_repaired_rows_do_not_excuse_extreme_norms(empty_shop, repair):
+    def build_version(name, rows, scaled_rows):
+        factors = np.where(np.isin(ALL_ROWS, scaled_rows), 1000, 1).astype(np.float32)
+        return empty_shop.build_version(name, rows, vectors=VECTORS * factors[:, None])
+
+    empty_shop.cluster.run_command("rollout", build_version("base", ROWS, ROWS[:10]))
+    if repair == "delete":
+        empty_shop.delete_rows(ROWS[:10])
+    else:
+        empty_shop.write_rows(ROWS[:10], VECTORS)
+    error = empty_shop.get_refusal(build_version("nightly", ROWS[10:], ROWS[10:20]))
+    assert "extreme_norms" in error
