@@ -52,12 +52,6 @@ std::optional<std::string> ConvertValue(const v1::AttributeValue& value, index::
   }
 }
 
-std::string_view GetTagField(std::string_view tag) {
-  const size_t separator = tag.find('=');
-  return separator == std::string_view::npos || separator == 0 ? kUnnamedTagField
-                                                               : tag.substr(0, separator);
-}
-
 absl::Status CheckChangeFits(const v1::Change& change, const internal::ColumnSchema& columns) {
   const std::string& id = GetChangeId(change);
   if (!ConvertId(id, columns.id_type())) {

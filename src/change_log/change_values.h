@@ -9,13 +9,14 @@
 
 #include "common/status.h"
 #include "index/columns/value.h"
+#include "index/live/item_change.h"
 #include "lockstep/internal/manifest.pb.h"
 #include "lockstep/v1/write.pb.h"
 
 namespace lockstep::change_log {
 
-// In UpdateItem.clear_tag_fields, the tags without a name.
-inline constexpr std::string_view kUnnamedTagField = "*";
+using index::GetTagField;
+using index::kUnnamedTagField;
 
 // Empty for a change without an operation.
 const std::string& GetChangeId(const v1::Change& change);
@@ -26,9 +27,6 @@ std::optional<uint64_t> ConvertId(std::string_view id, v1::IdType id_type);
 
 // Returns the encoding of index/columns/value.h, or nothing if `type` cannot hold the value.
 std::optional<std::string> ConvertValue(const v1::AttributeValue& value, index::ValueType type);
-
-// Returns the NAME of a tag NAME=VALUE, and otherwise kUnnamedTagField.
-std::string_view GetTagField(std::string_view tag);
 
 // Fails with FAILED_PRECONDITION if a version with `columns` cannot hold an item that `change`
 // creates, or the value of one of the version's attributes.

@@ -1,0 +1,127 @@
+#include "change_log/compaction.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <optional>
+#include <random>
+#include <set>
+#include <span>
+
+#include "change_log/change_values.h"
+
+namespace lockstep::change_log {
+namespace {
+
+// The semantics of write.proto for one item.
+struct Item {
+  std::map<std::string, float> vectors;
+  std::set<std::string> tags;
+  std::map<std::string, int64_t> attributes;
+
+  bool operator==(const Item&) const = default;
+
+  void SetValues(const auto& vector_list, const auto& tag_list, const auto& values) {
+    if (!vector_list.empty()) vectors.clear();
+    for (const v1::ItemVector& vector : vector_list) vectors[vector.space()] = vector.values(0);
+    tags.insert(tag_list.begin(), tag_list.end());
+    for (const auto& [name, value] : values) attributes[name] = value.integer_value();
+  }
+};
+
+void ApplyChange(const v1::Change& change, std::optional<Item>& item) {
+  const v1::UpdateItem& update = change.update();
+  if (change.has_delete_() || change.has_put()) item.reset();
+  if (!item && (change.has_put() || update.create_if_absent())) item.emplace();
+  if (!item) return;
+  item->SetValues(change.put().vectors(), change.put().tags(), change.put().attributes());
+  if (change.has_add_vector()) {
+    item->vectors[change.add_vector().vector().space()] = change.add_vector().vector().values(0);
+  }
+  for (const std::string& name : update.clear_attributes()) item->attributes.erase(name);
+  std::erase_if(item->tags, [&](const std::string& tag) {
+    return update.clear_tags() ||
+           std::ranges::count(update.clear_tag_fields(), GetTagField(tag)) > 0 ||
+           std::ranges::count(update.remove_tags(), tag) > 0;
+  });
+  item->SetValues(update.vectors(), update.add_tags(), update.attributes());
+}
+
+std::optional<Item> ReplayRecords(std::span<const internal::ChangeRecord> records,
+                                  uint64_t export_position, std::optional<Item> item) {
+  for (const internal::ChangeRecord& record : records) {
+    if (record.position() > export_position) ApplyChange(record.change(), item);
+  }
+  return item;
+}
+
+v1::Change DrawChange(std::mt19937& random) {
+  const auto draw = [&](std::initializer_list<const char*> names) {
+    return names.begin()[random() % names.size()];
+  };
+  const auto fill_vector = [&](v1::ItemVector& vector) {
+    vector.set_space(draw({"a", "b"}));
+    vector.add_values(static_cast<float>(random() % 1000));
+  };
+  const std::initializer_list<const char*> tags = {"c=1", "c=2", "d=1", "sale"};
+  v1::Change change;
+  const uint32_t kind = random() % 24;
+  if (kind == 0) {
+    change.mutable_delete_();
+  } else if (kind == 1) {
+    fill_vector(*change.mutable_put()->add_vectors());
+    change.mutable_put()->add_tags(draw(tags));
+  } else if (kind < 5) {
+    fill_vector(*change.mutable_add_vector()->mutable_vector());
+  } else {
+    v1::UpdateItem& update = *change.mutable_update();
+    if (random() % 3 == 0) fill_vector(*update.add_vectors());
+    update.set_create_if_absent(!update.vectors().empty() && random() % 2 == 0);
+    if (random() % 2 == 0) {
+      (*update.mutable_attributes())[draw({"p", "q"})].set_integer_value(random() % 1000);
+    }
+    if (random() % 5 == 0) update.add_clear_attributes(draw({"p", "q"}));
+    update.set_clear_tags(random() % 12 == 0);
+    if (random() % 6 == 0) update.add_clear_tag_fields(draw({"c", "*"}));
+    if (random() % 4 == 0) update.add_remove_tags(draw(tags));
+    if (random() % 3 == 0) update.add_add_tags(draw(tags));
+  }
+  return change;
+}
+
+TEST(CompactionTest, ReplayFromEveryPositionAndStateIsUnchanged) {
+  const Item exported = {{{"a", -1}}, {"c=1", "sale"}, {{"p", -1}}};
+  for (uint32_t seed = 0; seed < 1500; ++seed) {
+    std::mt19937 random(seed);
+    std::vector<internal::ChangeRecord> records(1 + random() % 14);
+    std::vector<internal::ChangeRecord> compacted;
+    for (size_t i = 0; i < records.size(); ++i) {
+      records[i].set_position(1 + i);
+      *records[i].mutable_change() = DrawChange(random);
+      compacted.push_back(records[i]);
+      if (random() % 4 == 0 || i + 1 == records.size()) CompactRecords(compacted);
+    }
+    for (uint64_t position = 0; position <= records.size(); ++position) {
+      for (const std::optional<Item>& item : {std::optional<Item>(), std::optional(exported)}) {
+        ASSERT_EQ(ReplayRecords(compacted, position, item), ReplayRecords(records, position, item))
+            << "seed " << seed << ", position " << position;
+      }
+    }
+  }
+}
+
+TEST(CompactionTest, SizeDoesNotGrowWithTheNumberOfChanges) {
+  std::vector<internal::ChangeRecord> records(1000);
+  for (size_t i = 0; i < records.size(); ++i) {
+    v1::UpdateItem& update = *records[i].mutable_change()->mutable_update();
+    (*update.mutable_attributes())["price"].set_integer_value(static_cast<int64_t>(i));
+    if (i % 10 != 0) continue;
+    update.add_vectors();
+    update.set_create_if_absent(true);
+  }
+  CompactRecords(records);
+  EXPECT_EQ(records.size(), 2);
+}
+
+}  // namespace
+}  // namespace lockstep::change_log

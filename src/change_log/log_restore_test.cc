@@ -1,0 +1,129 @@
+#include "change_log/log_restore.h"
+
+#include <filesystem>
+
+#include "change_log/history.h"
+#include "change_log/testing/test_log.h"
+#include "common/testing/assertions.h"
+
+namespace lockstep::change_log {
+namespace {
+
+using testing::ElementsAre;
+using testing::Pair;
+
+class LogRestoreTest : public testing::Test {
+ protected:
+  void WritePrice(const std::string& id, int64_t price) {
+    ASSERT_OK(writer_->AppendWrite(MakePriceWrite(id, price)));
+  }
+
+  // Leaves the node stopped, with the writer's log on its disk.
+  void CopyLogToNode(const std::string& name) {
+    ASSERT_TRUE(TestLog::WaitForNode(log_.StartNode(name), *writer_));
+    log_.StopNode(name);
+  }
+
+  void LoseEntriesSinceBackup() {
+    log_.StopLeader();
+    writer_.reset();
+    log_.RestoreBackup();
+  }
+
+  uint64_t RestoreFrom(const TestNode& node) {
+    log_.StopLeader();
+    writer_.reset();
+    EXPECT_TRUE(WaitUntil([&] { return node.follower->GetStatus()->history.has_end(); }));
+    const std::vector<std::shared_ptr<LogSource>> sources = {node.follower};
+    const absl::StatusOr<RestoreResult> result = RestoreLog(log_.MakeOptions(), sources);
+    EXPECT_OK(result);
+    log_.ReplaceLeader(writer_);
+    return result.ok() ? result->recovered_entry_count : 0;
+  }
+
+  TestLog log_;
+  std::shared_ptr<LogWriter> writer_ = log_.StartLeader();
+};
+
+TEST_F(LogRestoreTest, LostEntriesReturnToTheirPositionsTwiceFromOneBackup) {
+  log_.SaveBackup();
+  WritePrice("x", 1);
+  ASSERT_OK(writer_->AppendCommands(MakeTakedown(7)));
+  const internal::LogPoint end = writer_->GetState()->history().end();
+  const TestNode& node = log_.StartNode("a");
+  for (const uint64_t lost_count : {2, 3}) {
+    ASSERT_TRUE(TestLog::WaitForNode(node, *writer_));
+    LoseEntriesSinceBackup();
+    EXPECT_EQ(RestoreFrom(node), lost_count);
+    EXPECT_TRUE(ContainsPoint(writer_->GetState()->history(), end));
+    EXPECT_THAT(ReplayPrices(*writer_), ElementsAre(Pair("x", 1)));
+    EXPECT_THAT(writer_->ReadBlocklist()->added_ids(), ElementsAre(7));
+  }
+}
+
+TEST_F(LogRestoreTest, CheckpointOfANodeFillsALongGap) {
+  log_.SaveBackup();
+  log_.ReplaceLeader(writer_, /*checkpoint_entry_count=*/5);
+  ASSERT_OK(writer_->AppendCommands(MakeTakedown(7)));
+  WritePrice("x", 1);
+  while (writer_->GetState()->history().checkpoint_position() == 0) WritePrice("y", 2);
+  log_.ReplaceLeader(writer_);
+  log_.CollectGarbage();
+  const TestNode& node = log_.StartNode("a");
+  const std::string key =
+      GetClusterPrefix("shop/1") + GetEntryKey(writer_->GetState()->history().end().position());
+  ASSERT_TRUE(WaitUntil([&] { return node.disk->GetObjectInfo(key).ok(); }));
+  LoseEntriesSinceBackup();
+  RestoreFrom(node);
+  EXPECT_THAT(ReplayPrices(*writer_), ElementsAre(Pair("x", 1), Pair("y", 2)));
+  EXPECT_THAT(writer_->ReadBlocklist()->added_ids(), ElementsAre(7));
+}
+
+TEST_F(LogRestoreTest, ReturningNodeAnswersNothingUntilItsForkIsMerged) {
+  log_.SaveBackup();
+  WritePrice("kept", 1);
+  WritePrice("superseded", 1);
+  ASSERT_OK(writer_->AppendCommands(MakeTakedown(7)));
+  CopyLogToNode("a");
+  LoseEntriesSinceBackup();
+  log_.ReplaceLeader(writer_);
+  WritePrice("superseded", 2);
+  ASSERT_OK(writer_->AppendCommands(MakeTakedown(8)));
+  TestNode& node = log_.StartNode("a");
+  ASSERT_TRUE(WaitUntil([&] { return node.follower->GetStatus()->is_diverged; }));
+  EXPECT_EQ(RestoreFrom(node), 3);
+  ASSERT_TRUE(TestLog::WaitForNode(node, *writer_));
+  EXPECT_THAT(ReplayPrices(*node.follower), ElementsAre(Pair("kept", 1), Pair("superseded", 2)));
+  EXPECT_TRUE(node.subscriber.IsBlocked(7) && node.subscriber.IsBlocked(8));
+  EXPECT_FALSE(IsReusedPosition(writer_->GetState()->history(), 1));
+  EXPECT_TRUE(IsReusedPosition(writer_->GetState()->history(), 2));
+  EXPECT_EQ(RestoreFrom(node), 0);
+}
+
+TEST_F(LogRestoreTest, LaterPartOfAForkReplacesItsMergedStart) {
+  log_.SaveBackup();
+  WritePrice("x", 1);
+  CopyLogToNode("a");
+  WritePrice("x", 2);
+  CopyLogToNode("b");
+  LoseEntriesSinceBackup();
+  log_.ReplaceLeader(writer_);
+  for (const std::string name : {"a", "b"}) RestoreFrom(log_.StartNode(name));
+  EXPECT_THAT(ReplayPrices(*writer_), ElementsAre(Pair("x", 2)));
+}
+
+TEST_F(LogRestoreTest, CorruptEntryIsRepairedFromANode) {
+  WritePrice("x", 1);
+  WritePrice("y", 2);
+  const TestNode& node = log_.StartNode("a");
+  ASSERT_TRUE(TestLog::WaitForNode(node, *writer_));
+  std::filesystem::resize_file(log_.directory.GetPath(GetClusterPrefix("shop/1") + GetEntryKey(2)),
+                               40);
+  EXPECT_THAT(LogWriter::Open(log_.MakeOptions()),
+              HasError(absl::StatusCode::kDataLoss, "lockstep restore"));
+  RestoreFrom(node);
+  EXPECT_THAT(ReplayPrices(*writer_), ElementsAre(Pair("x", 1), Pair("y", 2)));
+}
+
+}  // namespace
+}  // namespace lockstep::change_log
