@@ -92,7 +92,9 @@ void AppendResponse(const v1::SearchResponse& response, fmt::memory_buffer& outp
   AppendString(response.version(), output);
   fmt::format_to(appender, R"(,"version_epoch":"{}","space":)", response.version_epoch());
   AppendString(response.space(), output);
-  fmt::format_to(appender, R"(,"missing_shards":[{}])", fmt::join(response.missing_shards(), ","));
+  fmt::format_to(appender, R"(,"missing_shards":[{}],"log_position":"{}","staleness_ms":{})",
+                 fmt::join(response.missing_shards(), ","), response.log_position(),
+                 response.staleness_ms());
   AppendCatalogFields(response, output);
   output.push_back('}');
 }

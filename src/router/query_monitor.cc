@@ -6,7 +6,7 @@ namespace lockstep::router {
 namespace {
 
 constexpr size_t kMaxSampleCountPerKind = 256;
-// Upserts make a version every few minutes, so the series of unused versions must be removed.
+// Each refresh is a new version, so the series of unused versions must be removed.
 constexpr Duration kSeriesLifetime = std::chrono::minutes(5);
 
 }  // namespace

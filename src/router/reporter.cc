@@ -57,13 +57,14 @@ void Reporter::PublishReports(const internal::RouterReport& identity, RoutesSour
   while (!stop_token.stop_requested()) {
     if (member.IsInitialized()) routes_source.FollowEmptyTable();
     const RoutesSource::Snapshot snapshot = routes_source.GetSnapshot();
+    const change_log::FollowerStatusPointer log = shared_pins_.GetLogStatus();
     const absl::MutexLock lock(&mutex_);
     const uint64_t earlier_count = std::exchange(refused_count, GetRefusedRequestCount());
     builder_.AddRefusals(refused_count - earlier_count);
     if (snapshot.routes != nullptr) {
       const internal::RoutingTable& table = *snapshot.routes->table;
       internal::RouterReport report = identity;
-      report.MergeFrom(builder_.BuildReport(table, snapshot.blocklist_digest, Clock::now()));
+      report.MergeFrom(builder_.BuildReport(table, log->MakeReport(), Clock::now()));
       report.set_stopping(is_stopping_);
       member.PublishReport(cluster::kRouterKeyPrefix, report.SerializeAsString());
       epoch_gauge.Set(table.epoch());

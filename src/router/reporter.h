@@ -16,7 +16,9 @@ namespace lockstep::router {
 // Publishes the router's report as soon as its routes or a worker's status change. Thread-safe.
 class Reporter {
  public:
-  explicit Reporter(size_t worker_count) : builder_(worker_count, Clock::now()) {}
+  // `shared_pins` must outlive the reporter.
+  Reporter(size_t worker_count, const SharedPins& shared_pins)
+      : shared_pins_(shared_pins), builder_(worker_count, Clock::now()) {}
 
   // The reporter must outlive the worker's thread.
   WorkerObserver MakeObserver(size_t worker_index);
@@ -32,6 +34,7 @@ class Reporter {
                       cluster::Member& member, const std::stop_token& stop_token);
 
  private:
+  const SharedPins& shared_pins_;
   QueryMonitor query_monitor_;
   SlowQueryLog slow_query_log_;
   mutable absl::Mutex mutex_;

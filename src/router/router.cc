@@ -14,13 +14,26 @@ namespace lockstep::router {
 namespace {
 
 constexpr Duration kDrainTimeout = std::chrono::seconds(10);
+constexpr absl::Duration kCancellationPollInterval = absl::Milliseconds(20);
+
+absl::Status CheckLogStatus(const change_log::FollowerStatus& status) {
+  if (status.CanAnswer()) return absl::OkStatus();
+  return absl::UnavailableError(
+      status.is_diverged
+          ? "the router holds entries that the change log has lost; run `lockstep restore`"
+          : "the router has not caught up with the change log of the leader, the store or a node");
+}
 
 }  // namespace
 
 Router::Router(const RouterOptions& options, cluster::Runtime& runtime, bool trims_blob_cache)
     : options_(options),
       runtime_(runtime),
-      routes_source_(runtime.GetBlobCache(), trims_blob_cache, [this] { NotifyRoutesChange(); }) {}
+      routes_source_(runtime.GetBlobCache(), trims_blob_cache, [this] { NotifyRoutesChange(); }),
+      write_forwarder_(std::make_unique<WriteForwarder>(runtime.GetServerOptions(), [this] {
+        const RoutesPointer routes = routes_source_.GetSnapshot().routes;
+        return routes != nullptr ? routes->table->leader_address() : "";
+      })) {}
 
 absl::Status Router::StartWorkers() {
   NodeConnectionOptions connections = {
@@ -29,7 +42,6 @@ absl::Status Router::StartWorkers() {
   LOCKSTEP_ASSIGN_OR_RETURN(connections.connection.tls_context,
                             MakeClientTlsContext(runtime_.GetServerOptions().security));
   EngineOptions engine = options_.engine;
-  engine.has_held_lease_since = std::bind_front(&cluster::Runtime::HasHeldLeaseSince, &runtime_);
   engine.max_reply_bytes =
       std::min(engine.max_reply_bytes,
                MemoryBudget::GetProcessBudget().GetLimitBytes() / 2 / options_.thread_count);
@@ -53,7 +65,7 @@ absl::Status Router::StartServing() {
   if (runtime_.GetMember().IsInitialized()) routes_source_.FollowEmptyTable();
   LOCKSTEP_ASSIGN_OR_RETURN(
       grpc_api_, GrpcApi::Start(server.GetListenAddress(server.grpc_port), server.security,
-                                routes_source_, *bulk_runner_, workers_));
+                                routes_source_, *bulk_runner_, *write_forwarder_, workers_));
   StartReports();
   spdlog::info("router {:?} serves gRPC on port {} with {} threads", server.name,
                grpc_api_->GetPort(), workers_.size());
@@ -63,7 +75,8 @@ absl::Status Router::StartServing() {
 std::vector<HttpRoute> Router::ListHttpRoutes() {
   return MakeApiRoutes({.submit_call = [this](SearchCall call) { SubmitHttpCall(std::move(call)); },
                         .get_epoch = [this] { return routes_source_.GetEpochInfo(); },
-                        .bulk_runner = *bulk_runner_},
+                        .bulk_runner = *bulk_runner_,
+                        .write_forwarder = *write_forwarder_},
                        runtime_.GetServerOptions().security.search_token);
 }
 
@@ -80,12 +93,36 @@ void Router::StopServing() {
   for (const std::unique_ptr<Worker>& worker : workers_) worker->StopLoop();
   grpc_api_.reset();
   bulk_runner_.reset();
+  write_forwarder_.reset();
 }
 
-void Router::AdoptTable(const cluster::TablePointer& table) { routes_source_.FollowTable(table); }
+void Router::AdoptTable(const cluster::TablePointer& table) {
+  routes_source_.FollowTable(table);
+  options_.engine.shared_pins->RetainVersions(*table);
+}
 
 void Router::AdoptBlocklist(const cluster::BlocklistPointer& blocklist) {
   routes_source_.SetBlocklist(blocklist);
+}
+
+void Router::UpdateLogStatus(const change_log::FollowerStatusPointer& status) {
+  options_.engine.shared_pins->SetLogStatus(status);
+  routes_source_.SetLogHealth(CheckLogStatus(*status));
+}
+
+absl::Status Router::WaitUntilVisible(const internal::WaitUntilVisibleRequest& request,
+                                      const std::function<bool()>& is_cancelled) {
+  const auto watch = std::make_shared<PositionWatch>();
+  watch->position = request.log_position();
+  workers_.front()->WatchPosition(watch);
+  while (!watch->visibility.WaitForNotificationWithTimeout(kCancellationPollInterval)) {
+    if (is_cancelled()) {
+      return absl::DeadlineExceededError(
+          fmt::format("the replicas that router {:?} uses have not applied log position {}",
+                      runtime_.GetServerOptions().name, request.log_position()));
+    }
+  }
+  return absl::OkStatus();
 }
 
 absl::Status Router::CheckReadiness() const {
@@ -106,7 +143,6 @@ void Router::StartReports() {
   internal::RouterReport identity;
   identity.set_name(server.name);
   identity.set_grpc_address(server.GetAdvertisedAddress(grpc_api_->GetPort()));
-  identity.set_instance_id(runtime_.LoadInstanceId());
   identity.set_peer_address(runtime_.GetPeerAddress());
   report_thread_ = std::jthread([this, identity](const std::stop_token& stop_token) {
     SetThreadName("report");

@@ -1,4 +1,4 @@
-// The router role: it serves the search API, and scatters each query over the nodes.
+// The router role: it scatters each query over the nodes, and forwards writes to the leader.
 
 #pragma once
 
@@ -45,6 +45,9 @@ class Router final : public cluster::Role {
   void StopServing() override;
   void AdoptTable(const cluster::TablePointer& table) override;
   void AdoptBlocklist(const cluster::BlocklistPointer& blocklist) override;
+  void UpdateLogStatus(const change_log::FollowerStatusPointer& status) override;
+  absl::Status WaitUntilVisible(const internal::WaitUntilVisibleRequest& request,
+                                const std::function<bool()>& is_cancelled) override;
   absl::Status CheckReadiness() const override;
   absl::Status ListQuerySamples(const internal::ListQuerySamplesRequest& request,
                                 internal::ListQuerySamplesResponse& response) override {
@@ -59,12 +62,13 @@ class Router final : public cluster::Role {
 
   const RouterOptions options_;
   cluster::Runtime& runtime_;
-  Reporter reporter_{options_.thread_count};
+  Reporter reporter_{options_.thread_count, *options_.engine.shared_pins};
   std::vector<std::unique_ptr<Worker>> workers_;
   // Declared after `workers_`, because its threads notify them.
   RoutesSource routes_source_;
-  // Shared by the gRPC and the HTTP API.
+  // These two are shared by the gRPC and the HTTP API.
   std::unique_ptr<BulkCallRunner> bulk_runner_ = std::make_unique<BulkCallRunner>();
+  std::unique_ptr<WriteForwarder> write_forwarder_;
   std::unique_ptr<GrpcApi> grpc_api_;
   std::atomic<uint64_t> started_http_count_ = 0;
   std::atomic<bool> is_stopping_ = false;

@@ -4,12 +4,8 @@
 
 #include "cluster/blobs/loaded_manifest.h"
 #include "cluster/blocklist/blocklist.h"
-#include "cluster/cluster_identity.h"
-#include "cluster/membership/member.h"
 #include "common/metrics.h"
 #include "common/process.h"
-#include "manifest/cell_shards.h"
-#include "manifest/manifest.h"
 
 namespace lockstep::router {
 namespace {
@@ -56,11 +52,7 @@ absl::StatusOr<v1::EpochInfo> RoutesSource::GetEpochInfo() const {
   const Snapshot snapshot = GetSnapshot();
   const RoutesPointer& routes = snapshot.routes;
   if (routes == nullptr) return absl::UnavailableError("the router has no routing table yet");
-  LOCKSTEP_RETURN_IF_ERROR(cluster::CheckClusterConflict(*routes->table));
-  if (routes->blocklist == nullptr && routes->table->epoch() > 0) {
-    return absl::UnavailableError(
-        "the router has not verified its blocklist against the store, or against a node that has");
-  }
+  if (routes->table->epoch() > 0) LOCKSTEP_RETURN_IF_ERROR(snapshot.log_health);
   if (routes->active && !snapshot.has_started) return MakeLoadingError(*routes->active);
   return DescribeEpoch(*routes->table);
 }
@@ -84,14 +76,12 @@ void RoutesSource::UpdateRoutes(const std::function<void()>& change) {
   {
     const absl::MutexLock lock(&mutex_);
     change();
-    const bool has_blocklist = blocklist_ != nullptr &&
-                               blocklist_->GetClusterId() == cluster::GetClusterIdentity(*table_) &&
-                               table_->conflicting_cluster_id().empty();
-    snapshot_.blocklist_digest = has_blocklist ? blocklist_->GetDigest() : "";
-    snapshot_.routes = BuildRoutes(table_, prepared_versions_, has_blocklist ? blocklist_ : nullptr,
+    if (table_ == nullptr) return;
+    const bool can_answer = snapshot_.log_health.ok();
+    snapshot_.routes = BuildRoutes(table_, prepared_versions_, can_answer ? blocklist_ : nullptr,
                                    snapshot_.routes.get(), Clock::now());
     const std::optional<VersionRoutes>& active = snapshot_.routes->active;
-    snapshot_.has_started |= has_blocklist && (!active || active->prepared != nullptr);
+    snapshot_.has_started |= can_answer && (!active || active->prepared != nullptr);
     revision_.fetch_add(1, std::memory_order_release);
   }
   on_change_();
@@ -99,6 +89,11 @@ void RoutesSource::UpdateRoutes(const std::function<void()>& change) {
 
 void RoutesSource::SetBlocklist(cluster::BlocklistPointer blocklist) {
   UpdateRoutes([&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { blocklist_.swap(blocklist); });
+}
+
+void RoutesSource::SetLogHealth(const absl::Status& status) {
+  if (GetSnapshot().log_health == status) return;
+  UpdateRoutes([&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { snapshot_.log_health = status; });
 }
 
 bool RoutesSource::LoadVersions(const internal::RoutingTable& table) {
@@ -130,7 +125,7 @@ bool RoutesSource::LoadVersions(const internal::RoutingTable& table) {
     std::erase_if(prepared_versions_, is_unlisted);
   }
   std::erase_if(loaded_versions_, is_unlisted);
-  if (trims_cache_) TrimCache(table);
+  if (trims_cache_) TrimCache();
   return has_loaded_all;
 }
 
@@ -141,22 +136,17 @@ absl::StatusOr<RoutesSource::LoadedVersion> RoutesSource::LoadVersion(
       cluster::LoadManifest(cache_, entry.manifest(), cluster::ChoosePeers(table, "")));
   PreparedVersion prepared;
   for (const internal::SegmentReference& segment : loaded->manifest.segments()) {
-    prepared.row_counts.push_back(manifest::GetLiveRowCount(segment));
+    prepared.row_counts.push_back(segment.row_count());
   }
   LOCKSTEP_ASSIGN_OR_RETURN(prepared.planner,
                             index::QueryPlanner::Create(loaded->schema, loaded->quantizer,
                                                         loaded->manifest.calibration()));
-  LOCKSTEP_ASSIGN_OR_RETURN(prepared.hit_predictor,
-                            manifest::CreateHitPredictor(loaded->manifest, loaded->quantizer));
   return LoadedVersion{std::make_shared<const PreparedVersion>(std::move(prepared)),
                        loaded->manifest.quantizer().digest()};
 }
 
-void RoutesSource::TrimCache(const internal::RoutingTable& table) {
+void RoutesSource::TrimCache() {
   std::set<std::string> digests;
-  for (const auto& blob : cluster::ListBlocklistBlobs(cluster::GetBlocklistRecord(table))) {
-    digests.insert(blob.digest());
-  }
   for (const auto& [manifest_digest, version] : loaded_versions_) {
     digests.insert({manifest_digest, version.quantizer_digest});
   }

@@ -22,8 +22,8 @@ class RoutesSource {
   struct Snapshot {
     // Null before the first table.
     RoutesPointer routes;
-    std::string blocklist_digest;
-    // Some snapshot has had a blocklist, and its active version if there was one.
+    absl::Status log_health = absl::UnavailableError("the router has not read the change log yet");
+    // The router has caught up with the log, and has loaded its active version if there was one.
     bool has_started = false;
   };
 
@@ -32,14 +32,15 @@ class RoutesSource {
 
   // GetSnapshot reflects `table` when this returns.
   void FollowTable(cluster::TablePointer table);
-  // Null stops the router from answering queries.
   void SetBlocklist(cluster::BlocklistPointer blocklist);
+  // Unless `status` is OK, the router answers no query. It is not until the first call.
+  void SetLogHealth(const absl::Status& status);
   // States that the cluster has no table yet. Does nothing once there is one.
   void FollowEmptyTable();
 
   Snapshot GetSnapshot() const;
-  // Fails with UNAVAILABLE before the first table, while etcd holds another cluster, and while
-  // there is an epoch but no blocklist or no version has been loaded yet.
+  // Fails with UNAVAILABLE before the first table, and while there is an epoch but the log is not
+  // healthy or no version has been loaded yet.
   absl::StatusOr<v1::EpochInfo> GetEpochInfo() const;
   // Fails as GetEpochInfo does, and while the active or the previous version is not loaded.
   absl::Status CheckReadiness() const;
@@ -58,7 +59,7 @@ class RoutesSource {
   bool LoadVersions(const internal::RoutingTable& table);
   absl::StatusOr<LoadedVersion> LoadVersion(const internal::VersionEntry& entry,
                                             const internal::RoutingTable& table);
-  void TrimCache(const internal::RoutingTable& table);
+  void TrimCache();
 
   cluster::BlobCache& cache_;
   const bool trims_cache_;
@@ -68,7 +69,8 @@ class RoutesSource {
   mutable absl::Mutex mutex_;
   cluster::TablePointer table_ ABSL_GUARDED_BY(mutex_);
   PreparedVersions prepared_versions_ ABSL_GUARDED_BY(mutex_);
-  cluster::BlocklistPointer blocklist_ ABSL_GUARDED_BY(mutex_);
+  cluster::BlocklistPointer blocklist_ ABSL_GUARDED_BY(mutex_) =
+      std::make_shared<const cluster::Blocklist>();
   Snapshot snapshot_ ABSL_GUARDED_BY(mutex_);
 
   // Used by `version_loader_` only. Keyed by manifest digest.

@@ -159,6 +159,13 @@ void Worker::NotifyRoutesChange() {
   boost::asio::post(context_, [this] { RefreshRoutes(); });
 }
 
+void Worker::WatchPosition(std::weak_ptr<PositionWatch> watch) {
+  boost::asio::post(context_, [this, watch = std::move(watch)] {
+    engine_.WatchPosition(watch);
+    has_work_ = true;
+  });
+}
+
 void Worker::RefreshRoutes() {
   const uint64_t revision = routes_source_.GetRevision();
   if (std::exchange(routes_revision_, revision) == revision) return;

@@ -46,6 +46,8 @@ class Worker {
   // connection can use all cores. They stay valid until StopLoop has returned.
   void SetSiblings(std::vector<Worker*> siblings);
   void NotifyRoutesChange();
+  // See Engine::WatchPosition.
+  void WatchPosition(std::weak_ptr<PositionWatch> watch);
 
   // Fails the remaining calls, and those submitted later, with UNAVAILABLE, and joins the thread.
   void StopLoop();

@@ -72,45 +72,18 @@ class RunningJob : public std::enable_shared_from_this<RunningJob> {
     if (status_ = PrepareCall(); !status_.ok()) return FinishJob();
     SearchCall call = std::move(job_.call);
     call.finished_batch = &job_.call.batch;
-    call.blocklist_guard = &blocklist_guard_;
     // `on_finish` keeps this object alive, and no other thread uses it until then.
     call.reserve_response_bytes = [this](size_t encoded_bytes) {
       size_bytes_ = std::max(size_bytes_, kStringExpansionFactor * encoded_bytes);
       return ReserveMemory();
     };
-    call.start_encoding = std::bind_front(&RunningJob::StartEncoding, this);
-    call.poll_encoding = std::bind_front(&RunningJob::PollEncoding, this);
     call.on_finish = [this, self = shared_from_this()](const absl::Status& status,
                                                        v1::BatchSearchResponse& responses) {
       status_ = status;
       responses_.Swap(&responses);
-      if (!status.ok() || !has_encoded_response_)
-        return PostStep(size_bytes_, &RunningJob::FinishJob);
-      // A wait for a bulk thread would let the blocklist check expire.
-      SendResponse(std::move(encoded_response_));
-      PostStep(size_bytes_, &RunningJob::FreeMessages);
+      PostStep(size_bytes_, &RunningJob::FinishJob);
     };
     job_.submit_call(std::move(call));
-  }
-
-  bool StartEncoding(v1::BatchSearchResponse& responses) {
-    if (size_bytes_ <= kMaxSmallJobBytes) return false;
-    encoder_input_.Swap(&responses);
-    has_encoded_response_ = false;
-    PostStep(size_bytes_, &RunningJob::EncodeResponse);
-    return true;
-  }
-
-  void EncodeResponse() {
-    std::string().swap(encoded_response_);
-    encoded_response_ = job_.encode_response(encoder_input_);
-    has_encoded_response_ = true;
-  }
-
-  bool PollEncoding(v1::BatchSearchResponse& responses) {
-    if (!has_encoded_response_) return false;
-    responses.Swap(&encoder_input_);
-    return true;
   }
 
   void FinishJob() {
@@ -120,21 +93,12 @@ class RunningJob : public std::enable_shared_from_this<RunningJob> {
     } else {
       response = status_;
     }
-    FreeMessages();
-    SendResponse(std::move(response));
-  }
-
-  void FreeMessages() {
     job_.call.batch = {};
     tag_replacements_.clear();
     responses_ = {};
-  }
-
-  // The connection takes over the reservation of the encoded response.
-  void SendResponse(absl::StatusOr<std::string> response) {
+    // The connection takes over the reservation of the encoded response.
     memory_.Shrink(0);
     job_.send_response(std::move(response));
-    blocklist_guard_.reset();
   }
 
   BulkJob job_;
@@ -143,13 +107,8 @@ class RunningJob : public std::enable_shared_from_this<RunningJob> {
   MemoryReservation memory_;
   size_t size_bytes_ = 0;
   cluster::TagReplacements tag_replacements_;
-  std::shared_ptr<const void> blocklist_guard_;
   absl::Status status_;
   v1::BatchSearchResponse responses_;
-  // From StartEncoding until `has_encoded_response_` is set, only EncodeResponse uses these two.
-  v1::BatchSearchResponse encoder_input_;
-  std::string encoded_response_;
-  std::atomic<bool> has_encoded_response_ = false;
 };
 
 }  // namespace

@@ -17,6 +17,7 @@ class EventLoopApi final : public GrpcApi {
  public:
   absl::Status StartServing(const Address& address, const Security& security,
                             const RoutesSource& routes_source, const BulkCallRunner& bulk_runner,
+                            WriteForwarder& write_forwarder,
                             std::span<const std::unique_ptr<Worker>> workers) {
     ListenerOptions options = {.address = address, .security = security, .is_http2 = true};
     options.accepts_connections = [this, &routes_source] {
@@ -24,8 +25,8 @@ class EventLoopApi final : public GrpcApi {
     };
     for (const std::unique_ptr<Worker>& worker : workers) {
       const GrpcServices& services =
-          services_.emplace_back(*worker, routes_source, bulk_runner, security.search_token,
-                                 [this] { RedirectClients(); });
+          services_.emplace_back(*worker, routes_source, bulk_runner, write_forwarder,
+                                 security.search_token, [this] { RedirectClients(); });
       options.loops.push_back(
           {&worker->GetContext(), [methods = services.GetMethods()](SessionHost& host) {
              return std::make_shared<rpc::Session>(methods, host);
@@ -79,10 +80,11 @@ class EventLoopApi final : public GrpcApi {
 
 absl::StatusOr<std::unique_ptr<GrpcApi>> GrpcApi::Start(
     const Address& address, const Security& security, const RoutesSource& routes_source,
-    const BulkCallRunner& bulk_runner, std::span<const std::unique_ptr<Worker>> workers) {
+    const BulkCallRunner& bulk_runner, WriteForwarder& write_forwarder,
+    std::span<const std::unique_ptr<Worker>> workers) {
   auto api = std::make_unique<EventLoopApi>();
   LOCKSTEP_RETURN_IF_ERROR(
-      api->StartServing(address, security, routes_source, bulk_runner, workers));
+      api->StartServing(address, security, routes_source, bulk_runner, write_forwarder, workers));
   return api;
 }
 

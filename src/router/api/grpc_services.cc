@@ -9,7 +9,7 @@
 namespace lockstep::router {
 namespace {
 
-constexpr size_t kMaxSearchRequestBytes = 64 << 20;
+constexpr size_t kMaxRequestBytes = 64 << 20;
 
 const google::protobuf::ServiceDescriptor* GetSearchService() {
   return v1::SearchRequest::descriptor()->file()->service(0);
@@ -18,11 +18,12 @@ const google::protobuf::ServiceDescriptor* GetSearchService() {
 }  // namespace
 
 GrpcServices::GrpcServices(Worker& worker, const RoutesSource& routes_source,
-                           const BulkCallRunner& bulk_runner, const std::string& token,
-                           std::function<void()> on_unready_search)
+                           const BulkCallRunner& bulk_runner, WriteForwarder& write_forwarder,
+                           const std::string& token, std::function<void()> on_unready_search)
     : worker_(worker),
       routes_source_(routes_source),
       bulk_runner_(bulk_runner),
+      write_forwarder_(write_forwarder),
       on_unready_search_(std::move(on_unready_search)),
       health_(GetSearchService()->full_name(),
               [this] { return !is_stopping_ && routes_source_.CheckReadiness().ok(); }) {
@@ -33,13 +34,18 @@ GrpcServices::GrpcServices(Worker& worker, const RoutesSource& routes_source,
   const std::string search = "/lockstep.v1.SearchService/";
   rpc::MethodTable methods = {
       {search + "Search",
-       {token, kQuery, bind_method(&GrpcServices::StartSearch, false), kMaxSearchRequestBytes}},
+       {token, kQuery, bind_method(&GrpcServices::StartSearch, false), kMaxRequestBytes}},
       {search + "BatchSearch",
-       {token, kQuery, bind_method(&GrpcServices::StartSearch, true), kMaxSearchRequestBytes}},
+       {token, kQuery, bind_method(&GrpcServices::StartSearch, true), kMaxRequestBytes}},
       {search + "GetEpoch", {token, kUnary, bind_method(&GrpcServices::AnswerGetEpoch)}},
-      {search + "WatchEpoch", {token, kServerStreaming, bind_method(&GrpcServices::WatchEpoch)}}};
+      {search + "WatchEpoch", {token, kServerStreaming, bind_method(&GrpcServices::WatchEpoch)}},
+      {"/lockstep.v1.WriteService/Write",
+       {write_forwarder.GetToken(), kUnary, bind_method(&GrpcServices::StartWrite),
+        kMaxRequestBytes}}};
   health_.AddMethods(methods);
-  rpc::AddReflectionMethods({GetSearchService(), rpc::HealthService::GetDescriptor()}, methods);
+  rpc::AddReflectionMethods({GetSearchService(), v1::WriteRequest::descriptor()->file()->service(0),
+                             rpc::HealthService::GetDescriptor()},
+                            methods);
   methods_ = std::make_shared<const rpc::MethodTable>(std::move(methods));
 }
 
@@ -93,6 +99,29 @@ void GrpcServices::StartBulkSearch(SearchCall call, const rpc::Request& request)
     });
   };
   bulk_runner_.StartJob(std::move(job));
+}
+
+absl::Status GrpcServices::StartWrite(const rpc::Request& request) const {
+  WriteJob job = {.protocol = Protocol::kGrpc,
+                  .input_bytes = request.message.size(),
+                  .parse_request = std::bind_front(&rpc::DetachedMessage::ParseMessage,
+                                                   std::make_shared<rpc::DetachedMessage>(request)),
+                  .deadline = request.deadline,
+                  .is_cancelled = request.call.WatchCancellation()};
+  job.send_response = [&context = worker_.GetContext(),
+                       rpc_call = request.call](const absl::StatusOr<v1::WriteResponse>& response) {
+    absl::StatusOr<std::string> output = std::string();
+    if (response.ok()) {
+      rpc::AppendMessage(*response, *output);
+    } else {
+      output = response.status();
+    }
+    boost::asio::post(context, [rpc_call, output = std::move(output)]() mutable {
+      rpc_call.SendEncodedResponse(std::move(output));
+    });
+  };
+  write_forwarder_.StartJob(std::move(job));
+  return absl::OkStatus();
 }
 
 absl::Status GrpcServices::AnswerGetEpoch(const rpc::Request& request) const {

@@ -5,12 +5,13 @@
 #include "net/json.h"
 #include "net/parsed_size.h"
 #include "net/search_json.h"
+#include "net/write_json.h"
 #include "router/core/calls/call_cost.h"
 
 namespace lockstep::router {
 namespace {
 
-constexpr size_t kMaxSearchBodyBytes = 32 << 20;
+constexpr size_t kMaxBodyBytes = 32 << 20;
 // A larger body is parsed on another thread than the event loop.
 constexpr size_t kMaxInlineBodyBytes = 64 << 10;
 // A quoted 64-bit id, a score and their commas.
@@ -20,12 +21,18 @@ std::string FormatResponse(bool is_batch, const v1::BatchSearchResponse& batch) 
   return is_batch ? FormatSearchJson(batch) : FormatSearchJson(batch.responses(0));
 }
 
-absl::StatusOr<size_t> ParseLargeBody(const std::string& body, google::protobuf::Message& request,
-                                      MemoryReservation& memory) {
+// Resizes `memory` to the estimated size of the parsed `body`, and returns that.
+absl::StatusOr<size_t> ReserveParsedBytes(const std::string& body, MemoryReservation& memory) {
   absl::StatusOr<size_t> size_bytes = EstimateParsedJsonBytes(body, kMaxParsedRequestBytes);
   LOCKSTEP_RETURN_IF_ERROR(CountBadRequest(Protocol::kHttp, size_bytes.status()));
   LOCKSTEP_RETURN_IF_ERROR(
       CountRefusal(Protocol::kHttp, RefusalReason::kMemoryLimit, memory.Resize(*size_bytes)));
+  return size_bytes;
+}
+
+absl::StatusOr<size_t> ParseLargeBody(const std::string& body, google::protobuf::Message& request,
+                                      MemoryReservation& memory) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const size_t size_bytes, ReserveParsedBytes(body, memory));
   LOCKSTEP_RETURN_IF_ERROR(CountBadRequest(Protocol::kHttp, ParseSearchJson(body, request)));
   return size_bytes;
 }
@@ -72,6 +79,28 @@ void HandleSearch(const HttpApiBackend& backend, bool is_batch, std::string body
   backend.submit_call(std::move(call));
 }
 
+void HandleWrite(const HttpApiBackend& backend, std::string body, HttpResponder respond) {
+  const auto unreadable_changes = std::make_shared<UnreadableChanges>();
+  WriteJob job = {.protocol = Protocol::kHttp,
+                  .input_bytes = body.size(),
+                  .is_cancelled = respond.is_cancelled};
+  job.parse_request = [unreadable_changes, body = std::move(body)](
+                          v1::WriteRequest& request,
+                          MemoryReservation& memory) -> absl::StatusOr<size_t> {
+    LOCKSTEP_ASSIGN_OR_RETURN(const size_t size_bytes, ReserveParsedBytes(body, memory));
+    absl::StatusOr<UnreadableChanges> changes = ParseWriteJson(body, request);
+    LOCKSTEP_RETURN_IF_ERROR(CountBadRequest(Protocol::kHttp, changes.status()));
+    *unreadable_changes = *std::move(changes);
+    return size_bytes;
+  };
+  job.send_response = [unreadable_changes,
+                       respond = std::move(respond)](absl::StatusOr<v1::WriteResponse> response) {
+    if (!response.ok()) return respond(MakeErrorResponse(response.status()));
+    respond({.body = FormatWriteJson(*std::move(response), *unreadable_changes)});
+  };
+  backend.write_forwarder.StartJob(std::move(job));
+}
+
 // Protobuf would omit an absent version; null keeps the set of keys constant.
 std::string FormatEpoch(const v1::EpochInfo& info) {
   auto object = nlohmann::ordered_json::parse(FormatJson(info));
@@ -88,9 +117,11 @@ std::vector<HttpRoute> MakeApiRoutes(const HttpApiBackend& backend, const std::s
                       : MakeErrorResponse(info.status()));
   };
   const auto search = std::bind_front(HandleSearch, backend);
-  return {{"POST", "/v1/search", token, std::bind_front(search, false), kMaxSearchBodyBytes},
-          {"POST", "/v1/batch_search", token, std::bind_front(search, true), kMaxSearchBodyBytes},
-          {"GET", "/v1/epoch", token, get_epoch}};
+  return {{"POST", "/v1/search", token, std::bind_front(search, false), kMaxBodyBytes},
+          {"POST", "/v1/batch_search", token, std::bind_front(search, true), kMaxBodyBytes},
+          {"GET", "/v1/epoch", token, get_epoch},
+          {"POST", "/v1/write", backend.write_forwarder.GetToken(),
+           std::bind_front(HandleWrite, backend), kMaxBodyBytes}};
 }
 
 }  // namespace lockstep::router

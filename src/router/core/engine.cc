@@ -1,9 +1,7 @@
 #include "router/core/engine.h"
 
 #include <algorithm>
-#include <ranges>
 
-#include "cluster/blocklist/blocklist_lag.h"
 #include "cluster/cluster_hash.h"
 #include "router/core/calls/call_cost.h"
 
@@ -17,17 +15,11 @@ constexpr size_t kMaxCallCount = 20'000;
 constexpr size_t kMaxUnsentQueryCount = 128;
 // How often a call may start again on a newer table.
 constexpr int kMaxRestartCount = 4;
-// A call waits for a table that the client or a node may have seen for a quarter of its timeout,
-// and at most this long.
-constexpr Duration kMaxCatchUpDuration = std::chrono::seconds(1);
 constexpr Duration kSurveyCheckInterval = std::chrono::milliseconds(5);
-constexpr Duration kGuardCheckInterval = std::chrono::milliseconds(5);
-constexpr Duration kEncodingPollInterval = std::chrono::milliseconds(2);
-// A response whose encoding took longer is checked against the blocklist again.
-constexpr Duration kMaxUncheckedDuration = std::chrono::seconds(1);
-// The nodes may confirm a takedown in the place of a router that has had no frame for this long.
-constexpr Duration kContactTimeout = cluster::kMaxBlocklistLag - kMaxUncheckedDuration;
-constexpr Duration kContactPingInterval = kContactTimeout / 4;
+// No event announces that a replica has begun to lag.
+constexpr Duration kWatchCheckInterval = std::chrono::milliseconds(10);
+// Nodes keep superseded state for several times this long without being asked.
+constexpr Duration kPinAnnouncementInterval = std::chrono::seconds(1);
 // Per Statistics, so that a stall does not flood the log.
 constexpr size_t kMaxSlowQueryCount = 4;
 
@@ -43,24 +35,22 @@ bool AddResponseBytes(PinnedCall& pinned, int request_index) {
   return pinned.response_bytes <= kMaxBatchResponseBytes;
 }
 
-uint64_t GetBlocklistSequence(const Routes& routes) {
-  return routes.blocklist ? routes.blocklist->GetRecord().sequence() : 0;
-}
-
+// A node that answers at a position has applied the takedowns up to it.
 bool HasBlockedHit(const v1::SearchResponse& response, const cluster::Blocklist& blocklist) {
-  const index::IdSet* id_set = blocklist.GetIdSet();
-  const auto blocks_id = [&](uint64_t id) { return id_set->ContainsId(id); };
+  const auto blocks_id = [&](uint64_t id) { return blocklist.BlocksId(id); };
   const auto blocks_string_id = [&](const std::string& id) { return blocklist.BlocksStringId(id); };
-  return (id_set != nullptr && std::ranges::any_of(response.ids(), blocks_id)) ||
-         std::ranges::any_of(response.string_ids(), blocks_string_id);
+  return response.log_position() < blocklist.GetPosition() &&
+         (std::ranges::any_of(response.ids(), blocks_id) ||
+          std::ranges::any_of(response.string_ids(), blocks_string_id));
 }
 
 }  // namespace
 
 Engine::Engine(const EngineOptions& options, NodeTransport& transport)
     : options_(options),
+      positions_(monitor_, *options_.shared_pins),
       outbox_(transport, statistics_),
-      runner_(options_, monitor_, outbox_, statistics_),
+      runner_(options_, monitor_, positions_, outbox_, statistics_),
       tracker_(monitor_, transport, statistics_),
       admission_(options.overload_latency),
       reply_window_(options.max_reply_bytes) {}
@@ -69,6 +59,9 @@ void Engine::SetRoutes(RoutesPointer routes, TimePoint now) {
   routes_ = std::move(routes);
   ++status_revision_;
   outbox_.SetRoutes(*routes_);
+  positions_.ForgetVersions();
+  pin_announcement_time_ = std::min(pin_announcement_time_, now + kPinAnnouncementInterval);
+  runner_.SetBlocklist(routes_->blocklist);
   const std::vector<NodeIndex> moved_nodes = monitor_.SetRoutes(routes_, now);
   tracker_.SetTable(routes_->table, now);
   runner_.GetRounds().SetNewestTableNumber(tracker_.GetNewestNumber());
@@ -170,7 +163,7 @@ void Engine::RouteCall(PinnedCall& pinned, TimePoint now) {
   const Duration remaining = GetDeadline(pinned.call, 0, pinned.wait_start) - pinned.wait_start;
   pinned.wait_end = pinned.wait_start;
   if (wait == Wait::kForLoading) pinned.wait_end += remaining * 3 / 4;
-  if (wait == Wait::kForNewerTable) pinned.wait_end += std::min(kMaxCatchUpDuration, remaining / 4);
+  if (wait == Wait::kForNewerTable) pinned.wait_end += GetMaxCatchUpDuration(remaining);
   if (now < pinned.wait_end) {
     wait_end_ = std::min(wait_end_, pinned.wait_end);
   } else if (!pinned.choices.empty() && wait != Wait::kForLoading) {
@@ -211,7 +204,6 @@ void Engine::RouteWaitingCalls(TimePoint now) {
 
 void Engine::PinCall(PinnedCall& pinned, TimePoint now) {
   if (!pinned.is_bulk && !reply_window_.ReserveBytes(pinned, waiting_calls_, now)) return;
-  if (running_calls_.empty()) contact_time_ = now;
   pinned.routes = routes_;
   ++pinned_counts_[routes_->table->number()];
   running_calls_.splice(running_calls_.end(), waiting_calls_, pinned.position);
@@ -236,7 +228,6 @@ void Engine::StartNextQuery(PinnedCall& pinned, TimePoint now) {
                       .deadline = GetQueryDeadline(call, index, now),
                       .may_restart = pinned.restart_count < kMaxRestartCount,
                       .is_bulk = pinned.is_bulk,
-                      .blocklist_routes = pinned.blocklist_routes.get(),
                       .tag_replacements = call.tag_replacements});
 }
 
@@ -244,16 +235,8 @@ void Engine::HandleFrame(NodeIndex node, const internal::ReplyFrame& frame, Time
   if (cluster::AreDifferentClusters(frame.cluster_hash(), outbox_.GetClusterHash())) {
     return HandleDisconnect(node, now);
   }
-  DetectContactLoss(now);
-  contact_time_ = now;
   monitor_.RecordFrame(node, frame, now);
-  if (tracker_.RecordNodeBlocklist(node, GetBlocklistSequence(*routes_), now)) {
-    for (PinnedCall& pinned : running_calls_) {
-      pinned.node_blocklist_sequence =
-          std::max(pinned.node_blocklist_sequence, frame.blocklist_sequence());
-      pinned.unchecked_count = std::min(pinned.started_count, pinned.call.batch.requests_size());
-    }
-  }
+  positions_.RecordNodePosition(frame.log_end().position(), now);
   runner_.GetRounds().SetNewestTableNumber(tracker_.GetNewestNumber());
   runner_.HandleFrame(node, frame, now);
   if (tracker_.RecordFrame(node, now)) wait_end_ = now;
@@ -268,10 +251,8 @@ void Engine::HandleDisconnect(NodeIndex node, TimePoint now) {
 
 void Engine::RunDueWork(TimePoint now) {
   monitor_.CheckNodes(now);
-  DetectContactLoss(now);
-  KeepContact(now);
-  PollEncodings(now);
-  CheckBlocklistGuards(now);
+  CheckPositionWatches(now);
+  AnnounceOldestPin(now);
   if (now >= wait_end_) RouteWaitingCalls(now);
   for (const auto& [pinned, status] : bulk_window_.ListAbandonedCalls(now)) {
     FinishCall(*pinned, status, now);
@@ -345,110 +326,44 @@ void Engine::CompleteCall(PinnedCall& pinned, TimePoint now) {
   if (!pinned.call.validation_error.ok())
     return FinishCall(pinned, pinned.call.validation_error, now);
   if (routes_->blocklist == nullptr) {
-    return FinishCall(pinned, absl::UnavailableError("the router has no verified blocklist"), now);
+    return FinishCall(pinned, absl::UnavailableError("the router's change log has diverged"), now);
   }
-  const Routes& applied = pinned.blocklist_routes ? *pinned.blocklist_routes : *pinned.routes;
-  // The nodes may have confirmed a takedown for this router, which then cannot check its hits.
-  int unchecked_count = std::exchange(pinned.unchecked_count, 0);
-  if (pinned.node_blocklist_sequence <= GetBlocklistSequence(*routes_)) unchecked_count = 0;
-  if (unchecked_count > 0 &&
-      pinned.GetQueryCount() > kMaxRestartCount * pinned.call.batch.requests_size()) {
-    return FinishCall(
-        pinned,
-        absl::UnavailableError(
-            "the router has not loaded the blocklist, which keeps changing during the call"),
-        now);
-  }
-  if (applied.blocklist != routes_->blocklist || unchecked_count > 0) {
-    pinned.blocklist_routes = routes_;
-    for (int index = 0; index < pinned.responses.responses_size(); ++index) {
-      if (index >= unchecked_count &&
-          !HasBlockedHit(pinned.responses.responses(index), *routes_->blocklist)) {
-        continue;
-      }
-      pinned.response_bytes -= CountResponseBytes(pinned, index);
-      pinned.repeated_indexes.push_back(index);
-    }
-  }
-  // The replies to any repeated request announce the nodes' current blocklist.
-  if (std::exchange(pinned.needs_new_reply, false) &&
-      pinned.finished_count == pinned.GetQueryCount()) {
-    const int index = std::ranges::max(
-        std::views::iota(0, pinned.GetRoutedCount()), {},
-        [&](int candidate) { return GetQueryDeadline(pinned.call, candidate, now); });
+  for (int index = 0; index < pinned.responses.responses_size(); ++index) {
+    if (!HasBlockedHit(pinned.responses.responses(index), *routes_->blocklist)) continue;
     pinned.response_bytes -= CountResponseBytes(pinned, index);
     pinned.repeated_indexes.push_back(index);
   }
-  if (pinned.finished_count == pinned.GetQueryCount()) {
-    return ReleaseResponses(pinned, now);
-  }
-  pinned.encoding_time.reset();
-  if (pinned.call.blocklist_guard != nullptr) pinned.call.blocklist_guard->reset();
+  if (pinned.finished_count == pinned.GetQueryCount())
+    return FinishCall(pinned, absl::OkStatus(), now);
   while (!pinned.is_bulk && pinned.started_count < pinned.GetQueryCount()) {
     StartNextQuery(pinned, now);
   }
 }
 
-void Engine::ReleaseResponses(PinnedCall& pinned, TimePoint now) {
-  const SearchCall& call = pinned.call;
-  if (call.blocklist_guard != nullptr) *call.blocklist_guard = AcquireBlocklistGuard();
-  if (pinned.encoding_time || !call.start_encoding || !call.start_encoding(pinned.responses)) {
-    return FinishCall(pinned, absl::OkStatus(), now);
-  }
-  pinned.encoding_time = now;
-  encoding_calls_.push_back(&pinned);
-  encoding_poll_time_ = std::min(encoding_poll_time_, now + kEncodingPollInterval);
-}
-
-void Engine::PollEncodings(TimePoint now) {
-  if (now < encoding_poll_time_) return;
-  for (PinnedCall* pinned : std::exchange(encoding_calls_, {})) {
-    if (!pinned->call.poll_encoding(pinned->responses)) {
-      encoding_calls_.push_back(pinned);
-    } else if (pinned->encoding_time > now - kMaxUncheckedDuration ||
-               options_.has_held_lease_since(*pinned->encoding_time)) {
-      // Under a lease, the call's guard has held back every later takedown.
-      FinishCall(*pinned, absl::OkStatus(), now);
-    } else {
-      CompleteCall(*pinned, now);
+void Engine::CheckPositionWatches(TimePoint now) {
+  std::erase_if(position_watches_, [&](const std::weak_ptr<PositionWatch>& reference) {
+    const std::shared_ptr<PositionWatch> watch = reference.lock();
+    if (watch == nullptr) return true;
+    if (routes_ == nullptr || !positions_.MakePositionVisible(*routes_, watch->position, now)) {
+      return false;
     }
+    watch->visibility.Notify();
+    return true;
+  });
+  watch_check_time_ = position_watches_.empty() ? TimePoint::max() : now + kWatchCheckInterval;
+}
+
+void Engine::AnnounceOldestPin(TimePoint now) {
+  if (now < pin_announcement_time_) return;
+  pin_announcement_time_ = now + kPinAnnouncementInterval;
+  std::optional<uint64_t> position = runner_.FindOldestPin(now - kPinAnnouncementInterval);
+  if (const std::optional<uint64_t> lagging_pin = positions_.FindLaggingPin(*routes_, now)) {
+    position = std::min(position.value_or(*lagging_pin), *lagging_pin);
   }
-  encoding_poll_time_ = encoding_calls_.empty() ? TimePoint::max() : now + kEncodingPollInterval;
-}
-
-// The node of a server shares its router's faults, and so confirms no takedown in its place.
-void Engine::DetectContactLoss(TimePoint now) {
-  if (now < contact_time_ + kContactTimeout || monitor_.IsServer()) return;
-  contact_time_ = now;
-  for (PinnedCall& pinned : running_calls_) pinned.needs_new_reply = true;
-}
-
-TimePoint Engine::GetContactPingTime() const {
-  if (running_calls_.empty() || monitor_.IsServer()) return TimePoint::max();
-  return std::max(contact_time_, contact_ping_time_) + kContactPingInterval;
-}
-
-void Engine::KeepContact(TimePoint now) {
-  if (now < GetContactPingTime()) return;
-  contact_ping_time_ = now;
-  monitor_.PingSomeNodes(now);
-}
-
-std::shared_ptr<const void> Engine::AcquireBlocklistGuard() {
-  std::weak_ptr<const void>& entry = blocklist_guards_[GetBlocklistSequence(*routes_)];
-  std::shared_ptr<const void> guard = entry.lock();
-  if (guard == nullptr) entry = guard = std::make_shared<char>();
-  return guard;
-}
-
-void Engine::CheckBlocklistGuards(TimePoint now) {
-  const bool was_delaying = std::exchange(guard_check_time_, TimePoint::max()) != TimePoint::max();
-  const size_t released_count =
-      std::erase_if(blocklist_guards_, [](const auto& entry) { return entry.second.expired(); });
-  if (was_delaying && released_count > 0) ++status_revision_;
-  if (!blocklist_guards_.empty() &&
-      blocklist_guards_.begin()->first < GetBlocklistSequence(*routes_)) {
-    guard_check_time_ = now + kGuardCheckInterval;
+  if (position == outbox_.GetOldestPin()) return;
+  outbox_.SetOldestPin(position);
+  for (NodeIndex node = 0; node < routes_->nodes.size(); ++node) {
+    if (monitor_.GetState(node).reachability == Reachability::kUp) outbox_.SendPing(node);
   }
 }
 
@@ -492,16 +407,14 @@ void Engine::UnpinCall(PinnedCall& pinned, TimePoint now) {
   if (pinned.finished_count < pinned.started_count) runner_.AbortQueries(&pinned, now);
   if (pinned.is_bulk) bulk_window_.RemoveCall(pinned);
   reply_window_.ReleaseBytes(pinned);
-  pinned.started_count = pinned.finished_count = pinned.unchecked_count = 0;
-  pinned.needs_new_reply = false;
-  if (std::exchange(pinned.encoding_time, std::nullopt)) std::erase(encoding_calls_, &pinned);
+  pinned.started_count = pinned.finished_count = 0;
   pinned.error = absl::OkStatus();
   const auto count = pinned_counts_.find(pinned.routes->table->number());
   if (--count->second == 0) {
     if (count->first != routes_->table->number()) ++status_revision_;
     pinned_counts_.erase(count);
   }
-  pinned.routes = pinned.blocklist_routes = nullptr;
+  pinned.routes = nullptr;
   pinned.repeated_indexes.clear();
   waiting_calls_.splice(waiting_calls_.end(), running_calls_, pinned.position);
 }
@@ -566,10 +479,10 @@ void Engine::FailCalls(const absl::Status& status, TimePoint now) {
 }
 
 TimePoint Engine::GetWakeTime() {
-  return std::min(
-      {runner_.GetRounds().GetWakeTime(), monitor_.GetCheckTime(), outbox_.GetFlushTime(),
-       wait_end_, tracker_.GetWakeTime(), bulk_window_.GetWakeTime(), admission_.GetWakeTime(),
-       reply_window_.GetWakeTime(), GetContactPingTime(), guard_check_time_, encoding_poll_time_});
+  return std::min({runner_.GetWakeTime(), monitor_.GetCheckTime(), outbox_.GetFlushTime(),
+                   wait_end_, tracker_.GetWakeTime(), bulk_window_.GetWakeTime(),
+                   admission_.GetWakeTime(), reply_window_.GetWakeTime(), watch_check_time_,
+                   pin_announcement_time_});
 }
 
 EngineStatus Engine::GetStatus() const {
@@ -580,16 +493,10 @@ EngineStatus Engine::GetStatus() const {
     status.drained_table_number =
         std::min(status.drained_table_number, pinned_counts_.begin()->first);
   }
-  status.blocklist_sequence = GetBlocklistSequence(*routes_);
-  if (!blocklist_guards_.empty()) {
-    status.blocklist_sequence =
-        std::min(status.blocklist_sequence, blocklist_guards_.begin()->first);
-  }
   for (NodeIndex node = 0; node < routes_->nodes.size(); ++node) {
     status.has_reachable_node |= monitor_.GetState(node).reachability == Reachability::kUp;
   }
-  for (const auto* version : {&routes_->active, &routes_->previous, &routes_->next,
-                              &routes_->previous_upsert, &routes_->next_upsert}) {
+  for (const auto* version : routes_->ListVersionSlots()) {
     if (*version && (*version)->prepared != nullptr && monitor_.IsReachable(**version)) {
       status.prepared_manifest_digests.push_back((*version)->entry->manifest().digest());
     }

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "absl/synchronization/notification.h"
 #include "router/core/calls/admission_control.h"
 #include "router/core/calls/bulk_window.h"
 #include "router/core/calls/reply_window.h"
@@ -23,11 +24,15 @@ struct EngineStatus {
   uint64_t drained_table_number = 0;
   // The loaded manifests whose every shard has a replica on a node that is up.
   std::vector<std::string> prepared_manifest_digests;
-  // See RouterReport.
-  uint64_t blocklist_sequence = 0;
   bool has_reachable_node = false;
 
   bool operator==(const EngineStatus&) const = default;
+};
+
+// Lets another thread wait for Engine::WatchPosition.
+struct PositionWatch {
+  uint64_t position = 0;
+  absl::Notification visibility;
 };
 
 // The query path of one router thread, without I/O or a clock. The owner passes in tables, calls
@@ -47,6 +52,11 @@ class Engine {
   void SetRoutes(RoutesPointer routes, TimePoint now);
 
   void StartCall(SearchCall call, TimePoint now);
+  // Notifies the watch, unless it has expired, once every query of the router that starts from then
+  // on is answered at its position or a later one.
+  void WatchPosition(std::weak_ptr<PositionWatch> watch) {
+    position_watches_.push_back(std::move(watch));
+  }
   void HandleFrame(NodeIndex node, const internal::ReplyFrame& frame, TimePoint now);
   void HandleDisconnect(NodeIndex node, TimePoint now);
   // Sends frames and finishes calls.
@@ -79,21 +89,13 @@ class Engine {
   void StartNextQuery(PinnedCall& pinned, TimePoint now);
   void HandleOutcome(const QueryOutcome& outcome, TimePoint now);
   // Finishes a call whose queries have all succeeded, or repeats those whose responses hold an item
-  // that has been blocked since their start.
+  // that has been blocked after their log position.
   void CompleteCall(PinnedCall& pinned, TimePoint now);
-  // Finishes a call whose responses have passed the blocklist check, or starts their encoding.
-  void ReleaseResponses(PinnedCall& pinned, TimePoint now);
-  void PollEncodings(TimePoint now);
   // Fails the call with the error of its first failed request, once the earlier ones have ended.
   void FailCallIfDecided(PinnedCall& pinned, TimePoint now);
-  // Sets PinnedCall::needs_new_reply if no frame has arrived for too long.
-  void DetectContactLoss(TimePoint now);
-  // While calls run, pings nodes often enough that only a fault is a loss of contact.
-  void KeepContact(TimePoint now);
-  TimePoint GetContactPingTime() const;
-  std::shared_ptr<const void> AcquireBlocklistGuard();
-  // Forgets the released guards, and polls those that delay the confirmation of a blocklist.
-  void CheckBlocklistGuards(TimePoint now);
+  void CheckPositionWatches(TimePoint now);
+  // Tells the nodes to keep the state at which long queries, and those of a lagging version, read.
+  void AnnounceOldestPin(TimePoint now);
   void UnpinCall(PinnedCall& pinned, TimePoint now);
   void FinishCall(PinnedCall& pinned, const absl::Status& status, TimePoint now);
   // Keeps the previous version from being retired if `call` asks for it: through the router's
@@ -117,6 +119,7 @@ class Engine {
   const EngineOptions options_;
   Statistics statistics_;
   NodeMonitor monitor_;
+  PositionTracker positions_;
   Outbox outbox_;
   QueryRunner runner_;
   TableTracker tracker_;
@@ -132,15 +135,9 @@ class Engine {
   TimePoint wait_end_ = TimePoint::max();
   // The number of running calls, by the number of their table.
   std::map<uint64_t, size_t> pinned_counts_;
-  // The last frame, the last loss of contact, or the start of the only running call.
-  TimePoint contact_time_;
-  TimePoint contact_ping_time_;
-  // See SearchCall::blocklist_guard. By the sequence number of the blocklist.
-  std::map<uint64_t, std::weak_ptr<const void>> blocklist_guards_;
-  TimePoint guard_check_time_ = TimePoint::max();
-  // The running calls whose responses another thread has.
-  std::vector<PinnedCall*> encoding_calls_;
-  TimePoint encoding_poll_time_ = TimePoint::max();
+  std::vector<std::weak_ptr<PositionWatch>> position_watches_;
+  TimePoint watch_check_time_ = TimePoint::max();
+  TimePoint pin_announcement_time_ = TimePoint::max();
   uint64_t status_revision_ = 0;
   // RecordPreviousVersionUse does nothing before this time.
   TimePoint next_use_record_time_;

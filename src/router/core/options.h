@@ -2,9 +2,10 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <functional>
+#include <memory>
 
 #include "common/time.h"
+#include "router/core/positions/shared_pins.h"
 
 namespace lockstep::router {
 
@@ -30,8 +31,8 @@ struct EngineOptions {
   Duration slow_query_threshold = Duration::max();
   // Seeds the choice among equally good replicas.
   uint64_t seed = 1;
-  // See Member::HasHeldLeaseSince.
-  std::function<bool(TimePoint)> has_held_lease_since = [](TimePoint) { return false; };
+  // Copies of the options share it, and so their engines do.
+  std::shared_ptr<SharedPins> shared_pins = std::make_shared<SharedPins>();
 };
 
 }  // namespace lockstep::router

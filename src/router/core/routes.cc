@@ -99,7 +99,6 @@ void DescribeVersion(const internal::VersionEntry& entry, v1::VersionInfo& info)
 RoutesPointer BuildRoutes(cluster::TablePointer table, const PreparedVersions& prepared_versions,
                           cluster::BlocklistPointer blocklist, const Routes* predecessor,
                           TimePoint now) {
-  if (blocklist != nullptr) table = cluster::WithNewerBlocklist(table, blocklist->GetRecord());
   auto routes = std::make_shared<Routes>();
   routes->nodes = BuildNodeRoutes(*table, predecessor, now);
   const auto build_version = [&](const internal::VersionEntry& entry) {
@@ -109,9 +108,6 @@ RoutesPointer BuildRoutes(cluster::TablePointer table, const PreparedVersions& p
   if (table->has_active()) routes->active = build_version(table->active());
   if (table->has_previous()) routes->previous = build_version(table->previous());
   if (table->has_next()) routes->next = build_version(table->next());
-  if (table->has_previous_upsert())
-    routes->previous_upsert = build_version(table->previous_upsert());
-  if (table->has_next_upsert()) routes->next_upsert = build_version(table->next_upsert());
   routes->table = std::move(table);
   routes->blocklist = std::move(blocklist);
   return routes;
@@ -130,10 +126,6 @@ v1::EpochInfo DescribeEpoch(const internal::RoutingTable& table) {
   if (table.has_active()) DescribeVersion(table.active(), *info.mutable_active());
   if (table.has_next()) DescribeVersion(table.next(), *info.mutable_next());
   if (table.has_previous()) DescribeVersion(table.previous(), *info.mutable_previous());
-  if (!table.has_next() && table.has_next_upsert())
-    DescribeVersion(table.next_upsert(), *info.mutable_next());
-  if (!table.has_previous() && table.has_previous_upsert())
-    DescribeVersion(table.previous_upsert(), *info.mutable_previous());
   return info;
 }
 

@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <memory>
@@ -15,10 +16,6 @@
 #include "common/time.h"
 #include "index/query_planner.h"
 #include "lockstep/v1/search.pb.h"
-
-namespace lockstep::index {
-class HitPredictor;
-}
 
 namespace lockstep::router {
 
@@ -35,8 +32,6 @@ struct PreparedVersion {
   std::vector<uint64_t> row_counts;
   // Null gives empty plans.
   std::shared_ptr<const index::QueryPlanner> planner;
-  // Null unless the shards hold neighbouring cells.
-  std::shared_ptr<const index::HitPredictor> hit_predictor;
 };
 
 // Keyed by manifest digest.
@@ -84,10 +79,12 @@ struct Routes {
   std::optional<VersionRoutes> active;
   std::optional<VersionRoutes> previous;
   std::optional<VersionRoutes> next;
-  std::optional<VersionRoutes> previous_upsert;
-  std::optional<VersionRoutes> next_upsert;
-  // Null until it is verified, and no version is prepared then.
+  // Null unless the router has caught up with the log, and no version is prepared then.
   cluster::BlocklistPointer blocklist;
+
+  std::array<const std::optional<VersionRoutes>*, 3> ListVersionSlots() const {
+    return {&active, &previous, &next};
+  }
 };
 
 using RoutesPointer = std::shared_ptr<const Routes>;

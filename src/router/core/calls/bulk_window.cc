@@ -62,7 +62,7 @@ std::vector<std::pair<PinnedCall*, absl::Status>> BulkWindow::ListAbandonedCalls
     const SearchCall& call = pinned->call;
     if (call.is_cancelled != nullptr && *call.is_cancelled) {
       abandoned_calls.emplace_back(pinned, absl::CancelledError("the client cancelled the call"));
-    } else if (pinned->started_count == pinned->finished_count && !pinned->encoding_time &&
+    } else if (pinned->started_count == pinned->finished_count &&
                now >= GetQueryDeadline(call, pinned->GetNextRequestIndex(), now)) {
       abandoned_calls.emplace_back(
           pinned,

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <list>
-#include <optional>
 #include <vector>
 
 #include "router/core/calls/request_checks.h"
@@ -19,19 +18,8 @@ struct PinnedCall {
   std::vector<VersionChoice> choices;
   // The error of that request. The call fails with it, unless an earlier request fails.
   absl::Status routing_error;
-  // The requests that run again after all others, because a takedown has hit their responses, and
-  // the routes with its blocklist. Null for those of `routes`.
+  // The requests that run again after all others, because a takedown has hit their responses.
   std::vector<int> repeated_indexes;
-  RoutesPointer blocklist_routes;
-  // The first `unchecked_count` requests started before the nodes applied the blocklist with this
-  // sequence number. They run again unless the router has loaded that list when the call ends.
-  uint64_t node_blocklist_sequence = 0;
-  int unchecked_count = 0;
-  // The router has lost contact with the nodes since the call began, so the frames that it has read
-  // may precede a takedown.
-  bool needs_new_reply = false;
-  // The start of the encoding of the responses as they are now. See SearchCall::start_encoding.
-  std::optional<TimePoint> encoding_time;
   // Of queries: the requests, and then those of `repeated_indexes`.
   int started_count = 0;
   int finished_count = 0;

@@ -146,8 +146,7 @@ absl::StatusOr<VersionChoice> MakeChoice(const VersionRoutes& version,
 absl::StatusOr<VersionChoice> ChooseNamedVersion(const Routes& routes,
                                                  const v1::SearchRequest& request) {
   std::vector<std::string_view> names;
-  for (const auto* version : {&routes.active, &routes.previous, &routes.previous_upsert,
-                              &routes.next_upsert, &routes.next}) {
+  for (const auto* version : routes.ListVersionSlots()) {
     if (!*version) continue;
     const internal::VersionEntry& entry = *(*version)->entry;
     names.emplace_back(entry.name());

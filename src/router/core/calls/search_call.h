@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <functional>
 #include <memory>
@@ -31,14 +32,6 @@ struct SearchCall {
   std::shared_ptr<const std::atomic<bool>> is_cancelled;
   // If set, receives `batch` before on_finish, so that another thread can free a large one.
   v1::BatchSearchRequest* finished_batch = nullptr;
-  // If set, receives a reference before on_finish, for a response that is not sent at once. The
-  // router confirms no later blocklist until any thread has released it.
-  std::shared_ptr<const void>* blocklist_guard = nullptr;
-  // If set, called when the responses have passed the blocklist check. It returns true if it has
-  // taken them for another thread to encode. The call then runs on, and `poll_encoding` is called
-  // until it has put them back and returned true. A later takedown may repeat these steps.
-  std::function<bool(v1::BatchSearchResponse&)> start_encoding;
-  std::function<bool(v1::BatchSearchResponse&)> poll_encoding;
   // If set, called with the encoded size of a batch's responses as string ids or attributes add to
   // it. An error fails the call.
   std::function<absl::Status(size_t)> reserve_response_bytes;
@@ -70,6 +63,12 @@ TimePoint GetDeadline(const SearchCall& call, int request_index, TimePoint start
 
 // The deadline of a request that starts at `now`.
 TimePoint GetQueryDeadline(const SearchCall& call, int request_index, TimePoint now);
+
+// How long a call waits for a table or a log position that the client or a node may have seen. The
+// rest of `remaining_time` lets the client try another router.
+inline Duration GetMaxCatchUpDuration(Duration remaining_time) {
+  return std::min<Duration>(std::chrono::seconds(1), remaining_time / 4);
+}
 
 // How long a call may wait for admission: half its timeout.
 Duration GetMaxDeferral(const SearchCall& call);

@@ -48,18 +48,6 @@ bool TableTracker::RecordFrame(NodeIndex node, TimePoint now) {
   return std::exchange(awaits_confirmation_, false) || survey_time_.has_value();
 }
 
-bool TableTracker::RecordNodeBlocklist(NodeIndex node, uint64_t loaded_sequence, TimePoint now) {
-  const uint64_t sequence = monitor_.GetState(node).blocklist_sequence;
-  min_blocklist_sequence_ = std::min(min_blocklist_sequence_, sequence);
-  if (sequence <= loaded_sequence) return false;
-  const uint64_t min_sequence = monitor_.PingNodesWithOlderBlocklist(sequence, now);
-  const bool has_advanced = min_sequence > std::max(min_blocklist_sequence_, loaded_sequence) ||
-                            sequence > max_blocklist_sequence_;
-  min_blocklist_sequence_ = min_sequence;
-  max_blocklist_sequence_ = std::max(max_blocklist_sequence_, sequence);
-  return has_advanced;
-}
-
 uint64_t TableTracker::GetNewestNumber() const {
   const std::optional<NodeIndex> node = monitor_.FindNewestNode();
   return std::max(table_->number(), node ? monitor_.GetState(*node).table_number : 0);

@@ -16,9 +16,6 @@ class TableTracker {
   void SetTable(cluster::TablePointer table, TimePoint now);
   // Returns whether this frame may change the result of ConfirmTable or MayBeStale.
   bool RecordFrame(NodeIndex node, TimePoint now);
-  // Returns whether `node`, whose frame has just arrived, is the first or the last reachable node
-  // to announce a blocklist after `loaded_sequence`. Pings those that have not announced it.
-  bool RecordNodeBlocklist(NodeIndex node, uint64_t loaded_sequence, TimePoint now);
 
   // The highest table number that the router or a node is known to have.
   uint64_t GetNewestNumber() const;
@@ -42,9 +39,6 @@ class TableTracker {
   NodeTransport& transport_;
   Statistics& statistics_;
   cluster::TablePointer table_;
-  // Of the blocklists that the nodes have announced.
-  uint64_t min_blocklist_sequence_ = 0;
-  uint64_t max_blocklist_sequence_ = 0;
   bool awaits_confirmation_ = false;
   TimePoint last_frame_time_;
   // The last frame of a peer, or the last survey.

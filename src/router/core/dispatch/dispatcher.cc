@@ -99,9 +99,8 @@ Duration Dispatcher::GetMinHedgeAge(NodeIndex late_node, const ReplicaChoice& ch
 }
 
 bool Dispatcher::ScheduleEarlyHedges(Query& query, AttemptIndex answered, TimePoint now) {
-  // Shards of cells differ in their work for a query.
-  if (options_.hedging != HedgingMode::kAdaptive || !query.hit_shares.empty() ||
-      query.task.is_bulk || query.attempts[answered].parent != query.first_attempt) {
+  if (options_.hedging != HedgingMode::kAdaptive || query.task.is_bulk ||
+      query.attempts[answered].parent != query.first_attempt) {
     return false;
   }
   const Attempt& parent = query.attempts[query.first_attempt];
@@ -143,7 +142,8 @@ const ReplicaChoice& Dispatcher::ChooseReplicas(const Query& query, AttemptIndex
                                          .tried_nodes = pending_nodes_,
                                          .silence_threshold = GetHedgeDelay(),
                                          .allow_silent = pending_nodes_.empty(),
-                                         .abandoned_nodes = abandoned_nodes_};
+                                         .abandoned_nodes = abandoned_nodes_,
+                                         .log_position = query.log_position};
   const auto choose_anew = [&]() -> const ReplicaChoice& {
     return chooser_.ChooseReplicas(*query.task.version, query.attempts.GetShards(leaf), constraints,
                                    now);
@@ -153,10 +153,12 @@ const ReplicaChoice& Dispatcher::ChooseReplicas(const Query& query, AttemptIndex
     EndSharedChoice();
     return choose_anew();
   }
-  if (shared_version_ != query.task.version || shared_use_count_ == kMaxSharedChoiceCount) {
+  if (shared_version_ != query.task.version || shared_log_position_ != query.log_position ||
+      shared_use_count_ == kMaxSharedChoiceCount) {
     EndSharedChoice();
     shared_choice_.groups.clear();
     shared_version_ = query.task.version;
+    shared_log_position_ = query.log_position;
     shared_use_count_ = 0;
   }
   ++shared_use_count_;
@@ -200,10 +202,6 @@ void Dispatcher::SendAttempt(Query& query, AttemptIndex index, TimePoint now) {
 
   ++statistics_.sub_query_count;
   statistics_.shard_count += attempt.shards.count;
-  if (!attempt.is_hedge && !query.hit_shares.empty()) {
-    statistics_.shard_searches.AddSearches(*query.task.version->entry,
-                                           query.attempts.GetShards(index));
-  }
   if (attempt.is_hedge) {
     ++statistics_.hedge_count;
     statistics_.hedged_shard_count += attempt.shards.count;

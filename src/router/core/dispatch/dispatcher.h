@@ -85,6 +85,7 @@ class Dispatcher {
   HedgeDelay remote_delay_;
   HedgeBudget hedge_budget_;
   const VersionRoutes* shared_version_ = nullptr;
+  uint64_t shared_log_position_ = 0;
   ReplicaChoice shared_choice_;
   uint32_t shared_use_count_ = 0;
   uint64_t last_request_id_ = 0;

@@ -56,21 +56,11 @@ void NodeMonitor::RecordFrame(NodeIndex node, const internal::ReplyFrame& frame,
   state.last_frame_time = now;
   state.ping_time = TimePoint::max();
   state.missed_check_count = 0;
-  state.blocklist_sequence = frame.blocklist_sequence();
-  // A process that names no cluster may have taken the address of a missing node. The router could
-  // never adopt the table of another cluster.
-  const bool may_be_foreign =
-      frame.cluster_hash() == 0 && routes_->nodes[node].suspect && MayReachLiveNode();
-  state.table_number = may_be_foreign ? 0 : frame.table_number();
+  const NodeLogState log = {frame.has_log_end(), frame.log_end().position(), frame.log_end().term(),
+                            frame.oldest_log_position()};
+  if (std::exchange(state.log, log) != log) ++log_revision_;
+  state.table_number = frame.table_number();
   if (state.table_number >= nodes_[newest_node_].table_number) newest_node_ = node;
-}
-
-bool NodeMonitor::MayReachLiveNode() const {
-  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
-    if (!routes_->nodes[node].suspect && nodes_[node].reachability != Reachability::kDown)
-      return true;
-  }
-  return false;
 }
 
 void NodeMonitor::RecordDisconnect(NodeIndex node, TimePoint now) {
@@ -148,17 +138,6 @@ void NodeMonitor::PingSomeNodes(TimePoint now) {
 
 void NodeMonitor::PingAllNodes(TimePoint now) {
   for (NodeIndex node = 0; node < nodes_.size(); ++node) PingNode(node, now);
-}
-
-uint64_t NodeMonitor::PingNodesWithOlderBlocklist(uint64_t sequence, TimePoint now) {
-  uint64_t min_sequence = sequence;
-  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
-    const NodeState& state = nodes_[node];
-    if (state.reachability != Reachability::kUp || state.blocklist_sequence >= sequence) continue;
-    min_sequence = std::min(min_sequence, state.blocklist_sequence);
-    PingNode(node, now);
-  }
-  return min_sequence;
 }
 
 bool NodeMonitor::AwaitsPeerSince(TimePoint time) const {

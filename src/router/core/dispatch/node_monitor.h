@@ -21,6 +21,16 @@ enum class Reachability : uint8_t {
   kDown,
 };
 
+// From a node's last frame. See ReplyFrame.log_end.
+struct NodeLogState {
+  bool can_answer = false;
+  uint64_t position = 0;
+  uint64_t term = 0;
+  uint64_t oldest_position = 0;
+
+  bool operator==(const NodeLogState&) const = default;
+};
+
 struct NodeState {
   Reachability reachability = Reachability::kUnknown;
   bool stopping = false;
@@ -39,7 +49,7 @@ struct NodeState {
   TimePoint ping_time = TimePoint::max();
   uint32_t missed_check_count = 0;
   uint64_t table_number = 0;
-  uint64_t blocklist_sequence = 0;
+  NodeLogState log;
 };
 
 // One thread's knowledge of the nodes' health and load. Not thread-safe.
@@ -77,9 +87,6 @@ class NodeMonitor {
   // has no peer.
   void PingSomeNodes(TimePoint now);
   void PingAllNodes(TimePoint now);
-  // Pings the nodes that are up and have announced a blocklist before `sequence`. Returns the
-  // lowest of their sequence numbers, or `sequence`.
-  uint64_t PingNodesWithOlderBlocklist(uint64_t sequence, TimePoint now);
   // Returns whether a remote node that is not down has sent no frame since `time`.
   bool AwaitsPeerSince(TimePoint time) const;
   // Returns whether a ping has had no answer for `threshold`. One late reply does not make a node
@@ -99,11 +106,11 @@ class NodeMonitor {
   bool IsReachable(const VersionRoutes& version) const;
   // Changes with the reachability of any node.
   uint64_t GetRevision() const { return revision_; }
+  // Changes with the NodeLogState of any node.
+  uint64_t GetLogRevision() const { return log_revision_; }
 
  private:
   bool IsListed(NodeIndex node) const { return !routes_->nodes[node].query_address.empty(); }
-  // Returns whether a node that the table lists as live is not known to be down.
-  bool MayReachLiveNode() const;
   void SetReachability(NodeIndex node, Reachability reachability, TimePoint now);
   void ScheduleCheck(TimePoint now);
 
@@ -119,6 +126,7 @@ class NodeMonitor {
   NodeIndex last_pinged_node_ = 0;
   TimePoint check_time_ = TimePoint::max();
   uint64_t revision_ = 0;
+  uint64_t log_revision_ = 0;
 };
 
 }  // namespace lockstep::router

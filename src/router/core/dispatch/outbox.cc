@@ -43,18 +43,22 @@ void Outbox::DiscardFrame(NodeIndex node) {
   frames_[node].size_bytes = 0;
 }
 
+void Outbox::WriteHeader(internal::RequestFrame& frame) const {
+  frame.set_table_number(table_number_);
+  frame.set_cluster_hash(cluster_hash_);
+  if (oldest_pin_) frame.set_oldest_pinned_log_position(*oldest_pin_);
+}
+
 void Outbox::SendPing(NodeIndex node, const std::string& requested_manifest_digest) {
   internal::RequestFrame ping;
-  ping.set_table_number(table_number_);
-  ping.set_cluster_hash(cluster_hash_);
+  WriteHeader(ping);
   ping.set_requested_manifest_digest(requested_manifest_digest);
   transport_.SendFrame(node, ping);
 }
 
 void Outbox::SendFrame(NodeIndex node) {
   if (frames_[node].size_bytes == 0) return;
-  frames_[node].message.set_table_number(table_number_);
-  frames_[node].message.set_cluster_hash(cluster_hash_);
+  WriteHeader(frames_[node].message);
   transport_.SendFrame(node, frames_[node].message);
   ++statistics_.frame_count;
   DiscardFrame(node);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,9 @@ class Outbox {
 
   void SetRoutes(const Routes& routes);
   uint64_t GetClusterHash() const { return cluster_hash_; }
+  // For RequestFrame.oldest_pinned_log_position.
+  void SetOldestPin(std::optional<uint64_t> position) { oldest_pin_ = position; }
+  std::optional<uint64_t> GetOldestPin() const { return oldest_pin_; }
 
   // Returns an empty message to fill, which will have about `size_bytes`.
   internal::SubQuery& AddSubQuery(NodeIndex node, size_t size_bytes);
@@ -48,12 +52,14 @@ class Outbox {
   };
 
   PendingFrame& OpenFrame(NodeIndex node);
+  void WriteHeader(internal::RequestFrame& frame) const;
   void SendFrame(NodeIndex node);
 
   NodeTransport& transport_;
   Statistics& statistics_;
   uint64_t table_number_ = 0;
   uint64_t cluster_hash_ = 0;
+  std::optional<uint64_t> oldest_pin_;
   // Indexed by NodeIndex. A cleared message keeps its memory.
   std::vector<PendingFrame> frames_;
   std::vector<NodeIndex> pending_nodes_;

@@ -29,11 +29,16 @@ float GetHealthFactor(const NodeMonitor& monitor, NodeIndex node,
                       const ChoiceConstraints& constraints, TimePoint now) {
   const NodeState& state = monitor.GetState(node);
   if (state.reachability == Reachability::kDown) return kInfinity;
+  if (state.reachability == Reachability::kUp && !state.log.can_answer) return kInfinity;
   if (monitor.IsSilent(node, constraints.silence_threshold, now)) {
     const bool is_abandoned = std::ranges::count(constraints.abandoned_nodes, node) > 0;
     return constraints.allow_silent && !is_abandoned ? 1e24F : kInfinity;
   }
   if (state.reachability == Reachability::kUnknown) return 1e18F;
+  if (state.log.position < constraints.log_position ||
+      state.log.oldest_position > constraints.log_position) {
+    return 1e15F;
+  }
   if (std::ranges::count(constraints.tried_nodes, node) > 0) return 1e12F;
   return state.stopping ? 1e6F : 1;
 }

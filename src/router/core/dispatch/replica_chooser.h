@@ -31,6 +31,8 @@ struct ChoiceConstraints {
   bool allow_silent = true;
   // Silent nodes that are not used even with `allow_silent`.
   std::span<const NodeIndex> abandoned_nodes;
+  // The query's pin. Nodes that have not reported it are used if no other replica is left.
+  uint64_t log_position = 0;
 };
 
 // A partition of the requested shards. The shards without a usable replica come last, in one group

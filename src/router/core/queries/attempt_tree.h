@@ -29,7 +29,7 @@ struct Attempt {
     kAnswered,
     // Left out of a partial answer.
     kMissing,
-    // Expected to have a negligible share of the hits. See ShardSkipper.
+    // Not needed by a fetch.
     kSkipped,
   };
 

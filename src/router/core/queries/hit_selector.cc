@@ -38,7 +38,7 @@ uint32_t ChooseFirstPassK(const HitSelector::Options& options) {
   if (options.request.has_group_limit()) spare_count += k / 2 + kMinSpareHitCount;
   if (HasBlockedStringIds(options)) {
     const uint64_t expected_count =
-        k * options.blocklist->GetStringIds().size() / std::max<uint64_t>(1, options.row_count);
+        k * options.blocklist->CountStringIds() / std::max<uint64_t>(1, options.row_count);
     spare_count += 2 * expected_count + kMinSpareHitCount;
   }
   return std::min<uint64_t>(index::kMaxK, k + spare_count);

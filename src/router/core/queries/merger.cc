@@ -123,6 +123,8 @@ void Merger::WriteResponse(const Query& query) const {
   response.set_version(version.name());
   response.set_version_epoch(version.activation_epoch());
   response.set_space(version.space());
+  response.set_log_position(query.log_position);
+  response.set_staleness_ms(query.staleness_ms);
   response.mutable_missing_shards()->Add(missing_shards.begin(), missing_shards.end());
   response.set_id_type(version.columns().id_type());
   if (selector == nullptr) return;

@@ -3,13 +3,11 @@
 #include <algorithm>
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
 
 #include "cluster/query_filter.h"
-#include "index/ivf/sharding/hit_predictor.h"
 #include "index/query_planner.h"
 #include "index/types.h"
 #include "lockstep/v1/search.pb.h"
@@ -43,14 +41,8 @@ struct QueryTask {
   // Nodes search it at a lower priority, so its latency says nothing about them. Set for a bulk
   // call, and for a query that has proved costly.
   bool is_bulk = false;
-  // If not null, newer routes whose blocklist replaces that of `routes`.
-  const Routes* blocklist_routes = nullptr;
   // See SearchCall::tag_replacements.
   const cluster::TagReplacements* tag_replacements = nullptr;
-
-  const Routes& GetBlocklistRoutes() const {
-    return blocklist_routes ? *blocklist_routes : *routes;
-  }
 };
 
 // The state of a running query. QueryRunner reuses these objects and their memory.
@@ -73,24 +65,28 @@ struct Query {
   std::unique_ptr<HitSelector> selector;
   // How often the query was planned again.
   int replan_count = 0;
-  float search_depth_factor = 1;
   index::QueryPlan plan;
 
-  // These two are set for a version with a HitPredictor. By shard: an upper estimate of its share
-  // of the hits.
-  std::vector<float> hit_shares;
-  index::QueryScores cell_scores;
+  // Every sub-query reads the log up to this entry.
+  uint64_t log_position = 0;
+  uint64_t log_term = 0;
+  uint32_t staleness_ms = 0;
+  // PositionTracker::GetReportRevision when the query was pinned.
+  uint64_t report_revision = 0;
+  // A node has refused the position, so a shard without a further replica restarts the query.
+  bool was_position_refused = false;
+  // The end of all waits and restarts for a position. TimePoint::max() before the first.
+  TimePoint pin_deadline;
+  // Null unless the router's list has a takedown after `log_position`, which a node may lack.
+  cluster::BlocklistPointer blocklist;
 
   AttemptTree attempts;
-  // The shards of the first round, and those that are left out.
+  // The shards of the first round: all, unless the query fetches values.
   AttemptIndex first_attempt = AttemptTree::kRoot;
-  std::optional<AttemptIndex> skipped_attempt;
   // The hits of all replies.
   std::vector<index::Hit> hits;
   std::vector<ExcludedReplica> excluded_replicas;
   bool was_shed_by_node = false;
-  // False once a node has refused a fetch. The replies to searches then carry all values.
-  bool may_fetch = true;
   // With allow_partial: the earliest result of Dispatcher::GetAbandonTime.
   TimePoint partial_time = TimePoint::max();
   Duration queue_delay{};

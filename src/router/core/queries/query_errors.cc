@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/text.h"
 #include "common/units.h"
 
 namespace lockstep::router {
@@ -22,10 +23,23 @@ std::string DescribeShards(const Query& query, std::vector<uint32_t> shards) {
 
 absl::Status MakeUnreachableError(const Query& query, std::span<const uint32_t> shards) {
   const std::string description = DescribeShards(query, {shards.begin(), shards.end()});
+  if (query.was_position_refused) {
+    return absl::UnavailableError(fmt::format("no reachable replica of {} has log position {}",
+                                              description, query.log_position));
+  }
   return query.was_shed_by_node
              ? absl::ResourceExhaustedError(
                    fmt::format("the reachable replicas of {} are overloaded", description))
              : absl::UnavailableError(fmt::format("no reachable replica of {}", description));
+}
+
+absl::Status MakeNotFoundError(const Query& query) {
+  const v1::SearchRequest& request = *query.task.request;
+  return absl::NotFoundError(fmt::format(R"(item_id {} is not in version "{}")",
+                                         request.has_string_item_id()
+                                             ? QuoteText(request.string_item_id())
+                                             : fmt::to_string(request.item_id()),
+                                         query.task.version->entry->name()));
 }
 
 absl::Status MakeDeadlineError(const Query& query) {

@@ -15,4 +15,7 @@ absl::Status MakeUnreachableError(const Query& query, std::span<const uint32_t> 
 // DEADLINE_EXCEEDED, with the shards that have not answered.
 absl::Status MakeDeadlineError(const Query& query);
 
+// For a lookup whose item is absent or blocked.
+absl::Status MakeNotFoundError(const Query& query);
+
 }  // namespace lockstep::router

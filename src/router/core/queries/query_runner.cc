@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
-#include "common/text.h"
 #include "router/core/calls/request_checks.h"
+#include "router/core/calls/search_call.h"
 #include "router/core/queries/query_errors.h"
 #include "router/core/queries/query_setup.h"
 
@@ -18,17 +18,13 @@ constexpr size_t kMaxRetainedHitCount = 2048;
 // Of the catalog's rows, and of k. More omitted ids lower the k-th score below the planner's.
 constexpr double kMaxOmittedFraction = 0.01;
 
-std::string FormatItemId(const v1::SearchRequest& request) {
-  return request.has_string_item_id() ? QuoteText(request.string_item_id())
-                                      : fmt::to_string(request.item_id());
-}
-
 // See PlanRequest::node_count.
 float GetPlannedNodeCount(const Query& query) {
   const VersionRoutes& version = *query.task.version;
-  if (version.prepared->hit_predictor != nullptr || query.task.request->has_group_limit() ||
+  const index::IdSet* blocked_ids = query.task.routes->blocklist->GetIdSet();
+  if (query.task.request->has_group_limit() ||
       static_cast<double>(query.exclude_ids.size()) > kMaxOmittedFraction * query.GetK() ||
-      static_cast<double>(query.task.routes->blocklist->GetIds().size()) >
+      static_cast<double>(blocked_ids != nullptr ? blocked_ids->GetSize() : 0) >
           kMaxOmittedFraction * static_cast<double>(version.row_count)) {
     return 1;
   }
@@ -46,13 +42,13 @@ bool WasForwarded(const Query& query, const NodeMonitor& monitor) {
 
 }  // namespace
 
-QueryRunner::QueryRunner(const EngineOptions& options, NodeMonitor& monitor, Outbox& outbox,
-                         Statistics& statistics)
+QueryRunner::QueryRunner(const EngineOptions& options, NodeMonitor& monitor,
+                         PositionTracker& positions, Outbox& outbox, Statistics& statistics)
     : monitor_(monitor),
       statistics_(statistics),
       dispatcher_(options, monitor, outbox, statistics),
-      rounds_(dispatcher_, monitor, statistics,
-              std::bind_front(&QueryRunner::ConcludeRound, this)) {}
+      rounds_(dispatcher_, monitor, statistics, std::bind_front(&QueryRunner::ConcludeRound, this)),
+      pinner_(positions, monitor, std::bind_front(&QueryRunner::StartPinnedQuery, this)) {}
 
 void QueryRunner::StartQuery(const QueryTask& task) {
   if (free_queries_.empty()) free_queries_.push_back(&queries_.emplace_back());
@@ -63,14 +59,9 @@ void QueryRunner::StartQuery(const QueryTask& task) {
   query.is_running = true;
   if (!task.is_bulk) ++ordinary_count_;
   query.replan_count = 0;
-  query.search_depth_factor =
-      task.version->prepared->hit_predictor != nullptr ? 1 / (1 - kSkippedMissShare) : 1;
-  query.plan = {};
-  query.item_vector.clear();
-  query.lookup_error = absl::OkStatus();
-  query.excluded_replicas.clear();
   query.was_shed_by_node = false;
-  query.may_fetch = true;
+  query.was_position_refused = false;
+  query.pin_deadline = TimePoint::max();
   query.partial_time = task.request->allow_partial()
                            ? task.dispatch_time + (task.deadline - task.dispatch_time) / 2
                            : TimePoint::max();
@@ -78,9 +69,22 @@ void QueryRunner::StartQuery(const QueryTask& task) {
   query.plan_time = TimePoint::max();
   query.stages = {};
   query.last_node = kNoNode;
-  if (absl::Status status = ApplyRequest(query); !status.ok()) {
-    query.attempts.ResetTree(task.version->replicas.size());
-    return FinishQuery(query, std::move(status), task.start_time);
+  query.attempts.ResetTree(0);
+  pinner_.PinQuery(query, task.dispatch_time);
+}
+
+void QueryRunner::StartPinnedQuery(Query& query, absl::Status status, TimePoint now) {
+  if (status.ok()) {
+    const bool is_list_newer =
+        blocklist_ != nullptr && blocklist_->GetPosition() > query.log_position;
+    query.blocklist = is_list_newer ? blocklist_ : nullptr;
+    query.plan = {};
+    query.excluded_replicas.clear();
+    status = ApplyRequest(query);
+  }
+  if (!status.ok()) {
+    if (query.plan_time == TimePoint::max()) query.stages.wait = now - query.task.start_time;
+    return FinishQuery(query, std::move(status), now);
   }
   unsent_queries_.push_back(&query);
 }
@@ -89,6 +93,7 @@ void QueryRunner::RunDueWork(TimePoint now) {
   // An owner without a clock never calls RecordPlanDuration.
   if (!planned_queries_.empty() && planned_queries_.front()->plan_time != now)
     planned_queries_.clear();
+  pinner_.RetryWaitingQueries(now);
   PlanQueries(now);
   rounds_.HandleTimers(now);
 }
@@ -103,10 +108,10 @@ void QueryRunner::PlanQueries(TimePoint now) {
     plan_requests_.clear();
     for (const Query* query : std::span(unsent_queries_).subspan(first)) {
       if (get_planner(query) != planner) break;
-      plan_requests_.push_back({query->task.vector, query->GetK(),
-                                query->has_filter ? &query->filter : nullptr,
-                                query->search_depth_factor, IsItemSearch(*query->task.request),
-                                GetPlannedNodeCount(*query)});
+      plan_requests_.push_back(
+          {query->task.vector, query->GetK(), query->has_filter ? &query->filter : nullptr});
+      plan_requests_.back().is_item_vector = IsItemSearch(*query->task.request);
+      plan_requests_.back().node_count = GetPlannedNodeCount(*query);
     }
     if (planner == nullptr) continue;
     std::vector<index::QueryPlan> plans = planner->PlanQueries(plan_requests_);
@@ -134,7 +139,8 @@ void QueryRunner::ScatterQuery(Query& query, TimePoint now) {
   }
   query.hits.clear();
   query.attempts.ResetTree(query.task.version->replicas.size());
-  skipper_.SkipShards(query);
+  query.first_attempt = AttemptTree::kRoot;
+  query.attempts[AttemptTree::kRoot].minimum_score = query.plan.minimum_score;
   rounds_.DispatchLeaves(query, now);
 }
 
@@ -161,6 +167,12 @@ void QueryRunner::ReplanQuery(Query& query, TimePoint now) {
 }
 
 void QueryRunner::ConcludeRound(Query& query, absl::Status status, TimePoint now) {
+  if (absl::IsAborted(status)) {
+    rounds_.CancelAttempts(query, now);
+    query.pin_deadline =
+        std::min(query.pin_deadline, now + GetMaxCatchUpDuration(query.task.deadline - now));
+    return pinner_.PinQuery(query, now);
+  }
   if (!status.ok()) return FinishQuery(query, std::move(status), now);
   if (query.is_lookup) return ConcludeLookup(query, now);
   if (query.IsFetch()) return ConcludeFetch(query, now);
@@ -180,9 +192,6 @@ void QueryRunner::ConcludeRound(Query& query, absl::Status status, TimePoint now
           index, query.attempts[index].round == 0 ? minimum_score : kNoMinimumScore);
     }
     ++statistics_.second_round_count;
-    rounds_.DispatchLeaves(query, now);
-  } else if (skipper_.ReopenShards(query, merger_.GetHits(), !missing_shards.empty())) {
-    ++statistics_.reopened_round_count;
     rounds_.DispatchLeaves(query, now);
   } else if (query.selector != nullptr &&
              PrepareNextPass(query, merger_.GetHits(), missing_shards)) {
@@ -206,8 +215,6 @@ void QueryRunner::FetchNextPart(Query& query, TimePoint now) {
   for (const auto& [hit, shard] : query.selector->GetNextPart()) is_needed[shard] = true;
   query.attempts.ResetTree(shard_count);
   query.first_attempt = AttemptTree::kRoot;
-  query.skipped_attempt.reset();
-  query.hit_shares.clear();
   ReplicaChoice partition;
   partition.shards.resize(shard_count);
   std::iota(partition.shards.begin(), partition.shards.end(), 0);
@@ -227,10 +234,7 @@ void QueryRunner::FetchNextPart(Query& query, TimePoint now) {
 
 void QueryRunner::ConcludeFetch(Query& query, TimePoint now) {
   if (query.selector->AppendValues(*query.task.response)) return FetchNextPart(query, now);
-  // A node has refused the fetch, or a partial answer has lost the shard of a selected hit, so the
-  // hits are selected again.
-  query.item_vector.clear();
-  query.lookup_error = absl::OkStatus();
+  // A partial answer has lost the shard of a selected hit, so the hits are selected again.
   if (absl::Status status = ApplyRequest(query); !status.ok()) {
     return FinishQuery(query, std::move(status), now);
   }
@@ -239,6 +243,10 @@ void QueryRunner::ConcludeFetch(Query& query, TimePoint now) {
 
 void QueryRunner::ConcludeLookup(Query& query, TimePoint now) {
   if (!query.item_vector.empty()) {
+    if (blocklist_ != nullptr && blocklist_->GetPosition() > query.log_position &&
+        (blocklist_->BlocksId(query.item_id) || blocklist_->BlocksStringId(query.item_string_id))) {
+      return FinishQuery(query, MakeNotFoundError(query), now);
+    }
     query.task.vector = query.item_vector;
     query.is_lookup = false;
     query.exclude_ids.push_back(query.item_id);
@@ -251,11 +259,7 @@ void QueryRunner::ConcludeLookup(Query& query, TimePoint now) {
   }
   if (PrepareStringLookup(query)) return ReplanQuery(query, now);
   if (!query.lookup_error.ok()) return FinishQuery(query, query.lookup_error, now);
-  FinishQuery(query,
-              absl::NotFoundError(fmt::format(R"(item_id {} is not in version "{}")",
-                                              FormatItemId(*query.task.request),
-                                              query.task.version->entry->name())),
-              now);
+  FinishQuery(query, MakeNotFoundError(query), now);
 }
 
 void QueryRunner::FinishQuery(Query& query, absl::Status status, TimePoint now) {
@@ -275,6 +279,7 @@ void QueryRunner::ReleaseQuery(Query& query, TimePoint now) {
   query.is_running = false;
   if (!query.task.is_bulk) --ordinary_count_;
   query.selector.reset();
+  query.blocklist.reset();
   if (query.hits.capacity() + query.exclude_ids.capacity() > kMaxRetainedHitCount ||
       query.has_filter) {
     query = Query();
@@ -283,6 +288,7 @@ void QueryRunner::ReleaseQuery(Query& query, TimePoint now) {
 }
 
 void QueryRunner::AbortQueries(const PinnedCall* call, TimePoint now) {
+  pinner_.RemoveQueries(call);
   std::erase_if(unsent_queries_, [&](const Query* query) { return query->task.call == call; });
   std::erase_if(outcomes_, [&](const QueryOutcome& outcome) { return outcome.call == call; });
   for (Query& query : queries_) {
@@ -298,6 +304,16 @@ bool QueryRunner::HasQueryBefore(const PinnedCall* call, int request_index) cons
                                std::ranges::any_of(queries_, [&](const Query& query) {
                                  return query.is_running && is_before(query.task);
                                }));
+}
+
+std::optional<uint64_t> QueryRunner::FindOldestPin(TimePoint time) const {
+  std::optional<uint64_t> position;
+  for (const Query& query : queries_) {
+    if (query.is_running && query.plan_time < time) {
+      position = std::min(position.value_or(query.log_position), query.log_position);
+    }
+  }
+  return position;
 }
 
 std::optional<QueryOutcome> QueryRunner::TakeOutcome() {

@@ -4,10 +4,10 @@
 #include <vector>
 
 #include "router/core/dispatch/dispatcher.h"
+#include "router/core/positions/query_pinner.h"
 #include "router/core/queries/merger.h"
 #include "router/core/queries/query.h"
 #include "router/core/queries/round_runner.h"
-#include "router/core/queries/shard_skipper.h"
 
 namespace lockstep::router {
 
@@ -30,10 +30,11 @@ struct QueryOutcome {
 class QueryRunner {
  public:
   // The references must outlive the runner.
-  QueryRunner(const EngineOptions& options, NodeMonitor& monitor, Outbox& outbox,
-              Statistics& statistics);
+  QueryRunner(const EngineOptions& options, NodeMonitor& monitor, PositionTracker& positions,
+              Outbox& outbox, Statistics& statistics);
 
-  // The query is sent by the next RunDueWork.
+  void SetBlocklist(cluster::BlocklistPointer blocklist) { blocklist_ = std::move(blocklist); }
+  // The query is sent by the next RunDueWork, unless it waits for a log position.
   void StartQuery(const QueryTask& task);
   // Ends the call's queries without outcomes, and discards its outcomes that were not yet taken.
   void AbortQueries(const PinnedCall* call, TimePoint now);
@@ -50,13 +51,18 @@ class QueryRunner {
   void RecordPlanDuration(Duration duration);
   std::optional<QueryOutcome> TakeOutcome();
 
-  // The running queries that are not bulk work.
-  size_t GetOrdinaryCount() const { return ordinary_count_; }
+  // The running queries that are not bulk work, and do not wait for a log position.
+  size_t GetOrdinaryCount() const { return ordinary_count_ - pinner_.GetOrdinaryCount(); }
+  // Returns the lowest log position of the queries that started before `time`.
+  std::optional<uint64_t> FindOldestPin(TimePoint time) const;
+  TimePoint GetWakeTime() { return std::min(rounds_.GetWakeTime(), pinner_.GetWakeTime()); }
   // The queries that the next RunDueWork plans and sends.
   size_t GetUnsentCount() const { return unsent_queries_.size(); }
   Duration GetHedgeDelay() const { return dispatcher_.GetHedgeDelay(); }
 
  private:
+  // Starts the query from its request, at the position that it has just been given.
+  void StartPinnedQuery(Query& query, absl::Status status, TimePoint now);
   void PlanQueries(TimePoint now);
   void ScatterQuery(Query& query, TimePoint now);
   // Continues the query as bulk work.
@@ -74,8 +80,9 @@ class QueryRunner {
   Statistics& statistics_;
   Dispatcher dispatcher_;
   RoundRunner rounds_;
+  QueryPinner pinner_;
   Merger merger_;
-  ShardSkipper skipper_;
+  cluster::BlocklistPointer blocklist_;
   // A deque, because timers and attempts point to its elements.
   std::deque<Query> queries_;
   size_t ordinary_count_ = 0;

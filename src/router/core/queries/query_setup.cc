@@ -51,7 +51,7 @@ absl::Status CreateSelector(Query& query, const internal::ColumnSchema& schema) 
   }
   LOCKSTEP_RETURN_IF_ERROR(AddContext(ResolveExclusions(query, schema.id_type()), "excluded ids"));
   if (schema.id_type() == v1::ID_TYPE_STRING) {
-    options.blocklist = task.GetBlocklistRoutes().blocklist.get();
+    options.blocklist = query.blocklist.get();
   }
   options.row_count = task.version->row_count;
   query.selector = std::make_unique<HitSelector>(std::move(options));
@@ -76,6 +76,8 @@ absl::Status ApplyRequest(Query& query) {
   const internal::VersionEntry& version = *query.task.version->entry;
   query.is_lookup = IsItemSearch(request);
   query.item_id = request.item_id();
+  query.item_vector.clear();
+  query.lookup_error = absl::OkStatus();
   query.item_string_id = {};
   query.exclude_ids.assign(request.exclude_ids().begin(), request.exclude_ids().end());
   if (version.columns().id_type() == v1::ID_TYPE_STRING || HasCatalogFields(request)) {

@@ -71,11 +71,6 @@ void RoundRunner::AcceptReply(Query& query, AttemptIndex index, const internal::
 
 void RoundRunner::RejectReply(Query& query, AttemptIndex index, const internal::SubReply& reply,
                               TimePoint now) {
-  // A node of an earlier release cannot fetch, and may be the shard's only running replica.
-  if (query.IsFetch() && reply.code() == internal::SUB_REPLY_CODE_INVALID) {
-    query.may_fetch = false;
-    return on_round_end_(query, absl::OkStatus(), now);
-  }
   const NodeIndex node = query.attempts[index].node;
   std::span<const uint32_t> failed_shards = query.attempts.GetShards(index);
   switch (reply.code()) {
@@ -92,11 +87,17 @@ void RoundRunner::RejectReply(Query& query, AttemptIndex index, const internal::
       ++statistics_.node_overloaded_count;
       query.was_shed_by_node = true;
       break;
+    case internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE:
+      ++statistics_.position_unavailable_count;
+      query.was_position_refused = true;
+      break;
     default:
       ++statistics_.invalid_reply_count;
   }
   // A node that refuses quickly has little outstanding work, and would otherwise attract more.
-  if (!query.task.is_bulk) monitor_.StartProbation(node, now);
+  if (!query.task.is_bulk && reply.code() != internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE) {
+    monitor_.StartProbation(node, now);
+  }
   for (const uint32_t shard : failed_shards) query.excluded_replicas.push_back({node, shard});
   ++statistics_.failover_count;
   DispatchLeaves(query, now);
@@ -161,6 +162,9 @@ void RoundRunner::DispatchLeaves(Query& query, TimePoint now) {
 }
 
 absl::Status RoundRunner::AbandonLeaf(Query& query, AttemptIndex leaf, TimePoint now) {
+  if (query.was_position_refused && !query.was_shed_by_node && now < query.pin_deadline) {
+    return absl::AbortedError("");
+  }
   const bool will_restart =
       query.task.may_restart && newest_table_number_ > query.task.routes->table->number();
   // A lookup needs only the shard that has the item, so it fails at its end if none had it.

@@ -9,11 +9,6 @@ namespace lockstep::router {
 namespace {
 
 double EstimateHitShare(const Query& query, std::span<const uint32_t> shards) {
-  if (!query.hit_shares.empty()) {
-    double share = 0;
-    for (const uint32_t shard : shards) share += query.hit_shares[shard];
-    return std::min(1.0, share);
-  }
   const VersionRoutes& version = *query.task.version;
   uint64_t row_count = 0;
   for (const uint32_t shard : shards) row_count += version.prepared->row_counts[shard];
@@ -38,20 +33,6 @@ bool IsOrdered(const internal::SubReply& reply) {
                                      {ids[position], scores[position]});
   }
   return is_ordered;
-}
-
-// Returns whether the node omitted the ids of the table's blocklist, which is at least as new as
-// the one that the router has loaded.
-bool AppliedBlocklist(const internal::SubReply& reply, const internal::RoutingTable& table) {
-  return reply.blocklist_fingerprint() != 0 &&
-         reply.blocklist_fingerprint() ==
-             cluster::GetBlocklistFingerprint(cluster::GetBlocklistDigest(table));
-}
-
-// A blocked hit may have displaced any other of its group, so the shards are asked again.
-void DiscardBlockedReply(Attempt& attempt) {
-  attempt.hits = {};
-  attempt.is_truncated = attempt.had_blocked_hits = true;
 }
 
 }  // namespace
@@ -79,6 +60,8 @@ void WriteSubQuery(Query& query, AttemptIndex index, double truncation_margin, T
   message.set_request_id(attempt.request_id);
   message.set_manifest_digest(task.version->entry->manifest().digest());
   AppendValues(*message.mutable_shards(), shards);
+  message.set_log_position(query.log_position);
+  message.set_log_term(query.log_term);
   message.set_limit(attempt.limit);
   message.set_is_bulk(task.is_bulk);
   message.set_timeout_microseconds(
@@ -99,13 +82,9 @@ void WriteSubQuery(Query& query, AttemptIndex index, double truncation_margin, T
     return;
   }
   // The reply window bounds the values of ordinary queries.
-  if (task.is_bulk && query.may_fetch && !task.request->return_attributes().empty()) {
+  if (task.is_bulk && !task.request->return_attributes().empty()) {
     message.set_max_value_bytes(HitSelector::kMaxPartBytes * attempt.limit / query.GetK());
   }
-  const internal::BlocklistRecord& record = task.GetBlocklistRoutes().blocklist->GetRecord();
-  message.set_blocklist_removal_count(record.removal_count());
-  message.set_blocklist_sequence(record.sequence());
-  message.set_blocklist_term_id(cluster::GetLastTermId(record));
   AppendValues(*message.mutable_vector(), task.vector);
   const std::string& plan = attempt.round == 0 && !query.plan.first_round_bytes.empty()
                                 ? query.plan.first_round_bytes
@@ -121,6 +100,7 @@ void WriteSubQuery(Query& query, AttemptIndex index, double truncation_margin, T
 bool IsValidReply(const Query& query, AttemptIndex index, const internal::SubReply& reply) {
   const internal::VersionEntry& version = *query.task.version->entry;
   if (reply.manifest_digest() != version.manifest().digest() ||
+      reply.log_position() != query.log_position || reply.log_term() != query.log_term ||
       !std::ranges::is_permutation(reply.shards(), query.attempts.GetShards(index))) {
     return false;
   }
@@ -136,13 +116,6 @@ bool IsValidReply(const Query& query, AttemptIndex index, const internal::SubRep
 
 size_t StoreHits(Query& query, AttemptIndex index, const internal::SubReply& reply) {
   Attempt& attempt = query.attempts[index];
-  if (!reply.blocked_ids().empty()) {
-    query.exclude_ids.insert(query.exclude_ids.end(), reply.blocked_ids().begin(),
-                             reply.blocked_ids().end());
-    query.SortExcludedIds();
-    DiscardBlockedReply(attempt);
-    return reply.blocked_ids_size();
-  }
   const size_t offset = query.hits.size();
   query.hits.resize(offset + reply.ids_size());
   std::ranges::transform(reply.ids(), reply.scores(), query.hits.begin() + offset,
@@ -156,12 +129,10 @@ size_t StoreHits(Query& query, AttemptIndex index, const internal::SubReply& rep
   }
 
   const size_t excluded_count = query.exclude_ids.size();
-  const Routes& routes = query.task.GetBlocklistRoutes();
-  if (const index::IdSet* id_set = routes.blocklist->GetIdSet();
-      id_set != nullptr && !AppliedBlocklist(reply, *routes.table)) {
+  if (query.blocklist != nullptr) {
     const auto kept_end =
         std::remove_if(query.hits.begin() + offset, query.hits.end(), [&](const index::Hit& hit) {
-          if (!id_set->ContainsId(hit.id)) return false;
+          if (!query.blocklist->BlocksId(hit.id)) return false;
           query.exclude_ids.push_back(hit.id);
           return true;
         });
@@ -173,7 +144,11 @@ size_t StoreHits(Query& query, AttemptIndex index, const internal::SubReply& rep
   attempt.hits = {static_cast<uint32_t>(offset), static_cast<uint32_t>(query.hits.size() - offset)};
   attempt.is_truncated = reply.truncated();
   attempt.had_blocked_hits = blocked_count > 0;
-  if (blocked_count > 0 && query.task.request->has_group_limit()) DiscardBlockedReply(attempt);
+  // A blocked hit may have displaced any other of its group, so the shards are asked again.
+  if (blocked_count > 0 && query.task.request->has_group_limit()) {
+    attempt.hits = {};
+    attempt.is_truncated = true;
+  }
   return blocked_count;
 }
 

@@ -15,8 +15,8 @@ uint32_t ComputeLimit(uint32_t k, double share, double margin);
 void WriteSubQuery(Query& query, AttemptIndex index, double truncation_margin, TimePoint now,
                    internal::SubQuery& message);
 
-// Returns whether a successful reply is for the query's manifest and exactly the attempt's shards,
-// and is well formed.
+// Returns whether a successful reply is for the query's manifest and log entry and for exactly the
+// attempt's shards, and is well formed.
 bool IsValidReply(const Query& query, AttemptIndex index, const internal::SubReply& reply);
 
 // Stores the hits of a valid reply, except those that the router's blocklist has and the node's did

@@ -2,23 +2,18 @@
 
 #include <algorithm>
 
-#include "cluster/cluster_identity.h"
 #include "common/logging.h"
-#include "manifest/format_version.h"
 
 namespace lockstep::router {
 namespace {
 
 constexpr Duration kWindow = std::chrono::seconds(1);
-constexpr Duration kLoadWindow = std::chrono::seconds(5);
 constexpr size_t kMaxFailureBytes = 300;
 
 }  // namespace
 
 ReportBuilder::ReportBuilder(size_t engine_count, TimePoint now)
-    : statuses_(engine_count), fallback_time_(now), window_start_(now), load_window_start_(now) {
-  report_.set_max_format_version(manifest::kMaxFormatVersion);
-}
+    : statuses_(engine_count), fallback_time_(now), window_start_(now) {}
 
 void ReportBuilder::SetStatus(size_t engine_index, EngineStatus status) {
   statuses_[engine_index] = std::move(status);
@@ -36,7 +31,6 @@ void ReportBuilder::AddStatistics(const Statistics& statistics, TimePoint now) {
   }
   window_ordinary_count_ += statistics.all_stages.query_count;
   window_errors_.last_failure.Update(statistics.observations.last_failure);
-  window_shard_searches_.MergeCounts(statistics.shard_searches);
   if (statistics.fallback_count == 0 && !statistics.has_previous_version_request) return;
   window_fallback_count_ += statistics.fallback_count;
   fallback_time_ = now;
@@ -44,26 +38,21 @@ void ReportBuilder::AddStatistics(const Statistics& statistics, TimePoint now) {
 }
 
 const internal::RouterReport& ReportBuilder::BuildReport(const internal::RoutingTable& table,
-                                                         const std::string& blocklist_digest,
+                                                         const internal::LogReport& log,
                                                          TimePoint now) {
-  // An upsert does not change the previous version.
-  const uint64_t full_epoch = table.epoch() - table.upsert_count();
-  if (std::exchange(full_epoch_, full_epoch) != full_epoch) {
+  if (std::exchange(epoch_, table.epoch()) != table.epoch()) {
     fallback_time_ = now;
     report_.set_fallback_idle_seconds(0);
   }
-  if (now - window_start_ >= kWindow) FinishWindow(now);
-  if (window_start_ - load_window_start_ >= kLoadWindow) {
-    const double seconds = ToSeconds(now - std::exchange(load_window_start_, now));
-    *report_.mutable_shard_loads() =
-        std::exchange(window_shard_searches_, {}).ComputeRates(table.active(), seconds);
-    if (report_.shard_loads().loads().empty()) report_.clear_shard_loads();
+  const bool ends_window = now - window_start_ >= kWindow;
+  if (ends_window) FinishWindow(now);
+  // Each report is a write to etcd, so a new position alone does not cause one at once.
+  if (ends_window || log.is_caught_up() != report_.log().is_caught_up() ||
+      log.is_diverged() != report_.log().is_diverged()) {
+    *report_.mutable_log() = log;
   }
-  report_.set_cluster_id(cluster::GetClusterIdentity(table));
+  report_.set_cluster_id(table.cluster_id());
   report_.set_table_number(table.number());
-  report_.set_blocklist_digest(blocklist_digest);
-  report_.set_blocklist_sequence(
-      std::ranges::min(statuses_, {}, &EngineStatus::blocklist_sequence).blocklist_sequence);
   report_.set_drained_table_number(std::min(
       table.number(),
       std::ranges::min(statuses_, {}, &EngineStatus::drained_table_number).drained_table_number));

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <string>
 #include <vector>
 
 #include "lockstep/internal/reports.pb.h"
@@ -19,10 +18,10 @@ class ReportBuilder {
   // For requests that were refused before they reached an engine.
   void AddRefusals(uint64_t count) { window_errors_.rejected_count += count; }
 
-  // `table` routes every query that starts from now on. The rates and the idle time change once a
-  // second, so equal states give equal reports in between.
+  // `table` routes every query that starts from now on. The rates, the idle time and the positions
+  // of `log` change once a second, so equal states give equal reports in between.
   const internal::RouterReport& BuildReport(const internal::RoutingTable& table,
-                                            const std::string& blocklist_digest, TimePoint now);
+                                            const internal::LogReport& log, TimePoint now);
   // Returns whether each engine has a connection to some node.
   bool HasReachableNode() const;
 
@@ -38,16 +37,13 @@ class ReportBuilder {
 
   internal::RouterReport report_;
   std::vector<EngineStatus> statuses_;
-  // Of the last full activation.
-  uint64_t full_epoch_ = 0;
+  uint64_t epoch_ = 0;
   TimePoint fallback_time_;
   TimePoint window_start_;
   uint64_t window_ordinary_count_ = 0;
   uint64_t window_fallback_count_ = 0;
   ErrorCounts window_errors_;
   std::vector<float> window_latency_seconds_;
-  TimePoint load_window_start_;
-  ShardSearches window_shard_searches_;
 };
 
 }  // namespace lockstep::router

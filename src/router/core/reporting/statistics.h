@@ -6,7 +6,6 @@
 
 #include "router/core/reporting/query_observations.h"
 #include "router/core/reporting/query_trace.h"
-#include "router/core/reporting/shard_searches.h"
 
 namespace lockstep::router {
 
@@ -27,7 +26,6 @@ struct Statistics {
   // The first few only.
   std::vector<QueryTrace> slow_queries;
   QueryObservations observations;
-  ShardSearches shard_searches;
   uint64_t fallback_count = 0;
   // A call asked for the previous version, whatever its outcome.
   bool has_previous_version_request = false;
@@ -47,8 +45,8 @@ struct Statistics {
   uint64_t cancellation_count = 0;
   uint64_t failover_count = 0;
   uint64_t second_round_count = 0;
-  uint64_t reopened_round_count = 0;
   uint64_t not_resident_count = 0;
+  uint64_t position_unavailable_count = 0;
   uint64_t node_overloaded_count = 0;
   uint64_t invalid_reply_count = 0;
   uint64_t blocked_hit_count = 0;

@@ -1,0 +1,91 @@
+#include "router/api/write_forwarder.h"
+
+#include "common/process.h"
+
+namespace lockstep::router {
+namespace {
+
+// Each write in flight also takes one of the leader's threads.
+constexpr size_t kMaxThreadCount = 64;
+constexpr size_t kMaxQueuedJobCount = 1024;
+
+}  // namespace
+
+// A router that refuses writes has a search token, so anonymous clients cannot make it buffer one.
+WriteForwarder::WriteForwarder(const ServerOptions& server,
+                               std::function<std::string()> get_leader_address)
+    : accepts_writes_(!server.security.write_token.empty() || server.security.insecure ||
+                      IsLoopbackHost(server.listen_host)),
+      token_(accepts_writes_ ? server.security.write_token : server.security.search_token),
+      leader_(server.security, std::move(get_leader_address)) {}
+
+WriteForwarder::~WriteForwarder() {
+  // Joined after the lock is released.
+  std::vector<std::jthread> threads;
+  const absl::MutexLock lock(&mutex_);
+  is_stopping_ = true;
+  threads.swap(threads_);
+  has_job_.SignalAll();
+}
+
+void WriteForwarder::StartJob(WriteJob job) {
+  auto queued = std::make_unique<QueuedJob>();
+  queued->job = std::move(job);
+  if (absl::Status status = EnqueueJob(queued); !status.ok()) {
+    queued->job.send_response(std::move(status));
+  }
+}
+
+absl::Status WriteForwarder::EnqueueJob(std::unique_ptr<QueuedJob>& queued) {
+  if (!accepts_writes_) {
+    return absl::PermissionDeniedError(
+        "the router refuses writes, because it listens beyond loopback without --write-token-file");
+  }
+  LOCKSTEP_RETURN_IF_ERROR(CountRefusal(queued->job.protocol, RefusalReason::kMemoryLimit,
+                                        queued->memory.Resize(queued->job.input_bytes)));
+  const absl::MutexLock lock(&mutex_);
+  if (queue_.size() >= kMaxQueuedJobCount) {
+    return absl::ResourceExhaustedError(fmt::format(
+        "the router's queue of {} writes is full; send more changes per request", queue_.size()));
+  }
+  queue_.push_back(std::move(queued));
+  if (queue_.size() > idle_thread_count_ && threads_.size() < kMaxThreadCount) {
+    threads_.emplace_back([this] { RunJobs(); });
+  }
+  has_job_.Signal();
+  return absl::OkStatus();
+}
+
+void WriteForwarder::RunJobs() {
+  SetThreadName("write");
+  while (true) {
+    std::unique_ptr<QueuedJob> queued;
+    {
+      const absl::MutexLock lock(&mutex_);
+      ++idle_thread_count_;
+      while (queue_.empty() && !is_stopping_) has_job_.Wait(&mutex_);
+      --idle_thread_count_;
+      if (queue_.empty()) return;
+      queued = std::move(queue_.front());
+      queue_.pop_front();
+    }
+    absl::StatusOr<v1::WriteResponse> response = RunJob(*queued);
+    queued->memory.Shrink(0);
+    queued->job.send_response(std::move(response));
+  }
+}
+
+absl::StatusOr<v1::WriteResponse> WriteForwarder::RunJob(QueuedJob& queued) {
+  WriteJob& job = queued.job;
+  v1::WriteRequest request;
+  LOCKSTEP_ASSIGN_OR_RETURN(const size_t parsed_bytes,
+                            std::exchange(job.parse_request, nullptr)(request, queued.memory));
+  // The channel holds a serialized copy.
+  LOCKSTEP_RETURN_IF_ERROR(
+      CountRefusal(job.protocol, RefusalReason::kMemoryLimit,
+                   queued.memory.Resize(parsed_bytes + request.ByteSizeLong())));
+  return leader_.AppendWrite(request, job.deadline,
+                             [&] { return is_stopping_ || *job.is_cancelled; });
+}
+
+}  // namespace lockstep::router

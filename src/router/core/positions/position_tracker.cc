@@ -1,0 +1,118 @@
+#include "router/core/positions/position_tracker.h"
+
+#include <algorithm>
+
+namespace lockstep::router {
+namespace {
+
+internal::LogPoint GetLogEnd(const NodeState& state) {
+  internal::LogPoint point;
+  point.set_position(state.log.position);
+  point.set_term(state.log.term);
+  return point;
+}
+
+uint64_t GetPosition(const NodeState* state) { return state->log.position; }
+
+}  // namespace
+
+void PositionTracker::RecordNodePosition(uint64_t position, TimePoint now) {
+  if (position <= (first_reports_.empty() ? lag_position_ : first_reports_.back().position)) return;
+  ExpireReports(now);
+  first_reports_.push_back({position, now});
+}
+
+void PositionTracker::ExpireReports(TimePoint now) {
+  while (!first_reports_.empty() && first_reports_.front().time + kMaxReplicaLag <= now) {
+    lag_position_ = first_reports_.front().position;
+    first_reports_.pop_front();
+    cached_pins_.clear();
+  }
+}
+
+std::optional<LogPin> PositionTracker::GetPin(const Routes& routes, const VersionRoutes& version,
+                                              TimePoint now) {
+  ExpireReports(now);
+  const uint64_t revision = GetReportRevision() + shared_.GetRevision();
+  if (std::exchange(cached_revision_, revision) != revision) cached_pins_.clear();
+  for (const CachedPin& cached : cached_pins_) {
+    if (cached.version == &version) return cached.pin;
+  }
+  std::optional<LogPin> pin;
+  if (const NodeState* report = ChooseReport(routes, version, now)) {
+    const bool is_active = routes.active && &version == &*routes.active;
+    pin = shared_.RaisePin(version.entry->manifest().digest(), is_active, GetLogEnd(*report), now);
+  }
+  cached_pins_.push_back({&version, pin});
+  return pin;
+}
+
+const NodeState* PositionTracker::ChooseReport(const Routes& routes, const VersionRoutes& version,
+                                               TimePoint now) {
+  const change_log::FollowerStatusPointer status = shared_.GetLogStatus();
+  usable_nodes_.assign(version.nodes.size(), nullptr);
+  uint64_t highest_position = 0;
+  for (NodeIndex node = 0; node < version.nodes.size(); ++node) {
+    const NodeState& state = monitor_.GetState(node);
+    if (state.reachability != Reachability::kUp || !state.log.can_answer ||
+        IsForeignPoint(status->history, GetLogEnd(state))) {
+      continue;
+    }
+    usable_nodes_[node] = &state;
+    highest_position = std::max(highest_position, state.log.position);
+    // A node that is paused or cut off is then found to be down, even without queries.
+    if (state.log.position < lag_position_) monitor_.PingNode(node, now);
+  }
+  // The node that reported the last entries is gone, or a restore has lost them.
+  lag_position_ = std::min(lag_position_, highest_position);
+  std::erase_if(first_reports_,
+                [&](const FirstReport& report) { return report.position > highest_position; });
+
+  const size_t required_count = std::max(1U, routes.table->min_replica_count());
+  // Below this position, some shard has no replica that keeps the state.
+  uint64_t oldest_position = 0;
+  shard_reports_.clear();
+  for (const std::vector<NodeIndex>& replicas : version.replicas) {
+    replica_reports_.clear();
+    uint64_t shard_oldest_position = std::numeric_limits<uint64_t>::max();
+    for (const NodeIndex node : replicas) {
+      if (usable_nodes_[node] == nullptr) continue;
+      replica_reports_.push_back(usable_nodes_[node]);
+      shard_oldest_position =
+          std::min(shard_oldest_position, usable_nodes_[node]->log.oldest_position);
+    }
+    if (replica_reports_.empty()) continue;
+    std::ranges::sort(replica_reports_, std::greater(), GetPosition);
+    size_t index = std::min(required_count, replica_reports_.size()) - 1;
+    while (index > 0 &&
+           GetPosition(replica_reports_[index]) < std::max(lag_position_, shard_oldest_position)) {
+      --index;
+    }
+    shard_reports_.push_back(replica_reports_[index]);
+    oldest_position = std::max(oldest_position, shard_oldest_position);
+  }
+  // If the shards have no position in common, those that are behind are unavailable.
+  std::erase_if(shard_reports_,
+                [&](const NodeState* state) { return GetPosition(state) < oldest_position; });
+  return shard_reports_.empty() ? nullptr : std::ranges::min(shard_reports_, {}, GetPosition);
+}
+
+std::optional<uint64_t> PositionTracker::FindLaggingPin(const Routes& routes, TimePoint now) {
+  std::optional<uint64_t> position;
+  for (const auto* version : routes.ListVersionSlots()) {
+    const std::optional<LogPin> pin = *version ? GetPin(routes, **version, now) : std::nullopt;
+    if (pin && pin->position < position.value_or(lag_position_)) position = pin->position;
+  }
+  return position;
+}
+
+bool PositionTracker::MakePositionVisible(const Routes& routes, uint64_t position, TimePoint now) {
+  for (const auto* version : routes.ListVersionSlots()) {
+    const std::optional<LogPin> pin = *version ? GetPin(routes, **version, now) : std::nullopt;
+    if (pin && pin->position < position) return false;
+  }
+  shared_.RaiseVisiblePosition(position, now);
+  return true;
+}
+
+}  // namespace lockstep::router

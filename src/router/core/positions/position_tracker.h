@@ -1,0 +1,70 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "router/core/dispatch/node_monitor.h"
+#include "router/core/positions/shared_pins.h"
+
+namespace lockstep::router {
+
+// A node lags if it lacks an entry that another node reported this long ago. This is shorter than a
+// request with the default timeout waits for its `min_log_position`.
+inline constexpr Duration kMaxReplicaLag = std::chrono::milliseconds(200);
+
+// Chooses the log position of each version from the nodes' reports: the highest one that
+// RoutingTable.min_replica_count replicas of each shard have applied. Replicas that are down or
+// that lag do not count. See journal/log-pinning.md. Not thread-safe.
+class PositionTracker {
+ public:
+  // The references must outlive the tracker.
+  PositionTracker(NodeMonitor& monitor, SharedPins& shared) : monitor_(monitor), shared_(shared) {}
+
+  // Call it with each new Routes.
+  void ForgetVersions() { cached_pins_.clear(); }
+  // Call it with the ReplyFrame.log_end of each frame.
+  void RecordNodePosition(uint64_t position, TimePoint now);
+
+  // Returns nothing if no replica of the version can answer. It takes constant time unless a
+  // report or a pin has changed.
+  std::optional<LogPin> GetPin(const Routes& routes, const VersionRoutes& version, TimePoint now);
+  uint64_t GetVisiblePosition() const { return shared_.GetVisiblePosition(); }
+  // Returns true once the versions of `routes` are pinned at `position` or later, apart from those
+  // that no replica can answer. From then on, no thread of the router answers below `position`.
+  bool MakePositionVisible(const Routes& routes, uint64_t position, TimePoint now);
+  // Returns the lowest pin among the versions of `routes` that a lagging shard holds back.
+  std::optional<uint64_t> FindLaggingPin(const Routes& routes, TimePoint now);
+  // Changes when a node's report or reachability does.
+  uint64_t GetReportRevision() const { return monitor_.GetRevision() + monitor_.GetLogRevision(); }
+
+ private:
+  struct CachedPin {
+    const VersionRoutes* version = nullptr;
+    std::optional<LogPin> pin;
+  };
+  struct FirstReport {
+    uint64_t position = 0;
+    TimePoint time;
+  };
+
+  // Raises `lag_position_` to the reports that are older than kMaxReplicaLag.
+  void ExpireReports(TimePoint now);
+  // Returns the node whose entry the version is pinned at, or null.
+  const NodeState* ChooseReport(const Routes& routes, const VersionRoutes& version, TimePoint now);
+
+  NodeMonitor& monitor_;
+  SharedPins& shared_;
+  // Of the positions above `lag_position_`, ascending.
+  std::deque<FirstReport> first_reports_;
+  // A node that has not reached this position lags.
+  uint64_t lag_position_ = 0;
+  uint64_t cached_revision_ = 0;
+  std::vector<CachedPin> cached_pins_;
+  // Scratch space of ChooseReport. By NodeIndex: null unless the node can answer.
+  std::vector<const NodeState*> usable_nodes_;
+  std::vector<const NodeState*> replica_reports_;
+  std::vector<const NodeState*> shard_reports_;
+};
+
+}  // namespace lockstep::router

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <limits>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "absl/synchronization/mutex.h"
+#include "change_log/log_follower.h"
+#include "common/time.h"
+
+namespace lockstep::router {
+
+// The entry of the change log at which a query reads a version.
+struct LogPin {
+  uint64_t position = 0;
+  uint64_t term = 0;
+  // The last time at which the log is known to have had no later entry.
+  std::optional<TimePoint> confirmation_time;
+
+  // For SearchResponse.staleness_ms, rounded up. Without a confirmation, the highest value.
+  uint32_t GetStalenessMs(TimePoint now) const;
+};
+
+// Returns whether `point` is known not to be in the log that `history` describes a prefix of.
+bool IsForeignPoint(const internal::LogHistory& history, const internal::LogPoint& point);
+
+// The pins that the threads of a router have used, so that none of them goes back. Only the loss of
+// an entry in a restore lowers a pin. Threads cache the results by GetRevision. Thread-safe.
+class SharedPins {
+ public:
+  void SetLogStatus(change_log::FollowerStatusPointer status);
+  // Never null.
+  change_log::FollowerStatusPointer GetLogStatus() const;
+  // Forgets the pins of the versions that `table` does not list.
+  void RetainVersions(const internal::RoutingTable& table);
+
+  // Raises the version's pin to `point`, and returns it. The active version's pin is also at least
+  // that of the versions that were active before.
+  LogPin RaisePin(const std::string& manifest_digest, bool is_active,
+                  const internal::LogPoint& point, TimePoint now);
+
+  // No query may be pinned below this position, in any version.
+  void RaiseVisiblePosition(uint64_t position, TimePoint now);
+  uint64_t GetVisiblePosition() const { return visible_position_.load(std::memory_order_acquire); }
+
+  uint64_t GetRevision() const { return revision_.load(std::memory_order_acquire); }
+
+ private:
+  struct Floor {
+    LogPin pin;
+    // The log had the entry at this time.
+    TimePoint raise_time;
+  };
+
+  void RaiseFloor(Floor& floor, const Floor& candidate);
+
+  std::atomic<uint64_t> revision_ = 0;
+  std::atomic<uint64_t> visible_position_ = 0;
+  mutable absl::Mutex mutex_;
+  change_log::FollowerStatusPointer status_ ABSL_GUARDED_BY(mutex_) =
+      std::make_shared<const change_log::FollowerStatus>();
+  // By manifest digest.
+  std::map<std::string, Floor> floors_ ABSL_GUARDED_BY(mutex_);
+  Floor active_floor_ ABSL_GUARDED_BY(mutex_);
+  TimePoint visible_raise_time_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace lockstep::router
