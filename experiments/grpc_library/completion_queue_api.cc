@@ -149,7 +149,8 @@ class CompletionQueueApi final : public GrpcApi {
 
 absl::StatusOr<std::unique_ptr<GrpcApi>> GrpcApi::Start(
     const Address& address, const Security& security, const RoutesSource& routes_source,
-    const BulkCallRunner& /*bulk_runner*/, std::span<const std::unique_ptr<Worker>> workers) {
+    const BulkCallRunner& /*bulk_runner*/, WriteForwarder& /*write_forwarder*/,
+    std::span<const std::unique_ptr<Worker>> workers) {
   auto api = std::make_unique<CompletionQueueApi>(routes_source, security);
   LOCKSTEP_RETURN_IF_ERROR(api->StartServing(address, security, workers));
   return api;

@@ -55,8 +55,9 @@ std::vector<std::string> ListRequestsWithValue(std::string_view value) {
       fmt::format(R"({{"vectors":[{{"values":[{}]}}]}})", value),
       fmt::format(R"({{"filter":{{"ranges":[{{"min":{0},"integer_max":{0}}}]}}}})", value),
       fmt::format(R"({{"filter":{{"all_of":[{}]}}}})", value)};
-  for (const char* const field : {"vectors", "k", "min_epoch", "timeout_ms", "allow_partial",
-                                  "exclude_ids", "item_id", "filter"}) {
+  for (const char* const field :
+       {"vectors", "k", "min_epoch", "min_log_position", "max_staleness_ms", "timeout_ms",
+        "allow_partial", "exclude_ids", "item_id", "filter"}) {
     texts.push_back(fmt::format(R"({{"{}":{}}})", field, value));
     texts.push_back(fmt::format(R"({{"{}":[{}]}})", field, value));
   }

@@ -26,6 +26,15 @@ TEST(SecurityTest, OtherHostsNeedTlsAndBothTokensOrInsecure) {
               HasError(absl::StatusCode::kInvalidArgument, "must differ"));
 }
 
+TEST(SecurityTest, WriteTokenDiffersFromTheOthers) {
+  EXPECT_OK(CheckListenHost("::1", {.search_token = "a", .admin_token = "b", .write_token = "c"}));
+  for (const char* token : {"a", "b"}) {
+    EXPECT_THAT(
+        CheckListenHost("::1", {.search_token = "a", .admin_token = "b", .write_token = token}),
+        HasError(absl::StatusCode::kInvalidArgument, "the write token must differ"));
+  }
+}
+
 TEST(SecurityTest, ChecksTheWholeToken) {
   EXPECT_OK(CheckAuthorization("Bearer secret", "secret"));
   EXPECT_OK(CheckAuthorization("bearer secret", "secret"));

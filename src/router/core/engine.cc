@@ -236,7 +236,9 @@ void Engine::HandleFrame(NodeIndex node, const internal::ReplyFrame& frame, Time
     return HandleDisconnect(node, now);
   }
   monitor_.RecordFrame(node, frame, now);
-  positions_.RecordNodePosition(frame.log_end().position(), now);
+  if (const NodeLogState& log = monitor_.GetState(node).log; log.can_answer) {
+    positions_.RecordNodePosition(log.position, now);
+  }
   runner_.GetRounds().SetNewestTableNumber(tracker_.GetNewestNumber());
   runner_.HandleFrame(node, frame, now);
   if (tracker_.RecordFrame(node, now)) wait_end_ = now;

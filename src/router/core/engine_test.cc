@@ -306,7 +306,7 @@ TEST(ReportBuilderTest, ReportsWhatHoldsForEveryEngine) {
   builder.SetStatus(0, {7, {"v1", "v2"}});
   builder.SetStatus(1, {5, {"v2"}});
   builder.AddStatistics({.latency_seconds = {0.25, 0.5}, .fallback_count = 1}, start + 1s);
-  internal::RouterReport report = builder.BuildReport(table, "blocked", start + 2s);
+  internal::RouterReport report = builder.BuildReport(table, {}, start + 2s);
   EXPECT_EQ(report.table_number(), 7);
   EXPECT_EQ(report.drained_table_number(), 5);
   EXPECT_THAT(report.prepared_manifest_digests(), ElementsAre("v2"));
@@ -315,7 +315,7 @@ TEST(ReportBuilderTest, ReportsWhatHoldsForEveryEngine) {
   EXPECT_EQ(report.fallback_idle_seconds(), 1);
 
   table.set_epoch(1);
-  EXPECT_EQ(builder.BuildReport(table, "", start + 2100ms).fallback_idle_seconds(), 0);
+  EXPECT_EQ(builder.BuildReport(table, {}, start + 2100ms).fallback_idle_seconds(), 0);
 }
 
 }  // namespace

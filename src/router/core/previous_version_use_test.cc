@@ -18,7 +18,7 @@ TEST(PreviousVersionUseTest, FailedQueryCountsAsAUse) {
   const auto measure_idle_seconds = [&](const std::string& space, TimePoint time) {
     EXPECT_FALSE(cluster.RunSearch(MakeRequest(10, space)).ok());
     builder.AddStatistics(cluster.engine.TakeStatistics(), time);
-    return builder.BuildReport({}, "", time + 1s).fallback_idle_seconds();
+    return builder.BuildReport({}, {}, time + 1s).fallback_idle_seconds();
   };
   EXPECT_EQ(measure_idle_seconds("b", start + 20s), 21);
   EXPECT_EQ(measure_idle_seconds("a", start + 40s), 1);
@@ -33,17 +33,6 @@ TEST(PreviousVersionUseTest, ServerThatAnswersLocallyTellsItsPeers) {
   ASSERT_OK(cluster.RunSearch(MakeRequest(10, "a")));
   cluster.AdvanceTime(1s);
   EXPECT_THAT(cluster.nodes[1].requested_manifest_digests, testing::ElementsAre("v1"));
-}
-
-TEST(PreviousVersionUseTest, UpsertDoesNotResetTheIdleTime) {
-  const TimePoint start;
-  ReportBuilder builder(1, start);
-  internal::RoutingTable table;
-  table.set_epoch(2);
-  builder.BuildReport(table, "", start);
-  table.set_epoch(3);
-  table.set_upsert_count(1);
-  EXPECT_EQ(builder.BuildReport(table, "", start + 5s).fallback_idle_seconds(), 5);
 }
 
 }  // namespace

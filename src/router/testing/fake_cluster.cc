@@ -62,15 +62,19 @@ void FakeCluster::ActivateVersion(internal::VersionEntry version) {
 
 void FakeCluster::PublishTable() {
   table.set_number(table.number() + 1);
-  internal::BlocklistRecord record;
-  record.set_sequence(blocklist_sequence);
-  routes_ =
-      BuildRoutes(std::make_shared<internal::RoutingTable>(table), prepared_versions,
-                  std::make_shared<cluster::Blocklist>(
-                      cluster::BlockedItems{{blocked_ids.begin(), blocked_ids.end()}}, record),
-                  routes_.get(), now_);
+  internal::Takedown takedown;
+  takedown.mutable_added_ids()->Add(blocked_ids.begin(), blocked_ids.end());
+  routes_ = BuildRoutes(
+      std::make_shared<internal::RoutingTable>(table), prepared_versions,
+      cluster::Blocklist().ApplyTakedown(takedown, blocked_ids.empty() ? 0 : blocklist_position),
+      routes_.get(), now_);
   engine.SetRoutes(routes_, now_);
   engine.RunDueWork(now_);
+}
+
+void FakeCluster::ReportLogPosition(NodeIndex node, std::optional<uint64_t> position) {
+  nodes[node].log_position = position;
+  SendReply(node, {});
 }
 
 void FakeCluster::KillNode(NodeIndex node) {
@@ -165,11 +169,23 @@ void FakeCluster::ReceiveFrame(NodeIndex node, const internal::RequestFrame& fra
   FakeNode& state = nodes[node];
   if (state.state == FakeNode::State::kKilled) return KillNode(node);
   if (frame.queries().empty() && frame.cancelled_request_ids().empty()) SendReply(node, {});
+  state.oldest_pinned_log_position.reset();
+  if (frame.has_oldest_pinned_log_position()) {
+    state.oldest_pinned_log_position = frame.oldest_pinned_log_position();
+  }
   state.cancelled_request_ids.insert(frame.cancelled_request_ids().begin(),
                                      frame.cancelled_request_ids().end());
   internal::ReplyFrame grouped_replies;
   for (const internal::SubQuery& query : frame.queries()) {
     state.received_queries.push_back(query);
+    if (query.log_position() > state.log_position || query.log_term() != state.log_term ||
+        query.log_position() < state.oldest_log_position) {
+      internal::ReplyFrame refusal;
+      refusal.add_replies()->set_request_id(query.request_id());
+      refusal.mutable_replies(0)->set_code(internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE);
+      SendReply(node, refusal);
+      continue;
+    }
     if (!query.vector().empty() && query.vector(0) < 0) {
       internal::ReplyFrame frame;
       frame.add_demoted_request_ids(query.request_id());
@@ -216,7 +232,11 @@ void FakeCluster::SendReply(NodeIndex node, internal::ReplyFrame frame) {
   if (nodes[node].state != FakeNode::State::kRunning) return;
   frame.set_table_number(nodes[node].table_number);
   frame.set_cluster_hash(nodes[node].cluster_hash);
-  frame.set_blocklist_sequence(nodes[node].blocklist_sequence);
+  if (const std::optional<uint64_t> position = nodes[node].log_position) {
+    frame.mutable_log_end()->set_position(*position);
+    frame.mutable_log_end()->set_term(nodes[node].log_term);
+    frame.set_oldest_log_position(nodes[node].oldest_log_position);
+  }
   frame.set_stopping(nodes[node].stopping);
   ScheduleEvent(transmit_frame(node, true, now_) - now_, [this, node, frame] {
     if (nodes[node].state != FakeNode::State::kKilled) engine.HandleFrame(node, frame, now_);
@@ -228,6 +248,8 @@ internal::SubReply FakeCluster::SearchShards(const internal::SubQuery& query) co
   reply.set_request_id(query.request_id());
   reply.set_code(internal::SUB_REPLY_CODE_OK);
   reply.set_manifest_digest(query.manifest_digest());
+  reply.set_log_position(query.log_position());
+  reply.set_log_term(query.log_term());
   *reply.mutable_shards() = query.shards();
   std::vector<index::Hit> hits;
   for (const uint32_t shard : query.shards()) {

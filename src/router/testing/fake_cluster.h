@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <optional>
 #include <random>
 #include <set>
 #include <string>
@@ -28,13 +29,17 @@ struct FakeNode {
   std::function<void(const internal::SubQuery&, internal::SubReply&)> edit_reply;
   uint64_t table_number = 0;
   uint64_t cluster_hash = 0;
-  uint64_t blocklist_sequence = 0;
+  // The node answers at the positions from `oldest_log_position` to `log_position`, if it has one.
+  std::optional<uint64_t> log_position = 0;
+  uint64_t log_term = 0;
+  uint64_t oldest_log_position = 0;
   bool stopping = false;
 
   TimePoint busy_until;
   std::vector<internal::SubQuery> received_queries;
   std::set<uint64_t> cancelled_request_ids;
   std::set<std::string> requested_manifest_digests;
+  std::optional<uint64_t> oldest_pinned_log_position;
 };
 
 struct CallResult {
@@ -72,6 +77,8 @@ class FakeCluster final : private NodeTransport {
   void ActivateVersion(internal::VersionEntry version);
   // Passes `table`, `prepared_versions` and `blocked_ids` to the engine under the next number.
   void PublishTable();
+  // Sets the end of the node's log, and sends the frame that announces it.
+  void ReportLogPosition(NodeIndex node, std::optional<uint64_t> position);
   void KillNode(NodeIndex node);
   std::vector<NodeIndex> ListReplicas(uint32_t shard) const {
     return routes_->active->replicas[shard];
@@ -103,7 +110,8 @@ class FakeCluster final : private NodeTransport {
   internal::RoutingTable table;
   PreparedVersions prepared_versions;
   std::set<uint64_t> blocked_ids;
-  uint64_t blocklist_sequence = 0;
+  // Of the takedown of `blocked_ids`, which no node applies.
+  uint64_t blocklist_position = 1'000'000;
   // By version name and shard. The score is the item's vector.
   std::map<std::string, std::vector<std::vector<index::Hit>>> items;
   std::vector<NodeIndex> table_fetches;

@@ -56,11 +56,23 @@ void NodeMonitor::RecordFrame(NodeIndex node, const internal::ReplyFrame& frame,
   state.last_frame_time = now;
   state.ping_time = TimePoint::max();
   state.missed_check_count = 0;
-  const NodeLogState log = {frame.has_log_end(), frame.log_end().position(), frame.log_end().term(),
-                            frame.oldest_log_position()};
+  // A process without an epoch names no cluster, and may have taken the address of a missing node.
+  // The router could never adopt the table of another cluster.
+  const bool may_be_foreign =
+      frame.cluster_hash() == 0 && routes_->nodes[node].suspect && MayReachLiveNode();
+  const NodeLogState log = {frame.has_log_end() && !may_be_foreign, frame.log_end().position(),
+                            frame.log_end().term(), frame.oldest_log_position()};
   if (std::exchange(state.log, log) != log) ++log_revision_;
-  state.table_number = frame.table_number();
+  state.table_number = may_be_foreign ? 0 : frame.table_number();
   if (state.table_number >= nodes_[newest_node_].table_number) newest_node_ = node;
+}
+
+bool NodeMonitor::MayReachLiveNode() const {
+  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+    if (!routes_->nodes[node].suspect && nodes_[node].reachability != Reachability::kDown)
+      return true;
+  }
+  return false;
 }
 
 void NodeMonitor::RecordDisconnect(NodeIndex node, TimePoint now) {

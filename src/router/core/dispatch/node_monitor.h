@@ -111,6 +111,8 @@ class NodeMonitor {
 
  private:
   bool IsListed(NodeIndex node) const { return !routes_->nodes[node].query_address.empty(); }
+  // Returns whether a node that the table lists as live is not known to be down.
+  bool MayReachLiveNode() const;
   void SetReachability(NodeIndex node, Reachability reachability, TimePoint now);
   void ScheduleCheck(TimePoint now);
 

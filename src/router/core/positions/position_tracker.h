@@ -23,7 +23,7 @@ class PositionTracker {
 
   // Call it with each new Routes.
   void ForgetVersions() { cached_pins_.clear(); }
-  // Call it with the ReplyFrame.log_end of each frame.
+  // Call it with the end of the log that each frame reports.
   void RecordNodePosition(uint64_t position, TimePoint now);
 
   // Returns nothing if no replica of the version can answer. It takes constant time unless a
