@@ -165,7 +165,7 @@ TEST(SearchJsonTest, FormatsEveryFieldLikeProtobuf) {
   EXPECT_EQ(parsed.DebugString(), batch.DebugString());
   EXPECT_EQ(FormatSearchJson(v1::SearchResponse()),
             R"({"ids":[],"scores":[],"epoch":"0","version":"","version_epoch":"0","space":"",)"
-            R"("missing_shards":[]})");
+            R"("missing_shards":[],"log_position":"0","staleness_ms":0})");
 }
 
 TEST(SearchJsonTest, PreservesTheBitsOfScores) {

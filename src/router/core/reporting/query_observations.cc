@@ -32,6 +32,7 @@ void QueryObservations::RecordAnswer(const internal::VersionEntry& version,
   *sample.mutable_request() = request;
   sample.set_manifest_digest(version.manifest().digest());
   *sample.mutable_scores() = response.scores();
+  sample.set_log_position(response.log_position());
 }
 
 void QueryObservations::RecordError(const internal::VersionEntry* version,
