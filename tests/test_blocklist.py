@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from harness import Catalog, check_answer, make_catalog, make_queries, run_lockstep
+from harness import Catalog, SearchError, check_answer, make_catalog, make_queries, run_lockstep
 
 K = 100
 QUERY = make_queries(1)[0]
@@ -54,7 +54,7 @@ def test_is_kept_across_rollout_and_rollback(cluster, store, version):
     cluster.run_command("rollout", "v2")
     check_routers(cluster, new_version, blocked_ids)
     check_routers(cluster, version, blocked_ids)
-    cluster.run_command("rollback")
+    cluster.run_command("rollback", "--from=v2")
     check_routers(cluster, version, blocked_ids)
 
 
@@ -71,39 +71,23 @@ def test_survives_a_kill_of_every_process_and_the_loss_of_etcd(cluster, version)
     check_routers(cluster, version, blocked_ids)
 
 
-def test_new_cluster_inherits_the_blocklists_in_its_store(cluster, version, start_cluster):
+def test_belongs_to_the_store_and_the_cluster_name(cluster, version, start_cluster):
     best_ids = cluster.search(QUERY, 20).ids
     cluster.run_command("blocklist", "add", *best_ids[:10])
     cluster.stop()
-    unrestricted = start_cluster(controller_flag=["--ignore-other-blocklists"])
-    unrestricted.run_command("rollout", "v1")
-    check_routers(unrestricted, version, [])
-    unrestricted.run_command("blocklist", "add", *best_ids[5:])
-    unrestricted.stop()
+    other = start_cluster(cluster_name="other")
+    other.run_command("rollout", "v1")
+    check_routers(other, version, [])
+    other.run_command("blocklist", "add", *best_ids[5:])
+    other.stop()
 
     successor = start_cluster()
     successor.run_command("rollout", "v1")
-    check_routers(successor, version, best_ids)
-    assert list_blocked_ids(successor) == sorted(best_ids)
-
-
-def test_removal_of_inherited_ids_survives_a_restart(cluster, start_cluster):
-    cluster.run_command("blocklist", "add", 1, 2)
-    successor = start_cluster()
-    successor.run_command("blocklist", "remove", 1, 2)
+    check_routers(successor, version, best_ids[:10])
+    assert list_blocked_ids(successor) == sorted(best_ids[:10])
+    successor.run_command("blocklist", "remove", *best_ids[:10])
     successor.controllers[0].restart()
     assert list_blocked_ids(successor) == []
-    assert list_blocked_ids(cluster) == [1, 2]
-
-
-def test_unreadable_inherited_blocklist_refuses_the_rollout(cluster, store, start_cluster):
-    files = set(store.path.rglob("*"))
-    cluster.run_command("blocklist", "add", 1)
-    cluster.stop()
-    [blob] = [path for path in set(store.path.glob("objects/**/*")) - files if path.is_file()]
-    blob.unlink()
-    error = start_cluster().run_command("rollout", "v1", expected_status=1).stderr
-    assert "cannot inherit the blocklist" in error
 
 
 def test_holds_a_million_ids_from_a_crlf_file(cluster, version, tmp_path):
@@ -113,9 +97,6 @@ def test_holds_a_million_ids_from_a_crlf_file(cluster, version, tmp_path):
     path.write_bytes("\r\n".join(map(str, blocked_ids.tolist())).encode() + b"\r\n\r\n")
     cluster.run_command("blocklist", "add", "--file", path)
     assert list_blocked_ids(cluster) == sorted(blocked_ids.tolist())
-    cluster.wait_for_status(
-        lambda status: all(router["blocklist_confirmed"] for router in status["routers"])
-    )
     check_routers(cluster, version, range(2800))
 
 
@@ -166,6 +147,32 @@ def test_entry_blocks_exactly_its_id_in_every_type_of_version(
     assert find_omitted_ids("model-b", strings) == {*strings[1:3], "-5", *bracketed_ids}
     cluster.run_command("rollout", "integers", "--accept-content-change")
     assert find_omitted_ids("model-a", integers) == set(strings[1:3])
+
+
+@pytest.mark.parametrize("index", ["exact", "ivf"])
+@pytest.mark.parametrize("id_type", ["integer", "string"])
+def test_blocked_item_is_not_found_as_item_id(store, start_cluster, tmp_path, index, id_type):
+    run_lockstep("generate", f"--output={tmp_path}", "--items=20000", "--query-count=1")
+    catalog = Catalog(np.load(tmp_path / "vectors.npy"), None, shard_count=4)
+    flags, item_id, fields = {}, 7, {"item_id": 7}
+    if id_type == "string":
+        (ids_path := tmp_path / "ids.txt").write_text(
+            "".join(f"sku-{row}\n" for row in range(20_000))
+        )
+        flags, item_id, fields = {"string_ids": ids_path}, "sku-7", {"string_item_id": "sku-7"}
+    queries = np.load(tmp_path / "calibration_queries.npy")[:200]
+    store.build_version("v1", catalog, queries, index=index, **flags)
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1")
+    assert cluster.get_status()["active"]["index_type"] == index
+    expected_ids = cluster.search(**fields).ids
+    cluster.run_command("blocklist", "add", item_id)
+    for router in cluster.routers:
+        for transport in ["grpc", "http"]:
+            with pytest.raises(SearchError, match="NOT_FOUND"):
+                cluster.search(router=router, transport=transport, **fields)
+    cluster.run_command("blocklist", "remove", item_id)
+    assert cluster.search(**fields).ids == expected_ids
 
 
 def test_list_fails_if_its_output_cannot_be_written(cluster):

@@ -7,12 +7,11 @@ from pathlib import Path
 import lockstep
 import numpy as np
 import pytest
-from harness import run_lockstep, wait_until
-from harness.binary import BINARY, skip_outside_ci
+from harness import wait_until
+from harness.binary import BINARY
 from harness.process import list_threads
 from harness.search import make_request
 from lockstep.v1 import search_pb2
-from test_upgrade import PREVIOUS_BINARY, use_previous_binary
 
 SPACE = "model-a"
 
@@ -192,12 +191,8 @@ def make_text_attributes(row_count):
     }
 
 
-@pytest.mark.parametrize(
-    ("index", "sharding", "has_string_ids"), [("exact", "hash", True), ("ivf", "cells", False)]
-)
-def test_fetched_attributes_belong_to_their_hits(
-    store, start_cluster, monkeypatch, index, sharding, has_string_ids
-):
+@pytest.mark.parametrize(("index", "has_string_ids"), [("exact", True), ("ivf", False)])
+def test_fetched_attributes_belong_to_their_hits(store, start_cluster, index, has_string_ids):
     vectors = make_vectors(12_000)
     ids = [f"sku-{row}" if has_string_ids else row - 500 for row in range(len(vectors))]
     rows_by_id = {item_id: row for row, item_id in enumerate(ids)}
@@ -206,15 +201,15 @@ def test_fetched_attributes_belong_to_their_hits(
     attributes = make_text_attributes(len(ids)) | {
         "group": np.where(ranks < 5000, ranks % 7, ranks)
     }
-    with monkeypatch.context() as patch:
-        patch.setenv("LOCKSTEP_SHARDING", sharding)
-        build_version(store, vectors, index, ids=ids, attributes=attributes)
-    changes = {"ids": ids[:50], "attributes": {"text3": ["changed"] * 50}, "binary": BINARY}
-    lockstep.build_version(store.uri, "u1", base="v1", upsert=True, **changes)
+    build_version(store, vectors, index, ids=ids, attributes=attributes)
     attributes["text3"][:50] = ["changed"] * 50
     cluster = start_cluster(nodes=4, replicas=2, routers=1)
     cluster.run_command("rollout", "v1")
-    cluster.run_command("rollout", "u1")
+    changes = [
+        {"update": {"id": item_id, "attributes": {"text3": "changed"}}} for item_id in ids[:50]
+    ]
+    body = {"changes": changes, "wait_until_visible": True}
+    assert cluster.routers[0].request_http("POST", "/v1/write", json=body).json()["errors"] == []
     names = list(make_text_attributes(0))
     with connect(cluster) as client:
         for options in [{}, {"group_limit": lockstep.GroupLimit("group", 2)}]:
@@ -253,61 +248,6 @@ def test_node_dies_while_attributes_are_fetched(store, start_cluster, replicas):
     assert replicas == 1 or not answer.missing_shards
     for name, values in attributes.items():
         assert list(answer.attributes[name]) == [values[row] for row in answer.ids], name
-
-
-@pytest.mark.parametrize("kills_new_node", [False, True])
-def test_attributes_beside_a_node_that_cannot_fetch(store, start_cluster, tmp_path, kills_new_node):
-    if not PREVIOUS_BINARY.exists():
-        skip_outside_ci(f"{PREVIOUS_BINARY} is missing; run scripts/build-previous-release.sh")
-    vectors = make_vectors(10_000)
-    attributes = {
-        f"text{index}": [f"{index}-{row}".ljust(250, "x") for row in range(len(vectors))]
-        for index in range(8)
-    }
-    np.save(tmp_path / "vectors.npy", vectors)
-    flags = [f"--store={store.uri}", "--version=v1", f"--space={SPACE}", "--index=exact"]
-    for name, values in attributes.items():
-        (tmp_path / f"{name}.txt").write_text("\n".join(values) + "\n")
-        flags.append(f"--attribute={name}={tmp_path / name}.txt")
-    with use_previous_binary():
-        run_lockstep("build", f"--vectors={tmp_path / 'vectors.npy'}", "--shards=1", *flags)
-    cluster = start_cluster(nodes=2, replicas=2, routers=1, enable_fault_injection=True)
-    cluster.run_command("rollout", "v1", "--wait-for=complete")
-    (router,), (new_node, old_node) = cluster.routers, cluster.nodes
-    old_node.argv[0] = str(PREVIOUS_BINARY)
-    old_node.restart()
-    # A hedge would look like a fetch in the counts of sub-queries.
-    router.restart("--hedging=off")
-
-    def count_sub_queries(node, outcome):
-        return node.get_metric("lockstep_node_sub_queries_total", outcome=outcome)
-
-    wait_until(
-        lambda: cluster.try_search(vectors[0]) and count_sub_queries(old_node, "ok") > 0,
-        "a search on the old node",
-    )
-    # The new node answers the search. The old one returns during the fetches, and is faster.
-    new_node.inject_faults(delay_probability=1, delay_ms=1000)
-    old_node.kill()
-    search_count = count_sub_queries(new_node, "ok")
-    with connect(cluster) as client, ThreadPoolExecutor(1) as executor:
-        search = executor.submit(
-            client.search, vectors[0], 10_000, space=SPACE, return_attributes=list(attributes)
-        )
-        wait_until(lambda: count_sub_queries(new_node, "ok") > search_count + 1, "a fetch")
-        old_node.restart()
-        wait_until(lambda: search.done() or count_sub_queries(old_node, "invalid"), "a refusal")
-        if kills_new_node:
-            new_node.kill()
-        answer = search.result()
-    assert len(answer.ids) == len(vectors)
-    for name, values in attributes.items():
-        assert list(answer.attributes[name]) == [values[row] for row in answer.ids], name
-    wait_until(
-        lambda: router.get_metric("lockstep_router_sub_queries_total") > 3, "the router's metrics"
-    )
-    assert router.get_metric("lockstep_router_invalid_replies_total") == 0
-    assert router.get_metric("lockstep_router_queries_total", code="UNAVAILABLE") == 0
 
 
 def read_cpu_nanoseconds(process, thread_name=None):
@@ -370,12 +310,8 @@ def test_exact_search_omits_string_ids_that_spell_numbers(store, start_cluster):
     expected = call_batch_method(cluster.routers[0], "SearchService/BatchSearch", requests)
     assert not {str(number) for number in blocked_ids[:2]} & set(expected[0].string_ids)
 
-    def has_router_answers():
-        actual = call_batch_method(cluster.get_leader(), "AdminService/SearchExactly", requests)
-        return [row.ids for row in actual] == [row.ids for row in expected]
-
-    # The takedown waits for the routers, but an exact search uses the lists of the nodes.
-    wait_until(has_router_answers, "the exact search to omit the ids", timeout_s=30)
+    actual = call_batch_method(cluster.get_leader(), "AdminService/SearchExactly", requests)
+    assert [row.ids for row in actual] == [row.ids for row in expected]
 
 
 def test_search_command_reads_ids_in_the_type_of_the_pinned_version(store, start_cluster):

@@ -155,7 +155,7 @@ def test_router_without_etcd_catches_up_from_the_nodes(start_serving, store):
     isolated.terminate()
     new = store.build_version("v2", make_catalog(seed=1, space="new"))
     cluster.run_command("rollout", "v2", "--hold")
-    cluster.run_command("activate")
+    cluster.run_command("activate", "v2")
     for process in cluster.controllers + cluster.etcd_members:
         process.kill()
     isolated.restart()

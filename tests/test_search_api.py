@@ -130,6 +130,7 @@ def test_compressed_request(cluster, version, compression):
 def test_grpcurl_uses_reflection_and_health(cluster):
     router = cluster.routers[0]
     assert "lockstep.v1.SearchService" in run_grpcurl(router, "list")
+    assert "lockstep.v1.WriteService" in run_grpcurl(router, "list")
     assert "rpc WatchEpoch" in run_grpcurl(router, "describe", "lockstep.v1.SearchService")
     assert json.loads(run_grpcurl(router, "grpc.health.v1.Health/Check")) == {"status": "SERVING"}
     request = json.dumps({"item_id": 5, "k": 3, "timeout_ms": 10_000})
@@ -153,7 +154,7 @@ def test_spaces_through_a_rollout(store, start_cluster):
     with pytest.raises(SearchError, match=r"UNAVAILABLE.*not active yet"):
         cluster.search(QUERY, space="b")
 
-    cluster.run_command("activate")
+    cluster.run_command("activate", "new")
     info = next(info for info in updates if info.epoch == 2)
     assert info == call_search_service(router, "GetEpoch", search_pb2.GetEpochRequest())
     check_answer(cluster.search({"a": -QUERY, "b": QUERY}), new, QUERY, 10)

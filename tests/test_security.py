@@ -10,6 +10,7 @@ from harness import SearchError, Store, check_answer, make_catalog, make_queries
 from harness.credentials import Credentials
 from harness.search import make_request, search_over_grpc, search_over_http
 from harness.servers import reserve_address
+from harness.write_calls import send_write
 
 QUERY = make_queries(1)[0]
 TCP_LISTEN_STATE = "0A"
@@ -94,6 +95,21 @@ def test_search_requires_the_search_token(secure_cluster, credentials, search):
             search(router, request, token)
 
 
+def test_write_token_allows_writes_and_nothing_else(secure_cluster, credentials):
+    router, request = secure_cluster.routers[0], {"changes": [{"delete": {"id": "999999"}}]}
+    for transport in ["grpc", "http"]:
+        assert send_write(router, request, transport, credentials.write_token).log_position > 0
+        for token in [None, credentials.search_token, credentials.admin_token]:
+            with pytest.raises(SearchError, match="UNAUTHENTICATED"):
+                send_write(router, request, transport, token)
+    for search in [search_over_grpc, search_over_http]:
+        with pytest.raises(SearchError, match="UNAUTHENTICATED"):
+            search(router, make_request(QUERY), credentials.write_token)
+    flags = [f"--cluster={secure_cluster.cluster_file}", f"--tls-ca={credentials.authority}"]
+    flags += [f"--admin-token-file={credentials.write_token_file}"]
+    assert "token" in run_lockstep("status", *flags, expected_status=1).stderr
+
+
 def test_epoch_and_fault_injection_require_tokens(secure_cluster, credentials):
     assert secure_cluster.routers[0].request_http("GET", "/v1/epoch").status_code == 401
     assert secure_cluster.get_epoch()["epoch"] == "1"
@@ -138,7 +154,7 @@ def test_tokens_appear_in_no_argv_log_or_metric(secure_cluster, credentials):
     texts = [path.read_text() for path in secure_cluster.directory.glob("*.json")]
     for process in secure_cluster.processes.values():
         texts += [process.read_log(), process.request_http("GET", "/metrics").text]
-    for token in [credentials.search_token, credentials.admin_token]:
+    for token in [credentials.search_token, credentials.write_token, credentials.admin_token]:
         assert not any(token in text for text in texts)
 
 

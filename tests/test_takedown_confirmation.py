@@ -1,20 +1,17 @@
-"""Only a report confirms a takedown, and a process that cannot follow its cluster is unready."""
+"""Only the nodes' reports confirm a takedown, and a process that cannot follow its cluster is unready."""
 
 import contextlib
-import hashlib
-import os
 import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
 
+import lockstep
 import pytest
-from harness import Catalog, SearchError, make_catalog, make_queries, wait_until
+from harness import SearchError, make_catalog, make_queries, wait_until
 from harness.servers import reserve_address
 
 QUERY = make_queries(1)[0]
 BUSY_EXIT_STATUS = 75
-
-
-def remove_flags(process, *names):
-    process.argv = [flag for flag in process.argv if flag.split("=")[0] not in names]
 
 
 def get_readiness_text(process):
@@ -23,73 +20,89 @@ def get_readiness_text(process):
     return ""
 
 
-@pytest.mark.parametrize("index", ["exact", "ivf"])
-def test_nodes_keep_string_ids_from_a_router_that_restarted_without_etcd(
-    store, start_cluster, tmp_path, index
-):
-    catalog = make_catalog()
-    (ids_path := tmp_path / "ids.txt").write_text("".join(f"sku-{row}\n" for row in catalog.ids))
-    queries = make_queries(200) if index == "ivf" else None
-    store.build_version(
-        "v1", Catalog(catalog.vectors, None), queries, index=index, string_ids=ids_path
-    )
-    cluster = start_cluster(router_flag=["--drain-delay=0s"])
+@pytest.fixture
+def cluster(store, start_cluster):
+    store.build_version("v1", make_catalog())
+    cluster = start_cluster(servers=3, router_flag=["--drain-delay=0s"])
     cluster.run_command("rollout", "v1", "--wait-for=complete")
-    router = cluster.routers[1]
+    return cluster
 
-    def search_string_ids(k):
-        request = {"vectors": [{"space": catalog.space, "values": QUERY.tolist()}], "k": k}
-        return router.request_http("POST", "/v1/search", json=request).json()["string_ids"]
 
-    router.terminate()
-    remove_flags(router, "--etcd-endpoints")
-    with reserve_address() as etcd_address:
-        router.restart(f"--etcd-endpoints={etcd_address}")
-        assert cluster.get_status()["missing_routers"] == []
-        expected_ids = search_string_ids(23)
-        # Too many for the routing table. A named pipe in the cache blocks the read of their blob.
-        blocked_ids = sorted([*expected_ids[:3], *(f"sold-{row}" for row in range(5000))])
-        blob = b"".join(bytes([10, len(text)]) + text.encode() for text in blocked_ids)
-        os.mkfifo(router.data_directory / "blobs" / hashlib.sha256(blob).hexdigest())
-        cluster.run_command("blocklist", "add", "--file=-", input="\n".join(blocked_ids))
-        ids = search_string_ids(20)
-        assert len(ids) == 20
-        assert not set(ids).intersection(blocked_ids)
-        assert index == "ivf" or ids == expected_ids[3:]
-        router.kill()
+def start_replacement(cluster, server, directory, stack):
+    """Starts a server with the name of server, new ports and an empty data directory."""
+    grpc_address, http_address = (stack.enter_context(reserve_address()) for _ in range(2))
+    name = f"new-{server.name}"
+    flags = ("--grpc-port", "--http-port", "--query-port", "--peer-port", "--data-directory")
+    argv = [flag for flag in server.argv if flag.split("=")[0] not in flags]
+    argv += [f"--grpc-port={grpc_address.split(':')[1]}"]
+    argv += [f"--http-port={http_address.split(':')[1]}"]
+    argv += [f"--data-directory={directory / name}"]
+    return cluster.add_process(name, "server", argv, directory, grpc_address, http_address)
 
 
 @pytest.mark.slow
-def test_replacement_of_a_server_does_not_confirm_for_it(store, start_cluster, tmp_path):
-    store.build_version("v1", make_catalog())
-    cluster = start_cluster(servers=3)
-    cluster.run_command("rollout", "v1", "--wait-for=complete")
+def test_replacement_of_a_paused_server_does_not_let_it_return_the_item(cluster, tmp_path):
+    best_id = cluster.search(QUERY, 1).ids[0]
     server = cluster.servers[2]
     server.pause()
-    cluster.wait_for_status(lambda status: status["missing_routers"])
-    with reserve_address() as grpc_address, reserve_address() as http_address:
-        names = ("--grpc-port", "--http-port", "--query-port", "--peer-port", "--data-directory")
-        argv = [flag for flag in server.argv if flag.split("=")[0] not in names]
-        argv += [f"--grpc-port={grpc_address.split(':')[1]}"]
-        argv += [f"--http-port={http_address.split(':')[1]}"]
-        argv += [f"--data-directory={tmp_path / 'replacement'}"]
-        cluster.add_process("replacement", "server", argv, tmp_path, grpc_address, http_address)
-        old_name = f"{server.name}@{server.grpc_address}"
-        cluster.wait_for_status(
-            lambda status: [router["name"] for router in status["missing_routers"]] == [old_name]
-        )
-        result = cluster.run_command("blocklist", "add", 7, expected_status=BUSY_EXIT_STATUS)
-        assert f"routers {old_name} have not confirmed" in result.stderr
+    cluster.wait_for_status(lambda status: len(status["routers"]) == 2)
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(1) as executor:
+        replacement = start_replacement(cluster, server, tmp_path, stack)
+        wait_until(replacement.is_ready, "the replacement")
+        result = cluster.run_command("blocklist", "add", best_id, expected_status=None)
+        assert result.returncode in (0, BUSY_EXIT_STATUS)
+        search = executor.submit(cluster.try_search, QUERY, 1, server)
+        time.sleep(0.5)
+        server.resume()
+        answer = search.result()
+        assert result.returncode != 0 or answer is None or best_id not in answer.ids
         server.kill()
-        cluster.run_command("remove-node", old_name)
-        cluster.run_command("blocklist", "add", 7)
+
+
+def test_orderly_restarts_on_new_addresses_delay_no_takedown(cluster, tmp_path):
+    best_id, second_id = cluster.search(QUERY, 2).ids
+    with contextlib.ExitStack() as stack:
+        replacements = []
+        for server in cluster.servers:
+            server.terminate()
+            replacements.append(start_replacement(cluster, server, tmp_path, stack))
+            wait_until(replacements[-1].is_ready, "the replacement")
+        cluster.run_command("blocklist", "add", best_id)
+        for server in replacements:
+            assert cluster.search(QUERY, 1, server).ids == [second_id]
+        cluster.wait_for_status(lambda status: not status["problems"])
+
+
+def test_stopped_server_delays_no_takedown_and_honours_it_on_its_return(cluster):
+    best_id, second_id = cluster.search(QUERY, 2).ids
+    server = cluster.servers[2]
+    server.terminate()
+    cluster.run_command("blocklist", "add", best_id)
+    server.restart(wait_until_ready=False)
+    assert wait_until(lambda: cluster.try_search(QUERY, 1, server), interval_s=0).ids == [second_id]
+
+
+@pytest.mark.slow
+def test_takedowns_that_wait_for_a_dead_server_block_no_other_command(cluster):
+    takedown_count = 400
+    best_id, second_id = cluster.search(QUERY, 2).ids
+    cluster.servers[2].kill()
+    addresses = lockstep.read_controller_addresses(cluster.cluster_file)
+    with lockstep.AdminClient(addresses) as admin, ThreadPoolExecutor(takedown_count) as executor:
+        ids = [best_id, *range(10**6, 10**6 + takedown_count - 1)]
+        takedowns = [executor.submit(admin.block_ids, [item_id]) for item_id in ids]
+        while not all(takedown.done() for takedown in takedowns):
+            cluster.run_command("status")
+            cluster.run_command("log-position")
+    assert cluster.get_status()["blocked_id_count"] == takedown_count
+    assert cluster.search(QUERY, 1).ids == [second_id]
 
 
 def test_server_with_the_data_directory_of_another_cluster_answers_nothing(
     store, start_cluster, tmp_path
 ):
     store.build_version("v1", make_catalog())
-    earlier = start_cluster(servers=3)
+    earlier = start_cluster(servers=3, cluster_name="earlier")
     earlier.run_command("rollout", "v1", "--wait-for=complete")
     earlier.servers[0].kill()
     shutil.copytree(earlier.servers[0].data_directory, tmp_path / "earlier")
@@ -121,7 +134,7 @@ def test_router_is_ready_only_with_its_version_and_a_node(store, start_cluster, 
         process.kill()
     wait_until(lambda: "no connection to any node" in get_readiness_text(router), "no node")
 
-    # The store still verifies the blocklist.
+    # The store still has the log.
     (store.path / "objects").rename(tmp_path / "objects")
     (store.path / "objects").mkdir()
     router.erase_data()

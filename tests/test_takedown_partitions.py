@@ -1,12 +1,15 @@
-"""A takedown accounts for routers without a lease, and a router never returns to an older list."""
+"""A takedown waits for nodes only, and no process that missed it returns the item."""
 
-import hashlib
-import os
+import contextlib
+import json
 import shutil
 import signal
+import time
 
 import pytest
 from harness import Catalog, SearchError, make_catalog, make_queries, wait_until
+from harness.catalog import DEFAULT_SPACE
+from harness.disruptive_clients import send_http
 from harness.etcd import restore_etcd_member, run_etcdctl
 from harness.servers import reserve_address
 
@@ -40,7 +43,7 @@ def test_fails_while_a_server_without_a_lease_may_be_running(start_serving_clust
     # The next leader knows the server from the table.
     cluster.controllers[0].restart()
     error = cluster.run_command("blocklist", "add", "7", expected_status=BUSY_EXIT_STATUS).stderr
-    assert f"routers {paused.name} and nodes {paused.name} have not confirmed" in error
+    assert paused.name in error
     assert cluster.run_command("blocklist", "list").stdout.split() == ["7"]
     cluster.run_command("blocklist", "remove", "7")
     cluster.run_command("remove-node", paused.name)
@@ -49,13 +52,13 @@ def test_fails_while_a_server_without_a_lease_may_be_running(start_serving_clust
     # A refused connection could come from a firewall.
     killed.kill()
     error = cluster.run_command("blocklist", "add", "8", expected_status=BUSY_EXIT_STATUS).stderr
-    assert f"routers {killed.name} and nodes {killed.name} have not confirmed" in error
+    assert killed.name in error and paused.name not in error
     killed.restart()
     cluster.run_command("blocklist", "add", "8")
 
 
 @pytest.mark.slow
-def test_nodes_confirm_integer_ids_for_a_router_without_a_lease(start_serving_cluster):
+def test_waits_for_a_paused_node_and_not_for_a_paused_router(start_serving_cluster):
     cluster = start_serving_cluster()
     best_id, second_id = cluster.search(QUERY, 2).ids
     router = cluster.routers[1]
@@ -63,7 +66,7 @@ def test_nodes_confirm_integer_ids_for_a_router_without_a_lease(start_serving_cl
     cluster.run_command("blocklist", "add", str(best_id))
     cluster.nodes[0].pause()
     error = cluster.run_command("blocklist", "add", "8", expected_status=BUSY_EXIT_STATUS).stderr
-    assert f"routers {router.name} and nodes {cluster.nodes[0].name} have not" in error
+    assert cluster.nodes[0].name in error and router.name not in error
     cluster.nodes[0].resume()
     router.resume()
     assert cluster.search(QUERY, 1, router).ids[0] == second_id
@@ -83,40 +86,54 @@ def test_router_keeps_the_list_of_the_store_across_a_restart(
     for process in [etcd, *cluster.nodes, *cluster.routers]:
         process.restart()
     assert cluster.search(QUERY, 1).ids[0] == second_id
-    # Now no table and no record of the store has the change.
-    shutil.rmtree(store.path / "control")
+    # Now neither etcd nor the store has the change.
+    shutil.rmtree(store.path / "clusters")
     cluster.routers[0].restart()
     assert cluster.search(QUERY, 1).ids[0] == second_id
 
 
+def restart_without_etcd(router, etcd_address):
+    router.terminate()
+    router.argv = [flag for flag in router.argv if not flag.startswith("--etcd-endpoints=")]
+    router.restart(f"--etcd-endpoints={etcd_address}")
+
+
+@contextlib.contextmanager
+def search_after_pause(router, request):
+    """Pauses router during the block, so that it gets the request before it has read the log.
+
+    Yields a dict that holds the response after the block.
+    """
+    response = {}
+    with contextlib.ExitStack() as stack:
+        router.pause()
+        try:
+            yield response
+            body = json.dumps(request | {"timeout_ms": 20_000}).encode()
+            connection = send_http(router.http_address, "/v1/search", body, stack)
+        finally:
+            router.resume()
+        response |= json.load(connection.getresponse())
+
+
 def test_removal_exposes_no_other_item_on_a_router_without_the_list(start_serving_cluster):
-    cluster = start_serving_cluster()
+    cluster = start_serving_cluster(router_flag=["--drain-delay=0s"])
     best_id, second_id = cluster.search(QUERY, 2).ids
     router = cluster.routers[1]
-
-    def stall_load(processes, ids):
-        """A named pipe in the cache blocks the read of the list's blob."""
-        digest = hashlib.sha256(b"".join(item.to_bytes(8, "little") for item in ids)).hexdigest()
-        for process in processes:
-            os.mkfifo(process.data_directory / "blobs" / digest)
 
     def update_list(action, ids):
         cluster.run_command("blocklist", action, "--file=-", input="\n".join(map(str, ids)))
 
     other_ids = range(10**7, 10**7 + 10_000)
-    stall_load([router], [best_id, *other_ids])
-    stall_load(cluster.nodes, [best_id, *other_ids[5000:]])
+    request = {"vectors": [{"space": DEFAULT_SPACE, "values": QUERY.tolist()}], "k": 1}
     with reserve_address() as etcd_address:
-        router.terminate()
-        router.argv = [flag for flag in router.argv if not flag.startswith("--etcd-endpoints=")]
-        router.restart(f"--etcd-endpoints={etcd_address}")
-        update_list("add", [best_id, *other_ids])
-        assert cluster.search(QUERY, 1, router).ids == [second_id]
-        update_list("remove", other_ids[:5000])
+        restart_without_etcd(router, etcd_address)
+        with search_after_pause(router, request) as response:
+            update_list("add", [best_id, *other_ids])
+            update_list("remove", other_ids[:5000])
+        assert response["ids"] == [str(second_id)]
         for _ in range(20):
             assert cluster.search(QUERY, 1, router).ids == [second_id]
-    for node in cluster.nodes:
-        node.kill()
 
 
 def test_routers_wait_for_the_store_after_every_process_has_stopped(
@@ -141,12 +158,18 @@ def test_routers_wait_for_the_store_after_every_process_has_stopped(
     for process in processes:
         process.erase_data()
     shutil.copytree(tmp_path / "backup", cluster.directory / "data", dirs_exist_ok=True)
-    failure = "cannot compare the blocklist"
-    failure_count = router.read_log().count(failure)
     for process in processes:
-        process.restart(wait_until_ready=process is not router)
-    wait_until(lambda: router.read_log().count(failure) >= failure_count + 3, "reads of the store")
-    assert "has not verified its blocklist" in router.request_http("GET", "/readyz").text
+        process.restart(wait_until_ready=process.role == "etcd")
+
+    def is_waiting_for_log():
+        with contextlib.suppress(OSError):
+            return "change log" in router.request_http("GET", "/readyz").text
+        return False
+
+    wait_until(is_waiting_for_log, "the router's refusal")
+    # Several attempts to read the leader, the nodes and the store.
+    time.sleep(3)
+    assert is_waiting_for_log()
     for transport in ["grpc", "http"]:
         with pytest.raises(SearchError, match="UNAVAILABLE"):
             cluster.search(QUERY, 1, transport=transport)
@@ -178,25 +201,19 @@ def test_many_blocked_string_ids_need_few_rounds_on_a_router_without_the_list(
     store.build_version(
         "v1", Catalog(catalog.vectors, None), queries, index=index, string_ids=ids_path
     )
-    cluster = start_cluster()
+    cluster = start_cluster(router_flag=["--drain-delay=0s"])
     cluster.run_command("rollout", "v1", "--wait-for=complete")
     router = cluster.routers[1]
-    router.terminate()
-    router.argv = [flag for flag in router.argv if not flag.startswith("--etcd-endpoints=")]
-
-    def search_string_ids(k):
-        request = {"vectors": [{"space": catalog.space, "values": QUERY.tolist()}], "k": k}
-        request["timeout_ms"] = 20_000
-        return router.request_http("POST", "/v1/search", json=request).json()["string_ids"]
-
+    request = {"vectors": [{"space": catalog.space, "values": QUERY.tolist()}], "k": 20}
     with reserve_address() as etcd_address:
-        router.restart(f"--etcd-endpoints={etcd_address}")
-        # Too many for the routing table. A named pipe in the cache blocks the read of their blob.
-        blocked_ids = sorted([*search_string_ids(1000), *(f"sold-{row}" for row in range(5000))])
-        blob = b"".join(bytes([10, len(text)]) + text.encode() for text in blocked_ids)
-        os.mkfifo(router.data_directory / "blobs" / hashlib.sha256(blob).hexdigest())
-        cluster.run_command("blocklist", "add", "--file=-", input="\n".join(blocked_ids))
-        assert len(set(search_string_ids(2)).difference(blocked_ids)) == 2
+        restart_without_etcd(router, etcd_address)
+        body = request | {"k": 1020, "timeout_ms": 20_000}
+        ranking = router.request_http("POST", "/v1/search", json=body).json()["string_ids"]
+        blocked_ids = [*ranking[:1000], *(f"sold-{row}" for row in range(5000))]
+        with search_after_pause(router, request) as response:
+            cluster.run_command("blocklist", "add", "--file=-", input="\n".join(blocked_ids))
+        assert len(set(response["string_ids"]).difference(blocked_ids)) == 20
+        assert index == "ivf" or response["string_ids"] == ranking[1000:]
         wait_until(lambda: router.get_metric("lockstep_router_queries_total") >= 2)
         assert 0 < router.get_metric("lockstep_router_sub_queries_total") < 50
         router.kill()
