@@ -86,10 +86,7 @@ def test_large_list_of_strings_makes_no_takedown_costly(store, start_cluster, tm
         update_list(cluster, "add", map(format_id, range(first, first + 110_000)))
 
     def wait_for_router():
-        position = int(cluster.run_command("log-position").stdout)
-        cluster.wait_for_status(
-            lambda status: int(status["routers"][0]["log_position"]) >= position
-        )
+        cluster.wait_for_status(lambda status: status["routers"][0]["blocklist_confirmed"])
 
     wait_for_router()
     processes = [router, *cluster.nodes, *cluster.controllers]
