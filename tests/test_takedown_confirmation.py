@@ -1,4 +1,4 @@
-"""Only the nodes' reports confirm a takedown, and a process that cannot follow its cluster is unready."""
+"""Only nodes confirm a takedown, and a process that cannot follow its cluster is unready."""
 
 import contextlib
 import shutil
