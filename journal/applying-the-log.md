@@ -1,0 +1,66 @@
+# Applying the change log in a node
+
+## Problem
+
+A write was a version, so only the version that it was built on had it. Every other resident version served the old
+item: the previous space without a time limit, a staged version from its activation on, and a rollback target after
+the rollback. Each resident version must instead apply the log, also while its replicas come and go, and all shards of
+an answer must be at one position.
+
+## Decisions
+
+**The unit is a segment with its export positions, not a version.** A `LiveReplica` decides by itself which changes
+are its own: its segment holds the id, or the id hashes to it and `IdOverrides` does not say otherwise. Versions only
+refer to live replicas, by a key of everything that the state depends on. So a refresh shares the changes of its
+unchanged shards with its base, and replays nothing for them. A state per version would have held those changes up to
+five times: active, previous, next and two departed versions.
+
+A manifest does not say whether its shards are hashed. A replica finds out with one pass over its ids. A change then
+costs one hash and one binary search per hashed version, and one binary search per resident shard of an assigned one.
+
+**One position per node.** A position per replica would let a router use a replica during its replay, but every
+reply frame would carry up to thousands of positions. With one, a replica must have the node's whole log before it is
+published.
+
+**A catch-up never reads under the follower's lock.** The options:
+
+| Option | Why not |
+|---|---|
+| Replay under the lock | The follower, and with it takedowns, stall for the whole replay |
+| Replay repeatedly, and the last time under the lock | The last replay can still need the store, because memory has only recent entries |
+| Buffer the entries that arrive during the replay | Chosen. Only the last few buffered entries are applied under the lock |
+
+A replay can end beyond the node's position, or on another fork that the follower has just switched to. The replicas are
+adopted only once the node's history contains the replay's end. A first draft compared only the final positions, which
+accepted a replay of one fork that was continued with the entries of another.
+
+One thread replays, and takes all replicas of a version that became warm during its last replay. Waiting for the whole
+version would save replays, but one stuck fetch would then keep every other replica from serving.
+
+**A reset discards all changes.** After a skip to a checkpoint the replicas could resume from their own position, but
+after a dropped fork they cannot. One path serves both, at the price of a full replay on a node that lagged so far that
+its source no longer had the next entry.
+
+**Superseded values** stay for 5 s after the next entry, not after their own, so an idle log never expires its end.
+A router names older positions that it still needs in each frame. Restarting a long call at a new position was the
+alternative, and never ends if one round takes longer than the retention.
+
+**Memory.** Changes count towards the limit and are never dropped. They delay the loads of a staged version, but not a
+repair: a node whose changes passed the limit before its restart would otherwise never load its last replica.
+
+## What remains
+
+A node that stopped in order is not awaited by takedowns. If it restarts without etcd, it serves again before a leader
+knows. Three remedies in the node fail:
+
+- Not answering before it has a lease turns a restart during an etcd outage into an outage of its replicas.
+- Answering only with a recent confirmation of the log's end does the same while the store is down too.
+- Deleting its table at an orderly stop does not help, because routers pass it theirs.
+
+So the leader asks each stopped node's address before it confirms, and a router checks answers against its own list.
+A blocked item can still be returned if such a node and a router are both cut off from the leader, until either gets the
+entry from the store or a peer. Closing that needs a durable record of the restart, written by whoever confirms the
+node's catch-up.
+
+The node checks each candidate's string against the blocklist while the list holds any string. Routers did that on the
+final hits before, which is cheaper, but needed a second round and a router that has the list.
