@@ -191,6 +191,9 @@ void QueryLoop::HandleFrame(uint64_t session_id, internal::RequestFrame& frame) 
   const std::shared_ptr<const Catalog> catalog = dependencies_.catalog.GetCatalog();
   UpdateAnnouncement(*catalog);
   const bool is_own_cluster = !cluster::AreDifferentClusters(frame.cluster_hash(), cluster_hash_);
+  *session.position_pin = is_own_cluster && frame.has_oldest_pinned_log_position()
+                              ? frame.oldest_pinned_log_position()
+                              : kNoPinnedPosition;
   if (frame.table_number() > table_number_ && session_id != kLocalSessionId && is_own_cluster) {
     dependencies_.on_newer_table(frame.table_number(), session.peer_address);
   }

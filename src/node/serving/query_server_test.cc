@@ -198,6 +198,24 @@ TEST_F(QueryServerTest, AnnouncesEachLogEndAndAnswersOnlyWithinItsWindow) {
   EXPECT_EQ(send_query(3).code(), internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE);
 }
 
+TEST_F(QueryServerTest, RouterPinsAPositionUntilItsNextFrameOrItsDisconnection) {
+  const auto pin_position = [](TestClient& client, std::optional<uint64_t> position) {
+    internal::RequestFrame frame;
+    if (position) frame.set_oldest_pinned_log_position(*position);
+    client.SendFrame(frame);
+    ASSERT_TRUE(client.ReceiveFrame());
+  };
+  pin_position(client_, 4);
+  {
+    TestClient other_client(server_->GetPort());
+    pin_position(other_client, 6);
+    EXPECT_EQ(catalog_.FindOldestPinnedPosition(), 4);
+    pin_position(client_, std::nullopt);
+    EXPECT_EQ(catalog_.FindOldestPinnedPosition(), 6);
+  }
+  EXPECT_TRUE(WaitUntil([&] { return catalog_.FindOldestPinnedPosition() == kNoPinnedPosition; }));
+}
+
 TEST_F(QueryServerTest, RefusesInvalidQueries) {
   using Query = internal::SubQuery;
   const std::vector<std::function<void(Query&)>> mutations = {
