@@ -14,6 +14,7 @@
 #include "common/text.h"
 #include "common/units.h"
 #include "manifest/column_schema.h"
+#include "store/migration_check.h"
 #include "store/store_lock.h"
 
 namespace lockstep::cli {
@@ -169,6 +170,7 @@ absl::Status RunBuild(BuildFlags& flags) {
   if (!flags.base_name && (flags.step.empty() || flags.step == "prepare")) {
     LOCKSTEP_RETURN_IF_ERROR(unlocked_store->CreateIfAbsent());
   }
+  LOCKSTEP_RETURN_IF_ERROR(store::CheckStoreIsMigrated(*unlocked_store));
   LOCKSTEP_ASSIGN_OR_RETURN(const auto store,
                             store::LockStore(*unlocked_store, store::LockRole::kBuild));
   if (flags.base_name) return BuildOnBase(*store, flags);
@@ -183,6 +185,7 @@ absl::Status RunRebuild(const BuildFlags& flags) {
   LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateName("version", flags.options.version.name));
   LOCKSTEP_ASSIGN_OR_RETURN(const auto unlocked_store,
                             store::OpenStore(flags.store_uri, flags.retry_period));
+  LOCKSTEP_RETURN_IF_ERROR(store::CheckStoreIsMigrated(*unlocked_store));
   LOCKSTEP_ASSIGN_OR_RETURN(const auto store,
                             store::LockStore(*unlocked_store, store::LockRole::kBuild));
   LOCKSTEP_ASSIGN_OR_RETURN(const manifest::StoredManifest source,

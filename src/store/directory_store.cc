@@ -8,6 +8,7 @@
 #include <filesystem>
 
 #include "common/file.h"
+#include "store/migration_check.h"
 
 namespace lockstep::store {
 namespace {
@@ -120,7 +121,10 @@ class DirectoryStore final : public Store {
 
   absl::Status CheckMounted() const {
     std::error_code error;
-    if (std::filesystem::is_directory(root_ / "objects", error)) return absl::OkStatus();
+    if (std::filesystem::is_directory(root_ / kBlobPrefix, error) ||
+        std::filesystem::is_directory(root_ / kLegacyBlobPrefix, error)) {
+      return absl::OkStatus();
+    }
     return absl::UnavailableError(fmt::format(
         "store {} has no objects directory: it is not mounted, or no version was built in it",
         uri_));
