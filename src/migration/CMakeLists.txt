@@ -1,0 +1,1 @@
+lockstep_add_module(migration DEPENDENCIES lockstep_builder lockstep_change_log lockstep_controller)

@@ -1,0 +1,55 @@
+// Publishes the versions of formats 1 to 3 in the current format, under their names.
+
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "builder/manifest_builder.h"
+#include "common/status.h"
+#include "lockstep/internal/legacy.pb.h"
+#include "manifest/manifest.h"
+#include "store/store.h"
+
+namespace lockstep::migration {
+
+// A segment without deltas is copied, and one with deltas is encoded again. A version with shards
+// of cells or an older ivf quantizer is rebuilt. An upsert becomes a refresh of its base.
+class VersionConverter {
+ public:
+  // `store` holds a build's lock, and outlives the object.
+  VersionConverter(store::Store& store, uint64_t memory_limit_bytes)
+      : store_(store), memory_limit_bytes_(memory_limit_bytes) {}
+
+  // Converts the versions below versions/ that no earlier run has, each after its base. Returns
+  // their names.
+  absl::StatusOr<std::vector<std::string>> ConvertNewVersions();
+
+  // Returns the conversion of the manifest `legacy_blob`, and repeats it if `gc` has deleted it.
+  absl::StatusOr<manifest::StoredManifest> GetConversion(
+      const internal::BlobReference& legacy_blob);
+
+ private:
+  struct ConvertedShard {
+    internal::SegmentReference segment;
+    internal::SegmentAnswers answers;
+  };
+
+  // Returns nothing if the version is not converted, or its conversion was deleted.
+  absl::StatusOr<std::optional<manifest::StoredManifest>> FindConversion(
+      const std::string& legacy_digest);
+  absl::StatusOr<manifest::StoredManifest> ConvertVersion(const std::string& legacy_digest,
+                                                          const legacy::Manifest& source);
+  absl::StatusOr<builder::ManifestBuilder> ConvertContent(const legacy::Manifest& source);
+  absl::Status ConvertShards(const legacy::Manifest& source, builder::ManifestBuilder& builder);
+
+  store::Store& store_;
+  const uint64_t memory_limit_bytes_;
+  // By the digest of all that a shard's conversion depends on. Refreshes share most of their
+  // shards.
+  std::map<std::string, ConvertedShard> converted_shards_;
+};
+
+}  // namespace lockstep::migration
