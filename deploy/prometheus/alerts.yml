@@ -108,6 +108,31 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is still at epoch {{ $value }}"
 
+  - name: lockstep-change-log
+    rules:
+      - alert: LockstepRestoreNeeded
+        expr: max(lockstep_controller_problems{name=~"restore_needed|log_diverged"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The store has lost log entries; run lockstep restore
+      - alert: LockstepMemoryFull
+        expr: max(lockstep_controller_problems{name="memory_full"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A node has no memory for more changes, so writes are refused
+      - alert: LockstepNodeLagging
+        expr: max(lockstep_controller_problems{name="log_lagging"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A node lags behind the change log
+      - alert: LockstepVectorsMissing
+        expr: max(lockstep_controller_problems{name="vectors_missing"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The active version omits items that have no vector in its space
+
   - name: lockstep-dependencies
     rules:
       - alert: LockstepStoreUnwritable
@@ -115,7 +140,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: A controller cannot write the store or read its recovery state, so takedowns fail
+          summary: A controller cannot write the store, so writes, takedowns and commands fail
       - alert: LockstepEtcdOutOfSpace
         expr: max(lockstep_controller_problems{name="etcd_out_of_space"}) > 0
         for: 0s
@@ -138,16 +163,16 @@ groups:
         annotations:
           summary: A rollout was refused, and none has been accepted since
       - alert: LockstepRolloutRejected
-        expr: max by (kind) (lockstep_controller_rollout_phase{phase="rejected"}) == 1
+        expr: max(lockstep_controller_rollout_phase{phase="rejected"}) == 1
         labels: {severity: warning}
         annotations:
-          summary: The latest {{ $labels.kind }} rollout was rejected, and the earlier version keeps serving
+          summary: The latest rollout was rejected, and the earlier version keeps serving
       - alert: LockstepRolloutSlow
-        expr: max by (kind) (lockstep_controller_rollout_phase{phase=~"validating|staging"}) == 1
+        expr: max(lockstep_controller_rollout_phase{phase=~"validating|staging"}) == 1
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: The latest {{ $labels.kind }} rollout has been staging for 30 minutes
+          summary: The latest rollout has been staging for 30 minutes
       - alert: LockstepPreviousVersionInUse
         expr: max(lockstep_controller_fallback_qps) > 0
         for: 30m

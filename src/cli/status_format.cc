@@ -58,6 +58,8 @@ std::string FormatVersion(const v1::VersionStatus& version) {
       FormatSize(version.index_bytes()), version.min_serving_replica_count());
   if (version.has_recall())
     text += fmt::format(", recall {:.3f} at build", version.recall().mean());
+  if (version.missing_vector_count() > 0)
+    text += fmt::format(", {} missing vectors", version.missing_vector_count());
   if (!version.fallback_reason().empty())
     text += "; exact in place of ivf: " + version.fallback_reason();
   return text + ")";
@@ -89,21 +91,25 @@ std::string FormatLoad(const v1::ClusterStatus& status) {
       std::ceil(status.rejected_qps()), status.fallback_qps());
 }
 
+std::string FormatSpace(const v1::SpaceStatus& space) {
+  std::string check = fmt::format("{} probes", space.probe_count());
+  if (space.probe_count() == 0) check = space.unverified() ? "unverified" : "no probes";
+  return fmt::format("{} (dimension {}, {})", space.name(), space.dimension(), check);
+}
+
 Table ListSummaryRows(const v1::ClusterStatus& status) {
   Table rows = {{"epoch", fmt::format("{} (controller {})", status.epoch(), status.leader())},
                 {"active", status.has_active() ? FormatVersion(status.active()) : "none"}};
   if (status.has_previous()) rows.push_back({"previous", FormatVersion(status.previous())});
   if (status.has_next()) rows.push_back({"next", FormatVersion(status.next())});
   if (status.has_rollout()) rows.push_back({"rollout", FormatRollout(status.rollout())});
-  for (const auto& [label, rollout] : {std::pair("last full", &status.full_rollout()),
-                                       std::pair("last upsert", &status.upsert_rollout())}) {
-    if (rollout->id() == 0 || rollout->id() == status.rollout().id()) continue;
-    rows.push_back({label, FormatRollout(*rollout)});
-  }
   for (const v1::RefusedRollout& refusal : status.refused_rollouts()) {
     rows.push_back({"refused", fmt::format("{} at {}: {}", refusal.version(),
                                            FormatTime(refusal.time_ms()), refusal.reason())});
   }
+  rows.push_back({"log", fmt::format("position {}", status.log_position())});
+  for (const v1::SpaceStatus& space : status.spaces())
+    rows.push_back({"space", FormatSpace(space)});
   rows.push_back({"load", FormatLoad(status)});
   for (const v1::LiveRecall& recall : status.live_recall()) {
     rows.push_back(
@@ -135,13 +141,16 @@ Table ListRouterRows(const v1::ClusterStatus& status) {
 }
 
 Table ListNodeRows(const v1::ClusterStatus& status) {
-  Table rows = {{"NODE", "ZONE", "STATE", "INDEX", "PEAK", "LIMIT", "REPLICAS"}};
+  Table rows = {
+      {"NODE", "ZONE", "STATE", "INDEX", "PEAK", "LIMIT", "CHANGES", "LOG", "LAG", "REPLICAS"}};
   for (const v1::NodeStatus& node : status.nodes()) {
     rows.push_back(
         {node.name(), node.zone(),
          fmt::format("{}{}", node.live() ? "live" : "down", node.draining() ? ", draining" : ""),
          FormatSize(node.index_bytes()), FormatSize(node.peak_index_bytes()),
-         FormatSize(node.index_memory_limit_bytes()), SummarizeReplicas(node)});
+         FormatSize(node.index_memory_limit_bytes()), FormatSize(node.live_bytes()),
+         FormatSize(node.log_disk_bytes()), node.live() ? std::to_string(node.log_lag()) : "-",
+         SummarizeReplicas(node)});
   }
   return rows;
 }
@@ -192,7 +201,6 @@ std::string FormatRollout(const v1::Rollout& rollout) {
                         rollout.planned_replica_count());
   }
   if (!rollout.waiting_for().empty()) text += "; waiting for " + rollout.waiting_for();
-  if (!rollout.withdrawn_upserts().empty()) text += "; withdraws " + rollout.withdrawn_upserts();
   if (!rollout.reason().empty()) text += "; " + rollout.reason();
   return text;
 }

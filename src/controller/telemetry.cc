@@ -61,6 +61,7 @@ void ExportProblems(const v1::ClusterStatus& status) {
 
 void ExportVersions(const v1::ClusterStatus& status) {
   std::map<prometheus::Labels, double> item_counts;
+  std::map<prometheus::Labels, double> missing_counts;
   for (const auto& [role, version] :
        {std::pair("active", &status.active()), std::pair("previous", &status.previous()),
         std::pair("next", &status.next())}) {
@@ -70,15 +71,41 @@ void ExportVersions(const v1::ClusterStatus& status) {
                                        {"space", version->space()},
                                        {"index", version->index_type()}};
     item_counts[labels] = static_cast<double>(version->item_count());
+    missing_counts[{{"role", role}, {"space", version->space()}}] =
+        static_cast<double>(version->missing_vector_count());
   }
   ReplaceGauges("lockstep_controller_version_items", "Items of each resident version.",
                 item_counts);
+  ReplaceGauges("lockstep_controller_missing_vectors",
+                "Items that a resident version omits because they have no vector in its space.",
+                missing_counts);
   std::map<prometheus::Labels, double> recalls;
   for (const v1::LiveRecall& recall : status.live_recall()) {
     const prometheus::Labels labels = {{"kind", recall.kind()}, {"space", status.active().space()}};
     recalls[labels] = recall.mean();
   }
   ReplaceGauges("lockstep_controller_live_recall", "Mean recall of recent real queries.", recalls);
+}
+
+void ExportLog(const v1::ClusterStatus& status) {
+  SetGauge("log_position", "The durable end of the change log.", status.log_position());
+  const auto export_by_node = [&](const std::string& name, const std::string& help,
+                                  uint64_t (v1::NodeStatus::*get_value)() const) {
+    std::map<prometheus::Labels, double> values;
+    for (const v1::NodeStatus& node : status.nodes()) {
+      if (node.live()) values[{{"node", node.name()}}] = static_cast<double>((node.*get_value)());
+    }
+    ReplaceGauges("lockstep_controller_" + name, help, values);
+  };
+  export_by_node("node_log_lag", "Log entries that a node lacks.", &v1::NodeStatus::log_lag);
+  export_by_node("node_live_bytes", "Index memory that holds changes.",
+                 &v1::NodeStatus::live_bytes);
+  export_by_node("node_log_disk_bytes", "The size of a node's copy of the log.",
+                 &v1::NodeStatus::log_disk_bytes);
+  std::map<prometheus::Labels, double> probe_counts;
+  for (const v1::SpaceStatus& space : status.spaces())
+    probe_counts[{{"space", space.name()}}] = space.probe_count();
+  ReplaceGauges("lockstep_controller_space_probes", "The probes of each space.", probe_counts);
 }
 
 }  // namespace
@@ -112,14 +139,13 @@ void ExportStatus(const v1::ClusterStatus& status) {
   SetGauge("blocked_ids", "The size of the blocklist.", status.blocked_id_count());
   ExportProblems(status);
   ExportVersions(status);
+  ExportLog(status);
   SetGauge("warnings", "Warnings in the cluster status.", status.warnings_size());
   for (int number = v1::ROLLOUT_PHASE_VALIDATING; number <= v1::RolloutPhase_MAX; ++number) {
     const auto phase = static_cast<v1::RolloutPhase>(number);
-    for (const auto& [kind, rollout] : {std::pair("full", &status.full_rollout()),
-                                        std::pair("upsert", &status.upsert_rollout())}) {
-      SetGauge("rollout_phase", "1 for the phase of the latest rollout of each kind.",
-               rollout->phase() == phase ? 1 : 0, {{"kind", kind}, {"phase", GetEnumName(phase)}});
-    }
+    SetGauge("rollout_phase", "1 for the phase of the latest rollout.",
+             status.rollout().phase() == phase ? 1 : 0,
+             {{"kind", "full"}, {"phase", GetEnumName(phase)}});
     // An alert on an increase needs the series to exist beforehand.
     GetPhaseCounter(phase);
   }

@@ -64,6 +64,7 @@ function renderSummary(status) {
   const ifMeasured = (figure) => (hasNoRouter ? markSeverity("unknown", "critical") : figure);
   const figures = {
     Epoch: status.epoch,
+    "Log position": formatCount(status.log_position),
     "Answered QPS": ifMeasured(formatCount(status.query_qps)),
     "Failed QPS": ifMeasured(formatErrorRate(status.failed_qps + status.wrong_space_qps, "critical")),
     "Rejected QPS": ifMeasured(formatErrorRate(status.rejected_qps, "warning")),
@@ -102,15 +103,6 @@ function describeRollout(rollout) {
 
 function renderRollouts(status) {
   setContent("rollout", describeRollout(status.rollout));
-  const lastRollouts = { "Last full rollout": status.full_rollout, "Last upsert": status.upsert_rollout };
-  setContent(
-    "last-rollouts",
-    Object.entries(lastRollouts)
-      .filter(([, rollout]) => rollout && rollout.id !== status.rollout.id)
-      .map(([label, rollout]) =>
-        createElement("p", {}, `${label}, started ${formatTime(rollout.start_time_ms)}: `, describeRollout(rollout)),
-      ),
-  );
   setContent(
     "refusals",
     status.refused_rollouts.map(({ version, time_ms: timeMs, reason }) =>
@@ -131,8 +123,15 @@ function renderVersions(versions, status) {
         : `${type}, ${metric}`,
     "Recall at build": (version) => version.recall?.mean.toFixed(3) ?? "exact",
     Size: (version) => formatSize(version.index_bytes),
+    "Missing vectors": (version) => formatCount(version.missing_vector_count),
     "Fewest serving replicas": ({ min_serving_replica_count: count, role }) =>
       markSeverity(count, role !== "next" && count < status.min_replicas && "critical"),
+  });
+  getElement("spaces").parentElement.hidden = status.spaces.length === 0;
+  renderTable("spaces", status.spaces, {
+    Space: (space) => space.name,
+    Dimension: (space) => space.dimension,
+    Probes: (space) => space.probe_count || (space.unverified ? "unverified" : "none"),
   });
   getElement("recall").parentElement.hidden = status.live_recall.length === 0;
   renderTable("recall", status.live_recall, {
@@ -207,6 +206,9 @@ function renderProcesses(status) {
       `${formatSize(value)} of ${formatSize(max)}`,
     ],
     Peak: (node) => formatSize(node.peak_index_bytes),
+    Changes: (node) => formatSize(node.live_bytes),
+    "Log on disk": (node) => formatSize(node.log_disk_bytes),
+    "Log lag": (node) => (node.live ? formatCount(node.log_lag) : "-"),
     "Resident set": (node) => formatSize(node.resident_set_bytes),
   });
 }
@@ -225,7 +227,7 @@ function renderStatus(status) {
   renderTable("history", [...status.history].reverse(), {
     Epoch: (activation) => activation.epoch,
     Time: (activation) => formatTime(activation.time_ms),
-    Cause: (activation) => (activation.rollback ? "rollback" : activation.upsert ? "upsert" : "rollout"),
+    Cause: (activation) => (activation.rollback ? "rollback" : "rollout"),
     Version: (activation) => activation.version,
     Space: (activation) => activation.space,
   });

@@ -4,15 +4,11 @@
 #include <utility>
 
 #include "absl/container/flat_hash_map.h"
-#include "absl/container/flat_hash_set.h"
 #include "cluster/table.h"
 #include "controller/core/failure_domains.h"
-#include "controller/core/format_check.h"
 #include "controller/core/membership.h"
 #include "controller/core/query_load.h"
-#include "controller/core/shard_loads.h"
 #include "controller/core/status.h"
-#include "controller/core/upserts.h"
 #include "controller/core/versions.h"
 
 namespace lockstep::controller {
@@ -29,14 +25,12 @@ struct SegmentList {
     return position->second;
   }
 
-  // Without `marks_active`, the segments of the active version do not get `role`.
-  void AddVersion(const internal::VersionEntry& version, bool PlacementSegment::* role,
-                  bool marks_active = true) {
+  void AddVersion(const internal::VersionEntry& version, bool PlacementSegment::* role) {
     uint32_t shard = 0;
     for (const internal::SegmentEntry& entry : version.segments()) {
       const SegmentIndex segment =
           FindOrAddSegment(entry.digest(), cluster::GetIndexBytes(version, entry));
-      if (marks_active || !segments[segment].in_active) segments[segment].*role = true;
+      segments[segment].*role = true;
       if (segments[segment].shard_count == 0) {
         segments[segment].shard = shard;
         segments[segment].shard_count = version.segments_size();
@@ -60,66 +54,13 @@ std::vector<PlacementNode> ReadNodes(const TableUpdate& update) {
     const bool lost = update.observations.GetAbsence(node.name(), update.now) >=
                       update.options.repair_grace_period;
     const NodeHealth missing_health = lost ? NodeHealth::kLost : NodeHealth::kSuspect;
-    const internal::NodeReport* report = FindLiveReport(update.reports, node.name());
-    const bool is_too_old = report != nullptr && !CanReadVersions(*report, update.table);
     nodes.push_back({.name = node.name(),
                      .zone = zones.try_emplace(domain.name, zones.size()).first->second,
                      .limit_bytes = node.index_memory_limit_bytes(),
                      .health = node.suspect() ? missing_health : NodeHealth::kLive,
-                     .draining = node.draining() || is_too_old || domain.is_excluded});
+                     .draining = node.draining() || domain.is_excluded});
   }
   return nodes;
-}
-
-// Only the base segments that an upsert does not share with the active version need a role, so an
-// upsert without merged shards leaves the planner free to move replicas.
-void AddUpsertSegments(const internal::RoutingTable& table, SegmentList& list) {
-  const auto add_unshared = [&](const internal::VersionEntry& version) {
-    list.AddVersion(version, &PlacementSegment::in_previous, /*marks_active=*/false);
-  };
-  add_unshared(table.previous_upsert());
-  if (!HasMergedShards(table)) return;
-  if (table.has_next()) {
-    // With this role, they are placed at once as a repair, and not after the rollout's waves.
-    add_unshared(table.next_upsert());
-  } else {
-    list.AddVersion(table.next_upsert(), &PlacementSegment::in_next);
-  }
-  // A merged shard prefers the nodes of the segment that it replaces, which keeps the fan-out.
-  const ShardsByDigest active = IndexShards(table.active());
-  for (int node = 0; node < table.nodes_size(); ++node) {
-    for (const internal::Assignment& assignment : table.nodes(node).assignments()) {
-      const auto shard = active.find(assignment.segment_digest());
-      if (shard == active.end() || assignment.draining()) continue;
-      const std::string& digest = table.next_upsert().segments(shard->second).digest();
-      if (digest == shard->first) continue;
-      PlacementSegment& merged = list.segments[list.indexes.at(digest)];
-      merged.cached_nodes.push_back(node);
-      merged.is_urgent = true;
-    }
-  }
-}
-
-// A replica holds the deltas of all versions that list its segment, each once. Different segments
-// can have the same delta.
-void AddDeltaSizes(const internal::RoutingTable& table, SegmentList& list) {
-  absl::flat_hash_set<std::pair<std::string_view, std::string_view>> delta_digests;
-  const internal::VersionEntry* final_version = table.has_next()          ? &table.next()
-                                                : table.has_next_upsert() ? &table.next_upsert()
-                                                                          : &table.active();
-  std::vector<const internal::VersionEntry*> versions = cluster::ListVersions(table);
-  versions.insert(versions.begin(), final_version);
-  for (const internal::VersionEntry* version : versions) {
-    for (const internal::SegmentEntry& entry : version->segments()) {
-      for (int delta = 0; delta < entry.deltas_size(); ++delta) {
-        if (!delta_digests.emplace(entry.digest(), entry.deltas(delta).digest()).second) continue;
-        PlacementSegment& segment = list.segments[list.indexes.at(entry.digest())];
-        const uint64_t size_bytes = cluster::GetIndexBytes(*version, entry, delta);
-        segment.size_bytes += size_bytes;
-        if (version != final_version) segment.transient_bytes += size_bytes;
-      }
-    }
-  }
 }
 
 // A group's node takes the whole load of its partner when that fails during a rollout. That is
@@ -158,8 +99,7 @@ ReplicaStatus GetStatus(const internal::NodeReport* report,
   const internal::ReplicaReport* replica = FindReplicaReport(*report, assignment);
   if (replica == nullptr) return ReplicaStatus::kLoading;
   if (replica->state() == internal::REPLICA_STATE_FAILED) return ReplicaStatus::kFailed;
-  return replica->state() == internal::REPLICA_STATE_WARM ? ReplicaStatus::kWarm
-                                                          : ReplicaStatus::kLoading;
+  return IsReportedWarm(*report, assignment) ? ReplicaStatus::kWarm : ReplicaStatus::kLoading;
 }
 
 // A failure is the content's fault, so a segment that has failed and is warm on no node is lost. If
@@ -171,8 +111,7 @@ Placement MarkLostSegments(Placement placement) {
            placement.GetNodes()[replica.node].health != NodeHealth::kLost;
   };
   for (SegmentIndex segment = 0; segment < placement.GetSegments().size(); ++segment) {
-    if (placement.IsGoal(segment) || placement.GetSegments()[segment].is_urgent ||
-        std::ranges::any_of(placement.GetReplicas(segment), is_warm)) {
+    if (placement.IsGoal(segment) || std::ranges::any_of(placement.GetReplicas(segment), is_warm)) {
       continue;
     }
     for (Replica replica : std::vector(placement.GetReplicas(segment))) {
@@ -204,16 +143,13 @@ void WriteNode(const Placement& placement, NodeIndex node, uint64_t table_number
       assignment.set_table_number(table_number);
     }
     assignment.set_leaving(kept && placement.FindReplica(*segment, node)->leaving);
-    assignment.set_extra(kept && placement.FindReplica(*segment, node)->extra);
     if (kept) unassigned.erase(segment);
   }
   for (const SegmentIndex segment : unassigned) {
     internal::Assignment& assignment = *entry.add_assignments();
     assignment.set_segment_digest(get_digest(segment));
     assignment.set_size_bytes(placement.GetSize(segment));
-    assignment.set_extra(placement.FindReplica(segment, node)->extra);
-    assignment.set_repair(!assignment.extra() && (placement.IsInUse(segment) ||
-                                                  placement.GetSegments()[segment].is_urgent));
+    assignment.set_repair(placement.IsInUse(segment));
     assignment.set_table_number(table_number);
   }
 }
@@ -224,16 +160,9 @@ Placement ReadPlacement(const TableUpdate& update) {
   const internal::RoutingTable& table = update.table;
   SegmentList list;
   list.AddVersion(table.active(), &PlacementSegment::in_active);
-  const std::span<const float> shard_loads = GetShardLoads(table);
-  for (PlacementSegment& segment : list.segments) {
-    if (!shard_loads.empty()) segment.query_load = shard_loads[segment.shard];
-  }
   list.AddVersion(table.previous(), &PlacementSegment::in_previous);
   list.AddVersion(table.next(), &PlacementSegment::in_next);
-  AddUpsertSegments(table, list);
-  AddDeltaSizes(table, list);
   AddCacheHints(table, table.controller().rollback_target(), list);
-  AddCacheHints(table, table.controller().upsert_rollback_target(), list);
 
   std::vector<std::pair<SegmentIndex, Replica>> replicas;
   for (int node = 0; node < table.nodes_size(); ++node) {
@@ -242,8 +171,8 @@ Placement ReadPlacement(const TableUpdate& update) {
       if (assignment.draining()) continue;
       replicas.emplace_back(
           list.FindOrAddSegment(assignment.segment_digest(), assignment.size_bytes()),
-          Replica{static_cast<NodeIndex>(node), GetStatus(report, assignment), assignment.leaving(),
-                  assignment.extra()});
+          Replica{static_cast<NodeIndex>(node), GetStatus(report, assignment),
+                  assignment.leaving()});
     }
   }
   Placement placement(ChoosePolicy(update), ReadNodes(update), std::move(list.segments));

@@ -2,14 +2,9 @@
 
 #include <algorithm>
 
-#include "cluster/cluster_identity.h"
-#include "cluster/skipped_epochs.h"
 #include "controller/core/capacity_gate.h"
-#include "controller/core/known_routers.h"
-#include "controller/core/leader_checkpoint.h"
 #include "controller/core/membership.h"
 #include "controller/core/query_load.h"
-#include "controller/core/shard_loads.h"
 #include "controller/core/versions.h"
 
 namespace lockstep::controller {
@@ -17,8 +12,6 @@ namespace {
 
 constexpr size_t kMaxRequestIdBytes = 128;
 constexpr int kAppliedCommandCount = 128;
-// An unreachable process may hold a table that is newer than the adopted one by a few writes.
-constexpr uint64_t kAdoptionNumberGap = 10'000;
 
 // A table that changes only `suspect` flags may be delayed. In a large cluster, one table for each
 // lease that expires or returns would load etcd and the nodes so much that more leases expire.
@@ -27,7 +20,7 @@ bool DiffersOnlyInLeases(internal::RoutingTable table, const internal::RoutingTa
   for (int node = 0; node < table.nodes_size(); ++node) {
     table.mutable_nodes(node)->set_suspect(current.nodes(node).suspect());
   }
-  *table.mutable_controller()->mutable_routers() = current.controller().routers();
+  *table.mutable_controller()->mutable_missing_routers() = current.controller().missing_routers();
   return table.SerializeAsString() == current.SerializeAsString();
 }
 
@@ -41,38 +34,37 @@ absl::StatusOr<Decision> Core::ApplyCommand(const Snapshot& snapshot,
                                             const v1::CommandHeader& header,
                                             const CommandFunction& command) {
   TableUpdate update = BeginUpdate(snapshot);
-  uint64_t rollout_id = 0;
+  v1::CommandResponse response;
   if (const auto* applied = FindAppliedCommand(*snapshot.table, header.request_id())) {
-    rollout_id = applied->rollout_id();
+    response = MakeResponse(applied->rollout_id(), applied->message());
   } else {
     LOCKSTEP_RETURN_IF_ERROR(CheckCommandHeader(*snapshot.table, header));
-    LOCKSTEP_ASSIGN_OR_RETURN(rollout_id, command(update));
-    RecordAppliedCommand(update, header.request_id(), rollout_id);
+    LOCKSTEP_ASSIGN_OR_RETURN(response, command(update));
+    RecordAppliedCommand(update, header.request_id(), response);
   }
   Decision decision = FinishUpdate(snapshot, std::move(update));
-  decision.rollout_id = rollout_id;
+  decision.response = std::move(response);
   return decision;
 }
 
 TableUpdate Core::BeginUpdate(const Snapshot& snapshot) {
   observations_.RecordSnapshot(snapshot);
-  TableUpdate update{*snapshot.table, snapshot.reports, observations_,
-                     options_,        snapshot.now,     snapshot.wall_time_ms};
+  TableUpdate update{
+      *snapshot.table, snapshot.reports,      observations_, options_,
+      snapshot.now,    snapshot.wall_time_ms, *snapshot.log, snapshot.log_health.ok()};
   update.table.set_number(update.table.number() + 1);
-  ReplayChangesSinceCheckpoint(update);
-  UpdateKnownRouters(update);
+  UpdateMissingRouters(update);
   UpdateNodes(update);
   UpdateRoutability(update);
   if (!IsFrozen(update.table)) RemoveDrainedAssignments(update);
   RecordPeakLoad(update);
   RecordBusyThreads(update);
-  RecordShardLoads(update);
   return update;
 }
 
 Decision Core::FinishUpdate(const Snapshot& snapshot, TableUpdate update) {
   Decision decision{.progress = AdvanceRollout(update, planner_)};
-  WriteLeaderCheckpoint(update);
+  decision.progress.stale_nodes = observations_.ListStaleNodes(snapshot.now);
   const internal::RoutingTable& current = *snapshot.table;
   RecordRetiredVersions(current, update);
   const internal::ControllerState& state = current.controller();
@@ -91,6 +83,7 @@ Decision Core::FinishUpdate(const Snapshot& snapshot, TableUpdate update) {
            cluster::GetSpreadPeriod(current) ||
        !DiffersOnlyInLeases(update.table, current))) {
     update.table.set_number(number);
+    decision.must_be_logged = update.must_be_logged;
     decision.table = std::move(update.table);
   }
   return decision;
@@ -109,12 +102,15 @@ absl::Status CheckCommandHeader(const internal::RoutingTable& table,
   return absl::OkStatus();
 }
 
-void RecordAppliedCommand(TableUpdate& update, const std::string& request_id, uint64_t rollout_id) {
+void RecordAppliedCommand(TableUpdate& update, const std::string& request_id,
+                          const v1::CommandResponse& response) {
   auto& commands = *update.GetMutableState().mutable_applied_commands();
   internal::AppliedCommand& record = *commands.Add();
   record.set_request_id(request_id);
-  record.set_rollout_id(rollout_id);
+  record.set_rollout_id(response.rollout_id());
+  record.set_message(response.message());
   TrimOldest(commands, kAppliedCommandCount);
+  update.must_be_logged = true;
 }
 
 const internal::AppliedCommand* FindAppliedCommand(const internal::RoutingTable& table,
@@ -123,24 +119,6 @@ const internal::AppliedCommand* FindAppliedCommand(const internal::RoutingTable&
   const auto position =
       std::ranges::find(commands, request_id, &internal::AppliedCommand::request_id);
   return position == commands.end() ? nullptr : &*position;
-}
-
-bool IsAheadOfTable(const internal::RoutingTable& table, const std::string& cluster_id,
-                    uint64_t table_number) {
-  if (cluster_id == cluster::GetClusterIdentity(table) || table.number() == 0)
-    return table_number > table.number() ||
-           cluster::IsSkippedEpoch(table, table_number / kTableNumbersPerEpoch);
-  // A table of another cluster wins only if it has an epoch and the one in etcd has none.
-  return table.epoch() == 0 && table_number >= kTableNumbersPerEpoch;
-}
-
-std::optional<internal::RoutingTable> AdoptTable(const internal::RoutingTable& current,
-                                                 internal::RoutingTable found) {
-  if (!IsAheadOfTable(current, cluster::GetClusterIdentity(found), found.number()))
-    return std::nullopt;
-  found.set_number(std::max(found.number(), current.number()) + kAdoptionNumberGap);
-  found.mutable_controller()->set_adoption_table_number(found.number());
-  return found;
 }
 
 }  // namespace lockstep::controller

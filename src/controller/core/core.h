@@ -15,15 +15,18 @@ struct Decision {
   // Unset if nothing changes. It must be committed on the condition that the stored table is still
   // the snapshot's and that this controller still leads.
   std::optional<internal::RoutingTable> table;
+  // `table` has a command, an activation or the end of a rollout. It must be durable in the log
+  // before any process sees it.
+  bool must_be_logged = false;
   // The routers whose leases to revoke, because they did not confirm an activation in time.
   std::vector<std::string> expired_routers;
   Progress progress;
-  // The response to a command.
-  uint64_t rollout_id = 0;
+  // Set for a command.
+  v1::CommandResponse response;
 };
 
 // One of the functions in commands.h.
-using CommandFunction = std::function<absl::StatusOr<uint64_t>(TableUpdate&)>;
+using CommandFunction = std::function<CommandResult(TableUpdate&)>;
 
 // The decisions of one leader during one term. It does no I/O and reads no clock, and the only
 // state that it keeps between calls is timers and a cache. Not thread-safe.
@@ -52,20 +55,12 @@ class Core {
 absl::Status CheckCommandHeader(const internal::RoutingTable& table,
                                 const v1::CommandHeader& header);
 
-// A command with `request_id` then changes nothing, and returns `rollout_id`.
-void RecordAppliedCommand(TableUpdate& update, const std::string& request_id, uint64_t rollout_id);
+// A command with `request_id` then changes nothing, and returns `response`.
+void RecordAppliedCommand(TableUpdate& update, const std::string& request_id,
+                          const v1::CommandResponse& response);
 
 // Returns null unless the command with `request_id` is among the recently applied ones.
 const internal::AppliedCommand* FindAppliedCommand(const internal::RoutingTable& table,
                                                    const std::string& request_id);
-
-// Returns whether a process with that cluster id and table number proves that etcd, which holds
-// `table`, has lost writes.
-bool IsAheadOfTable(const internal::RoutingTable& table, const std::string& cluster_id,
-                    uint64_t table_number);
-
-// Returns the table to commit if `found`, which a process or the store holds, is ahead.
-std::optional<internal::RoutingTable> AdoptTable(const internal::RoutingTable& current,
-                                                 internal::RoutingTable found);
 
 }  // namespace lockstep::controller

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <set>
 
-#include "cluster/lost_commands.h"
 #include "controller/core/failure_domains.h"
 #include "controller/core/versions.h"
 
@@ -15,6 +14,9 @@ namespace {
 // A wave can take half of the copies out of service. Connections, hedge delays and admission limits
 // follow the load on the others only if it rises in several steps.
 constexpr Duration kWithdrawalPeriod = std::chrono::seconds(6);
+constexpr int64_t kMissingRouterRetentionMs = int64_t{24} * 3'600'000;
+// Bounds the table where routers return under new names.
+constexpr int kMaxMissingRouterCount = 100;
 
 void WithdrawDrainingReplicas(TableUpdate& update) {
   for (int index = 0; index < update.table.nodes_size(); ++index) {
@@ -45,7 +47,8 @@ void VisitLiveAssignments(TableUpdate& update, const Visitor& visit) {
 
 bool IsReportedWarm(const internal::NodeReport& report, const internal::Assignment& assignment) {
   const internal::ReplicaReport* replica = FindReplicaReport(report, assignment);
-  return replica != nullptr && replica->state() == internal::REPLICA_STATE_WARM;
+  return replica != nullptr && replica->state() == internal::REPLICA_STATE_WARM &&
+         report.log().is_caught_up() && !report.log().is_diverged();
 }
 
 bool IsReportedFailed(const internal::NodeReport& report, const internal::Assignment& assignment) {
@@ -75,15 +78,14 @@ void UpdateNodes(TableUpdate& update) {
   for (const internal::NodeEntry& node : nodes) known_names.insert(node.name());
   for (const auto& [name, report] : update.reports.nodes) {
     if (known_names.contains(name) || report->stopping()) continue;
-    internal::NodeEntry& node = *nodes.Add();
-    node.set_name(name);
-    node.set_draining(cluster::HasRecordedDrain(update.table.controller(), name));
+    nodes.Add()->set_name(name);
   }
   std::sort(nodes.pointer_begin(), nodes.pointer_end(),
             [](const auto* left, const auto* right) { return left->name() < right->name(); });
   for (internal::NodeEntry& node : nodes) {
     const internal::NodeReport* report = FindLiveReport(update.reports, node.name());
     node.set_suspect(report == nullptr);
+    if (update.reports.nodes.contains(node.name())) node.set_has_stopped(report == nullptr);
     if (report == nullptr) continue;
     node.set_zone(report->zone());
     node.set_query_address(report->query_address());
@@ -92,17 +94,37 @@ void UpdateNodes(TableUpdate& update) {
   }
 }
 
+bool IsRouterLive(const Reports& reports, const std::string& name,
+                  const std::string& grpc_address) {
+  return std::ranges::any_of(reports.routers, [&](const auto& entry) {
+    return entry.first == name || entry.second->name() == name ||
+           (!grpc_address.empty() && entry.second->grpc_address() == grpc_address);
+  });
+}
+
+void UpdateMissingRouters(TableUpdate& update) {
+  auto& routers = *update.GetMutableState().mutable_missing_routers();
+  const auto is_obsolete = [&](const internal::MissingRouter& router) {
+    return update.wall_time_ms - router.lease_end_time_ms() >= kMissingRouterRetentionMs ||
+           IsRouterLive(update.reports, router.name(), router.grpc_address());
+  };
+  routers.erase(std::remove_if(routers.begin(), routers.end(), is_obsolete), routers.end());
+  for (const auto& [name, report] : update.observations.GetLostRouters()) {
+    internal::MissingRouter& router = *routers.Add();
+    router.set_name(name);
+    router.set_grpc_address(report->grpc_address());
+    router.set_lease_end_time_ms(update.wall_time_ms);
+  }
+  TrimOldest(routers, kMaxMissingRouterCount);
+}
+
 void UpdateRoutability(TableUpdate& update) {
   if (!IsFrozen(update.table)) WithdrawDrainingReplicas(update);
   const ShardsByDigest active = IndexShards(update.table.active());
   const ShardsByDigest previous = IndexShards(update.table.previous());
-  const ShardsByDigest previous_upsert = IndexShards(update.table.previous_upsert());
-  // The merged shards of an upsert do not wait for a wave of the full rollout.
-  const ShardsByDigest next_upsert = IndexShards(update.table.next_upsert());
   const auto is_in_use = [&](const internal::Assignment& assignment) {
     const std::string& digest = assignment.segment_digest();
-    return active.contains(digest) || previous.contains(digest) ||
-           previous_upsert.contains(digest) || next_upsert.contains(digest);
+    return active.contains(digest) || previous.contains(digest);
   };
   bool wave_finished = true;
   if (!update.observations.FindLaggingNode(update.table, update.now)) {
@@ -195,27 +217,35 @@ std::string FormatNames(std::span<const std::string> names) {
                      names.size() - kMaxListedNameCount);
 }
 
-std::vector<uint32_t> CountServingReplicas(const internal::RoutingTable& table,
-                                           const Reports& reports,
-                                           const internal::VersionEntry& version) {
+void VisitServingReplicas(
+    const internal::RoutingTable& table, const Reports& reports,
+    const internal::VersionEntry& version,
+    const std::function<void(uint32_t shard, const internal::NodeReport& report)>& visit) {
   const ShardsByDigest shards = IndexShards(version);
-  std::vector<uint32_t> counts(version.segments_size());
   for (const internal::NodeEntry& node : table.nodes()) {
     const internal::NodeReport* report = FindLiveReport(reports, node.name());
     if (report == nullptr) continue;
     for (const internal::Assignment& assignment : node.assignments()) {
       const auto shard = shards.find(assignment.segment_digest());
       if (shard != shards.end() && assignment.routable() &&
-          HasManifestAndDeltas(*report, version, shard->second)) {
-        ++counts[shard->second];
+          IsShardComplete(*report, version, shard->second)) {
+        visit(shard->second, *report);
       }
     }
   }
+}
+
+std::vector<uint32_t> CountServingReplicas(const internal::RoutingTable& table,
+                                           const Reports& reports,
+                                           const internal::VersionEntry& version) {
+  std::vector<uint32_t> counts(version.segments_size());
+  VisitServingReplicas(table, reports, version,
+                       [&](uint32_t shard, const internal::NodeReport&) { ++counts[shard]; });
   return counts;
 }
 
-bool HasManifestAndDeltas(const internal::NodeReport& report, const internal::VersionEntry& version,
-                          uint32_t shard) {
+bool IsShardComplete(const internal::NodeReport& report, const internal::VersionEntry& version,
+                     uint32_t shard) {
   const internal::ManifestReport* manifest = FindManifestReport(report, version);
   return manifest != nullptr && std::ranges::count(manifest->incomplete_shards(), shard) == 0;
 }

@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include <functional>
 #include <span>
 #include <string>
 #include <vector>
@@ -10,6 +11,7 @@
 
 namespace lockstep::controller {
 
+// False while the node has not caught up with the log, or has diverged from it.
 bool IsReportedWarm(const internal::NodeReport& report, const internal::Assignment& assignment);
 bool IsReportedFailed(const internal::NodeReport& report, const internal::Assignment& assignment);
 
@@ -18,8 +20,15 @@ bool IsReportedFailed(const internal::NodeReport& report, const internal::Assign
 // replicas that are not warm.
 void InvalidateFailureReports(TableUpdate& update, const internal::VersionEntry& version);
 
-// Adds new nodes, copies changed addresses and limits, and marks the nodes without a lease.
+// Adds new nodes, copies changed addresses and limits, and marks the nodes without a lease and
+// those that have announced their shutdown.
 void UpdateNodes(TableUpdate& update);
+
+// Returns whether a router with `name` or with `grpc_address` holds a lease.
+bool IsRouterLive(const Reports& reports, const std::string& name, const std::string& grpc_address);
+
+// Keeps the routers that have lost their lease without stopping in the table for a day.
+void UpdateMissingRouters(TableUpdate& update);
 
 // Makes a replica on a live node routable exactly while the node reports it warm.
 void UpdateRoutability(TableUpdate& update);
@@ -43,7 +52,12 @@ std::vector<std::string> ListMissingNodes(const internal::RoutingTable& table);
 // Lists the first few names, and counts the others.
 std::string FormatNames(std::span<const std::string> names);
 
-// Returns, for each shard of `version`, its routable replicas on live nodes that have its manifest.
+// Visits the routable replicas of `version` on live nodes that can answer for it.
+void VisitServingReplicas(
+    const internal::RoutingTable& table, const Reports& reports,
+    const internal::VersionEntry& version,
+    const std::function<void(uint32_t shard, const internal::NodeReport& report)>& visit);
+// Counts those replicas by shard.
 std::vector<uint32_t> CountServingReplicas(const internal::RoutingTable& table,
                                            const Reports& reports,
                                            const internal::VersionEntry& version);
@@ -53,7 +67,7 @@ const internal::ManifestReport* FindManifestReport(const internal::NodeReport& r
                                                    const internal::VersionEntry& version);
 
 // Returns whether a warm replica of `shard` on the node can answer for `version`.
-bool HasManifestAndDeltas(const internal::NodeReport& report, const internal::VersionEntry& version,
-                          uint32_t shard);
+bool IsShardComplete(const internal::NodeReport& report, const internal::VersionEntry& version,
+                     uint32_t shard);
 
 }  // namespace lockstep::controller

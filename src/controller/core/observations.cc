@@ -1,7 +1,6 @@
 #include "controller/core/observations.h"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 #include <utility>
 
@@ -15,6 +14,8 @@ namespace {
 constexpr Duration kTableTimeRetention = 2 * CoreOptions().drain_timeout;
 // Nodes with equal loads finish closer together than this.
 constexpr Duration kLagTimeout = std::chrono::seconds(10);
+// Above the longest delay of a report.
+constexpr Duration kMaxLogLag = std::chrono::seconds(10);
 constexpr double kFallbackHalfLifeSeconds = 10;
 
 // Returns whether a shard of the previous version has replicas on live nodes, and all of them
@@ -43,6 +44,8 @@ void Observations::RecordSnapshot(const Snapshot& snapshot) {
   const Reports& reports = snapshot.reports;
   const TimePoint now = snapshot.now;
   RecordLoadingNodes(snapshot);
+  RecordLogPositions(snapshot);
+  RecordLostRouters(snapshot);
   if (IsPreviousVersionLoading(snapshot)) previous_loading_time_ = now;
   double fallback_qps = 0;
   for (const auto& [name, router] : reports.routers) fallback_qps += router->fallback_qps();
@@ -71,20 +74,17 @@ void Observations::RecordSnapshot(const Snapshot& snapshot) {
 }
 
 void Observations::RecordLoadingNodes(const Snapshot& snapshot) {
-  const std::array staged_versions = {&snapshot.table->next(), &snapshot.table->next_upsert()};
-  const std::array staged_shards = {IndexShards(*staged_versions[0]),
-                                    IndexShards(*staged_versions[1])};
+  const internal::VersionEntry& staged = snapshot.table->next();
+  const ShardsByDigest staged_shards = IndexShards(staged);
   std::vector<std::string> loading_names;
   for (const internal::NodeEntry& node : snapshot.table->nodes()) {
     const internal::NodeReport* report = FindLiveReport(snapshot.reports, node.name());
     const auto is_loading = [&](const internal::Assignment& assignment) {
-      // A replica stays warm while it lacks only the deltas of a staged version.
-      for (size_t i = 0; i < staged_versions.size() && assignment.routable(); ++i) {
-        const auto shard = staged_shards[i].find(assignment.segment_digest());
-        if (shard != staged_shards[i].end() &&
-            !HasManifestAndDeltas(*report, *staged_versions[i], shard->second)) {
-          return true;
-        }
+      // A segment that a refresh shares stays warm while the node prepares it for that version.
+      const auto shard = staged_shards.find(assignment.segment_digest());
+      if (assignment.routable() && shard != staged_shards.end() &&
+          !IsShardComplete(*report, staged, shard->second)) {
+        return true;
       }
       return !assignment.draining() && !IsReportedWarm(*report, assignment);
     };
@@ -93,6 +93,40 @@ void Observations::RecordLoadingNodes(const Snapshot& snapshot) {
   }
   if (loading_names != loading_names_) lag_start_ = snapshot.now;
   loading_names_ = std::move(loading_names);
+}
+
+void Observations::RecordLogPositions(const Snapshot& snapshot) {
+  const uint64_t end_position = snapshot.log->history().end().position();
+  std::map<std::string, AwaitedPosition> awaited_positions;
+  for (const auto& [name, report] : snapshot.reports.nodes) {
+    const uint64_t position = report->log().end().position();
+    if (position >= end_position || report->log().is_diverged()) continue;
+    const auto earlier = awaited_positions_.find(name);
+    const bool is_awaited =
+        earlier != awaited_positions_.end() && position < earlier->second.position;
+    awaited_positions[name] =
+        is_awaited ? earlier->second : AwaitedPosition{end_position, snapshot.now};
+  }
+  awaited_positions_ = std::move(awaited_positions);
+}
+
+void Observations::RecordLostRouters(const Snapshot& snapshot) {
+  for (const auto& [name, report] : std::exchange(routers_, snapshot.reports.routers)) {
+    if (!report->stopping() && !routers_.contains(name)) lost_routers_[name] = report;
+  }
+  std::erase_if(lost_routers_, [&](const auto& entry) {
+    return IsRouterLive(snapshot.reports, entry.first, entry.second->grpc_address()) ||
+           std::ranges::count(snapshot.table->controller().missing_routers(), entry.first,
+                              &internal::MissingRouter::name) > 0;
+  });
+}
+
+std::vector<std::string> Observations::ListStaleNodes(TimePoint now) const {
+  std::vector<std::string> names;
+  for (const auto& [name, awaited] : awaited_positions_) {
+    if (now - awaited.time >= kMaxLogLag) names.push_back(name);
+  }
+  return names;
 }
 
 std::optional<NodeIndex> Observations::FindLaggingNode(const internal::RoutingTable& table,

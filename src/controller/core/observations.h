@@ -30,9 +30,22 @@ class Observations {
   bool WasPreviousVersionLoading(Duration period, TimePoint now) const {
     return previous_loading_time_ && now - *previous_loading_time_ < period;
   }
+  // Returns the live nodes that have long lacked an entry of the log.
+  std::vector<std::string> ListStaleNodes(TimePoint now) const;
+  // The last reports of the routers that have lost their lease without announcing their shutdown,
+  // until the table lists them.
+  const decltype(Reports::routers)& GetLostRouters() const { return lost_routers_; }
 
  private:
+  // The end of the log at `time`, which a node has not reported yet.
+  struct AwaitedPosition {
+    uint64_t position = 0;
+    TimePoint time;
+  };
+
   void RecordLoadingNodes(const Snapshot& snapshot);
+  void RecordLogPositions(const Snapshot& snapshot);
+  void RecordLostRouters(const Snapshot& snapshot);
 
   std::map<std::string, TimePoint> absent_since_;
   std::map<uint64_t, TimePoint> table_times_;
@@ -42,6 +55,9 @@ class Observations {
   std::vector<std::string> loading_names_;
   // When `loading_names_` last changed.
   TimePoint lag_start_;
+  std::map<std::string, AwaitedPosition> awaited_positions_;
+  decltype(Reports::routers) routers_;
+  decltype(Reports::routers) lost_routers_;
 };
 
 }  // namespace lockstep::controller

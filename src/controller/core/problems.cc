@@ -5,7 +5,7 @@
 
 #include "common/status.h"
 #include "controller/core/failure_domains.h"
-#include "controller/core/format_check.h"
+#include "controller/core/log_state.h"
 #include "controller/core/membership.h"
 #include "controller/core/rollout.h"
 
@@ -40,9 +40,9 @@ void AddReplicaProblems(const Snapshot& snapshot, const internal::VersionEntry& 
   add_problem("shards_unavailable", Severity::kCritical, 0, 1, "no serving replica");
   add_problem("below_min_replicas", Severity::kCritical, 1, status.min_replicas(),
               fmt::format("fewer than min_replicas={} serving replicas", status.min_replicas()));
-  // A rollout lowers the count on purpose, unless it is an upsert.
-  const bool is_rolling_out = snapshot.table->has_next() || snapshot.table->has_previous() ||
-                              (!status.rollout().upsert() && !HasEnded(status.rollout()));
+  // A rollout lowers the count on purpose.
+  const bool is_rolling_out =
+      snapshot.table->has_next() || snapshot.table->has_previous() || !HasEnded(status.rollout());
   if (!is_active || is_rolling_out) return;
   add_problem("replicas_missing", Severity::kWarning, status.min_replicas(), status.replicas(),
               fmt::format("fewer than replicas={} serving replicas", status.replicas()));
@@ -134,15 +134,52 @@ void AddNodeProblems(const Snapshot& snapshot, v1::ClusterStatus& status) {
              fmt::format("{} cannot load a replica: {}", FormatNames(names), error));
 }
 
+void AddLogProblems(const Snapshot& snapshot, const Progress& progress, v1::ClusterStatus& status) {
+  if (absl::IsDataLoss(snapshot.log_health)) {
+    AddProblem(status, "restore_needed", Severity::kCritical,
+               std::string(snapshot.log_health.message()));
+  }
+  std::set<std::string> diverged_names;
+  const auto add_diverged_names = [&](const auto& reports) {
+    for (const auto& [name, report] : reports) {
+      if (report->log().is_diverged()) diverged_names.insert(name);
+    }
+  };
+  add_diverged_names(snapshot.reports.nodes);
+  add_diverged_names(snapshot.reports.routers);
+  if (!diverged_names.empty()) {
+    AddProblem(status, "log_diverged", Severity::kCritical,
+               fmt::format("{} hold log entries that the store has lost, and answer nothing; run "
+                           "`lockstep restore`",
+                           FormatNames(std::vector(diverged_names.begin(), diverged_names.end()))));
+  }
+  if (!progress.stale_nodes.empty()) {
+    AddProblem(status, "log_lagging", Severity::kWarning,
+               fmt::format("{} lag behind the change log, so routers avoid them",
+                           FormatNames(progress.stale_nodes)));
+  }
+  if (const absl::Status memory = CheckMemoryForWrites(snapshot); !memory.ok())
+    AddProblem(status, "memory_full", Severity::kCritical, std::string(memory.message()));
+  const internal::VersionEntry& active = snapshot.table->active();
+  const MissingVectors missing = CountMissingVectors(*snapshot.table, snapshot.reports, active);
+  if (missing.overdue_count == 0) return;
+  AddProblem(status, "vectors_missing", Severity::kWarning,
+             fmt::format("version {0} omits {1} items that have had no vector in space {2} for "
+                         "over a minute; `missing-vectors --space {2}` lists them",
+                         active.name(), missing.overdue_count, active.space()));
+}
+
 void AddForeignProcesses(const Reports& reports, v1::ClusterStatus& status) {
   std::set<std::string> names;
   for (const auto& [name, report] : reports.foreign_nodes) names.insert(name);
   for (const auto& [name, report] : reports.foreign_routers) names.insert(name);
   if (names.empty()) return;
-  AddProblem(status, "other_cluster", Severity::kWarning,
-             fmt::format("{} have the data directory of another cluster; correct their "
-                         "--etcd-endpoints, or stop them, delete that directory and start them",
-                         FormatNames(std::vector(names.begin(), names.end()))));
+  AddProblem(
+      status, "other_cluster", Severity::kWarning,
+      fmt::format(
+          "{} have the data directory of another cluster; correct their "
+          "--etcd-endpoints and --cluster-name, or stop them, delete that directory and start them",
+          FormatNames(std::vector(names.begin(), names.end()))));
 }
 
 }  // namespace
@@ -159,7 +196,8 @@ void AddProblem(v1::ClusterStatus& status, const std::string& name, Severity sev
                         [](const v1::Problem* entry) { return entry->critical(); });
 }
 
-void AddClusterProblems(const Snapshot& snapshot, v1::ClusterStatus& status) {
+void AddClusterProblems(const Snapshot& snapshot, const Progress& progress,
+                        v1::ClusterStatus& status) {
   const internal::RoutingTable& table = *snapshot.table;
   AddQueryProblems(snapshot, status);
   AddReplicaProblems(snapshot, table.active(), /*is_active=*/true, status);
@@ -167,10 +205,7 @@ void AddClusterProblems(const Snapshot& snapshot, v1::ClusterStatus& status) {
   AddNodeProblems(snapshot, status);
   AddZoneProblems(table, status);
   AddForeignProcesses(snapshot.reports, status);
-  if (const absl::Status support = CheckFormatSupport(snapshot.reports, table.active());
-      !support.ok()) {
-    AddProblem(status, "old_release", Severity::kWarning, std::string(support.message()));
-  }
+  AddLogProblems(snapshot, progress, status);
 }
 
 }  // namespace lockstep::controller

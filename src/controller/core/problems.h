@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "controller/core/rollout.h"
 #include "controller/core/snapshot.h"
 #include "lockstep/v1/admin.pb.h"
 
@@ -16,6 +17,7 @@ void AddProblem(v1::ClusterStatus& status, const std::string& name, Severity sev
                 const std::string& message);
 
 // Adds the problems that the table and the reports show. `status` is otherwise complete.
-void AddClusterProblems(const Snapshot& snapshot, v1::ClusterStatus& status);
+void AddClusterProblems(const Snapshot& snapshot, const Progress& progress,
+                        v1::ClusterStatus& status);
 
 }  // namespace lockstep::controller

@@ -2,11 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
 #include "controller/core/capacity_gate.h"
 #include "controller/core/membership.h"
-#include "controller/core/shard_loads.h"
 #include "controller/core/versions.h"
 
 namespace lockstep::controller {
@@ -79,18 +77,11 @@ QueryLoad EstimateQueryLoad(const TableUpdate& update) {
     load.search_seconds = cost->whole_seconds - cost->sub_query_seconds;
     load.sub_query_seconds += cost->sub_query_seconds;
   }
-  if (const std::span<const float> loads = GetShardLoads(table);
-      !loads.empty() && (!table.has_next() || table.next().cell_shards_hash() != 0)) {
-    load.shard_probability =
-        std::min(1.0, std::reduce(loads.begin(), loads.end(), 0.0) / loads.size());
-  }
   const internal::HourlyPeak peak = GetPeakLoad(update.GetState(), update.wall_time_ms);
   if (peak.qps() == 0) return load;
-  const double node_count =
+  const double fan_out =
       std::min<double>(table.active().segments_size(),
                        std::ceil(1.0 * table.nodes_size() / update.options.placement.replicas));
-  const double fan_out =
-      node_count * load.GetNodeProbability(table.active().segments_size() / node_count);
   // The peak measures the whole cost of a query at the steady fan-out.
   double query_seconds = peak.busy_thread_count() / peak.qps();
   if (cost && peak.qps() > kMaxUnmeasuredRatio * peak.steady_qps()) {

@@ -3,19 +3,17 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/blocklist/blocklist.h"
 #include "common/units.h"
 #include "controller/core/assignments.h"
 #include "controller/core/capacity_gate.h"
-#include "controller/core/command_guards.h"
-#include "controller/core/format_check.h"
-#include "controller/core/lost_upserts.h"
+#include "controller/core/log_state.h"
 #include "controller/core/membership.h"
-#include "controller/core/upserts.h"
 #include "controller/core/versions.h"
 
 namespace lockstep::controller {
 namespace {
+
+constexpr const char* kStoreWait = "the store to accept writes";
 
 // Returns the first replica report for which `describe` returns a description.
 template <typename Describer>
@@ -34,11 +32,7 @@ std::string DescribeFirstReplica(const TableUpdate& update, const Describer& des
 
 // Returns why the next version must not become active, or nothing.
 std::string FindRejection(const TableUpdate& update, const v1::Rollout& rollout) {
-  const internal::VersionEntry& version = GetNextVersion(update.table, rollout.upsert());
-  if (std::string error = FindDeltaError(update, version); !error.empty()) return error;
-  if (const absl::Status status = CheckFormatSupport(update.reports, version); !status.ok()) {
-    return std::string(status.message());
-  }
+  const internal::VersionEntry& version = update.table.next();
   const ShardsByDigest next = IndexShards(version);
   const ShardsByDigest active = IndexShards(update.table.active());
   std::string failure = DescribeFirstReplica(
@@ -85,7 +79,7 @@ std::string DescribePlan(const TableUpdate& update, const PlanResult& plan) {
   return fmt::format("replicas to become warm{}", error);
 }
 
-void CountProgress(const Placement& placement, RolloutProgress& progress) {
+void CountProgress(const Placement& placement, Progress& progress) {
   const uint32_t required_count =
       placement.HasNextVersion() ? placement.GetPolicy().min_replicas : placement.GetTargetCount();
   for (SegmentIndex segment = 0; segment < placement.GetSegments().size(); ++segment) {
@@ -135,7 +129,7 @@ std::vector<uint32_t> CountReplicasForReturn(const TableUpdate& update,
     const auto shared = active_shards.find(digest);
     const bool is_unavailable = shared != active_shards.end() && active_counts[shared->second] == 0;
     const auto has_loaded_version = [&](const auto& entry) {
-      return HasManifestAndDeltas(*entry.second, version, shard);
+      return IsShardComplete(*entry.second, version, shard);
     };
     counts[shard] = is_unavailable && std::ranges::any_of(update.reports.nodes, has_loaded_version)
                         ? 0
@@ -155,12 +149,7 @@ std::string DescribeUnpreparedRouters(const TableUpdate& update,
         update.table.nodes(static_cast<int>(*lagging_node)).name() == name) {
       continue;
     }
-    // An inherited blocklist must apply to the first query.
-    const bool lacks_blocklist =
-        update.table.epoch() == 0 &&
-        router->blocklist_digest() != cluster::GetBlocklistDigest(update.table);
-    if (lacks_blocklist ||
-        std::ranges::count(router->prepared_manifest_digests(), version.manifest().digest()) == 0) {
+    if (std::ranges::count(router->prepared_manifest_digests(), version.manifest().digest()) == 0) {
       names.push_back(name);
     }
   }
@@ -169,57 +158,55 @@ std::string DescribeUnpreparedRouters(const TableUpdate& update,
 }
 
 // Returns what keeps the rollout's version from being activated now.
-std::string DescribeStagingWait(const TableUpdate& update, bool upsert,
-                                const std::string& plan_waiting_for) {
-  const uint32_t min_replicas = update.options.placement.min_replicas;
+std::string DescribeStagingWait(const TableUpdate& update, const std::string& plan_waiting_for) {
   if (!plan_waiting_for.empty()) return plan_waiting_for;
-  if (const auto& next = GetNextVersion(update.table, upsert); next.has_manifest()) {
-    // Routers choose among all replicas of a base segment, so each needs the deltas.
-    std::string waiting_for = upsert || next.upsert() || HasDeltas(&next)
-                                  ? MeasureDeltaProgress(update, next).waiting_for
-                                  : "";
-    if (!waiting_for.empty()) return waiting_for;
-    return DescribeMissingReplicas(update, next,
-                                   std::vector<uint32_t>(next.segments_size(), min_replicas));
-  }
-  const internal::VersionEntry& resident = GetPreviousVersion(update.table, upsert);
-  return DescribeMissingReplicas(update, resident, CountReplicasForReturn(update, resident));
+  const internal::VersionEntry& version = GetTargetVersion(update.table);
+  return DescribeMissingReplicas(
+      update, version,
+      update.table.has_next()
+          ? std::vector(version.segments_size(), update.options.placement.min_replicas)
+          : CountReplicasForReturn(update, version));
 }
 
-// A rebuild must not bring back an upsert that was withdrawn after its admission.
-void RejectOutdatedRebuild(TableUpdate& update) {
-  v1::Rollout* pending = FindPendingRollout(update, false);
-  const internal::VersionEntry& active = update.table.active();
-  if (pending == nullptr || pending->rollback() ||
-      GetPendingVersion(update, false).source_upsert_count() <=
-          active.upsert_history().upsert_count()) {
-    return;
-  }
-  FailRollout(
-      update, *pending, v1::ROLLOUT_PHASE_REJECTED,
-      fmt::format("it is a rebuild of an upsert that was withdrawn; run `rebuild --from {}`",
-                  active.name()));
+// Returns what the activation waits for if too many items lack a vector, and otherwise nothing. A
+// rollout that `activate` has released is held again, once the counts include the writes before
+// that command.
+std::string ApplyMissingVectorLimit(TableUpdate& update, v1::Rollout& rollout) {
+  const internal::VersionEntry& version = GetTargetVersion(update.table);
+  const MissingVectors missing = CountMissingVectors(update.table, update.reports, version);
+  const uint64_t max_count = rollout.options().max_missing_vectors();
+  if (rollout.rollback() || missing.overdue_count <= max_count) return "";
+  const std::string details = fmt::format(
+      "{} items in space {}, more than --max-missing-vectors={}; `missing-vectors --space {}` "
+      "lists them",
+      missing.overdue_count, version.space(), max_count, version.space());
+  internal::ControllerState& state = update.GetMutableState();
+  if (!state.has_release_log_position() || missing.log_position < state.release_log_position())
+    return "the missing vectors of " + details;
+  state.clear_release_log_position();
+  rollout.mutable_options()->set_hold(true);
+  rollout.set_reason("vectors are missing for " + details);
+  update.must_be_logged = true;
+  return "the activate command";
 }
 
 std::string AdvanceStaging(TableUpdate& update, v1::Rollout& rollout,
                            const std::string& plan_waiting_for) {
-  if (std::string waiting_for = DescribeStagingWait(update, rollout.upsert(), plan_waiting_for);
-      !waiting_for.empty()) {
+  if (std::string waiting_for = DescribeStagingWait(update, plan_waiting_for); !waiting_for.empty())
     return waiting_for;
-  }
   rollout.set_phase(v1::ROLLOUT_PHASE_STAGED);
-  HoldIfUpsertsFollowed(update, rollout);
   if (rollout.options().hold()) return "the activate command";
+  if (!update.is_log_writable) return kStoreWait;
+  if (std::string waiting_for = ApplyMissingVectorLimit(update, rollout); !waiting_for.empty())
+    return waiting_for;
   // No router is prepared for a version with a shard that loads only after the activation.
-  const internal::VersionEntry& version = GetTargetVersion(update.table, rollout.upsert());
+  const internal::VersionEntry& version = GetTargetVersion(update.table);
   if (std::string waiting_for = DescribeUnpreparedRouters(update, version);
       !waiting_for.empty() &&
       std::ranges::min(CountServingReplicas(update.table, update.reports, version)) > 0) {
     return waiting_for;
   }
   ActivateVersion(update, rollout);
-  RejectPendingUpsert(update, rollout.version());
-  RejectOutdatedRebuild(update);
   return "routers to confirm the epoch";
 }
 
@@ -232,14 +219,12 @@ bool HasReceivedActivation(const TableUpdate& update) {
          std::ranges::any_of(update.reports.nodes, has_table);
 }
 
-// A table is read from etcd, a peer or the store, so its staged version and its pending rollout are
-// not assumed to match. The one that lacks the other is dropped.
-void DropUnmatchedRollout(TableUpdate& update, bool upsert) {
-  v1::Rollout* pending = FindPendingRollout(update, upsert);
-  if (pending == nullptr) {
-    return upsert ? update.table.clear_next_upsert() : update.table.clear_next();
-  }
-  const internal::VersionEntry& version = GetTargetVersion(update.table, upsert);
+// A table is read from etcd or the store, so its staged version and its pending rollout are not
+// assumed to match. The one that lacks the other is dropped.
+void DropUnmatchedRollout(TableUpdate& update) {
+  v1::Rollout* pending = FindPendingRollout(update);
+  if (pending == nullptr) return update.table.clear_next();
+  const internal::VersionEntry& version = GetTargetVersion(update.table);
   if (version.name() != pending->version() || version.segments().empty()) {
     FailRollout(update, *pending, v1::ROLLOUT_PHASE_REJECTED,
                 "the routing table does not list its version");
@@ -247,12 +232,13 @@ void DropUnmatchedRollout(TableUpdate& update, bool upsert) {
 }
 
 // Applies the changes that alter which versions the planner sees. Returns what they wait for.
-std::string UpdateVersions(TableUpdate& update, bool upsert) {
-  DropUnmatchedRollout(update, upsert);
-  AdvanceRetentionClock(update, upsert);
-  v1::Rollout* rollout = FindOpenRollout(update, upsert);
-  if (rollout != nullptr && GetNextVersion(update.table, upsert).has_manifest()) {
+std::string UpdateVersions(TableUpdate& update) {
+  DropUnmatchedRollout(update);
+  AdvanceRetentionClock(update);
+  v1::Rollout* rollout = FindOpenRollout(update);
+  if (rollout != nullptr && update.table.has_next()) {
     if (const std::string reason = FindRejection(update, *rollout); !reason.empty()) {
+      if (!update.is_log_writable) return kStoreWait;
       FailRollout(update, *rollout, v1::ROLLOUT_PHASE_REJECTED, reason);
     }
   } else if (rollout != nullptr && rollout->phase() != v1::ROLLOUT_PHASE_ACTIVE) {
@@ -269,105 +255,74 @@ std::string UpdateVersions(TableUpdate& update, bool upsert) {
     rollout->set_phase(v1::ROLLOUT_PHASE_ACTIVE);
   }
   if (IsFrozen(update.table)) return "";
-  if (upsert) return ApplyUpsertRetention(update);
   return update.table.has_previous() ? ApplyRetention(update) : "";
 }
 
 // `plan_waiting_for` is empty if the planner has nothing left to do for `rollout`.
 void AdvancePhase(TableUpdate& update, v1::Rollout& rollout, const std::string& plan_waiting_for,
-                  RolloutProgress& progress) {
+                  Progress& progress) {
   if (!progress.waiting_for.empty()) return;
   progress.waiting_for = plan_waiting_for;
   if (rollout.epoch() == 0) {
     progress.waiting_for = AdvanceStaging(update, rollout, plan_waiting_for);
   } else if (plan_waiting_for.empty()) {
+    if (!update.is_log_writable) {
+      progress.waiting_for = kStoreWait;
+      return;
+    }
     rollout.set_phase(v1::ROLLOUT_PHASE_COMPLETE);
+    update.must_be_logged = true;
   }
-}
-
-void AdvanceUpsert(TableUpdate& update, const PlanResult& plan, RolloutProgress& progress) {
-  v1::Rollout* rollout = FindOpenRollout(update, true);
-  if (rollout == nullptr) return;
-  const internal::RoutingTable& table = update.table;
-  const DeltaProgress deltas = MeasureDeltaProgress(
-      update, rollout->epoch() == 0 ? GetTargetVersion(table, true) : table.active());
-  progress.warm_replica_count = deltas.complete_count;
-  progress.planned_replica_count = deltas.replica_count;
-  // The waves belong to the full rollout while it stages a version.
-  const bool needs_plan = !table.has_next() && (rollout->epoch() != 0 || HasMergedShards(table));
-  AdvancePhase(update, *rollout, needs_plan ? DescribePlan(update, plan) : DescribeFreeze(table),
-               progress);
 }
 
 }  // namespace
 
 bool HasEnded(const v1::Rollout& rollout) { return rollout.phase() >= v1::ROLLOUT_PHASE_COMPLETE; }
 
-v1::Rollout* FindOpenRollout(TableUpdate& update, bool upsert) {
-  for (v1::Rollout& rollout : *update.GetMutableState().mutable_rollouts()) {
-    if (!HasEnded(rollout) && rollout.upsert() == upsert) return &rollout;
-  }
-  return nullptr;
+v1::Rollout* FindOpenRollout(TableUpdate& update) {
+  auto& rollouts = *update.GetMutableState().mutable_rollouts();
+  const auto rollout = std::ranges::find_if_not(rollouts, HasEnded);
+  return rollout == rollouts.end() ? nullptr : &*rollout;
 }
 
-v1::Rollout* FindPendingRollout(TableUpdate& update, bool upsert) {
-  v1::Rollout* rollout = FindOpenRollout(update, upsert);
+v1::Rollout* FindPendingRollout(TableUpdate& update) {
+  v1::Rollout* rollout = FindOpenRollout(update);
   return rollout != nullptr && rollout->epoch() == 0 ? rollout : nullptr;
 }
 
-const internal::VersionEntry& GetPendingVersion(TableUpdate& update, bool upsert) {
-  return FindPendingRollout(update, upsert) == nullptr ? internal::VersionEntry::default_instance()
-                                                       : GetTargetVersion(update.table, upsert);
+const internal::VersionEntry& GetPendingVersion(TableUpdate& update) {
+  return FindPendingRollout(update) == nullptr ? internal::VersionEntry::default_instance()
+                                               : GetTargetVersion(update.table);
 }
 
 void FailRollout(TableUpdate& update, v1::Rollout& rollout, v1::RolloutPhase phase,
                  const std::string& reason) {
-  // A command with the hold option has succeeded once its version is staged.
-  const bool is_aborted = phase == v1::ROLLOUT_PHASE_ABORTED;
-  const bool is_held = rollout.options().hold() && rollout.phase() == v1::ROLLOUT_PHASE_STAGED;
-  if (!rollout.rollback() && !(is_aborted && is_held))
-    RecordFailedCommand(update, rollout.version(), rollout.upsert());
-  if (is_held || (is_aborted && rollout.options().hold())) RecordDroppedHold(update, rollout);
   rollout.set_phase(phase);
   rollout.set_reason(reason);
-  if (rollout.upsert()) {
-    update.table.clear_next_upsert();
-  } else {
-    update.table.clear_next();
-  }
+  update.table.clear_next();
+  update.GetMutableState().clear_release_log_position();
+  update.must_be_logged = true;
 }
 
-void RejectPendingUpsert(TableUpdate& update, const std::string& version) {
-  v1::Rollout* upsert = FindPendingRollout(update, true);
-  if (upsert == nullptr) return;
-  FailRollout(
-      update, *upsert, v1::ROLLOUT_PHASE_REJECTED,
-      fmt::format("version {} replaced its base; rebuild it on the active version", version));
+absl::Status CheckNotHeldAgain(const v1::Rollout& rollout) {
+  if (HasEnded(rollout) || rollout.reason().empty()) return absl::OkStatus();
+  return absl::AbortedError(
+      fmt::format("version {} stays held: {}", rollout.version(), rollout.reason()));
 }
 
 Progress AdvanceRollout(TableUpdate& update, CachingPlanner& planner) {
-  Progress progress;
-  progress.waiting_for = UpdateVersions(update, false);
-  progress.upsert.waiting_for = UpdateVersions(update, true);
-
+  Progress progress{.waiting_for = UpdateVersions(update)};
   Placement placement = ReadPlacement(update);
-  // A node that stays above its limit reports that it is waiting for memory.
-  if (!IsFrozen(update.table)) EvictForDeltas(update.table, placement).IgnoreError();
   const PlanResult plan = planner.PlanNextWave(
       placement, {.frozen = IsFrozen(update.table),
                   .unloading = IsUnloading(update),
                   .lagging_node = update.observations.FindLaggingNode(update.table, update.now)});
   WritePlacement(placement, update);
 
-  if (plan.shortfall.replica_count > 0) EndUpsertRetention(update);
-
-  const uint64_t epoch = update.table.epoch();
   if (v1::Rollout* rollout = FindOpenRollout(update)) {
     CountProgress(placement, progress);
     AdvancePhase(update, *rollout, DescribePlan(update, plan), progress);
   }
-  // After an activation, `plan` is that of other versions.
-  if (update.table.epoch() == epoch) AdvanceUpsert(update, plan, progress.upsert);
   return progress;
 }
 

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "common/status.h"
-#include "controller/core/lost_upserts.h"
 #include "controller/core/table_update.h"
 #include "lockstep/v1/admin.pb.h"
 
@@ -15,7 +14,7 @@ namespace lockstep::controller {
 // What the store says about the version of a rollout.
 struct Candidate {
   internal::VersionEntry version;
-  // Set for a refresh and for an upsert.
+  // Set for a refresh.
   std::string base_name;
   std::string base_manifest_digest;
   // The outcome of verifying its metadata and its space label against the table of this epoch.
@@ -24,31 +23,27 @@ struct Candidate {
   // The comparison with the active version, and the refusal that accept_content_change overrides.
   std::vector<v1::ContentCheck> content_checks;
   absl::Status content_gate;
-  UpsertComparison upserts;
   // The refusal of a rebuild of an outdated version, which the force option overrides.
   absl::Status source_check;
 };
 
 // A version whose content is at fault is recorded as a rejected rollout.
-absl::StatusOr<uint64_t> StartRollout(TableUpdate& update, const Candidate& candidate,
-                                      const v1::RolloutOptions& options);
+CommandResult StartRollout(TableUpdate& update, const Candidate& candidate,
+                           const v1::RolloutOptions& options);
 absl::StatusOr<v1::RolloutPlan> PlanRollout(TableUpdate& update, const Candidate& candidate,
                                             const v1::RolloutOptions& options);
 
 // Returns whether StartRollout is busy only until the previous version is idle.
 bool IsWaitingForIdle(TableUpdate& update, const Candidate& candidate);
 
-// Fails with ABORTED if a rollout with this value of Rollout.upsert is not yet active.
-absl::Status CheckNoPendingRollout(TableUpdate& update, bool upsert = false);
-// Like CheckNoPendingRollout. An upsert and a refresh of the same base exclude each other: the
-// later activation would undo the earlier one. So do an upsert and a pending full rollback.
-absl::Status CheckMayStage(TableUpdate& update, const internal::VersionEntry& version, bool upsert);
+// Fails with ABORTED if a rollout is not yet active.
+absl::Status CheckNoPendingRollout(TableUpdate& update);
 // Adds only the record of a rollout.
 v1::Rollout& AddRollout(TableUpdate& update, const std::string& version,
-                        const v1::RolloutOptions& options, v1::RolloutPhase phase, bool upsert);
-// Adds a rollout of `version`, unless it does not fit or a process cannot read it.
+                        const v1::RolloutOptions& options, v1::RolloutPhase phase);
+// Adds a rollout of `version`, unless it does not fit.
 absl::StatusOr<v1::Rollout*> BeginStaging(TableUpdate& update,
                                           const internal::VersionEntry& version,
-                                          const v1::RolloutOptions& options, bool upsert);
+                                          const v1::RolloutOptions& options);
 
 }  // namespace lockstep::controller

@@ -2,14 +2,11 @@
 
 #include <algorithm>
 
-#include "cluster/cluster_identity.h"
-
 namespace lockstep::controller {
 
 Reports SelectValidReports(Reports reports, const internal::RoutingTable& table) {
-  const std::string identity = cluster::GetClusterIdentity(table);
   const auto is_foreign = [&](const auto& entry) {
-    return !entry.second->cluster_id().empty() && entry.second->cluster_id() != identity;
+    return !entry.second->cluster_id().empty() && entry.second->cluster_id() != table.cluster_id();
   };
   std::ranges::copy_if(
       reports.nodes, std::inserter(reports.foreign_nodes, reports.foreign_nodes.end()), is_foreign);

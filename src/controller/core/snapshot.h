@@ -7,8 +7,10 @@
 #include <string>
 
 #include "cluster/table.h"
+#include "common/status.h"
 #include "common/time.h"
 #include "controller/planner/placement.h"
+#include "lockstep/internal/change_log.pb.h"
 #include "lockstep/internal/reports.pb.h"
 
 namespace lockstep::controller {
@@ -43,6 +45,10 @@ struct Snapshot {
   TimePoint now;
   // Since the Unix epoch. Only retention, the history and the peak load use it.
   int64_t wall_time_ms = 0;
+  // The durable end of the log, read after `reports`. Never null.
+  std::shared_ptr<const internal::LogState> log = std::make_shared<internal::LogState>();
+  // Unless this is OK, no decision but a command's needs the log, so repairs continue.
+  absl::Status log_health;
 };
 
 // Returns `reports` with those of another cluster's processes set aside, and without the node

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
-#include "cluster/blocklist/blocklist.h"
 #include "common/median.h"
 #include "common/status.h"
-#include "controller/core/blocklist_confirmations.h"
 #include "controller/core/capacity_gate.h"
+#include "controller/core/lineage.h"
+#include "controller/core/log_state.h"
 #include "controller/core/membership.h"
 #include "controller/core/problems.h"
 #include "controller/core/versions.h"
@@ -30,12 +30,7 @@ v1::VersionStatus DescribeVersion(const Snapshot& snapshot, const internal::Vers
   status.set_index_type(version.index_type());
   for (const internal::SegmentEntry& segment : version.segments()) {
     status.set_index_bytes(status.index_bytes() + cluster::GetIndexBytes(version, segment));
-    for (int delta = 0; delta < segment.deltas_size(); ++delta) {
-      status.set_delta_bytes(status.delta_bytes() +
-                             cluster::GetIndexBytes(version, segment, delta));
-    }
   }
-  status.set_index_bytes(status.index_bytes() + status.delta_bytes());
   if (version.has_recall()) {
     v1::RecallStatus& recall = *status.mutable_recall();
     recall.set_target(version.recall().target());
@@ -48,39 +43,33 @@ v1::VersionStatus DescribeVersion(const Snapshot& snapshot, const internal::Vers
   status.set_activation_epoch(version.activation_epoch());
   status.set_min_serving_replica_count(
       std::ranges::min(CountServingReplicas(*snapshot.table, snapshot.reports, version)));
+  status.set_missing_vector_count(
+      CountMissingVectors(*snapshot.table, snapshot.reports, version).count);
+  status.set_export_log_position(version.export_log_position());
   return status;
 }
 
-void DescribeUpsertVersions(const Snapshot& snapshot, v1::ClusterStatus& status) {
-  const internal::RoutingTable& table = *snapshot.table;
-  if (table.has_previous_upsert()) {
-    *status.mutable_previous_upsert() = DescribeVersion(snapshot, table.previous_upsert());
-    if (!table.has_previous()) *status.mutable_previous() = status.previous_upsert();
-  }
-  if (table.has_next_upsert()) {
-    *status.mutable_next_upsert() = DescribeVersion(snapshot, table.next_upsert());
-    if (!table.has_next()) *status.mutable_next() = status.next_upsert();
-  }
+void DescribeLatestRollout(const internal::ControllerState& state, const Progress& progress,
+                           v1::ClusterStatus& status) {
+  if (state.rollouts().empty()) return;
+  // An aborted validation is listed after the pending rollout.
+  const auto pending = std::ranges::find_if(state.rollouts(), [](const v1::Rollout& rollout) {
+    return rollout.phase() < v1::ROLLOUT_PHASE_ACTIVE;
+  });
+  *status.mutable_rollout() = DescribeRollout(
+      pending == state.rollouts().end() ? *state.rollouts().rbegin() : *pending, progress);
+  *status.mutable_full_rollout() = status.rollout();
 }
 
-void DescribeRollouts(const internal::ControllerState& state, const Progress& progress,
-                      v1::ClusterStatus& status) {
-  for (const v1::Rollout& rollout : state.rollouts()) {
-    const v1::Rollout& earlier = rollout.upsert() ? status.upsert_rollout() : status.full_rollout();
-    // An aborted validation is listed after the pending rollout of its kind.
-    if (rollout.phase() == v1::ROLLOUT_PHASE_ABORTED && earlier.id() != 0 &&
-        earlier.phase() < v1::ROLLOUT_PHASE_ACTIVE) {
-      continue;
-    }
-    *(rollout.upsert() ? status.mutable_upsert_rollout() : status.mutable_full_rollout()) =
-        DescribeRollout(rollout, progress);
-    const v1::Rollout& shown = status.rollout();
-    const bool is_latest_change = status.has_rollout() && !shown.upsert() &&
-                                  (shown.phase() < v1::ROLLOUT_PHASE_ACTIVE ||
-                                   (shown.epoch() > rollout.epoch() && rollout.epoch() != 0));
-    if (!rollout.upsert() || !is_latest_change)
-      *status.mutable_rollout() = DescribeRollout(rollout, progress);
+void DescribeSpaces(const internal::LogState& log, v1::ClusterStatus& status) {
+  for (const auto& [name, space] : log.spaces()) {
+    v1::SpaceStatus& entry = *status.add_spaces();
+    entry.set_name(name);
+    entry.set_dimension(space.dimension());
+    entry.set_probe_count(space.probe_values_size() / std::max(space.dimension(), 1U));
+    entry.set_unverified(space.is_unverified());
   }
+  std::ranges::sort(*status.mutable_spaces(), {}, &v1::SpaceStatus::name);
 }
 
 v1::ReplicaState GetReplicaState(const internal::Assignment& assignment, bool live,
@@ -121,10 +110,10 @@ void DescribeReplicas(const internal::NodeEntry& node, const internal::NodeRepor
   }
 }
 
-v1::NodeStatus DescribeNode(const internal::NodeEntry& node, const Reports& reports,
+v1::NodeStatus DescribeNode(const internal::NodeEntry& node, const Snapshot& snapshot,
                             const VersionIndexes& versions) {
   v1::NodeStatus status;
-  const internal::NodeReport* report = FindLiveReport(reports, node.name());
+  const internal::NodeReport* report = FindLiveReport(snapshot.reports, node.name());
   status.set_name(node.name());
   status.set_zone(node.zone());
   status.set_live(report != nullptr);
@@ -137,6 +126,11 @@ v1::NodeStatus DescribeNode(const internal::NodeEntry& node, const Reports& repo
     status.set_peak_index_bytes(report->peak_index_bytes());
     status.set_resident_set_bytes(report->resident_set_bytes());
     status.set_fetched_segment_count(report->fetched_segment_count());
+    const uint64_t position = report->log().end().position();
+    status.set_log_position(position);
+    status.set_log_lag(std::max(snapshot.log->history().end().position(), position) - position);
+    status.set_live_bytes(report->live_bytes());
+    status.set_log_disk_bytes(report->log().disk_bytes());
   }
   DescribeReplicas(node, report, versions, status);
   return status;
@@ -150,7 +144,8 @@ void DescribeRouters(const Snapshot& snapshot, v1::ClusterStatus& status) {
     router.set_grpc_address(report->grpc_address());
     router.set_epoch_confirmed(report->table_number() >=
                                table.controller().activation_table_number());
-    router.set_blocklist_confirmed(cluster::AppliesBlocklist(*report, table));
+    router.set_blocklist_confirmed(report->log().takedown_position() >=
+                                   snapshot.log->history().takedown_position());
     router.set_query_qps(report->query_qps());
     router.set_fallback_qps(report->fallback_qps());
     router.set_p99_ms(report->p99_seconds() * 1e3);
@@ -163,18 +158,10 @@ void DescribeRouters(const Snapshot& snapshot, v1::ClusterStatus& status) {
     status.set_query_qps(status.query_qps() + report->query_qps());
     status.set_fallback_qps(status.fallback_qps() + report->fallback_qps());
   }
-  for (const internal::KnownRouter& known : table.controller().routers()) {
-    // The operator has to see a stopped router for which the nodes cannot confirm a takedown.
-    const bool fails_takedowns =
-        known.may_use_replaced_node() ||
-        (!known.reads_blocked_ids() && HasVersion(table, /*has_string_ids=*/true));
-    if ((known.has_stopped() && !fails_takedowns) ||
-        snapshot.reports.routers.contains(known.name())) {
-      continue;
-    }
+  for (const internal::MissingRouter& missing : table.controller().missing_routers()) {
     v1::RouterStatus& router = *status.add_missing_routers();
-    router.set_name(known.name());
-    router.set_grpc_address(known.grpc_address());
+    router.set_name(missing.name());
+    router.set_grpc_address(missing.grpc_address());
   }
 }
 
@@ -200,30 +187,30 @@ v1::ClusterStatus DescribeCluster(const Snapshot& snapshot, const CoreOptions& o
   if (table.has_previous())
     *status.mutable_previous() = DescribeVersion(snapshot, table.previous());
   if (table.has_next()) *status.mutable_next() = DescribeVersion(snapshot, table.next());
-  DescribeUpsertVersions(snapshot, status);
-  DescribeRollouts(state, progress, status);
+  DescribeLatestRollout(state, progress, status);
   VersionIndexes versions;
   for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
     if (!omit_replicas) versions.emplace_back(version->name(), IndexShards(*version));
   }
   for (const internal::NodeEntry& node : table.nodes()) {
-    *status.add_nodes() = DescribeNode(node, snapshot.reports, versions);
+    *status.add_nodes() = DescribeNode(node, snapshot, versions);
   }
   DescribeRouters(snapshot, status);
   *status.mutable_history() = state.history();
-  status.set_blocked_id_count(cluster::CountBlockedItems(table));
+  status.set_log_position(snapshot.log->history().end().position());
+  DescribeSpaces(*snapshot.log, status);
+  status.set_cluster_name(table.cluster_name());
   status.set_peak_qps(GetPeakLoad(state, snapshot.wall_time_ms).qps());
   status.set_cluster_id(table.cluster_id());
   status.set_table_number(table.number());
   status.set_replicas(options.placement.replicas);
   status.set_min_replicas(options.placement.min_replicas);
-  AddClusterProblems(snapshot, status);
+  AddClusterProblems(snapshot, progress, status);
   return status;
 }
 
-v1::Rollout DescribeRollout(v1::Rollout rollout, const Progress& all_progress) {
+v1::Rollout DescribeRollout(v1::Rollout rollout, const Progress& progress) {
   if (!HasEnded(rollout)) {
-    const RolloutProgress& progress = rollout.upsert() ? all_progress.upsert : all_progress;
     rollout.set_waiting_for(progress.waiting_for);
     rollout.set_warm_replica_count(progress.warm_replica_count);
     rollout.set_planned_replica_count(progress.planned_replica_count);
@@ -236,23 +223,15 @@ v1::ListReferencesResponse ListStoreReferences(const internal::RoutingTable& tab
   if (table.controller().has_rollback_target()) {
     versions.push_back(&table.controller().rollback_target().version());
   }
-  if (table.controller().has_upsert_rollback_target()) {
-    versions.push_back(&table.controller().upsert_rollback_target().version());
-  }
   v1::ListReferencesResponse response;
   for (const internal::VersionEntry* version : versions) {
     if (std::ranges::count(response.versions(), version->name()) > 0) continue;
     response.add_versions(version->name());
     response.add_blob_digests(version->manifest().digest());
   }
-  const internal::VersionReference& before_build = table.controller().version_before_build();
-  if (!before_build.name().empty() &&
-      std::ranges::count(response.versions(), before_build.name()) == 0) {
-    // It is kept if it exists. It was unprotected while a withdrawn build was active.
-    response.add_validating_versions(before_build.name());
-  }
-  for (const auto& blob : cluster::ListBlocklistBlobs(cluster::GetBlocklistRecord(table))) {
-    response.add_blob_digests(blob.digest());
+  // These are kept if they exist. They were unprotected while another build was active.
+  for (const std::string& name : ListRollbackTargets(table)) {
+    if (std::ranges::count(response.versions(), name) == 0) response.add_validating_versions(name);
   }
   return response;
 }

@@ -8,11 +8,12 @@
 
 namespace lockstep::controller {
 
+// Leaves the leader, the size of the blocklist and the monitors' fields unset.
 v1::ClusterStatus DescribeCluster(const Snapshot& snapshot, const CoreOptions& options,
                                   const Progress& progress, bool omit_replicas);
 
 // Returns a stored rollout with its progress fields filled.
-v1::Rollout DescribeRollout(v1::Rollout rollout, const Progress& all_progress);
+v1::Rollout DescribeRollout(v1::Rollout rollout, const Progress& progress);
 
 // The median of the nodes' measurements, for all shards; 0 if none has measured the version.
 double EstimateCpuSecondsPerQuery(const Reports& reports, const internal::VersionEntry& version);

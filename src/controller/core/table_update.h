@@ -1,5 +1,9 @@
 #pragma once
 
+#include <string>
+#include <utility>
+
+#include "common/status.h"
 #include "controller/core/observations.h"
 #include "controller/core/snapshot.h"
 
@@ -14,10 +18,23 @@ struct TableUpdate {
   const CoreOptions& options;
   TimePoint now;
   int64_t wall_time_ms = 0;
+  const internal::LogState& log;
+  bool is_log_writable = true;
+  // See Decision::must_be_logged.
+  bool must_be_logged = false;
 
   const internal::ControllerState& GetState() const { return table.controller(); }
   internal::ControllerState& GetMutableState() { return *table.mutable_controller(); }
 };
+
+using CommandResult = absl::StatusOr<v1::CommandResponse>;
+
+inline v1::CommandResponse MakeResponse(uint64_t rollout_id, std::string message = "") {
+  v1::CommandResponse response;
+  response.set_rollout_id(rollout_id);
+  response.set_message(std::move(message));
+  return response;
+}
 
 // Keeps the last `max_size` elements.
 template <typename Message>

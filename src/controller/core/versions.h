@@ -24,19 +24,15 @@ internal::VersionEntry MakeVersionEntry(const internal::Manifest& manifest,
 
 bool IsSameVersion(const internal::VersionEntry& left, const internal::VersionEntry& right);
 
-// Both return the table's field for a rollout with this value of Rollout.upsert. It has no manifest
-// if it is unset.
-const internal::VersionEntry& GetNextVersion(const internal::RoutingTable& table, bool upsert);
-const internal::VersionEntry& GetPreviousVersion(const internal::RoutingTable& table, bool upsert);
 // Returns the next version or, if there is none, the previous one.
-const internal::VersionEntry& GetTargetVersion(const internal::RoutingTable& table, bool upsert);
+const internal::VersionEntry& GetTargetVersion(const internal::RoutingTable& table);
 
 // Starts a new epoch with the target version of `rollout`.
 void ActivateVersion(TableUpdate& update, v1::Rollout& rollout);
 
 void RetirePreviousVersion(TableUpdate& update);
 
-// Returns whether the previous version became that within idle_period. Upserts do not affect it.
+// Returns whether the previous version became that within idle_period.
 bool IsPreviousVersionRecent(const TableUpdate& update);
 // Requires a previous version. Returns whether the reports show no query for it within idle_period.
 bool IsPreviousVersionIdle(const TableUpdate& update);
@@ -44,19 +40,9 @@ bool IsPreviousVersionIdle(const TableUpdate& update);
 // Returns the time with which to compare the times of `retention`. It follows the monotonic clock.
 int64_t GetRetentionTimeMs(const TableUpdate& update, const internal::Retention& retention);
 // Saves that time in the table at intervals, so that a new leader continues from it.
-void AdvanceRetentionClock(TableUpdate& update, bool upsert);
-
-// Returns the time that `retention` keeps version `name` resident for, or nothing if it has passed.
-std::string DescribeRetentionTime(const TableUpdate& update, const internal::Retention& retention,
-                                  const std::string& name);
+void AdvanceRetentionClock(TableUpdate& update);
 
 // Retires the previous version if its retention has ended, or returns what that waits for.
 std::string ApplyRetention(TableUpdate& update);
-
-// Returns whether `version` is a refresh or an upsert that derives from the full build of `active`.
-bool SharesFullBuild(const internal::VersionEntry& version, const internal::VersionEntry& active);
-// Returns whether the active version and the full rollback target derive from one full build. After
-// a rollback, the result is reliable only if `version_before_build` has a name.
-bool DoesRollbackKeepBuild(const internal::ControllerState& state);
 
 }  // namespace lockstep::controller

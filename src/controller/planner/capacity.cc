@@ -52,8 +52,7 @@ class CapacityModel {
       }
       if (share == 0 || placement.GetNodes()[node].health != NodeHealth::kLive) continue;
       entry.rates.assign(entry.segments.size(), 1);
-      entry.sub_query_count = share * std::ceil(kShareTolerance / share) *
-                              load_.GetNodeProbability(entry.segments.size());
+      entry.sub_query_count = share * std::ceil(kShareTolerance / share);
       nodes_.push_back(std::move(entry));
     }
   }

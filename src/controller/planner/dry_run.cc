@@ -56,7 +56,6 @@ class Prediction {
     for (PlacementSegment& segment : segments) {
       segment.in_previous = activating && segment.in_active;
       if (activating) segment.in_active = std::exchange(segment.in_next, false);
-      if (!activating) segment.size_bytes -= std::exchange(segment.transient_bytes, 0);
     }
     placement_ = FinishLoads(placement_, placement_.GetNodes(), std::move(segments));
   }
@@ -146,41 +145,15 @@ absl::StatusOr<v1::RolloutPlan> PredictOutcome(const Placement& placement,
   return prediction.GetPlan();
 }
 
-absl::StatusOr<v1::RolloutPlan> PredictUpsertOutcome(const Placement& placement,
-                                                     NodeHealth suspect_outcome) {
-  Prediction prediction(placement, suspect_outcome);
-  prediction.RunWaves();
-  std::vector<PlacementSegment> segments = placement.GetSegments();
-  for (PlacementSegment& segment : segments)
-    segment.in_next = segment.in_active || segment.is_urgent;
-  const Placement& predicted = prediction.GetPlacement();
-  const uint32_t min_replicas = placement.GetPolicy().min_replicas;
-  const Shortfall shortfall = MeasureShortfall(
-      FinishLoads(predicted, predicted.GetNodes(), std::move(segments)), min_replicas);
-  if (shortfall.replica_count == 0) return prediction.GetPlan();
-  return MakeRefusal(predicted, shortfall,
-                     fmt::format("keep min_replicas={} of each shard", min_replicas));
-}
+}  // namespace
 
-// Assumes that suspect nodes return only if `predict` fails without them.
-absl::StatusOr<v1::RolloutPlan> PredictWithSuspects(const Placement& placement,
-                                                    decltype(PredictOutcome)& predict) {
-  absl::StatusOr<v1::RolloutPlan> plan = predict(placement, NodeHealth::kLost);
+absl::StatusOr<v1::RolloutPlan> PredictRollout(const Placement& placement) {
+  absl::StatusOr<v1::RolloutPlan> plan = PredictOutcome(placement, NodeHealth::kLost);
   if (plan.ok() ||
       std::ranges::count(placement.GetNodes(), NodeHealth::kSuspect, &PlacementNode::health) == 0) {
     return plan;
   }
-  return predict(placement, NodeHealth::kLive);
-}
-
-}  // namespace
-
-absl::StatusOr<v1::RolloutPlan> PredictRollout(const Placement& placement) {
-  return PredictWithSuspects(placement, PredictOutcome);
-}
-
-absl::StatusOr<v1::RolloutPlan> PredictUpsertAlone(const Placement& placement) {
-  return PredictWithSuspects(placement, PredictUpsertOutcome);
+  return PredictOutcome(placement, NodeHealth::kLive);
 }
 
 absl::Status CheckPeakIsCarried(const v1::RolloutPlan& plan, double thread_count) {

@@ -13,10 +13,6 @@ namespace lockstep::controller {
 // the rollout needs them, and lost nodes never.
 absl::StatusOr<v1::RolloutPlan> PredictRollout(const Placement& placement);
 
-// The same for an upsert beside a next version that may stay incomplete: only the segments of the
-// active version and the urgent ones must fit.
-absl::StatusOr<v1::RolloutPlan> PredictUpsertAlone(const Placement& placement);
-
 // Fails with RESOURCE_EXHAUSTED, and with the cores or the memory that the cluster lacks, if a wave
 // lowers the capacity below the peak. `thread_count` is that of all nodes.
 absl::Status CheckPeakIsCarried(const v1::RolloutPlan& plan, double thread_count);

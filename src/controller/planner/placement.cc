@@ -34,8 +34,7 @@ void Placement::AddReplica(SegmentIndex segment, Replica replica) {
   replicas_[segment].push_back(replica);
   node_segments_[replica.node].push_back(segment);
   used_bytes_[replica.node] += GetSize(segment);
-  if (IsGoal(segment) && !replica.leaving && !replica.extra)
-    goal_bytes_[replica.node] += GetSize(segment);
+  if (IsGoal(segment) && !replica.leaving) goal_bytes_[replica.node] += GetSize(segment);
 }
 
 Replica Placement::RemoveReplica(SegmentIndex segment, NodeIndex node) {
@@ -45,7 +44,7 @@ Replica Placement::RemoveReplica(SegmentIndex segment, NodeIndex node) {
   replicas_[segment].erase(position);
   std::erase(node_segments_[node], segment);
   used_bytes_[node] -= GetSize(segment);
-  if (IsGoal(segment) && !replica.leaving && !replica.extra) goal_bytes_[node] -= GetSize(segment);
+  if (IsGoal(segment) && !replica.leaving) goal_bytes_[node] -= GetSize(segment);
   return replica;
 }
 
@@ -70,13 +69,12 @@ std::vector<NodeIndex> Placement::ListNodesByZone() const {
 
 bool Placement::IsHeld(const Replica& replica) const {
   const PlacementNode& node = nodes_[replica.node];
-  return !replica.leaving && !replica.extra && replica.status != ReplicaStatus::kFailed &&
-         !node.draining && node.health != NodeHealth::kLost;
+  return !replica.leaving && replica.status != ReplicaStatus::kFailed && !node.draining &&
+         node.health != NodeHealth::kLost;
 }
 
 bool Placement::IsServing(const Replica& replica) const {
-  return !replica.leaving && !replica.extra && replica.status == ReplicaStatus::kWarm &&
-         IsEligible(replica.node);
+  return !replica.leaving && replica.status == ReplicaStatus::kWarm && IsEligible(replica.node);
 }
 
 uint32_t Placement::CountHeld(SegmentIndex segment) const {
@@ -115,12 +113,6 @@ uint32_t Placement::GetProtectedCount(SegmentIndex segment, Priority priority) c
 
 bool Placement::IsEvictable(SegmentIndex segment, NodeIndex node, Priority priority) const {
   const Replica& removed = *FindReplica(segment, node);
-  if (removed.extra) {
-    return removed.status != ReplicaStatus::kWarm ||
-           CountTowardsMinimum(segment, [&](const Replica& replica) {
-             return IsServing(replica);
-           }) >= GetProtectedCount(segment, Priority::kPreviousMinimum);
-  }
   if (!IsHeld(removed)) return false;
   // A warm replica can only be covered by warm ones.
   const bool needs_warm = removed.status == ReplicaStatus::kWarm;

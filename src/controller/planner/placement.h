@@ -3,7 +3,6 @@
 #pragma once
 
 #include <algorithm>
-#include <cmath>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -25,13 +24,7 @@ struct QueryLoad {
   double search_seconds = 1e-3;
   double sub_query_seconds = 0;
   double threads_per_node = 1;
-  // That a query searches a given shard. Below 1 for shards of cells.
-  double shard_probability = 1;
 
-  // That a query needs a node. Too high if its shards are neighbours, which queries need together.
-  double GetNodeProbability(double shard_count) const {
-    return 1 - std::pow(1 - shard_probability, shard_count);
-  }
   bool operator==(const QueryLoad&) const = default;
 };
 
@@ -69,20 +62,14 @@ struct PlacementNode {
 struct PlacementSegment {
   std::string digest;
   uint64_t size_bytes = 0;
-  // The part of `size_bytes` for deltas that are freed when the rollouts have finished.
-  uint64_t transient_bytes = 0;
   // In the first version that lists the segment. The count is 0 for an obsolete one.
   uint32_t shard = 0;
   uint32_t shard_count = 0;
   bool in_active = false;
   bool in_previous = false;
   bool in_next = false;
-  // A merged shard of the next upsert. Its replicas load as repairs, and without a canary wave.
-  bool is_urgent = false;
   // No node can load it, and its version is outgoing. It keeps one replica, whose node retries it.
   bool is_lost = false;
-  // For a shard of cells of the active version: its searches per query. 0 if they are unknown.
-  float query_load = 0;
   // Nodes that probably have the segment in their disk cache.
   std::vector<NodeIndex> cached_nodes;
 
@@ -96,8 +83,6 @@ struct Replica {
   ReplicaStatus status = ReplicaStatus::kLoading;
   // The replica is removed once the segment's other replicas are warm.
   bool leaving = false;
-  // The replica shares the load of a hot shard. It is not held, and any claim may evict it.
-  bool extra = false;
 
   bool operator==(const Replica&) const = default;
 };
@@ -138,7 +123,7 @@ class Placement {
     return node_segments_[node];
   }
   uint64_t GetUsedBytes(NodeIndex node) const { return used_bytes_[node]; }
-  // The node's share of the goal version, without extra replicas.
+  // The node's share of the goal version.
   uint64_t GetGoalBytes(NodeIndex node) const { return goal_bytes_[node]; }
   bool HasFreeBytes(NodeIndex node, uint64_t size_bytes) const {
     return used_bytes_[node] + size_bytes <= nodes_[node].limit_bytes;

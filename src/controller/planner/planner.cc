@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "controller/planner/capacity.h"
-#include "controller/planner/load_balance.h"
 #include "controller/planner/release.h"
 #include "controller/planner/solver.h"
 #include "controller/planner/wave.h"
@@ -38,7 +37,7 @@ uint32_t CountLiveHeld(const Placement& placement, SegmentIndex segment) {
 bool NeedsRepair(const Placement& placement, SegmentIndex segment, Priority priority) {
   const auto is_held = [&](const Replica& replica) { return placement.IsHeld(replica); };
   const auto is_present = [&](const Replica& replica) {
-    return replica.status != ReplicaStatus::kFailed && !replica.extra &&
+    return replica.status != ReplicaStatus::kFailed &&
            placement.GetNodes()[replica.node].health != NodeHealth::kLost;
   };
   const uint32_t count = priority == Priority::kPreviousMinimum
@@ -202,10 +201,7 @@ bool IsCanaryWarm(const Placement& placement) {
 // Old replicas are trimmed as late as possible: the canary and the free memory come first.
 bool StartStagingWave(Placement& placement, const Placement& target) {
   for (const WaveScope scope : {WaveScope::kCanary, WaveScope::kFreeMemory}) {
-    if (scope == WaveScope::kCanary &&
-        (IsCanaryWarm(placement) ||
-         std::ranges::any_of(placement.GetSegments(), &PlacementSegment::is_urgent)))
-      continue;
+    if (scope == WaveScope::kCanary && IsCanaryWarm(placement)) continue;
     Placement after = placement;
     // The next wave is solved anew, so a partial wave must leave a problem that the solver solves.
     if (StartWave(after, target, Priority::kStagedMinimum, scope) > 0 &&
@@ -222,7 +218,7 @@ bool StartStagingWave(Placement& placement, const Placement& target) {
 bool ReplaceActiveReplicas(Placement& placement) {
   const auto is_departing = [&](const Replica& replica) {
     const PlacementNode& node = placement.GetNodes()[replica.node];
-    return !replica.extra && (node.draining || node.health == NodeHealth::kLost);
+    return node.draining || node.health == NodeHealth::kLost;
   };
   const std::vector<SegmentIndex> segments = SelectSegments(placement, [&](SegmentIndex segment) {
     return placement.GetSegments()[segment].in_active &&
@@ -339,7 +335,6 @@ PlanResult PlanNextWave(Placement& placement, const PlanConditions& conditions) 
     const Placement before = std::exchange(placement, RestoreReplicaCount(placement, may_move));
     if (placement != before || is_lagging) return {};
     if (may_move && RebalanceNodes(placement)) return {};
-    if (BalanceQueryLoad(placement)) return {};
   }
   return {.settled = !ReleaseUnreplacedReplicas(placement), .shortfall = shortfall};
 }

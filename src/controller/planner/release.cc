@@ -38,19 +38,6 @@ void CancelMoves(Placement& placement, SegmentIndex segment) {
   }
 }
 
-// An extra replica replaces a lost one where the zone rule permits it, which saves a load.
-void PromoteExtraReplicas(Placement& placement, SegmentIndex segment) {
-  for (const Replica& replica : std::vector(placement.GetReplicas(segment))) {
-    const uint32_t held_count = placement.CountHeld(segment);
-    if (replica.extra && placement.IsEligible(replica.node) &&
-        held_count < placement.GetTargetCount() &&
-        placement.CountHeldInZone(segment, placement.GetNodes()[replica.node].zone) <
-            placement.GetZoneCap(held_count + 1)) {
-      placement.UpdateReplica(segment, {replica.node, replica.status});
-    }
-  }
-}
-
 // Returns whether the held replicas are all warm, and enough to keep min_replicas.
 bool IsServedByHeldReplicas(const Placement& placement, SegmentIndex segment) {
   const auto is_serving = [&](const Replica& replica) { return placement.IsServing(replica); };
@@ -68,11 +55,6 @@ bool IsReleasable(const Placement& placement, SegmentIndex segment, const Replic
   if (!placement.IsInUse(segment) && !placement.GetSegments()[segment].in_next) return true;
   const PlacementNode& node = placement.GetNodes()[replica.node];
   if (!MayReleaseFrom(node)) return false;
-  if (replica.extra) {
-    return (node.draining || replica.status == ReplicaStatus::kFailed ||
-            !placement.HasFreeBytes(replica.node, 0)) &&
-           placement.IsEvictable(segment, replica.node, Priority::kOtherExtra);
-  }
   const bool replaced = placement.CountHeld(segment) >= placement.GetTargetCount();
   if (replica.status != ReplicaStatus::kWarm) {
     const auto is_held = [&](const Replica& other) { return placement.IsHeld(other); };
@@ -105,7 +87,6 @@ bool RemoveReplicasIf(Placement& placement, const Predicate& should_remove) {
 bool ReleaseReplicas(Placement& placement) {
   for (SegmentIndex segment = 0; segment < placement.GetSegments().size(); ++segment) {
     CancelMoves(placement, segment);
-    PromoteExtraReplicas(placement, segment);
     if (HasSuspectReplica(placement, segment)) continue;
     while (placement.CountHeld(segment) > placement.GetPolicy().replicas) {
       MarkLeastUsefulReplica(placement, segment);

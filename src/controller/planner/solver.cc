@@ -151,7 +151,7 @@ bool Solver::EvictUntilFits(NodeIndex node, SegmentIndex added_segment) {
   return true;
 }
 
-// Prefers an extra replica; then one outside its group; then the lowest claim; then the smallest
+// Prefers a replica outside its group; then the lowest claim; then the smallest
 // replica that frees enough, or else the largest; then the one whose removal improves the layout
 // most.
 SegmentIndex Solver::ChooseEviction(NodeIndex node,
@@ -166,8 +166,7 @@ SegmentIndex Solver::ChooseEviction(NodeIndex node,
     int32_t layout_cost = 0;
     for (const Replica& replica : target_.GetReplicas(segment))
       layout_cost += shared_counts[replica.node];
-    return std::tuple(!target_.FindReplica(segment, node)->extra,
-                      groups_.IsGroupNode(segment, node), target_.GetSegments()[segment].in_active,
+    return std::tuple(groups_.IsGroupNode(segment, node), target_.GetSegments()[segment].in_active,
                       target_.IsGoal(segment), -int64_t{target_.CountServing(segment)},
                       GetTieBreaker(segment, node) % 2, !suffices,
                       suffices ? size_class : -size_class, -layout_cost, segment);
@@ -236,13 +235,8 @@ bool Solver::MoveOneReplica(NodeIndex source, const std::vector<NodeIndex>& node
   return false;
 }
 
-bool Solver::IsOccupied(SegmentIndex segment, NodeIndex node) const {
-  const Replica* resident = current_.FindReplica(segment, node);
-  return target_.FindReplica(segment, node) != nullptr || (resident != nullptr && resident->extra);
-}
-
 bool Solver::IsAllowed(SegmentIndex segment, NodeIndex node) const {
-  return target_.IsEligible(node) && !IsOccupied(segment, node) &&
+  return target_.IsEligible(node) && target_.FindReplica(segment, node) == nullptr &&
          std::ranges::count(ListFullZones(target_, segment), target_.GetNodes()[node].zone) == 0;
 }
 
@@ -258,7 +252,7 @@ std::vector<Solver::NodeRank> Solver::RankNodes(SegmentIndex segment,
   for (NodeIndex node = 0; node < target_.GetNodes().size(); ++node) {
     if (!target_.IsEligible(node) ||
         std::ranges::count(full_zones, target_.GetNodes()[node].zone) > 0 ||
-        IsOccupied(segment, node)) {
+        target_.FindReplica(segment, node) != nullptr) {
       continue;
     }
     const Replica* resident = current_.FindReplica(segment, node);

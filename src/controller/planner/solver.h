@@ -78,9 +78,6 @@ class Solver {
   bool MoveOneReplica(NodeIndex source, const std::vector<NodeIndex>& nodes_by_load,
                       uint64_t tolerance_bytes);
 
-  // An extra replica counts even if the target evicts it, because a wave cannot replace it in
-  // place.
-  bool IsOccupied(SegmentIndex segment, NodeIndex node) const;
   bool IsAllowed(SegmentIndex segment, NodeIndex node) const;
   std::vector<NodeRank> RankNodes(SegmentIndex segment,
                                   const std::optional<Displaced>& displaced) const;

@@ -25,8 +25,7 @@ std::vector<Addition> ListAdditions(const Placement& placement, const Placement&
   for (SegmentIndex segment = 0; segment < target.GetSegments().size(); ++segment) {
     std::vector<NodeIndex> sources;
     for (const Replica& replica : placement.GetReplicas(segment)) {
-      if (!replica.extra && target.FindReplica(segment, replica.node) == nullptr)
-        sources.push_back(replica.node);
+      if (target.FindReplica(segment, replica.node) == nullptr) sources.push_back(replica.node);
     }
     const size_t first = additions.size();
     for (const Replica& replica : target.GetReplicas(segment)) {

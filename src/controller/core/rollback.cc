@@ -1,0 +1,119 @@
+#include "controller/core/rollback.h"
+
+#include "controller/core/lineage.h"
+#include "controller/core/rollout.h"
+#include "controller/core/rollout_admission.h"
+#include "controller/core/versions.h"
+#include "manifest/names.h"
+
+namespace lockstep::controller {
+namespace {
+
+bool IsReferenced(const internal::VersionEntry& version,
+                  const internal::VersionReference& reference) {
+  return version.name() == reference.name() &&
+         (reference.manifest_digest().empty() ||
+          reference.manifest_digest() == version.manifest().digest());
+}
+
+const internal::VersionEntry* FindListedVersion(const internal::RoutingTable& table,
+                                                const internal::VersionReference& reference) {
+  for (const internal::VersionEntry* version : {&table.active(), &table.previous(), &table.next(),
+                                                &table.controller().rollback_target().version()}) {
+    if (IsReferenced(*version, reference)) return version;
+  }
+  return nullptr;
+}
+
+absl::StatusOr<internal::VersionEntry> GetTargetEntry(const internal::RoutingTable& table,
+                                                      const internal::VersionReference& target,
+                                                      const internal::VersionEntry& stored) {
+  if (const internal::VersionEntry* listed = FindListedVersion(table, target)) return *listed;
+  if (IsReferenced(stored, target)) return stored;
+  if (stored.name() != target.name())
+    return absl::AbortedError("busy: another version became active during the command");
+  return absl::FailedPreconditionError(fmt::format(
+      "version {0} in the store is not the one that was active under that name; use `rollout {0}`",
+      target.name()));
+}
+
+// The repetition of a rollback waits until the routers have confirmed the first one.
+v1::CommandResponse MakeUnchangedResponse(TableUpdate& update, const std::string& message) {
+  const v1::Rollout* open = FindOpenRollout(update);
+  const bool is_unconfirmed = open != nullptr && open->rollback() && open->epoch() != 0 &&
+                              open->phase() != v1::ROLLOUT_PHASE_ACTIVE;
+  return MakeResponse(is_unconfirmed ? open->id() : 0, message);
+}
+
+CommandResult BeginRollback(TableUpdate& update, const internal::VersionReference& target,
+                            const internal::VersionEntry& stored) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::VersionEntry version,
+                            GetTargetEntry(update.table, target, stored));
+  if (v1::Rollout* pending = FindPendingRollout(update)) {
+    const internal::VersionEntry& staged = GetTargetVersion(update.table);
+    const bool has_target = IsSameVersion(staged, version);
+    if (has_target && pending->rollback()) {
+      pending->mutable_options()->set_hold(false);
+      return MakeResponse(pending->id());
+    }
+    // A refresh of the withdrawn version is obsolete, and frequent ones must not block a rollback.
+    if (!has_target && staged.base_manifest_digest() != update.table.active().manifest().digest())
+      return CheckNoPendingRollout(update);
+    AbortIfStaging(update, {}, pending->version(), "rollback");
+  }
+  v1::RolloutOptions options;
+  options.set_force(true);
+  LOCKSTEP_ASSIGN_OR_RETURN(v1::Rollout * rollout, BeginStaging(update, version, options));
+  rollout->set_rollback(true);
+  return MakeResponse(rollout->id());
+}
+
+}  // namespace
+
+std::optional<internal::VersionReference> FindUnlistedRollbackTarget(
+    const internal::RoutingTable& table, const std::string& version, RollbackDirection direction) {
+  const auto target = direction == RollbackDirection::kFrom ? FindReplacedVersion(table, version)
+                                                            : FindEarlierVersion(table, version);
+  return target && FindListedVersion(table, *target) == nullptr ? target : std::nullopt;
+}
+
+CommandResult StartRollbackFrom(TableUpdate& update, std::span<const Validation> validations,
+                                const std::string& version, const internal::VersionEntry& stored) {
+  LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateName("version", version));
+  const bool has_aborted = AbortIfStaging(update, validations, version, "rollback") != 0;
+  if (const auto target = FindReplacedVersion(update.table, version))
+    return BeginRollback(update, *target, stored);
+  const std::string active = update.table.has_active() ? update.table.active().name() : "none";
+  if (has_aborted) {
+    return MakeResponse(0, fmt::format("the rollout of version {} is aborted; the active version "
+                                       "is {}",
+                                       version, active));
+  }
+  if (IsInActiveLineage(update.table, version)) {
+    return absl::FailedPreconditionError(
+        fmt::format("no other version has been active before version {}", version));
+  }
+  return MakeUnchangedResponse(
+      update, fmt::format("nothing changed: version {} is not active; the active version is {}",
+                          version, active));
+}
+
+CommandResult StartRollbackTo(TableUpdate& update, const std::string& version,
+                              const internal::VersionEntry& stored) {
+  LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateName("version", version));
+  if (version == update.table.active().name()) {
+    // That rollback would otherwise replace `version` after this command has succeeded.
+    if (const v1::Rollout* pending = FindPendingRollout(update);
+        pending != nullptr && pending->rollback()) {
+      return CheckNoPendingRollout(update);
+    }
+    return MakeUnchangedResponse(
+        update, fmt::format("nothing changed: version {} is already active", version));
+  }
+  if (const auto target = FindEarlierVersion(update.table, version))
+    return BeginRollback(update, *target, stored);
+  return absl::FailedPreconditionError(fmt::format(
+      "version {0} is not among the recently active versions; use `rollout {0}`", version));
+}
+
+}  // namespace lockstep::controller

@@ -1,0 +1,48 @@
+#include "controller/core/takedown_confirmation.h"
+
+#include <set>
+
+#include "change_log/history.h"
+#include "controller/core/membership.h"
+
+namespace lockstep::controller {
+namespace {
+
+bool HasConfirmed(const internal::LogReport& report, const internal::LogHistory& history,
+                  uint64_t takedown_position) {
+  // Such a node answers nothing until it has the entry of a later restore.
+  if (report.is_diverged()) return change_log::HoldsLostEntries(history, report.end());
+  // After a restore of the store, the position may be that of a lost entry.
+  return report.takedown_position() >= takedown_position &&
+         change_log::ContainsPoint(history, report.end());
+}
+
+}  // namespace
+
+std::vector<std::string> ListUnconfirmedNodes(const Snapshot& snapshot,
+                                              uint64_t takedown_position) {
+  std::set<std::string> names;
+  // A node that has stopped catches up before it answers again.
+  for (const internal::NodeEntry& node : snapshot.table->nodes()) {
+    if (!node.has_stopped() && !snapshot.reports.nodes.contains(node.name()))
+      names.insert(node.name());
+  }
+  // One that is shutting down answers until its report is gone.
+  for (const auto& [name, report] : snapshot.reports.nodes) {
+    if (cluster::FindNode(*snapshot.table, name) != nullptr &&
+        !HasConfirmed(report->log(), snapshot.log->history(), takedown_position)) {
+      names.insert(name);
+    }
+  }
+  return {names.begin(), names.end()};
+}
+
+absl::Status MakeUnconfirmedTakedownError(std::span<const std::string> node_names) {
+  return absl::AbortedError(fmt::format(
+      "the change is saved, but these nodes have not confirmed it and may still return the items: "
+      "{}; restart or reconnect them, or run `remove-node NAME` for one that has stopped for good, "
+      "and repeat the command",
+      FormatNames(node_names)));
+}
+
+}  // namespace lockstep::controller
