@@ -2,6 +2,7 @@
 #include <memory>
 
 #include "cli/command.h"
+#include "cli/removed_flags.h"
 #include "common/process.h"
 #include "common/units.h"
 #include "controller/server.h"
@@ -43,14 +44,16 @@ CommandRunner ConfigureController(CLI::App& command) {
                   "recomputing sampled queries exactly; 0 turns that off")
       ->check(CLI::Range(0.0, 1.0))
       ->capture_default_str();
-  command.add_option(
-      "--recover-cluster-id", options->archive.recovered_cluster_id,
-      "After the loss of etcd and of every disk, continue this cluster from the store");
-  command.add_flag("--inherit-other-blocklists", options->archive.inherits_other_blocklists,
-                   "Start a new cluster with the ids that other clusters in the store block");
-  command.add_flag("--ignore-other-blocklists", options->archive.ignores_other_blocklists,
-                   "Let a new cluster serve the ids that other clusters in the store block; "
-                   "overrides --inherit-other-blocklists");
+  command.add_option("--log-port", options->log_port,
+                     "The port on which routers and nodes reach the change log (default: any)");
+  AddRemovedFlag(command, "--recover-cluster-id",
+                 "a cluster continues from its --store and --cluster-name; after a restore of the "
+                 "store, run `lockstep restore`");
+  for (const char* flag : {"--inherit-other-blocklists", "--ignore-other-blocklists"}) {
+    AddRemovedFlag(
+        command, flag,
+        "the same --cluster-name keeps the blocklist, and another one starts without it");
+  }
 
   return [options, &policy, min_replicas]() -> absl::Status {
     if (min_replicas->empty()) policy.min_replicas = std::min(policy.min_replicas, policy.replicas);

@@ -28,6 +28,8 @@ class UpFlags {
         ->required();
     AddSavedFlag("--store", &ClusterOptions::store_uri,
                  "A directory or s3://bucket/prefix; required for a new cluster");
+    AddClusterNameFlag(command, options_.cluster_name);
+    MarkSaved(command.get_option("--cluster-name"), &ClusterOptions::cluster_name);
     CLI::Option* const servers =
         AddCountFlag("--servers", &ClusterOptions::server_count, kMaxNodeCount,
                      "Number of servers, in place of nodes and routers")

@@ -2,18 +2,23 @@
 
 #include <algorithm>
 
-#include "cluster/cluster_identity.h"
-#include "cluster/skipped_epochs.h"
 #include "manifest/merged_size.h"
 
 namespace lockstep::cluster {
 
+absl::Status CheckClusterName(const internal::RoutingTable& table,
+                              const std::string& cluster_name) {
+  if (table.cluster_name().empty() || table.cluster_name() == cluster_name) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("etcd holds cluster {:?}, but --cluster-name is {:?}; each cluster needs its own "
+                  "etcd",
+                  table.cluster_name(), cluster_name));
+}
+
 bool SupersedesTable(const internal::RoutingTable& candidate,
                      const internal::RoutingTable& current) {
   if (candidate.number() == 0) return false;
-  if (GetClusterIdentity(candidate) != GetClusterIdentity(current)) return current.epoch() == 0;
-  // The leader is about to recover `current`.
-  if (IsSkippedEpoch(candidate, current.epoch())) return false;
+  if (candidate.cluster_id() != current.cluster_id()) return current.number() == 0;
   return std::pair(candidate.epoch(), candidate.number()) >
          std::pair(current.epoch(), current.number());
 }

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/status.h"
 #include "common/time.h"
 #include "lockstep/internal/table.pb.h"
 
@@ -13,9 +14,12 @@ namespace lockstep::cluster {
 
 using TablePointer = std::shared_ptr<const internal::RoutingTable>;
 
+// Fails with FAILED_PRECONDITION if `table`, which etcd holds, has another cluster name. A table of
+// release 0.3.0 has none.
+absl::Status CheckClusterName(const internal::RoutingTable& table, const std::string& cluster_name);
+
 // Returns whether a process that holds `current` adopts `candidate`. Within a cluster, a higher
-// epoch wins, then a higher number. A table of another cluster replaces only one that has never
-// activated a version.
+// epoch wins, then a higher number. A table of another cluster replaces only an empty one.
 bool SupersedesTable(const internal::RoutingTable& candidate,
                      const internal::RoutingTable& current);
 

@@ -22,9 +22,10 @@ TEST(TableTest, OrdersByEpochThenNumber) {
   EXPECT_FALSE(SupersedesTable(MakeTable("a", 1, 99), MakeTable("a", 2, 5)));
 }
 
-TEST(TableTest, AnotherClusterCannotReplaceAnActivatedTable) {
+TEST(TableTest, AnotherClusterReplacesOnlyAnEmptyTable) {
   EXPECT_FALSE(SupersedesTable(MakeTable("b", 9, 99), MakeTable("a", 1, 5)));
-  EXPECT_TRUE(SupersedesTable(MakeTable("b", 0, 1), MakeTable("a", 0, 5)));
+  EXPECT_FALSE(SupersedesTable(MakeTable("b", 0, 9), MakeTable("a", 0, 5)));
+  EXPECT_TRUE(SupersedesTable(MakeTable("b", 0, 1), {}));
   EXPECT_FALSE(SupersedesTable({}, MakeTable("a", 0, 5)));
 }
 

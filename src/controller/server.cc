@@ -3,10 +3,19 @@
 #include <oneapi/tbb/global_control.h>
 #include <spdlog/spdlog.h>
 
+#include <atomic>
+#include <optional>
+#include <thread>
+
+#include "absl/cleanup/cleanup.h"
+#include "change_log/log_service.h"
 #include "cluster/etcd/etcd_client.h"
 #include "common/process.h"
 #include "controller/admin/admin_server.h"
+#include "controller/admin/version_names.h"
+#include "controller/admin/write_handler.h"
 #include "controller/telemetry.h"
+#include "net/grpc.h"
 #include "net/http/http_server.h"
 #include "status_page/status_page.h"
 
@@ -17,6 +26,26 @@ using namespace std::chrono_literals;
 
 constexpr Duration kMetricsInterval = 250ms;
 constexpr Duration kShutdownGracePeriod = 200ms;
+// A router's largest request, with room for its conversion from JSON.
+constexpr int kMaxWriteRequestBytes = 128 << 20;
+// Each write and each follower's ReadLog occupies a thread.
+constexpr int kMaxLogThreadCount = 2048;
+constexpr size_t kMaxLogBufferBytes = size_t{1} << 30;
+constexpr Duration kBlocklistInterval = 100ms;
+constexpr Duration kVersionNameInterval = 5s;
+
+// Both steps fail on a standby and during a store outage, and are then repeated.
+void RunMaintenance(const std::stop_token& stop_token, const Leader& leader, TakedownLog& takedowns,
+                    store::Store& store) {
+  SetThreadName("maintenance");
+  TimePoint version_name_time;
+  while (SleepFor(kBlocklistInterval, stop_token)) {
+    // Keeps the count in the status current.
+    if (!takedowns.ReadBlocklist().ok() || Clock::now() < version_name_time) continue;
+    RestoreVersionNames(leader, store).IgnoreError();
+    version_name_time = Clock::now() + kVersionNameInterval;
+  }
+}
 
 }  // namespace
 
@@ -30,21 +59,56 @@ absl::Status RunController(const ControllerOptions& options, const std::stop_tok
   cluster::EtcdClient etcd(
       server.etcd_endpoints, server.security,
       server.reserves_etcd_member ? cluster::EtcdPriority::kHigh : cluster::EtcdPriority::kNone);
-  Leader leader(etcd, server.name, options.core);
-  ArchiveOptions archive_options = options.archive;
-  archive_options.etcd_endpoints = server.etcd_endpoints;
-  Archive archive(leader, *store, std::move(archive_options));
-  Monitor monitor(server, options.monitor, leader, *store);
-  DependencyMonitor& dependencies = monitor.GetDependencies();
-  AdminService admin(server, options.core, leader, archive, *store, monitor);
+  // The leader publishes the port, so the service starts first.
+  std::atomic<bool> is_started = false;
+  std::optional<Leader> leader;
+  std::optional<Monitor> monitor;
+  const absl::Status starting = absl::UnavailableError("the controller is starting");
+  change_log::LogService log_service(
+      [&]() -> absl::StatusOr<std::shared_ptr<change_log::LogSource>> {
+        if (!is_started) return starting;
+        return leader->GetWriter();
+      },
+      [&](const v1::WriteRequest& request) -> absl::StatusOr<v1::WriteResponse> {
+        if (!is_started) return absl::UnimplementedError(starting.message());
+        return AppendWrite(*leader, monitor->GetDiagnosticClient(), request);
+      });
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const GrpcServer log_server,
+      StartGrpcServer(
+          server.GetListenAddress(options.log_port), server.security, Audience::kCluster,
+          [&](grpc::ServerBuilder& builder) {
+            builder.SetMaxReceiveMessageSize(kMaxWriteRequestBytes);
+            builder.SetResourceQuota(
+                grpc::ResourceQuota().SetMaxThreads(kMaxLogThreadCount).Resize(kMaxLogBufferBytes));
+            builder.RegisterService(&log_service);
+          }));
+  const absl::Cleanup stop_log_server = [&] {
+    StopGrpcServer(*log_server.server, kShutdownGracePeriod);
+  };
+  const auto connect = [&](const std::string& address) {
+    return change_log::ConnectLogSource(address, server.security);
+  };
+  leader.emplace(etcd, *store,
+                 LeaderOptions{.name = server.name,
+                               .log_address = server.GetAdvertisedAddress(log_server.port),
+                               .core = options.core,
+                               .log = {server.cluster_name, connect}});
+  monitor.emplace(server, options.monitor, *leader, *store);
+  is_started = true;
+  DependencyMonitor& dependencies = monitor->GetDependencies();
+  TakedownLog takedowns(*leader);
+  AdminService admin(server, options.core, *leader, takedowns, *store, *monitor);
+  const std::jthread maintenance(RunMaintenance, std::cref(*leader), std::ref(takedowns),
+                                 std::ref(*store));
 
   LOCKSTEP_ASSIGN_OR_RETURN(const auto admin_server,
-                            StartAdminServer(server, admin, monitor.GetCommandLog()));
+                            StartAdminServer(server, admin, monitor->GetCommandLog()));
   const auto get_status = [&] { return admin.DescribeStatus(false); };
   const auto get_leader = [&] { return dependencies.GetLeaderPage(); };
   const auto check_readiness = [&] {
-    return leader.IsInitialized() ? absl::OkStatus()
-                                  : absl::UnavailableError("etcd has not been reached");
+    return leader->IsInitialized() ? absl::OkStatus()
+                                   : absl::UnavailableError("etcd has not been reached");
   };
   LOCKSTEP_ASSIGN_OR_RETURN(
       const auto http, HttpServer::Start({.address = server.GetListenAddress(server.http_port),
@@ -65,7 +129,6 @@ absl::Status RunController(const ControllerOptions& options, const std::stop_tok
   } while (SleepFor(kMetricsInterval, stop_token));
   store->BeginShutdown();
   admin_server->DrainCalls(Clock::now() + kShutdownGracePeriod);
-  archive.GetTables().BeginShutdown();
   return absl::OkStatus();
 }
 

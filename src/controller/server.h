@@ -4,7 +4,6 @@
 
 #include "common/status.h"
 #include "controller/core/snapshot.h"
-#include "controller/leader/archive.h"
 #include "controller/monitoring/monitor.h"
 #include "net/server_options.h"
 
@@ -13,7 +12,8 @@ namespace lockstep::controller {
 struct ControllerOptions {
   ServerOptions server;
   CoreOptions core;
-  ArchiveOptions archive;
+  // The port of LogService; 0 takes a free one.
+  uint16_t log_port = 0;
   MonitorOptions monitor;
 };
 

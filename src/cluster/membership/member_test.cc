@@ -23,6 +23,7 @@ using namespace std::chrono_literals;
 internal::RoutingTable MakeTable(uint64_t epoch) {
   internal::RoutingTable table;
   table.set_cluster_id("cluster");
+  table.set_cluster_name("default");
   table.set_epoch(epoch);
   table.set_number(epoch);
   return table;

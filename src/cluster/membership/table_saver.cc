@@ -70,9 +70,8 @@ void TableSaver::RunLoop(const std::stop_token& stop_token) {
       backoff.Reset();
       continue;
     }
-    spdlog::warn("cannot save the routing table or the blocklist: {}", status);
-    GetCounter("lockstep_failed_table_saves_total", "Table and blocklist writes that are retried.")
-        .Increment();
+    spdlog::warn("cannot save the routing table: {}", status);
+    GetCounter("lockstep_failed_table_saves_total", "Table writes that are retried.").Increment();
     if (pending_table_ == nullptr && !stop_token.stop_requested()) {
       SubmitTable(table, write_end_time_ + backoff.TakeDelay());
     }

@@ -21,8 +21,10 @@ class SavedTableTest : public testing::Test {
                            {.is_router = true, .on_table = [](const TablePointer&) {}});
   }
 
-  void WriteTable(const std::string& cluster_id, uint64_t epoch) {
+  void WriteTable(const std::string& cluster_id, uint64_t epoch,
+                  const std::string& cluster_name = "default") {
     internal::RoutingTable table;
+    table.set_cluster_name(cluster_name);
     table.set_cluster_id(cluster_id);
     table.set_epoch(epoch);
     table.set_number(epoch + 1);
@@ -75,8 +77,6 @@ TEST_F(SavedTableTest, StalledDiskKeepsNoEpochFromApplying) {
 TEST_F(SavedTableTest, ConflictWithAnotherClusterLastsUntilEtcdHoldsTheOwnOne) {
   WriteTable("a", 1);
   StartMember();
-  // An etcd without an epoch is one that the leader refills.
-  WriteTable("b", 0);
   std::unique_ptr<Member> member = StartMember();
   EXPECT_OK(CheckClusterConflict(*member->GetTable()));
   WriteTable("b", 1);
@@ -89,6 +89,27 @@ TEST_F(SavedTableTest, ConflictWithAnotherClusterLastsUntilEtcdHoldsTheOwnOne) {
               HasError(absl::StatusCode::kUnavailable, "etcd holds cluster b"));
   WriteTable("a", 1);
   EXPECT_TRUE(WaitUntil([&] { return CheckClusterConflict(*member->GetTable()).ok(); }));
+}
+
+TEST_F(SavedTableTest, TableOfAnotherClusterNameIsNotAdopted) {
+  WriteTable("a", 1, "other");
+  const cluster::TablePointer table = StartMember()->GetTable();
+  EXPECT_EQ(table->number(), 0U);
+  EXPECT_THAT(CheckClusterConflict(*table),
+              HasError(absl::StatusCode::kUnavailable, "--cluster-name"));
+}
+
+TEST_F(SavedTableTest, MigratedClusterReplacesATableWithoutAClusterName) {
+  internal::RoutingTable old_table;
+  old_table.set_cluster_id("old");
+  old_table.set_epoch(7);
+  old_table.set_number(8);
+  ASSERT_OK(SaveTable(old_table));
+  WriteTable("old", 7, "");
+  const std::unique_ptr<Member> member = StartMember();
+  EXPECT_EQ(member->GetTable()->number(), 0U);
+  WriteTable("new", 7);
+  EXPECT_TRUE(WaitUntil([&] { return member->GetTable()->cluster_id() == "new"; }));
 }
 
 }  // namespace

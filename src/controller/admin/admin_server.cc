@@ -33,6 +33,13 @@ absl::StatusOr<std::unique_ptr<rpc::BlockingServer>> StartAdminServer(const Serv
   add_method("ListReferences", &AdminService::ListReferences);
   add_method("ListQueries", &AdminService::ListQueries);
   add_method("SearchExactly", &AdminService::SearchExactly);
+  add_method("RollbackToVersion", &AdminService::RollbackToVersion);
+  add_method("GetLogPosition", &AdminService::GetLogPosition);
+  add_method("CreateSpace", &AdminService::CreateSpace);
+  add_method("CreateAttribute", &AdminService::CreateAttribute);
+  add_method("ListMissingVectors", &AdminService::ListMissingVectors);
+  add_method("TruncateLog", &AdminService::TruncateLog);
+  add_method("Restore", &AdminService::Restore);
   return rpc::BlockingServer::Start(std::move(server));
 }
 

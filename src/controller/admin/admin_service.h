@@ -1,15 +1,18 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <list>
 #include <string>
 #include <vector>
 
 #include "absl/synchronization/mutex.h"
+#include "controller/admin/validation.h"
 #include "controller/core/commands.h"
+#include "controller/core/rollback.h"
 #include "controller/core/validations.h"
-#include "controller/leader/archive.h"
 #include "controller/leader/leader.h"
+#include "controller/leader/takedown_log.h"
 #include "controller/monitoring/monitor.h"
 #include "lockstep/v1/admin.pb.h"
 #include "net/grpc_server/blocking_server.h"
@@ -22,11 +25,11 @@ class AdminService final {
  public:
   // All arguments must outlive the service.
   AdminService(const ServerOptions& server, const CoreOptions& options, Leader& leader,
-               Archive& archive, store::Store& store, Monitor& monitor)
+               TakedownLog& takedowns, store::Store& store, Monitor& monitor)
       : server_(server),
         options_(options),
         leader_(leader),
-        archive_(archive),
+        takedowns_(takedowns),
         store_(store),
         monitor_(monitor) {}
 
@@ -52,6 +55,8 @@ class AdminService final {
                         v1::CommandResponse& response);
   absl::Status RollbackFromVersion(const rpc::BlockingCall& call, const v1::VersionRequest& request,
                                    v1::CommandResponse& response);
+  absl::Status RollbackToVersion(const rpc::BlockingCall& call, const v1::VersionRequest& request,
+                                 v1::CommandResponse& response);
   absl::Status RollbackPastUpserts(const rpc::BlockingCall& call, const v1::VersionRequest& request,
                                    v1::CommandResponse& response);
   absl::Status AbortVersion(const rpc::BlockingCall& call, const v1::VersionRequest& request,
@@ -81,42 +86,52 @@ class AdminService final {
     return monitor_.SearchExactly(call, request, response);
   }
 
- private:
-  struct RolloutCall {
-    const rpc::BlockingCall* call = nullptr;
-    Validation validation;
-  };
+  // In log_methods.cc, like UpdateBlocklist and ListBlocklist.
+  absl::Status GetLogPosition(const rpc::BlockingCall& call,
+                              const v1::GetLogPositionRequest& request,
+                              v1::GetLogPositionResponse& response);
+  absl::Status CreateSpace(const rpc::BlockingCall& call, const v1::CreateSpaceRequest& request,
+                           v1::CommandResponse& response);
+  absl::Status CreateAttribute(const rpc::BlockingCall& call,
+                               const v1::CreateAttributeRequest& request,
+                               v1::CommandResponse& response);
+  absl::Status ListMissingVectors(const rpc::BlockingCall& call,
+                                  const v1::ListMissingVectorsRequest& request,
+                                  v1::ListMissingVectorsResponse& response);
+  absl::Status TruncateLog(const rpc::BlockingCall& call, const v1::TruncateLogRequest& request,
+                           v1::CommandResponse& response);
+  absl::Status Restore(const rpc::BlockingCall& call, const v1::RestoreRequest& request,
+                       v1::RestoreResponse& response);
 
+ private:
   std::vector<Validation> ListValidations() const;
   absl::Status RunCommand(const v1::CommandHeader& header, const CommandFunction& command,
-                          v1::CommandResponse& response);
-  // Runs `command`. Reads the store only if it is refused for upserts that the rollback target may
-  // include.
-  absl::Status RunRollback(const v1::CommandHeader& header, const CommandFunction& command,
-                           v1::CommandResponse& response);
-  // Runs `command`, and waits until every router with a lease has dropped the aborted version.
-  absl::Status RunAbort(const v1::CommandHeader& header, const CommandFunction& command,
-                        v1::CommandResponse& response);
-  // Runs `release_hold` if the held version includes the upserts of the active one.
-  absl::Status RunActivation(const v1::VersionRequest& request, const CommandFunction& release_hold,
+                          v1::CommandResponse& response, const EntryEditor& edit_entry = nullptr);
+  // Runs a command that changes only what `edit_entry` adds.
+  absl::Status RunLogCommand(const v1::CommandHeader& header, const EntryEditor& edit_entry,
                              v1::CommandResponse& response);
-  // Sets `validation.is_upsert` once the version has been read.
-  absl::StatusOr<uint64_t> AdmitRollout(const rpc::BlockingCall& call, Validation& validation);
-  absl::StatusOr<Candidate> ReadCandidate(const std::string& version,
-                                          const std::function<void(bool)>& set_is_upsert = nullptr);
+  absl::Status RefuseUnnamedCommand(const std::string& command) const;
+  absl::Status RunRollback(const v1::VersionRequest& request, RollbackDirection direction,
+                           v1::CommandResponse& response);
+  // Waits until every router with a lease has dropped the last aborted version.
+  absl::Status WaitForAbort();
+  absl::Status AdmitRollout(const rpc::BlockingCall& call, const v1::StartRolloutRequest& request,
+                            v1::CommandResponse& response);
+  absl::StatusOr<ValidatedVersion> ReadCandidate(const std::string& version);
   absl::Status WaitForIdle(const rpc::BlockingCall& call, const v1::StartRolloutRequest& request,
                            const Candidate& candidate);
 
   const ServerOptions& server_;
   const CoreOptions& options_;
   Leader& leader_;
-  Archive& archive_;
+  TakedownLog& takedowns_;
   store::Store& store_;
   Monitor& monitor_;
 
   mutable absl::Mutex mutex_;
   // The StartRollout calls in progress. Nothing is durable before a call returns.
-  std::list<RolloutCall> rollout_calls_ ABSL_GUARDED_BY(mutex_);
+  std::list<Validation> validations_ ABSL_GUARDED_BY(mutex_);
+  std::atomic<int> waiting_takedown_count_ = 0;
 };
 
 }  // namespace lockstep::controller

@@ -1,33 +1,41 @@
 #pragma once
 
-#include <functional>
 #include <string>
 
+#include "change_log/log_writer.h"
 #include "controller/core/commands.h"
-#include "store/store.h"
+#include "manifest/manifest.h"
 
 namespace lockstep::controller {
 
-// Reads the version `name` and compares it with those that `table` knows. Blocks. Fails with
-// NOT_FOUND if it was never published, and with ABORTED while the store is unavailable. Calls
-// `set_is_upsert`, unless that is null, as soon as it has read the manifest.
-absl::StatusOr<Candidate> ValidateVersion(store::Store& store, const internal::RoutingTable& table,
-                                          const std::string& name,
-                                          const std::function<void(bool)>& set_is_upsert);
+struct ValidatedVersion {
+  Candidate candidate;
+  manifest::StoredManifest stored;
+  // The changes up to this position fit the version.
+  uint64_t checked_position = 0;
+};
 
-// Fails with DATA_LOSS if the store lacks a segment or a delta of `version`, or has it with another
-// size. Skips those of the versions of `table`, which nodes may have. Blocks. Only a dry run needs
-// this, because the nodes verify what they load.
+// Reads the version `name`, and compares it with the log and with the versions that `table` knows.
+// Blocks. Fails with NOT_FOUND if it was never published, with FAILED_PRECONDITION if the log
+// cannot complete it, and with ABORTED while the store is unavailable.
+absl::StatusOr<ValidatedVersion> ValidateVersion(store::Store& store, change_log::LogWriter& writer,
+                                                 const internal::RoutingTable& table,
+                                                 const std::string& name);
+
+// Fails with FAILED_PRECONDITION if a change after `position` does not fit the types of `manifest`.
+// Returns the last position that it has checked. Blocks.
+absl::StatusOr<uint64_t> CheckChangesFit(change_log::LogWriter& writer,
+                                         const internal::Manifest& manifest, uint64_t position);
+
+// Fails with DATA_LOSS if the store lacks a segment of `version`, or has it with another size.
+// Skips those of the versions of `table`, which nodes may have. Blocks. Only a dry run needs this,
+// because the nodes verify what they load.
 absl::Status CheckSegmentsExist(store::Store& store, const internal::RoutingTable& table,
                                 const internal::VersionEntry& version);
 
-// Compares `version` with the upserts of the active version of `table`. Blocks. The status is
-// ABORTED while the store is unavailable.
-UpsertComparison CompareWithUpserts(store::Store& store, const internal::RoutingTable& table,
-                                    const internal::VersionEntry& version);
-
-// Fails with FAILED_PRECONDITION if the rollback target of `table` lacks results of the upserts of
-// its active version, and with another code if the two cannot be compared. Blocks.
-absl::Status CheckRollbackIsLossless(store::Store& store, const internal::RoutingTable& table);
+// Reads a rollback's target that the table does not list. No gate applies. Blocks.
+absl::StatusOr<internal::VersionEntry> ReadRollbackTarget(
+    store::Store& store, const internal::LogState& log,
+    const internal::VersionReference& reference);
 
 }  // namespace lockstep::controller

@@ -15,11 +15,12 @@ constexpr Duration kRenewalInterval = 500ms;
 }  // namespace
 
 Election::Election(cluster::Coordinator& coordinator, const EtcdMirror& mirror, std::string name,
-                   Duration progress_timeout)
+                   std::string cluster_name, Duration progress_timeout)
     : coordinator_(coordinator),
       scheduler_(coordinator.GetScheduler()),
       mirror_(mirror),
       name_(std::move(name)),
+      cluster_name_(std::move(cluster_name)),
       progress_timeout_(progress_timeout),
       task_(scheduler_.StartTask("election", std::bind_front(&Election::RunLoop, this))) {}
 
@@ -58,13 +59,14 @@ absl::Status Election::MaintainLease() {
 }
 
 absl::Status Election::ClaimLeadership(const cluster::EtcdEntry& leader) {
+  const EtcdView view = mirror_.GetView();
+  if (!cluster::CheckClusterName(*view.table, cluster_name_).ok()) return absl::OkStatus();
   // At start, a key with this controller's name belongs to the process that it replaces.
   if (!std::exchange(has_seen_leader_key_, true) && leader.value == name_) {
     return coordinator_.RevokeLease(leader.lease_id);
   }
   if (leader.revision != 0) return absl::OkStatus();
   // Members trust a copy that is as new as the leader key, so it comes first (cluster::WatchTable).
-  const EtcdView view = mirror_.GetView();
   const std::vector<cluster::EtcdEntry> entries = {
       {.key = cluster::kTableCopyKey, .value = cluster::EncodeTable(*view.table).copy},
       {.key = cluster::kLeaderKey, .value = name_, .lease_id = lease_id_}};

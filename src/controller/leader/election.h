@@ -14,8 +14,9 @@ class Election {
  public:
   // `coordinator` and `mirror` must outlive the election. While RecordProgress has not been called
   // for `progress_timeout`, the lease is not renewed, so that a standby replaces a hung leader.
+  // It does not compete in the etcd of a cluster with another name than `cluster_name`.
   Election(cluster::Coordinator& coordinator, const EtcdMirror& mirror, std::string name,
-           Duration progress_timeout);
+           std::string cluster_name, Duration progress_timeout);
 
   void RecordProgress() { progress_time_ = scheduler_.GetTime(); }
   bool IsStalled() const {
@@ -36,6 +37,7 @@ class Election {
   TaskScheduler& scheduler_;
   const EtcdMirror& mirror_;
   const std::string name_;
+  const std::string cluster_name_;
   const Duration progress_timeout_;
   std::atomic<TimePoint> progress_time_{scheduler_.GetTime()};
   std::atomic<int64_t> lease_id_ = 0;

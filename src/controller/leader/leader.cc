@@ -2,11 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "cluster/etcd/keys.h"
 #include "cluster/etcd/table_codec.h"
-#include "common/digest.h"
 #include "common/metrics.h"
-#include "controller/leader/peer_tables.h"
+#include "controller/core/log_state.h"
 #include "controller/telemetry.h"
 
 namespace lockstep::controller {
@@ -19,7 +20,14 @@ constexpr Duration kTickInterval = 100ms;
 // Below the time after which a node asks a router for a newer table.
 constexpr Duration kMaxCopyDelay = 150ms;
 constexpr Duration kMirrorTimeout = 3s;
-constexpr Duration kRegistrationTimeout = 5s;
+// The longest time for which the store delays a step, and the start of a term's decisions.
+constexpr Duration kMaxAppendStall = 1s;
+constexpr Duration kMaxOpenStall = 8s;
+// How long a command waits for the store.
+constexpr Duration kCommandTimeout = 10s;
+constexpr Duration kTermPollInterval = 20ms;
+// Between the tables that are appended only because nodes have joined.
+constexpr Duration kNodeLogInterval = 5s;
 
 // etcd serves its watchers in no particular order, and an activation waits only for the routers. In
 // a large cluster the nodes therefore get it with the next table, which follows the confirmation.
@@ -31,21 +39,41 @@ bool ShouldReachRoutersFirst(const EtcdView& view, const internal::RoutingTable&
          !view.router_lease_ids.empty() && std::ranges::none_of(view.router_lease_ids, is_server);
 }
 
+void DescribeLeader(const LeaderOptions& options, internal::RoutingTable& table) {
+  table.set_cluster_name(options.log.cluster_name);
+  table.set_leader_address(options.log_address);
+  table.set_min_replica_count(options.core.placement.min_replicas);
+}
+
+absl::Status MapHealth(const absl::Status& status) {
+  if (!absl::IsDataLoss(status)) return status;
+  return absl::FailedPreconditionError(status.message());
+}
+
 }  // namespace
 
 absl::Status CheckClusterExists(const internal::RoutingTable& table) {
-  if (!table.cluster_id().empty()) return absl::OkStatus();
+  if (table.number() > 0) return absl::OkStatus();
   return absl::UnavailableError("no node has joined the cluster yet");
 }
 
-Leader::Leader(cluster::Coordinator& coordinator, std::string name, const CoreOptions& options,
-               Duration step_timeout)
+absl::Status MapAppendError(const absl::Status& status) {
+  // The next term reads the log again, and then gives the cause.
+  if (absl::IsAborted(status) || absl::IsDataLoss(status)) {
+    return absl::UnavailableError(status.message());
+  }
+  return MapStoreError(status);
+}
+
+Leader::Leader(cluster::Coordinator& coordinator, store::Store& store, LeaderOptions options)
     : coordinator_(coordinator),
       scheduler_(coordinator.GetScheduler()),
-      name_(std::move(name)),
-      options_(options),
+      options_(std::move(options)),
       mirror_(coordinator),
-      election_(coordinator, mirror_, name_, step_timeout),
+      election_(coordinator, mirror_, options_.name, options_.log.cluster_name,
+                options_.step_timeout),
+      log_(coordinator, mirror_, store, options_.log,
+           [this] { return election_.IsElected(mirror_.GetLeader()); }),
       task_(scheduler_.StartTask("leader", std::bind_front(&Leader::RunLoop, this))) {}
 
 absl::StatusOr<LeaderStatePointer> Leader::GetState() const {
@@ -57,27 +85,18 @@ absl::StatusOr<LeaderStatePointer> Leader::WaitForState(
   const absl::MutexLock lock(&state_mutex_);
   state_changed_->WaitUntil(state_mutex_, scheduler_.GetTime() + timeout, {},
                             [&]() ABSL_SHARED_LOCKS_REQUIRED(state_mutex_) {
-                              return state_ == nullptr || !state_->recovery_wait.empty() ||
-                                     predicate(*state_);
+                              return state_ == nullptr || predicate(*state_);
                             });
-  if (state_ == nullptr || !election_.IsElected(mirror_.GetLeader())) return MakeStandbyError();
-  if (!state_->recovery_wait.empty()) return absl::UnavailableError(state_->recovery_wait);
+  if (!election_.IsElected(mirror_.GetLeader())) return MakeStandbyError();
+  if (state_ == nullptr) return wait_.ok() ? MakeStandbyError() : wait_;
   return state_;
 }
 
-absl::StatusOr<LeaderStatePointer> Leader::GetUnverifiedState() const {
-  return WaitForUnverifiedState(0s, [](const LeaderState&) { return true; });
-}
-
-absl::StatusOr<LeaderStatePointer> Leader::WaitForUnverifiedState(
-    Duration timeout, const std::function<bool(const LeaderState&)>& predicate) const {
-  const absl::MutexLock lock(&state_mutex_);
-  state_changed_->WaitUntil(state_mutex_, scheduler_.GetTime() + timeout, {},
-                            [&]() ABSL_SHARED_LOCKS_REQUIRED(state_mutex_) {
-                              return state_ != nullptr && predicate(*state_);
-                            });
-  if (state_ == nullptr || !election_.IsElected(mirror_.GetLeader())) return MakeStandbyError();
-  return state_;
+absl::StatusOr<Snapshot> Leader::GetCurrentSnapshot() const {
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, GetState());
+  Snapshot snapshot = state->snapshot;
+  if (const auto writer = GetWriter(); writer.ok()) snapshot.log = (*writer)->GetState();
+  return snapshot;
 }
 
 absl::Status Leader::CheckTerm(int64_t term) const {
@@ -85,22 +104,66 @@ absl::Status Leader::CheckTerm(int64_t term) const {
   return state->term == term ? absl::OkStatus() : absl::UnavailableError("the leader has changed");
 }
 
-absl::StatusOr<uint64_t> Leader::RunCommand(const v1::CommandHeader& header,
-                                            const CommandFunction& command) {
-  const TaskMutexLock lock(&step_mutex_);
-  LOCKSTEP_ASSIGN_OR_RETURN(Step step, BeginStep());
-  LOCKSTEP_RETURN_IF_ERROR(CheckClusterExists(*step.snapshot.table));
-  LOCKSTEP_ASSIGN_OR_RETURN(Decision decision,
-                            term_->core.ApplyCommand(step.snapshot, header, command));
-  const uint64_t rollout_id = decision.rollout_id;
-  LOCKSTEP_RETURN_IF_ERROR(FinishStep(std::move(step), std::move(decision)));
-  return rollout_id;
+absl::StatusOr<std::shared_ptr<change_log::LogWriter>> Leader::GetWriter() const {
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, GetState());
+  const LogTermPointer log_term = log_.GetTerm();
+  if (log_term != nullptr) LOCKSTEP_RETURN_IF_ERROR(MapHealth(log_term->status));
+  // The writer has its schema once a step has used it.
+  if (log_term == nullptr || log_term->id != state->term || !state->has_writer) {
+    return absl::UnavailableError("the leader is reading the change log");
+  }
+  LOCKSTEP_RETURN_IF_ERROR(CheckClusterExists(*state->snapshot.table));
+  return log_term->writer;
 }
 
-absl::Status Leader::RunInternalCommand(std::string_view purpose, const CommandFunction& command) {
-  v1::CommandHeader header;
-  header.set_request_id(fmt::format("{}-{:016x}", purpose, scheduler_.DrawRandomBits()));
-  return RunCommand(header, command).status();
+absl::StatusOr<v1::CommandResponse> Leader::RunCommand(const v1::CommandHeader& header,
+                                                       const CommandFunction& command,
+                                                       const EntryEditor& edit_entry) {
+  const TimePoint deadline = scheduler_.GetTime() + kCommandTimeout;
+  bool has_appended = false;
+  do {
+    LOCKSTEP_ASSIGN_OR_RETURN(std::optional<v1::CommandResponse> response,
+                              TryCommand(header, command, edit_entry, has_appended));
+    if (response) return *std::move(response);
+    scheduler_.SleepFor(kTickInterval, {});
+  } while (scheduler_.GetTime() < deadline);
+  return absl::AbortedError(
+      has_appended ? "the store is unavailable; the command may take effect when it returns"
+                   : "the store is unavailable, so the command changed nothing");
+}
+
+absl::StatusOr<std::optional<v1::CommandResponse>> Leader::TryCommand(
+    const v1::CommandHeader& header, const CommandFunction& command, const EntryEditor& edit_entry,
+    bool& has_appended) {
+  const TaskMutexLock lock(&step_mutex_);
+  LOCKSTEP_ASSIGN_OR_RETURN(Step step, BeginStep());
+  const absl::Status& health = step.snapshot.log_health;
+  if (absl::IsAborted(health) || absl::IsUnavailable(health)) return std::nullopt;
+  LOCKSTEP_RETURN_IF_ERROR(MapHealth(health));
+  LOCKSTEP_RETURN_IF_ERROR(CheckClusterExists(*step.snapshot.table));
+  // The table has the whole responses of the latest commands.
+  if (FindAppliedCommand(*step.snapshot.table, header.request_id()) == nullptr) {
+    if (const auto id = step.log_term->writer->FindReceipt(MakeReceipt(header).request_hash())) {
+      v1::CommandResponse response;
+      response.set_rollout_id(*id);
+      return response;
+    }
+  }
+  const bool is_new = FindAppliedCommand(*step.snapshot.table, header.request_id()) == nullptr;
+  LOCKSTEP_ASSIGN_OR_RETURN(Decision decision,
+                            term_->core.ApplyCommand(step.snapshot, header, command));
+  v1::CommandResponse response = decision.response;
+  if (decision.table && (is_new || decision.must_be_logged)) {
+    internal::LogCommands commands;
+    if (is_new) *commands.add_receipts() = MakeReceipt(header, response.rollout_id());
+    if (is_new && edit_entry) {
+      LOCKSTEP_RETURN_IF_ERROR(edit_entry(*step.snapshot.log, *decision.table, commands));
+    }
+    has_appended = true;
+    if (!AppendTable(step, std::move(commands), *decision.table)) return std::nullopt;
+  }
+  LOCKSTEP_RETURN_IF_ERROR(FinishStep(std::move(step), std::move(decision)));
+  return response;
 }
 
 absl::Status Leader::InspectUpdate(const std::function<absl::Status(TableUpdate&)>& inspect) {
@@ -110,47 +173,18 @@ absl::Status Leader::InspectUpdate(const std::function<absl::Status(TableUpdate&
   return inspect(update);
 }
 
-absl::Status Leader::OfferStoredTable(int64_t term, StoredTable stored) {
-  bool is_recovering = false;
-  {
-    const TaskMutexLock lock(&step_mutex_);
-    LOCKSTEP_ASSIGN_OR_RETURN(const EtcdView view, ReadLeaderView());
-    if (term_->id != term) return absl::UnavailableError("the leader has changed");
-    if (!term_->recovery && IsStoreAhead(stored, *view.table)) BeginTerm(view);
-    is_recovering = term_->recovery.has_value();
-    if (is_recovering) term_->recovery->RecordStoredTable(std::move(stored));
-    if (term_->id != term) return absl::UnavailableError("the store has a newer table than etcd");
+absl::StatusOr<v1::RestoreResponse> Leader::RestoreLog(const v1::RestoreRequest& request) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, GetState());
+  LOCKSTEP_RETURN_IF_ERROR(CheckCommandHeader(*state->snapshot.table, request.header()));
+  LOCKSTEP_ASSIGN_OR_RETURN(v1::RestoreResponse response, log_.RestoreLog(request));
+  const TimePoint deadline = scheduler_.GetTime() + kCommandTimeout;
+  absl::Status status = GetWriter().status();
+  while (absl::IsUnavailable(status) && scheduler_.GetTime() < deadline) {
+    scheduler_.SleepFor(kTermPollInterval, {});
+    status = GetWriter().status();
   }
-  // Saves a tick. The leader's loop repeats a step that fails.
-  if (is_recovering) RunStep().IgnoreError();
-  return absl::OkStatus();
-}
-
-absl::StatusOr<bool> Leader::DiscardPeerTable(const std::string& name) {
-  const TaskMutexLock lock(&step_mutex_);
-  LOCKSTEP_ASSIGN_OR_RETURN(const EtcdView view, ReadLeaderView());
-  return term_->recovery && term_->recovery->IsOverdue(scheduler_.GetTime()) &&
-         term_->recovery->DiscardPeerTable(name, view.reports);
-}
-
-std::optional<std::string> Leader::FetchPeerBlob(const Snapshot& snapshot,
-                                                 const internal::BlobReference& blob) const {
-  for (const std::string& address :
-       SamplePeers(*snapshot.table, snapshot.reports, scheduler_.DrawRandomBits())) {
-    absl::StatusOr<std::string> content = coordinator_.FetchPeerBlob(address, blob);
-    if (content.ok() && ComputeDigest(*content) == blob.digest()) return *std::move(content);
-  }
-  return std::nullopt;
-}
-
-absl::StatusOr<std::vector<internal::RoutingTable>> Leader::ReadLostTakedowns() const {
-  const auto listing = coordinator_.ListPrefix(cluster::kLostTakedownsKeyPrefix);
-  if (!listing.ok()) return absl::UnavailableError(listing.status().message());
-  std::vector<internal::RoutingTable> reports;
-  for (const cluster::EtcdEntry& entry : listing->entries) {
-    if (!reports.emplace_back().ParseFromString(entry.value)) reports.pop_back();
-  }
-  return reports;
+  LOCKSTEP_RETURN_IF_ERROR(status);
+  return response;
 }
 
 void Leader::RunLoop(const std::stop_token& stop_token) {
@@ -177,51 +211,77 @@ absl::Status Leader::RunStep() {
   static prometheus::Histogram& duration = GetLatencyHistogram(
       "lockstep_controller_decision_seconds", "Time to compute one decision, planning included.");
   duration.Observe(ToSeconds(scheduler_.GetTime() - start_time));
+  const internal::RoutingTable& current = *step.snapshot.table;
+  const bool is_log_writable = step.snapshot.log_health.ok();
+  // The first table fixes the cluster id.
+  if (current.number() == 0 && (step.snapshot.reports.nodes.empty() || !is_log_writable)) {
+    decision.table.reset();
+  }
+  if (!decision.table && is_log_writable && HasUnloggedNode(step)) {
+    decision.table.emplace(current).set_number(current.number() + 1);
+    decision.must_be_logged = true;
+  }
+  if (decision.table && (decision.must_be_logged || current.number() == 0) &&
+      !(is_log_writable && AppendTable(step, {}, *decision.table))) {
+    decision.table.reset();
+  }
   return FinishStep(std::move(step), std::move(decision));
 }
 
 absl::Status Leader::MakeStandbyError() const {
   if (election_.IsStalled()) {
-    return absl::UnavailableError(fmt::format("controller {} hangs in a step; restart it", name_));
+    return absl::UnavailableError(
+        fmt::format("controller {} hangs in a step; restart it", options_.name));
+  }
+  if (const absl::Status status =
+          cluster::CheckClusterName(*mirror_.GetView().table, options_.log.cluster_name);
+      !status.ok()) {
+    return status;
   }
   // Without a quorum, the mirror keeps the last leader although that may be dead.
   if (!election_.HasLease()) {
     return absl::UnavailableError(fmt::format(
         "controller {} knows no leader: it cannot renew a lease, so etcd may have no quorum",
-        name_));
+        options_.name));
   }
   const std::string leader = mirror_.GetLeader().value;
   return absl::UnavailableError(
-      leader.empty() || leader == name_
-          ? fmt::format("controller {} knows no leader; etcd may be unavailable", name_)
-          : fmt::format("controller {} is a standby; the leader is {}", name_, leader));
+      leader.empty() || leader == options_.name
+          ? fmt::format("controller {} knows no leader; etcd may be unavailable", options_.name)
+          : fmt::format("controller {} is a standby; the leader is {}", options_.name, leader));
 }
 
 absl::StatusOr<Leader::Step> Leader::BeginStep() {
   election_.RecordProgress();
   LOCKSTEP_ASSIGN_OR_RETURN(EtcdView view, ReadLeaderView());
-  if (!term_->recovery && !ListPeersAhead(*view.table, view.reports).empty()) BeginTerm(view);
-  if (term_->recovery) {
-    LOCKSTEP_RETURN_IF_ERROR(AdvanceRecovery(view));
-    return BeginStep();
-  }
-  cluster::TablePointer table = view.table;
-  if (table->number() == 0) {
-    if (view.reports.nodes.empty() &&
-        scheduler_.GetTime() - term_->start_time < kRegistrationTimeout) {
-      return absl::UnavailableError("etcd has no table; waiting for nodes, which may hold one");
+  Step step{.view = std::move(view), .log_term = log_.GetTerm()};
+  if (step.log_term->id != term_->id) return BeginStep();
+  Snapshot& snapshot = step.snapshot;
+  snapshot.table = step.view.table;
+  snapshot.now = scheduler_.GetTime();
+  snapshot.wall_time_ms = scheduler_.GetWallTimeMs();
+  if (const auto& writer = step.log_term->writer) {
+    // Read before the state, which then has the outcome of every append that is not pending.
+    const bool is_appending = log_.IsAppending();
+    snapshot.log = writer->GetState();
+    snapshot.log_health = writer->GetHealth();
+    if (IsTermOutdated(step)) {
+      log_.BeginTerm();
+      return BeginStep();
     }
-    // The first write, if this step makes one, creates the cluster id.
-    auto first = std::make_shared<internal::RoutingTable>();
-    if (!view.reports.nodes.empty()) {
-      first->set_cluster_id(fmt::format("{:016x}", scheduler_.DrawRandomBits()));
+    LOCKSTEP_ASSIGN_OR_RETURN(const bool has_refilled, RefillEtcd(step));
+    if (has_refilled) return BeginStep();
+    if (is_appending) snapshot.log_health.Update(absl::UnavailableError("an append is pending"));
+    if (snapshot.log->table_position() == 0) {
+      snapshot.table = std::make_shared<const internal::RoutingTable>(term_->logged->table);
     }
-    table = std::move(first);
+  } else {
+    snapshot.log = step.log_term->opened_state;
+    snapshot.log_health = step.log_term->status;
+    LOCKSTEP_RETURN_IF_ERROR(CheckEtcdTable(step));
   }
-  Reports reports = SelectValidReports(std::move(view.reports), *table);
-  return Step{
-      std::move(view),
-      {std::move(table), std::move(reports), scheduler_.GetTime(), scheduler_.GetWallTimeMs()}};
+  snapshot.reports = SelectValidReports(std::move(step.view.reports), *snapshot.table);
+  return step;
 }
 
 absl::StatusOr<EtcdView> Leader::ReadLeaderView() {
@@ -230,70 +290,133 @@ absl::StatusOr<EtcdView> Leader::ReadLeaderView() {
   EtcdView view = mirror_.GetView();
   if (!caught_up || !election_.IsElected(view.leader)) {
     term_.reset();
+    log_.EndTerm();
     PublishState(nullptr);
     return MakeStandbyError();
   }
   const bool is_elected_again = !term_ || term_->leader_revision != view.leader.revision;
   if (is_elected_again) spdlog::info("elected leader at table {}", view.table->number());
   // A backup of etcd includes the leader's key and its lease.
-  if (is_elected_again || view.table->number() < term_->table_number ||
-      (term_->recovery && view.table->number() != term_->table_number)) {
-    BeginTerm(view);
+  if (is_elected_again || view.table->number() < term_->table_number) log_.BeginTerm();
+  if (const LogTermPointer log_term = log_.GetTerm(); !term_ || term_->id != log_term->id) {
+    // A copy of the table that the same leader has deferred is still due.
+    const std::optional<TimePoint> copy_time = term_ ? term_->copy_time : std::nullopt;
+    term_.emplace(Term{.id = log_term->id,
+                       .leader_revision = view.leader.revision,
+                       .start_time = scheduler_.GetTime(),
+                       .core = Core(options_.core),
+                       .copy_time = copy_time});
+    PublishState(nullptr, absl::UnavailableError("the leader is reading the change log"));
   }
   term_->table_number = view.table->number();
   return view;
 }
 
-void Leader::BeginTerm(const EtcdView& view) {
-  const TimePoint now = scheduler_.GetTime();
-  // A copy of the table that the same leader has deferred is still due.
-  const std::optional<TimePoint> copy_time = term_ ? term_->copy_time : std::nullopt;
-  term_.emplace(Term{.id = ++term_count_,
-                     .leader_revision = view.leader.revision,
-                     .start_time = now,
-                     .core = Core(options_),
-                     .recovery = TableRecovery(view.table, now),
-                     .table_number = view.table->number(),
-                     .copy_time = copy_time});
-  PublishRecovery(view, "the leader is checking that etcd has the newest table");
+bool Leader::IsTermOutdated(const Step& step) const {
+  const Snapshot& snapshot = step.snapshot;
+  if (absl::IsAborted(snapshot.log_health) || absl::IsDataLoss(snapshot.log_health)) {
+    spdlog::warn("reading the change log again: {}", snapshot.log_health);
+    return true;
+  }
+  if (!term_->logged) return false;
+  const uint64_t number = std::max(step.view.table->number(), term_->logged->table.number());
+  return std::ranges::any_of(ListHoldings(step.view), [&](const Holding& holding) {
+    return ProvesLoss(holding, *snapshot.log, number) ||
+           (BelongsToLog(holding, *snapshot.log) && holding.table_number > number);
+  });
 }
 
-absl::Status Leader::AdvanceRecovery(const EtcdView& view) {
-  TableRecovery& recovery = *term_->recovery;
-  const std::vector<std::string> peers =
-      recovery.ChoosePeers(view.reports, scheduler_.GetTime(), scheduler_.DrawRandomBits());
-  for (auto& [address, table] : FetchPeerTables(peers, coordinator_)) {
-    recovery.RecordPeerTable(address, std::move(table));
+absl::StatusOr<bool> Leader::RefillEtcd(const Step& step) {
+  const internal::LogState& log = *step.snapshot.log;
+  const internal::RoutingTable& current = *step.view.table;
+  if (!term_->logged || term_->logged->table.log_point().position() != log.table_position()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(term_->logged, ParseLoggedTable(log));
+    term_->logged_time = step.snapshot.now;
   }
-  if (const std::string wait = recovery.DescribeWait(view.reports, scheduler_.GetTime());
-      !wait.empty()) {
-    PublishRecovery(view, wait);
-    return absl::UnavailableError(wait);
+  if (log.table_position() == 0) return false;
+  if (IncludesLoggedTable(current, *term_->logged) &&
+      current.number() >= step.log_term->highest_table_number) {
+    if (current.leader_address() == options_.log_address &&
+        current.min_replica_count() == options_.core.placement.min_replicas) {
+      return false;
+    }
+    internal::RoutingTable table = current;
+    table.set_number(current.number() + 1);
+    LOCKSTEP_RETURN_IF_ERROR(CommitTable(step.view, table));
+    return true;
   }
-  if (const std::optional<internal::RoutingTable> table = recovery.MakeRecoveredTable()) {
-    LOCKSTEP_RETURN_IF_ERROR(CommitTable(view, *table));
-    spdlog::warn("etcd was behind: adopted epoch {} of cluster {} in place of epoch {}",
-                 table->epoch(), table->cluster_id(), view.table->epoch());
-    GetCounter("lockstep_controller_adopted_tables_total", "Tables recovered after etcd lost them.")
-        .Increment();
-  }
-  term_->recovery.reset();
-  return absl::OkStatus();
+  std::vector<cluster::TablePointer> copies = step.log_term->tables;
+  copies.push_back(step.view.table);
+  internal::RoutingTable table =
+      MakeRefillTable(*term_->logged, copies, step.log_term->highest_table_number);
+  LOCKSTEP_RETURN_IF_ERROR(CommitTable(step.view, table));
+  spdlog::warn("etcd was behind the log: adopted epoch {} of cluster {} in place of epoch {}",
+               table.epoch(), table.cluster_id(), current.epoch());
+  GetCounter("lockstep_controller_adopted_tables_total", "Tables that etcd got from the log.")
+      .Increment();
+  return true;
 }
 
-void Leader::PublishRecovery(const EtcdView& view, std::string wait) {
-  const cluster::TablePointer& table = term_->recovery->GetBestTable();
-  const TimePoint now = scheduler_.GetTime();
+absl::Status Leader::CheckEtcdTable(const Step& step) {
+  const LogTerm& log_term = *step.log_term;
+  absl::Status status = log_term.status;
+  if (absl::IsUnavailable(status)) {
+    if (step.snapshot.now < term_->start_time + kMaxOpenStall) {
+      PublishState(nullptr, status);
+      return status;
+    }
+    status = absl::AbortedError("the store is unavailable: it does not respond");
+  }
+  const internal::RoutingTable& current = *step.view.table;
+  const auto is_ahead = [&](const Holding& holding) {
+    return holding.cluster_id == current.cluster_id() && holding.table_number > current.number();
+  };
+  if (!current.cluster_name().empty() && !absl::IsFailedPrecondition(status) &&
+      current.number() >= log_term.highest_table_number &&
+      std::ranges::none_of(ListHoldings(step.view), is_ahead)) {
+    return absl::OkStatus();
+  }
+  Snapshot snapshot = step.snapshot;
+  for (const cluster::TablePointer& table : log_term.tables) {
+    if (table->number() > snapshot.table->number()) snapshot.table = table;
+  }
+  snapshot.reports = SelectValidReports(step.view.reports, *snapshot.table);
+  snapshot.log_health = status;
   PublishState(std::make_shared<LeaderState>(
-      LeaderState{.term = term_->id,
-                  .snapshot = {table, SelectValidReports(view.reports, *table), now,
-                               scheduler_.GetWallTimeMs()},
-                  .recovery_wait = std::move(wait),
-                  .is_recovery_overdue = term_->recovery->IsOverdue(now)}));
+      LeaderState{.term = term_->id, .snapshot = std::move(snapshot), .is_blocked = true}));
+  return MapHealth(status);
+}
+
+bool Leader::AppendTable(const Step& step, internal::LogCommands commands,
+                         internal::RoutingTable& table) {
+  DescribeLeader(options_, table);
+  const auto identify_versions = [](const internal::RoutingTable& source) {
+    return std::tie(source.active().manifest().digest(), source.next().manifest().digest());
+  };
+  if (identify_versions(table) != identify_versions(*step.snapshot.table)) {
+    table.set_rollout_position(step.snapshot.log->history().end().position() + 1);
+  }
+  commands.set_table(table.SerializeAsString());
+  const std::optional<internal::LogPoint> point =
+      log_.AppendCommands(*step.log_term, std::move(commands), kMaxAppendStall);
+  if (point) *table.mutable_log_point() = *point;
+  return point.has_value();
+}
+
+// After a loss of etcd, the log's table tells the leader whom to ask, and takedowns whom to await.
+bool Leader::HasUnloggedNode(const Step& step) const {
+  if (step.snapshot.now < term_->logged_time + kNodeLogInterval) return false;
+  std::set<std::pair<std::string_view, std::string_view>> logged_nodes;
+  for (const internal::NodeEntry& node : term_->logged->table.nodes()) {
+    logged_nodes.emplace(node.name(), node.grpc_address());
+  }
+  return std::ranges::any_of(step.snapshot.table->nodes(), [&](const internal::NodeEntry& node) {
+    return !logged_nodes.contains({node.name(), node.grpc_address()});
+  });
 }
 
 absl::Status Leader::FinishStep(Step step, Decision decision) {
-  if (decision.table && !decision.table->cluster_id().empty()) {
+  if (decision.table) {
     LOCKSTEP_RETURN_IF_ERROR(CommitTable(step.view, *decision.table));
     RecordTableChange(*step.snapshot.table, *decision.table);
     step.snapshot.table = std::make_shared<internal::RoutingTable>(*std::move(decision.table));
@@ -302,17 +425,13 @@ absl::Status Leader::FinishStep(Step step, Decision decision) {
         step.view, {{cluster::kTableCopyKey, cluster::EncodeTable(*step.view.table).copy}}));
     term_->copy_time.reset();
   }
-  const auto has_departed = [&nodes = step.snapshot.reports.nodes](const auto& entry) {
-    const auto node = nodes.find(entry.first);
-    return node == nodes.end() || node->second->incarnation() != entry.second->incarnation();
-  };
-  if (std::ranges::any_of(term_->node_reports, has_departed)) {
-    term_->node_departure_time = step.snapshot.now;
+  const bool has_writer = step.log_term->writer != nullptr;
+  if (has_writer) {
+    UpdateWriteSchema(step);
+    step.snapshot.log = step.log_term->writer->GetState();
   }
-  term_->node_reports = step.snapshot.reports.nodes;
   PublishState(std::make_shared<LeaderState>(term_->id, std::move(step.snapshot),
-                                             std::move(decision.progress), term_->start_time,
-                                             term_->node_departure_time));
+                                             std::move(decision.progress), has_writer));
   for (const std::string& router : decision.expired_routers) {
     spdlog::warn("router {} has not confirmed the epoch; revoking its lease", router);
     GetCounter("lockstep_controller_revoked_leases_total", "Router leases revoked.").Increment();
@@ -321,7 +440,20 @@ absl::Status Leader::FinishStep(Step step, Decision decision) {
   return absl::OkStatus();
 }
 
-absl::Status Leader::CommitTable(const EtcdView& view, const internal::RoutingTable& table) {
+void Leader::UpdateWriteSchema(const Step& step) {
+  const internal::RoutingTable& table = *step.snapshot.table;
+  change_log::WriteSchema schema{.refusal = CheckMemoryForWrites(step.snapshot)};
+  std::vector<const internal::VersionEntry*> versions;
+  if (table.has_active()) versions = cluster::ListVersions(table);
+  std::string key = schema.refusal.ToString();
+  for (const internal::VersionEntry* version : versions) key += version->manifest().digest();
+  if (std::exchange(term_->schema_key, key) == key) return;
+  for (const internal::VersionEntry* version : versions) schema.versions.push_back(*version);
+  step.log_term->writer->SetWriteSchema(std::move(schema));
+}
+
+absl::Status Leader::CommitTable(const EtcdView& view, internal::RoutingTable& table) {
+  DescribeLeader(options_, table);
   cluster::EncodedTable encoded = cluster::EncodeTable(table);
   // A mirror takes the revision from the first entry, so that must be the table.
   std::vector<cluster::EtcdEntry> entries = {{cluster::kTableKey, std::move(encoded.value)},
@@ -357,9 +489,10 @@ absl::Status Leader::WriteEntries(const EtcdView& view,
   return absl::OkStatus();
 }
 
-void Leader::PublishState(LeaderStatePointer state) {
+void Leader::PublishState(LeaderStatePointer state, absl::Status wait) {
   const absl::MutexLock lock(&state_mutex_);
   state_ = std::move(state);
+  wait_ = std::move(wait);
   state_changed_->NotifyAll();
 }
 

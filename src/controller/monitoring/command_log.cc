@@ -63,22 +63,18 @@ rpc::BlockingHandler CommandLog::WrapHandler(const std::string& method,
   };
 }
 
-void CommandLog::RecordRollout(const std::string& version, bool is_upsert,
-                               const absl::Status& status) {
+void CommandLog::RecordRollout(const std::string& version, const absl::Status& status) {
   const absl::MutexLock lock(&mutex_);
   if (status.ok()) {
-    std::erase_if(refusals_, [&](const v1::RefusedRollout& refusal) {
-      return !is_upsert || refusal.upsert() || refusal.version() == version;
-    });
+    refusals_.clear();
     return;
   }
-  if (refusals_.size() == kMaxRefusalCount) {
-    // The first maximum: the oldest upsert if there is one.
-    refusals_.erase(std::ranges::max_element(refusals_, {}, &v1::RefusedRollout::upsert));
-  }
+  const std::string name = EscapeControlCharacters(version.substr(0, kMaxLoggedStringBytes));
+  // A repeated refusal must not evict those of other versions.
+  std::erase_if(refusals_, [&](const auto& refusal) { return refusal.version() == name; });
+  if (refusals_.size() == kMaxRefusalCount) refusals_.erase(refusals_.begin());
   v1::RefusedRollout& refusal = refusals_.emplace_back();
-  refusal.set_version(EscapeControlCharacters(version.substr(0, kMaxLoggedStringBytes)));
-  refusal.set_upsert(is_upsert);
+  refusal.set_version(name);
   refusal.set_time_ms(absl::ToUnixMillis(absl::Now()));
   refusal.set_reason(EscapeControlCharacters({status.message().data(), status.message().size()}));
 }

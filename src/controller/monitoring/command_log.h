@@ -20,7 +20,7 @@ class CommandLog {
   static rpc::BlockingHandler WrapHandler(const std::string& method, rpc::BlockingHandler handler);
 
   // `status` is the outcome of StartRollout.
-  void RecordRollout(const std::string& version, bool is_upsert, const absl::Status& status);
+  void RecordRollout(const std::string& version, const absl::Status& status);
   void AddRefusedRollouts(v1::ClusterStatus& status) const;
 
  private:

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "absl/strings/match.h"
-#include "cluster/blocklist/record_log.h"
+#include "change_log/log_keys.h"
 #include "cluster/etcd/keys.h"
 #include "common/process.h"
 #include "common/units.h"
@@ -27,6 +27,7 @@ constexpr Duration kStoreWriteTimeout = 15s;
 DependencyMonitor::DependencyMonitor(const ServerOptions& server, const Leader& leader,
                                      store::Store& store, Duration store_check_interval)
     : name_(server.name),
+      log_prefix_(change_log::GetClusterPrefix(server.cluster_name)),
       leader_(leader),
       store_(store),
       store_check_interval_(store_check_interval),
@@ -58,10 +59,11 @@ void DependencyMonitor::AddProblems(v1::ClusterStatus& status) const {
   const bool is_stalled =
       store_write_time_ && Clock::now() - *store_write_time_ > kStoreWriteTimeout;
   if (is_stalled || !store_status_.ok()) {
-    AddProblem(status, "store_unwritable", Severity::kCritical,
-               fmt::format("the store cannot be written, so takedowns fail: {}",
-                           is_stalled ? "no response for " + FormatDuration(kStoreWriteTimeout)
-                                      : std::string(store_status_.message())));
+    AddProblem(
+        status, "store_unwritable", Severity::kCritical,
+        fmt::format("the store cannot be written, so writes, takedowns and commands fail: {}",
+                    is_stalled ? "no response for " + FormatDuration(kStoreWriteTimeout)
+                               : std::string(store_status_.message())));
   }
   std::vector<std::string> faulty_members;
   bool is_out_of_space = false;
@@ -104,11 +106,7 @@ void DependencyMonitor::CheckStore(const std::stop_token& stop_token) {
 // Each directory that a takedown writes has its own permissions.
 absl::Status DependencyMonitor::ProbeStore() {
   std::vector prefixes = {std::string(store::kBlobPrefix)};
-  if (const auto state = leader_.GetState(); state.ok() && (*state)->snapshot.table->number() > 0) {
-    prefixes.push_back(
-        cluster::RecordLog::OpenBlocklistLog(store_, (*state)->snapshot.table->cluster_id())
-            .GetPrefix());
-  }
+  if (leader_.GetWriter().ok()) prefixes.push_back(log_prefix_);
   for (const std::string& prefix : prefixes) {
     const std::string key = prefix + "write-probe";
     // A full disk still accepts an empty file.

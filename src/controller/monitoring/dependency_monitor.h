@@ -41,6 +41,7 @@ class DependencyMonitor {
   absl::StatusOr<LeaderPage> ExchangePages();
 
   const std::string name_;
+  const std::string log_prefix_;
   const Leader& leader_;
   store::Store& store_;
   const Duration store_check_interval_;

@@ -4,6 +4,8 @@
 #include <future>
 
 #include "absl/random/random.h"
+#include "change_log/history.h"
+#include "common/process.h"
 #include "controller/core/membership.h"
 #include "controller/core/versions.h"
 #include "controller/monitoring/exact_query.h"
@@ -19,9 +21,13 @@ constexpr Duration kSearchTimeout = std::chrono::seconds(50);
 // Restarted processes may have new ports, so the stubs of old addresses accumulate.
 constexpr size_t kMaxStubCount = 4096;
 
-absl::Status ConvertStatus(const grpc::Status& status) {
-  if (status.error_code() != grpc::StatusCode::UNIMPLEMENTED) return FromGrpcStatus(status);
-  return absl::UnimplementedError("the process is too old to measure recall");
+// How long a node may take to apply the end of the log.
+constexpr Duration kCatchUpTimeout = std::chrono::seconds(3);
+constexpr Duration kCatchUpPollInterval = std::chrono::milliseconds(20);
+
+bool LacksPosition(const internal::ExactSearchResponse& response) {
+  return std::ranges::count(response.replies(), internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE,
+                            &internal::SubReply::code) > 0;
 }
 
 // Gives each shard to the serving replica whose node has the fewest shards so far.
@@ -81,7 +87,7 @@ absl::StatusOr<internal::ListQuerySamplesResponse> DiagnosticClient::ListQuerySa
   internal::ListQuerySamplesResponse response;
   const grpc::Status status =
       GetStub(router.peer_address())->ListQuerySamples(&context, request, &response);
-  LOCKSTEP_RETURN_IF_ERROR(AddContext(ConvertStatus(status), "router " + router.name()));
+  LOCKSTEP_RETURN_IF_ERROR(AddContext(FromGrpcStatus(status), "router " + router.name()));
   return response;
 }
 
@@ -94,6 +100,16 @@ absl::StatusOr<ExactAnswers> DiagnosticClient::SearchExactly(
   internal::ExactSearchRequest lookups;
   for (const v1::SearchRequest& request : requests) {
     LOCKSTEP_ASSIGN_OR_RETURN(queries.emplace_back(), MakeExactQuery(version, request));
+    const internal::LogHistory& history = snapshot.log->history();
+    const uint64_t end_position = history.end().position();
+    const uint64_t position =
+        request.min_log_position() > 0 ? request.min_log_position() : end_position;
+    if (position > end_position) {
+      return absl::FailedPreconditionError(
+          fmt::format("min_log_position is {}, but the log ends at {}", position, end_position));
+    }
+    queries.back().set_log_position(position);
+    queries.back().set_log_term(change_log::GetPoint(history, position).term());
     if (queries.back().has_lookup_id()) *lookups.add_queries() = queries.back();
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const auto vectors, ScatterQueries(cover, lookups, stop_token));
@@ -133,12 +149,19 @@ absl::StatusOr<std::vector<internal::ExactSearchResponse>> DiagnosticClient::Sca
     for (internal::SubQuery& query : *request.mutable_queries()) {
       query.mutable_shards()->Add(entry.second.begin(), entry.second.end());
     }
-    grpc::ClientContext context;
-    PrepareCall(context, kSearchTimeout);
-    const std::stop_callback cancel_on_stop(stop_token, [&] { context.TryCancel(); });
     internal::ExactSearchResponse response;
-    absl::Status status =
-        ConvertStatus(GetStub(entry.first)->SearchExactly(&context, request, &response));
+    absl::Status status;
+    const TimePoint deadline = Clock::now() + kCatchUpTimeout;
+    do {
+      grpc::ClientContext context;
+      PrepareCall(context, kSearchTimeout);
+      const std::stop_callback cancel_on_stop(stop_token, [&] { context.TryCancel(); });
+      status = FromGrpcStatus(GetStub(entry.first)->SearchExactly(&context, request, &response));
+      if (status.ok() && LacksPosition(response)) {
+        status = absl::UnavailableError("it does not hold the log position");
+      }
+    } while (absl::IsUnavailable(status) && Clock::now() < deadline &&
+             SleepFor(kCatchUpPollInterval, stop_token));
     if (status.ok() && response.replies_size() != request.queries_size()) {
       status = absl::InternalError("the number of replies differs from that of the queries");
     }
@@ -152,6 +175,54 @@ absl::StatusOr<std::vector<internal::ExactSearchResponse>> DiagnosticClient::Sca
     LOCKSTEP_ASSIGN_OR_RETURN(responses.emplace_back(), call.get());
   }
   return responses;
+}
+
+std::vector<absl::Status> DiagnosticClient::WaitUntilVisible(
+    const std::vector<std::string>& peer_addresses, uint64_t position, Duration timeout) {
+  const auto call_router = [&](const std::string& address) {
+    grpc::ClientContext context;
+    PrepareCall(context, timeout);
+    internal::WaitUntilVisibleRequest request;
+    request.set_log_position(position);
+    internal::WaitUntilVisibleResponse response;
+    return FromGrpcStatus(GetStub(address)->WaitUntilVisible(&context, request, &response));
+  };
+  std::vector<std::future<absl::Status>> calls;
+  calls.reserve(peer_addresses.size());
+  for (const std::string& address : peer_addresses) {
+    calls.push_back(std::async(std::launch::async, call_router, address));
+  }
+  std::vector<absl::Status> statuses;
+  statuses.reserve(calls.size());
+  for (auto& call : calls) statuses.push_back(call.get());
+  return statuses;
+}
+
+absl::Status DiagnosticClient::AddMissingVectors(const Snapshot& snapshot,
+                                                 const internal::VersionEntry& version,
+                                                 v1::ListMissingVectorsResponse& response) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const Cover cover, ChooseCover(snapshot, version));
+  const TimePoint deadline = Clock::now() + kCatchUpTimeout;
+  for (const auto& [address, shards] : cover) {
+    internal::ShardMissingVectorsRequest request;
+    request.set_manifest_digest(version.manifest().digest());
+    request.mutable_shards()->Add(shards.begin(), shards.end());
+    internal::ShardMissingVectorsResponse listing;
+    do {
+      grpc::ClientContext context;
+      PrepareCall(context, kSearchTimeout);
+      const grpc::Status status =
+          GetStub(address)->ListShardMissingVectors(&context, request, &listing);
+      if (!status.ok()) {
+        return absl::AbortedError(
+            fmt::format("the node at {}: {}", address, status.error_message()));
+      }
+    } while (listing.log_position() < snapshot.log->change_position() && Clock::now() < deadline &&
+             SleepFor(kCatchUpPollInterval, {}));
+    response.mutable_ids()->MergeFrom(listing.ids());
+    response.set_log_position(std::min(response.log_position(), listing.log_position()));
+  }
+  return absl::OkStatus();
 }
 
 std::shared_ptr<DiagnosticClient::Stub> DiagnosticClient::GetStub(const std::string& address) {

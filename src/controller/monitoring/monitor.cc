@@ -104,23 +104,46 @@ absl::Status Monitor::SearchExactly(const rpc::BlockingCall& call,
     return absl::InvalidArgumentError(fmt::format("requests has {} entries, expected 1 to {}",
                                                   batch.requests_size(), kMaxExactQueryCount));
   }
-  const std::vector<v1::SearchRequest> requests(batch.requests().begin(), batch.requests().end());
+  std::vector<v1::SearchRequest> requests(batch.requests().begin(), batch.requests().end());
+  for (v1::SearchRequest& request : requests) request.clear_min_log_position();
   const std::string& name = requests.front().version();
   if (std::ranges::count(requests, name, &v1::SearchRequest::version) != std::ssize(requests)) {
     return absl::InvalidArgumentError("all requests must name the same version");
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
+  LOCKSTEP_ASSIGN_OR_RETURN(const Snapshot snapshot, leader_.GetCurrentSnapshot());
   LOCKSTEP_ASSIGN_OR_RETURN(const internal::VersionEntry* const version,
-                            FindVersion(*state->snapshot.table, name));
+                            FindVersion(*snapshot.table, name));
   std::stop_source cancellation;
   auto search = std::async(std::launch::async, [&] {
-    return client_.SearchExactly(state->snapshot, *version, requests, cancellation.get_token());
+    return client_.SearchExactly(snapshot, *version, requests, cancellation.get_token());
   });
   while (search.wait_for(kCancellationPollInterval) != std::future_status::ready) {
     if (call.IsCancelled()) cancellation.request_stop();
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const ExactAnswers answers, search.get());
   response.mutable_responses()->Add(answers.responses.begin(), answers.responses.end());
+  return absl::OkStatus();
+}
+
+absl::Status Monitor::ListMissingVectors(const v1::ListMissingVectorsRequest& request,
+                                         v1::ListMissingVectorsResponse& response) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const Snapshot snapshot, leader_.GetCurrentSnapshot());
+  std::vector<const internal::VersionEntry*> versions = cluster::ListVersions(*snapshot.table);
+  std::erase_if(versions, [&](const auto* version) { return version->space() != request.space(); });
+  if (versions.empty()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "no resident version has space {:?}; stage one with `rollout --hold`", request.space()));
+  }
+  response.set_log_position(snapshot.log->history().end().position());
+  for (const internal::VersionEntry* version : versions) {
+    const absl::Status status = client_.AddMissingVectors(snapshot, *version, response);
+    // The version is still loading.
+    if (absl::IsFailedPrecondition(status)) return absl::AbortedError(status.message());
+    LOCKSTEP_RETURN_IF_ERROR(status);
+  }
+  auto& ids = *response.mutable_ids();
+  std::sort(ids.begin(), ids.end());
+  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
   return absl::OkStatus();
 }
 

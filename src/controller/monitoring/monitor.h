@@ -24,6 +24,7 @@ class Monitor {
           store::Store& store);
 
   CommandLog& GetCommandLog() { return command_log_; }
+  DiagnosticClient& GetDiagnosticClient() { return client_; }
   DependencyMonitor& GetDependencies() { return dependencies_; }
 
   // Completes the status of `table`.
@@ -35,6 +36,8 @@ class Monitor {
   absl::Status ListQueries(const v1::ListQueriesRequest& request, v1::BatchSearchRequest& response);
   absl::Status SearchExactly(const rpc::BlockingCall& call, const v1::BatchSearchRequest& batch,
                              v1::BatchSearchResponse& response);
+  absl::Status ListMissingVectors(const v1::ListMissingVectorsRequest& request,
+                                  v1::ListMissingVectorsResponse& response);
 
  private:
   absl::Status ListLiveQueries(const Reports& reports, uint32_t max_count,

@@ -19,10 +19,6 @@ constexpr Duration kMinRoundInterval = 1s;
 // The work of a failed round is unknown, and may have been all of it.
 constexpr Duration kFailedRoundInterval = 10s;
 
-uint64_t GetWindowEpoch(const internal::RoutingTable& table) {
-  return table.epoch() - table.upsert_count();
-}
-
 double EstimateBusyCoreCount(const Snapshot& snapshot) {
   double qps = 0;
   for (const auto& [name, router] : snapshot.reports.routers) qps += router->query_qps();
@@ -39,7 +35,7 @@ RecallMonitor::RecallMonitor(const Leader& leader, DiagnosticClient& client, dou
 void RecallMonitor::AddToStatus(const internal::RoutingTable& table,
                                 v1::ClusterStatus& status) const {
   const absl::MutexLock lock(&mutex_);
-  if (window_epoch_ == GetWindowEpoch(table)) window_.AddToStatus(status);
+  if (window_epoch_ == table.epoch()) window_.AddToStatus(status);
 }
 
 void RecallMonitor::RunLoop(const std::stop_token& stop_token) {
@@ -86,19 +82,21 @@ absl::StatusOr<double> RecallMonitor::CheckSamples(const Snapshot& snapshot,
       continue;
     }
     samples.push_back(&sample);
-    requests.push_back(sample.request());
+    requests.emplace_back(sample.request()).set_min_log_position(sample.log_position());
   }
   if (samples.empty()) return 0;
+  // Its log includes the samples' positions.
+  LOCKSTEP_ASSIGN_OR_RETURN(const Snapshot current, leader_.GetCurrentSnapshot());
   LOCKSTEP_ASSIGN_OR_RETURN(
       const ExactAnswers answers,
-      client_.SearchExactly(snapshot, active, requests, stop_token, /*is_paced=*/true));
+      client_.SearchExactly(current, active, requests, stop_token, /*is_paced=*/true));
   if (answers.cpu_seconds > 0) {
     const double count =
         kCpuSecondsPerKind * static_cast<double>(samples.size()) / answers.cpu_seconds;
     sample_count_per_kind_ = static_cast<uint32_t>(std::clamp(count, 1.0, kMaxSampleCountPerKind));
   }
   const absl::MutexLock lock(&mutex_);
-  const uint64_t epoch = GetWindowEpoch(*snapshot.table);
+  const uint64_t epoch = snapshot.table->epoch();
   if (std::exchange(window_epoch_, epoch) != epoch) window_ = {};
   for (size_t position = 0; position < samples.size(); ++position) {
     const auto& true_scores = answers.responses[position].scores();

@@ -33,7 +33,6 @@ class RecallMonitor {
   uint32_t sample_count_per_kind_ = 1;
 
   mutable absl::Mutex mutex_;
-  // The window lasts through upserts: this is the epoch of the last other activation.
   uint64_t window_epoch_ ABSL_GUARDED_BY(mutex_) = 0;
   RecallWindow window_ ABSL_GUARDED_BY(mutex_);
   std::jthread thread_;

@@ -50,7 +50,7 @@ absl::StatusOr<File> LockOrRefuse(const fs::path& directory) {
 absl::Status CheckEtcdCanResume(const ClusterDirectory& cluster, const SavedCluster& saved) {
   const ClusterOptions& options = cluster.options;
   const std::string remedy = fmt::format(
-      "delete {}/data/etcd-* to start a new etcd, which the controller fills from the nodes",
+      "delete {}/data/etcd-* to start a new etcd, which the controller fills from the store",
       options.directory.string());
   if (options.etcd_member_count != saved.options.etcd_member_count) {
     return absl::FailedPreconditionError(

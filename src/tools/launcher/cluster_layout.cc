@@ -13,7 +13,7 @@ using Arguments = std::vector<std::string>;
 // Offsets from ProcessSpec::first_port. etcd serves /health and /metrics on its HTTP port.
 constexpr uint16_t kGrpcPortOffset = 0;
 constexpr uint16_t kHttpPortOffset = 1;
-// etcd's and a router's peer port, and a node's or a server's query port.
+// etcd's and a router's peer port, a controller's log port, and a node's or a server's query port.
 constexpr uint16_t kInternalPortOffset = 2;
 
 constexpr double kIndexMemoryFraction = 0.8;
@@ -102,8 +102,7 @@ Arguments ListRoleFlags(const ClusterOptions& options, const MachineResources& m
             FormatFlag("min-replicas", options.min_replica_count != 0
                                            ? options.min_replica_count
                                            : std::min(2U, options.replica_count)),
-            // A new directory is a new cluster by intent, but a takedown still applies.
-            "--inherit-other-blocklists"};
+            FormatFlag("log-port", internal_port)};
   }
   if (spec.role == Role::kRouter) {
     return {FormatFlag("peer-port", internal_port),
@@ -132,6 +131,7 @@ Arguments MakeServerArgv(const ClusterOptions& options, const SecretPaths& secre
       FormatFlag("name", spec.name),
       FormatFlag("data-directory", spec.data_directory.string()),
       FormatFlag("store", options.store_uri),
+      FormatFlag("cluster-name", options.cluster_name),
       FormatFlag("etcd-endpoints", absl::StrJoin(etcd_endpoints, ",")),
       FormatFlag("grpc-port", spec.first_port + kGrpcPortOffset),
       FormatFlag("http-port", spec.first_port + kHttpPortOffset),

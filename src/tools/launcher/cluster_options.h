@@ -15,6 +15,7 @@ struct ClusterOptions {
   // Holds cluster.json, the data directories and the logs.
   std::filesystem::path directory;
   std::string store_uri;
+  std::string cluster_name = "default";
   // Above 0, these servers take the place of the nodes and the routers.
   uint32_t server_count = 0;
   uint32_t node_count = 6;

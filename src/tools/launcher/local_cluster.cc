@@ -156,7 +156,8 @@ class RunningCluster : public LocalCluster {
                            {"grpc_address", spec->grpc_address},
                            {"http_address", spec->http_address}});
     }
-    const nlohmann::ordered_json cluster = {{"processes", processes}};
+    const nlohmann::ordered_json cluster = {{"cluster_name", directory_->options.cluster_name},
+                                            {"processes", processes}};
     return WriteFileAtomically(GetClusterFilePath(), cluster.dump(2) + "\n");
   }
 

@@ -16,6 +16,12 @@ absl::Status CheckProcessReadiness(const ProcessSpec& spec, const SecretPaths& s
 
 absl::Status CheckMembership(const v1::ClusterStatus& status,
                              const std::vector<ProcessSpec>& specs) {
+  for (const v1::Problem& problem : status.problems()) {
+    if (problem.name() == "recovery_blocked")
+      return absl::FailedPreconditionError(problem.message());
+    // No process joins before `lockstep restore`, which needs the cluster file.
+    if (problem.name() == "restore_needed") return absl::OkStatus();
+  }
   for (const ProcessSpec& spec : specs) {
     const auto is_live_node = [&](const v1::NodeStatus& node) {
       return node.name() == spec.name && node.live();

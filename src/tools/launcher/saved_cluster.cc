@@ -11,7 +11,7 @@ constexpr const char* kFileName = "launcher.json";
 
 }  // namespace
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterOptions, store_uri, node_count,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterOptions, store_uri, cluster_name, node_count,
                                                 replica_count, router_count, controller_count,
                                                 etcd_member_count, index_memory_limit_bytes,
                                                 min_replica_count, enable_fault_injection,

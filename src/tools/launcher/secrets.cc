@@ -21,12 +21,13 @@ struct SecretField {
   std::filesystem::path SecretPaths::* path;
 };
 
-constexpr std::array<SecretField, 5> kSecretFields = {{
+constexpr std::array<SecretField, 6> kSecretFields = {{
     {"certificate.pem", "--tls-certificate", &Security::certificate, &SecretPaths::certificate},
     {"key.pem", "--tls-key", &Security::private_key, &SecretPaths::private_key},
     {"ca.pem", "--tls-ca", &Security::certificate_authority, &SecretPaths::certificate_authority},
     {"search-token", "--search-token-file", &Security::search_token, &SecretPaths::search_token},
     {"admin-token", "--admin-token-file", &Security::admin_token, &SecretPaths::admin_token},
+    {"write-token", "--write-token-file", &Security::write_token, &SecretPaths::write_token},
 }};
 
 constexpr const char* kSecretDirectoryName = "secrets";

@@ -21,6 +21,7 @@ struct SecretPaths {
   std::filesystem::path certificate_authority;
   std::filesystem::path search_token;
   std::filesystem::path admin_token;
+  std::filesystem::path write_token;
   // A shell script that exports the AWS_* variables.
   std::filesystem::path store_environment;
 };

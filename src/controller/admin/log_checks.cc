@@ -1,0 +1,190 @@
+#include "controller/admin/log_checks.h"
+
+#include <algorithm>
+#include <set>
+
+#include "change_log/history.h"
+#include "cluster/table.h"
+#include "manifest/column_schema.h"
+#include "manifest/probes.h"
+
+namespace lockstep::controller {
+namespace {
+
+std::set<uint64_t> ListExportPositions(const internal::Manifest& manifest) {
+  std::set<uint64_t> positions;
+  for (const internal::SegmentReference& segment : manifest.segments()) {
+    positions.insert({segment.log_position(), segment.absent_log_position()});
+  }
+  return positions;
+}
+
+absl::Status CheckExportPositions(const internal::Manifest& manifest,
+                                  const internal::LogState& log) {
+  const internal::LogHistory& history = log.history();
+  for (const uint64_t position : ListExportPositions(manifest)) {
+    if (position > history.end().position()) {
+      return absl::FailedPreconditionError(fmt::format(
+          "version {} has --log-position {}, but the change log of this cluster ends at {}; build "
+          "it with the output of `lockstep log-position` from before its export",
+          manifest.name(), position, history.end().position()));
+    }
+    if (change_log::IsReusedPosition(history, position)) {
+      return absl::FailedPreconditionError(fmt::format(
+          "version {} has --log-position {}, which a restore of the store has reused; export it "
+          "again, with a new position",
+          manifest.name(), position));
+    }
+  }
+  return CheckLogReachesBack(manifest, log);
+}
+
+std::span<const float> GetProbes(const auto& message) {
+  return {message.probe_values().data(), static_cast<size_t>(message.probe_values_size())};
+}
+
+absl::Status CheckDimension(const internal::Space& space, uint32_t dimension) {
+  if (space.dimension() == dimension) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format("space {:?} has dimension {}, not {}",
+                                                   space.name(), space.dimension(), dimension));
+}
+
+absl::Status AdmitSpace(const internal::Manifest& manifest, bool was_accepted,
+                        const internal::LogState& log, internal::LogCommands& commands) {
+  const std::vector<float> probes = manifest::GetProbeValues(manifest);
+  const auto found = log.spaces().find(manifest.space());
+  if (found != log.spaces().end()) {
+    const internal::Space& space = found->second;
+    LOCKSTEP_RETURN_IF_ERROR(CheckDimension(space, manifest.dimension()));
+    if (!space.probe_values().empty()) {
+      if (probes.empty() && was_accepted) return absl::OkStatus();
+      if (probes.empty()) {
+        return absl::FailedPreconditionError(
+            fmt::format("space {:?} has probes, and version {} has none; build it with --probes",
+                        space.name(), manifest.name()));
+      }
+      return AddContext(
+          manifest::CheckProbes(GetProbes(space), probes, space.dimension()),
+          fmt::format("version {} is not in space {:?}", manifest.name(), space.name()));
+    }
+    // Giving an existing space its probes makes its producers' writes fail, so `space create` does.
+    return absl::OkStatus();
+  }
+  internal::Space& space = *commands.add_spaces();
+  space.set_name(manifest.space());
+  space.set_dimension(manifest.dimension());
+  space.mutable_probe_values()->Add(probes.begin(), probes.end());
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+uint64_t GetLowestExportPosition(const internal::Manifest& manifest) {
+  return *ListExportPositions(manifest).begin();
+}
+
+absl::Status CheckLogReachesBack(const internal::Manifest& manifest,
+                                 const internal::LogState& log) {
+  const uint64_t position = GetLowestExportPosition(manifest);
+  if (position >= log.history().truncated_position()) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "version {} has --log-position {}, but the change log reaches back only to {}; build it from "
+      "a newer export",
+      manifest.name(), position, log.history().truncated_position()));
+}
+
+absl::Status AdmitVersion(const manifest::StoredManifest& version, const internal::LogState& log,
+                          internal::LogCommands& commands) {
+  const internal::Manifest& manifest = version.manifest;
+  const bool was_accepted =
+      std::ranges::count(log.accepted_manifest_digests(), version.blob.digest()) > 0;
+  if (!manifest.has_log_position() && !was_accepted) {
+    if (log.change_position() > 0) {
+      return absl::FailedPreconditionError(fmt::format(
+          "version {} was built without --log-position, and items have been written since; build "
+          "it with the output of `lockstep log-position` from before its export, or with "
+          "--log-position 0 to replay the whole log",
+          manifest.name()));
+    }
+    commands.add_accepted_manifest_digests(version.blob.digest());
+  }
+  LOCKSTEP_RETURN_IF_ERROR(CheckExportPositions(manifest, log));
+  return AdmitSpace(manifest, was_accepted, log, commands);
+}
+
+absl::Status AddSpace(const v1::CreateSpaceRequest& request, const internal::LogState& log,
+                      internal::LogCommands& commands) {
+  LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateName("space", request.name()));
+  if (request.dimension() == 0 || request.dimension() > index::kMaxDimension) {
+    return absl::InvalidArgumentError(fmt::format("dimension is {}, expected 1 to {}",
+                                                  request.dimension(), index::kMaxDimension));
+  }
+  if (request.unverified() != request.probe_values().empty()) {
+    return absl::InvalidArgumentError("exactly one of probe_values and unverified must be set");
+  }
+  if (!request.unverified()) {
+    LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateProbes(GetProbes(request), request.dimension()));
+  }
+  if (const auto found = log.spaces().find(request.name()); found != log.spaces().end()) {
+    const internal::Space& space = found->second;
+    LOCKSTEP_RETURN_IF_ERROR(CheckDimension(space, request.dimension()));
+    if (!space.probe_values().empty()) {
+      if (request.unverified()) {
+        return absl::FailedPreconditionError(
+            fmt::format("space {:?} has probes, so it cannot become unverified", space.name()));
+      }
+      return AddContext(
+          manifest::CheckProbes(GetProbes(space), GetProbes(request), space.dimension()),
+          fmt::format("space {:?} exists with other probes", space.name()));
+    }
+  }
+  internal::Space& space = *commands.add_spaces();
+  space.set_name(request.name());
+  space.set_dimension(request.dimension());
+  *space.mutable_probe_values() = request.probe_values();
+  space.set_is_unverified(request.unverified());
+  return absl::OkStatus();
+}
+
+absl::Status AddAttribute(const v1::CreateAttributeRequest& request, const internal::LogState& log,
+                          const internal::RoutingTable& table, internal::LogCommands& commands) {
+  LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateName("attribute", request.name()));
+  if (!index::ParseValueType(request.type())) {
+    return absl::InvalidArgumentError(fmt::format(
+        "type is {:?}, expected string, int64, float16, float32 or float64", request.type()));
+  }
+  for (const internal::VersionEntry* version : {&table.active(), &table.next()}) {
+    for (const internal::AttributeSchema& attribute : version->columns().attributes()) {
+      if (attribute.name() != request.name() || attribute.type() == request.type()) continue;
+      return absl::FailedPreconditionError(fmt::format("attribute {:?} has type {} in version {}",
+                                                       attribute.name(), attribute.type(),
+                                                       version->name()));
+    }
+  }
+  const auto found = log.attributes().find(request.name());
+  if (found != log.attributes().end() && found->second != request.type()) {
+    return absl::FailedPreconditionError(
+        fmt::format("attribute {:?} exists with type {}", request.name(), found->second));
+  }
+  internal::AttributeSchema& attribute = *commands.add_attributes();
+  attribute.set_name(request.name());
+  attribute.set_type(request.type());
+  return absl::OkStatus();
+}
+
+absl::Status AddTruncation(uint64_t position, const internal::LogState& log,
+                           const internal::RoutingTable& table, internal::LogCommands& commands) {
+  std::vector<const internal::VersionEntry*> versions = cluster::ListVersions(table);
+  const internal::VersionEntry& target = table.controller().rollback_target().version();
+  if (target.has_manifest()) versions.push_back(&target);
+  position = std::min(position, log.history().end().position());
+  for (const internal::VersionEntry* version : versions) {
+    position = std::min(position, version->export_log_position());
+  }
+  if (!versions.empty() && position > log.history().truncated_position()) {
+    commands.set_truncated_position(position);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace lockstep::controller

@@ -1,0 +1,34 @@
+// Compares versions, spaces and attributes with the state of the change log. No I/O.
+
+#pragma once
+
+#include <vector>
+
+#include "common/status.h"
+#include "lockstep/internal/change_log.pb.h"
+#include "lockstep/internal/table.pb.h"
+#include "lockstep/v1/admin.pb.h"
+#include "manifest/manifest.h"
+
+namespace lockstep::controller {
+
+// Returns the lowest position after which the changes of the log apply to some item of `manifest`.
+uint64_t GetLowestExportPosition(const internal::Manifest& manifest);
+
+// Fails with FAILED_PRECONDITION if the log no longer has the changes that `manifest` needs.
+absl::Status CheckLogReachesBack(const internal::Manifest& manifest, const internal::LogState& log);
+
+// Fails with FAILED_PRECONDITION unless the log can complete `version`, and its probes are those of
+// its space. Adds to `commands` what a rollout of it records.
+absl::Status AdmitVersion(const manifest::StoredManifest& version, const internal::LogState& log,
+                          internal::LogCommands& commands);
+
+// These implement the methods of admin.proto by adding to `commands`.
+absl::Status AddSpace(const v1::CreateSpaceRequest& request, const internal::LogState& log,
+                      internal::LogCommands& commands);
+absl::Status AddAttribute(const v1::CreateAttributeRequest& request, const internal::LogState& log,
+                          const internal::RoutingTable& table, internal::LogCommands& commands);
+absl::Status AddTruncation(uint64_t position, const internal::LogState& log,
+                           const internal::RoutingTable& table, internal::LogCommands& commands);
+
+}  // namespace lockstep::controller

@@ -1,0 +1,88 @@
+// The methods of AdminService that concern the change log.
+
+#include "absl/cleanup/cleanup.h"
+#include "controller/admin/admin_service.h"
+#include "controller/admin/blocklist_confirmation.h"
+#include "controller/admin/log_checks.h"
+
+namespace lockstep::controller {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Outlasts the restart of a process.
+constexpr Duration kTakedownTimeout = 15s;
+// Each waiting call occupies a thread of the admin server, so further ones wait only briefly.
+constexpr int kMaxWaitingTakedownCount = 64;
+constexpr Duration kBriefTakedownTimeout = 500ms;
+
+}  // namespace
+
+absl::Status AdminService::UpdateBlocklist(const rpc::BlockingCall&,
+                                           const v1::UpdateBlocklistRequest& request,
+                                           v1::UpdateBlocklistResponse& response) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t position, takedowns_.UpdateBlocklist(request));
+  response.set_blocked_id_count(takedowns_.GetBlockedIdCount());
+  const bool is_brief = ++waiting_takedown_count_ > kMaxWaitingTakedownCount;
+  const absl::Cleanup end_wait = [this] { --waiting_takedown_count_; };
+  return WaitForTakedown(leader_, position, is_brief ? kBriefTakedownTimeout : kTakedownTimeout);
+}
+
+absl::Status AdminService::ListBlocklist(const rpc::BlockingCall&, const v1::ListBlocklistRequest&,
+                                         v1::ListBlocklistResponse& response) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const cluster::BlocklistPointer blocklist, takedowns_.ReadBlocklist());
+  response = blocklist->ListEntries();
+  return absl::OkStatus();
+}
+
+absl::Status AdminService::GetLogPosition(const rpc::BlockingCall&,
+                                          const v1::GetLogPositionRequest&,
+                                          v1::GetLogPositionResponse& response) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto writer, leader_.GetWriter());
+  response.set_log_position(writer->GetState()->history().end().position());
+  return absl::OkStatus();
+}
+
+absl::Status AdminService::CreateSpace(const rpc::BlockingCall&,
+                                       const v1::CreateSpaceRequest& request,
+                                       v1::CommandResponse& response) {
+  const auto add_space = [&](const auto& log, const auto& /*table*/, auto& commands) {
+    return AddSpace(request, log, commands);
+  };
+  return RunLogCommand(request.header(), add_space, response);
+}
+
+absl::Status AdminService::CreateAttribute(const rpc::BlockingCall&,
+                                           const v1::CreateAttributeRequest& request,
+                                           v1::CommandResponse& response) {
+  return RunLogCommand(request.header(), std::bind_front(AddAttribute, std::cref(request)),
+                       response);
+}
+
+absl::Status AdminService::TruncateLog(const rpc::BlockingCall&,
+                                       const v1::TruncateLogRequest& request,
+                                       v1::CommandResponse& response) {
+  return RunLogCommand(request.header(), std::bind_front(AddTruncation, request.log_position()),
+                       response);
+}
+
+absl::Status AdminService::ListMissingVectors(const rpc::BlockingCall&,
+                                              const v1::ListMissingVectorsRequest& request,
+                                              v1::ListMissingVectorsResponse& response) {
+  return monitor_.ListMissingVectors(request, response);
+}
+
+absl::Status AdminService::Restore(const rpc::BlockingCall&, const v1::RestoreRequest& request,
+                                   v1::RestoreResponse& response) {
+  LOCKSTEP_ASSIGN_OR_RETURN(response, leader_.RestoreLog(request));
+  return absl::OkStatus();
+}
+
+absl::Status AdminService::RunLogCommand(const v1::CommandHeader& header,
+                                         const EntryEditor& edit_entry,
+                                         v1::CommandResponse& response) {
+  const auto keep_table = [](TableUpdate&) { return v1::CommandResponse(); };
+  return RunCommand(header, keep_table, response, edit_entry);
+}
+
+}  // namespace lockstep::controller

@@ -1,0 +1,28 @@
+#include "controller/admin/version_names.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/digest.h"
+#include "controller/core/status.h"
+#include "manifest/manifest.h"
+
+namespace lockstep::controller {
+
+absl::Status RestoreVersionNames(const Leader& leader, store::Store& store) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader.GetState());
+  const v1::ListReferencesResponse references = ListStoreReferences(*state->snapshot.table);
+  for (int index = 0; index < references.versions_size(); ++index) {
+    const std::string key = manifest::GetVersionKey(references.versions(index));
+    const std::string& digest = references.blob_digests(index);
+    if (!IsDigest(digest) || !absl::IsNotFound(store.GetObjectInfo(key).status())) continue;
+    const absl::StatusOr<std::string> bytes =
+        store::ReadWholeObject(store, store::GetBlobKey(digest), manifest::kMaxManifestBytes);
+    if (!bytes.ok() || ComputeDigest(*bytes) != digest) continue;
+    spdlog::warn("restoring {}, because the cluster uses that version", key);
+    const absl::Status status = store.PutObject(key, *bytes, store::PutMode::kIfAbsent);
+    if (!absl::IsAlreadyExists(status)) LOCKSTEP_RETURN_IF_ERROR(MapStoreError(status));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace lockstep::controller

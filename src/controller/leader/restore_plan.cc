@@ -1,0 +1,105 @@
+#include "controller/leader/restore_plan.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "change_log/history.h"
+#include "controller/core/versions.h"
+#include "controller/leader/table_refill.h"
+
+namespace lockstep::controller {
+namespace {
+
+// Both tables continue the log up to `base_position`. The rollouts and each node's drain come from
+// `lost` if only that has changed them since.
+internal::RoutingTable MergeLostTable(const internal::RoutingTable& current,
+                                      const internal::RoutingTable& lost, uint64_t base_position) {
+  const auto is_lost_newer = [&](uint64_t current_position, uint64_t lost_position) {
+    return current_position <= base_position && lost_position > current_position;
+  };
+  internal::RoutingTable table =
+      is_lost_newer(current.rollout_position(), lost.rollout_position()) ? lost : current;
+  for (const internal::NodeEntry& node : current.nodes()) {
+    if (cluster::FindNode(table, node.name()) == nullptr) *table.add_nodes() = node;
+  }
+  for (internal::NodeEntry& node : *table.mutable_nodes()) {
+    const internal::NodeEntry* current_node = cluster::FindNode(current, node.name());
+    const internal::NodeEntry* lost_node = cluster::FindNode(lost, node.name());
+    if (current_node == nullptr || lost_node == nullptr) continue;
+    const bool is_lost = is_lost_newer(current_node->drain_position(), lost_node->drain_position());
+    CopyDrain(is_lost ? *lost_node : *current_node, node);
+  }
+  std::sort(table.mutable_nodes()->pointer_begin(), table.mutable_nodes()->pointer_end(),
+            [](const auto* left, const auto* right) { return left->name() < right->name(); });
+  return table;
+}
+
+}  // namespace
+
+absl::Status CheckProcessesAnswered(const Survey& survey, const internal::LogState& log,
+                                    const v1::RestoreRequest& request) {
+  std::set<std::string> names;
+  // A router is in no table, so only its last report names it.
+  for (const Holding& holding : survey.holdings) {
+    if (!holding.is_table && BelongsToLog(holding, log)) names.insert(holding.holder_name);
+  }
+  for (const auto& [address, process] : survey.processes) names.erase(process.name);
+  for (const auto& [address, process] : survey.processes) {
+    if (process.source == nullptr) names.insert(process.name);
+  }
+  for (const std::string& name : request.without()) names.erase(name);
+  if (names.empty()) return absl::OkStatus();
+  return absl::AbortedError(fmt::format(
+      "cannot reach {}, which may hold lost entries; start or reconnect them and repeat the "
+      "command, or proceed with: lockstep restore --without {}",
+      fmt::join(names, ", "), fmt::join(names, " --without ")));
+}
+
+absl::StatusOr<internal::RoutingTable> MakeRestoredTable(const Survey& survey,
+                                                         std::span<const std::string> fork_tables,
+                                                         const internal::LogHistory& old_history,
+                                                         const internal::LogState& log) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const LoggedTable logged, ParseLoggedTable(log));
+  std::vector<cluster::TablePointer> lost_tables;
+  for (const cluster::TablePointer& table : survey.tables) {
+    // A log that is still empty has a new cluster id.
+    const bool is_own = table->cluster_id() == logged.table.cluster_id() || log.table().empty();
+    if (is_own && !change_log::ContainsPoint(log.history(), table->log_point())) {
+      lost_tables.push_back(table);
+    }
+  }
+  for (const std::string& bytes : fork_tables) {
+    const auto table = std::make_shared<internal::RoutingTable>();
+    if (table->ParseFromString(bytes)) lost_tables.push_back(table);
+  }
+  uint64_t highest_number = logged.table.number();
+  for (const cluster::TablePointer& table : lost_tables) {
+    highest_number = std::max(highest_number, table->number());
+  }
+  for (const Holding& holding : survey.holdings) {
+    if (BelongsToLog(holding, log)) highest_number = std::max(highest_number, holding.table_number);
+  }
+
+  uint64_t base_position = log.history().end().position();
+  for (const internal::MergedFork& fork :
+       log.history().merged_forks() | std::views::drop(old_history.merged_forks_size())) {
+    base_position = std::min(base_position, fork.base_position());
+  }
+  internal::RoutingTable table = MakeRefillTable(logged, survey.tables, 0);
+  if (!lost_tables.empty()) {
+    const auto get_number = [](const cluster::TablePointer& lost) { return lost->number(); };
+    table = MergeLostTable(table, *std::ranges::max(lost_tables, {}, get_number), base_position);
+  }
+
+  const uint64_t highest_epoch =
+      std::max(logged.table.epoch(), highest_number / kTableNumbersPerEpoch);
+  if (highest_epoch > 0) table.set_epoch(highest_epoch + 1);
+  RenumberTable(highest_number, table);
+  table.mutable_controller()->set_activation_table_number(table.number());
+  // No other table supplies the placement of this one.
+  table.clear_log_point();
+  return table;
+}
+
+}  // namespace lockstep::controller

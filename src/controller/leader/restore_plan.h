@@ -1,0 +1,25 @@
+// The decisions of `lockstep restore`. No I/O.
+
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "controller/leader/process_survey.h"
+#include "lockstep/v1/admin.pb.h"
+
+namespace lockstep::controller {
+
+// Fails with ABORTED if a process that may hold lost entries has not answered, and `request` does
+// not name it.
+absl::Status CheckProcessesAnswered(const Survey& survey, const internal::LogState& log,
+                                    const v1::RestoreRequest& request);
+
+// Returns the table with which the cluster continues after RestoreLog has turned `old_history` into
+// `log`. Its epoch and its number are above those of `survey` and `fork_tables`.
+absl::StatusOr<internal::RoutingTable> MakeRestoredTable(const Survey& survey,
+                                                         std::span<const std::string> fork_tables,
+                                                         const internal::LogHistory& old_history,
+                                                         const internal::LogState& log);
+
+}  // namespace lockstep::controller
