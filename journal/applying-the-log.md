@@ -37,9 +37,10 @@ accepted a replay of one fork that was continued with the entries of another.
 One thread replays, and takes all replicas of a version that became warm during its last replay. Waiting for the whole
 version would save replays, but one stuck fetch would then keep every other replica from serving.
 
-**A reset discards all changes.** After a skip to a checkpoint the replicas could resume from their own position, but
-after a dropped fork they cannot. One path serves both, at the price of a full replay on a node that lagged so far that
-its source no longer had the next entry.
+**A skip to a checkpoint keeps the replicas.** The first design discarded all changes at every reset, because a dropped
+fork needs that anyway, and assumed that only a node that lagged for long would skip. But two large writes in a row
+cause a checkpoint while all nodes still apply the first, and all would have stopped serving together. Now they replay
+from their own end and keep answering there. The positions in between have no state on that node.
 
 **Superseded values** stay for 5 s after the next entry, not after their own, so an idle log never expires its end.
 A router names older positions that it still needs in each frame. Restarting a long call at a new position was the

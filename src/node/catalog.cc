@@ -3,14 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
-#include "change_log/history.h"
-
 namespace lockstep::node {
-
-bool LogWindow::ContainsPoint(uint64_t position, uint64_t term) const {
-  return can_answer && position >= oldest_position && position <= history.end().position() &&
-         change_log::GetPoint(history, position).term() == term;
-}
 
 const ServedVersion* Catalog::FindVersion(std::string_view manifest_digest) const {
   for (const ServedVersion& version : versions) {

@@ -18,7 +18,7 @@
 #include "index/canary.h"
 #include "index/query_planner.h"
 #include "index/segment/segment.h"
-#include "lockstep/internal/change_log.pb.h"
+#include "node/live/log_window.h"
 #include "node/live/version_snapshots.h"
 
 namespace lockstep::node {
@@ -63,21 +63,11 @@ struct ServedVersion {
   std::shared_ptr<const VersionSnapshots> snapshots;
 };
 
-// The log positions at which a node answers.
-struct LogWindow {
-  // See FollowerStatus::CanAnswer.
-  bool can_answer = false;
-  // Every replica of the catalog has the entries up to its end.
-  internal::LogHistory history;
-  uint64_t oldest_position = 0;
-
-  bool ContainsPoint(uint64_t position, uint64_t term) const;
-};
-
 // Immutable. A query pins its replicas by holding the catalog.
 struct Catalog {
   // Only versions with at least one warm replica.
   std::vector<ServedVersion> versions;
+  // Every replica has the entries up to its end.
   LogWindow log;
   // Has at least the takedowns up to the end of `log`. Never null.
   cluster::BlocklistPointer blocklist = std::make_shared<cluster::Blocklist>();

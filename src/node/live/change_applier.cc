@@ -32,28 +32,41 @@ void CatchUp::ApplyEntries(const std::vector<change_log::EntryPointer>& entries)
   }
 }
 
-bool ChangeApplier::ResetLog(const internal::LogHistory& history) {
-  if (history.end().position() == history_.end().position() &&
-      history.end().term() == history_.end().term()) {
-    return false;
-  }
-  *this = {};
-  *history_.mutable_end() = history.end();
-  *history_.mutable_term_starts() = history.term_starts();
-  oldest_position_ = history.end().position();
-  return true;
-}
-
 void ChangeApplier::ApplyEntry(const change_log::EntryPointer& entry, TimePoint now) {
   const internal::LogPoint& point = entry->message.point();
-  LOCKSTEP_CHECK(point.position() == history_.end().position() + 1);
+  LOCKSTEP_CHECK(point.position() == GetEnd().position() + 1);
   replicas_.ApplyEntry(entry->message);
-  if (history_.term_starts().empty() || point.term() != history_.end().term()) {
-    *history_.add_term_starts() = point;
+  recent_ends_.push_back({GetEnd().position(), now});
+  if (window_.history.term_starts().empty() || point.term() != GetEnd().term()) {
+    *window_.history.add_term_starts() = point;
   }
-  *history_.mutable_end() = point;
-  recent_entries_.push_back({point.position(), now});
+  *window_.history.mutable_end() = point;
   if (buffered_entries_) buffered_entries_->push_back(entry);
+}
+
+std::optional<LiveReplicaSet> ChangeApplier::BeginSkip(const internal::LogHistory& history) {
+  CancelCatchUp();
+  if (GetReplicas().empty() || !change_log::ContainsPoint(history, GetEnd())) return std::nullopt;
+  return replicas_;
+}
+
+void ChangeApplier::FinishSkip(const internal::LogHistory& history, TimePoint now) {
+  CancelCatchUp();
+  for (const auto& [key, replica] : GetReplicas()) replica->CommitChanges();
+  recent_ends_.push_back({GetEnd().position(), now});
+  window_.gaps.push_back({GetEnd().position(), history.end().position()});
+  SetHistory(history);
+}
+
+void ChangeApplier::ResetLog(const internal::LogHistory& history) {
+  *this = {};
+  SetHistory(history);
+  window_.oldest_position = history.end().position();
+}
+
+void ChangeApplier::SetHistory(const internal::LogHistory& history) {
+  *window_.history.mutable_end() = history.end();
+  *window_.history.mutable_term_starts() = history.term_starts();
 }
 
 void ChangeApplier::RetainReplicas(const std::set<std::string>& keys) {
@@ -65,12 +78,14 @@ void ChangeApplier::RetainReplicas(const std::set<std::string>& keys) {
 }
 
 void ChangeApplier::ExpirePositions(TimePoint now, uint64_t pinned_position) {
-  while (!recent_entries_.empty() && now - recent_entries_.front().time > kRetentionTime) {
-    recent_entries_.pop_front();
+  while (!recent_ends_.empty() && now - recent_ends_.front().time > kRetentionTime) {
+    recent_ends_.pop_front();
   }
   const uint64_t recent_position =
-      recent_entries_.empty() ? history_.end().position() : recent_entries_.front().position - 1;
-  oldest_position_ = std::max(oldest_position_, std::min(recent_position, pinned_position));
+      recent_ends_.empty() ? GetEnd().position() : recent_ends_.front().position;
+  uint64_t& oldest_position = window_.oldest_position;
+  oldest_position = std::max(oldest_position, std::min(recent_position, pinned_position));
+  std::erase_if(window_.gaps, [&](const auto& gap) { return gap.end_position <= oldest_position; });
 }
 
 std::vector<change_log::EntryPointer> ChangeApplier::TakeBufferedEntries() {
@@ -79,11 +94,11 @@ std::vector<change_log::EntryPointer> ChangeApplier::TakeBufferedEntries() {
 }
 
 bool ChangeApplier::CanFinishCatchUp(const CatchUp& catch_up) const {
-  return !buffered_entries_ || catch_up.GetReplayEnd().position() <= history_.end().position();
+  return !buffered_entries_ || catch_up.GetReplayEnd().position() <= GetEnd().position();
 }
 
 absl::Status ChangeApplier::FinishCatchUp(CatchUp& catch_up) {
-  if (!buffered_entries_ || !change_log::ContainsPoint(history_, catch_up.GetReplayEnd())) {
+  if (!buffered_entries_ || !change_log::ContainsPoint(window_.history, catch_up.GetReplayEnd())) {
     return absl::AbortedError("the change log was reset during the replay");
   }
   catch_up.ApplyEntries(TakeBufferedEntries());

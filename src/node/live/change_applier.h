@@ -11,6 +11,7 @@
 #include "change_log/entry.h"
 #include "common/time.h"
 #include "node/live/live_replica_set.h"
+#include "node/live/log_window.h"
 
 namespace lockstep::node {
 
@@ -43,19 +44,23 @@ class ChangeApplier {
   // For how long the state at a position stays after the next entry.
   static constexpr Duration kRetentionTime = std::chrono::seconds(5);
 
-  // See LogSubscriber. Unless `history` ends at the last applied entry, drops all replicas, aborts
-  // the catch-up, and returns true.
-  bool ResetLog(const internal::LogHistory& history);
   void ApplyEntry(const change_log::EntryPointer& entry, TimePoint now);
 
-  // Only `end` and `term_starts` are set.
-  const internal::LogHistory& GetHistory() const { return history_; }
+  // The next three implement LogSubscriber::ResetLog, for a `history` with another end. Each aborts
+  // the catch-up. BeginSkip returns the replicas if `history` continues their log. The caller
+  // replays the changes after the old end into them, while they keep serving, and calls FinishSkip.
+  // Otherwise, or if that replay fails, it calls ResetLog, which drops all replicas.
+  std::optional<LiveReplicaSet> BeginSkip(const internal::LogHistory& history);
+  void FinishSkip(const internal::LogHistory& history, TimePoint now);
+  void ResetLog(const internal::LogHistory& history);
+
+  // The states in it must be kept. Its `can_answer` is not set.
+  const LogWindow& GetWindow() const { return window_; }
+  const internal::LogPoint& GetEnd() const { return window_.history.end(); }
   const LiveReplicaSet::ReplicasByKey& GetReplicas() const { return replicas_.GetReplicas(); }
   // Drops the replicas whose keys are not in `keys`.
   void RetainReplicas(const std::set<std::string>& keys);
 
-  // The states from this position to the end must be kept.
-  uint64_t GetOldestPosition() const { return oldest_position_; }
   // Raises the oldest position as far as kRetentionTime and `pinned_position` allow.
   void ExpirePositions(TimePoint now, uint64_t pinned_position);
 
@@ -71,16 +76,17 @@ class ChangeApplier {
   void CancelCatchUp() { buffered_entries_.reset(); }
 
  private:
-  struct AppliedEntry {
+  struct SupersededEnd {
     uint64_t position = 0;
     TimePoint time;
   };
 
-  internal::LogHistory history_;
+  void SetHistory(const internal::LogHistory& history);
+
+  LogWindow window_;
   LiveReplicaSet replicas_;
-  uint64_t oldest_position_ = 0;
-  // Those applied within kRetentionTime, oldest first.
-  std::deque<AppliedEntry> recent_entries_;
+  // Those superseded within kRetentionTime, oldest first.
+  std::deque<SupersededEnd> recent_ends_;
   std::optional<std::vector<change_log::EntryPointer>> buffered_entries_;
 };
 

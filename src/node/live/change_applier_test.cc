@@ -151,19 +151,35 @@ TEST_F(ChangeApplierTest, EntriesDuringACatchUpApplyOnce) {
   EXPECT_THAT(FindValues(1, 4), IsEmpty());
 }
 
-TEST_F(ChangeApplierTest, ResetToAnotherEndDropsTheReplicasAndTheCatchUp) {
+TEST_F(ChangeApplierTest, ResetToAnotherForkDropsTheReplicasAndTheCatchUp) {
   ApplyChanges({FormatDelete(1)});
   LoadReplicas();
-  EXPECT_FALSE(applier_.ResetLog(log_.GetHistory()));
-  EXPECT_EQ(applier_.GetReplicas().size(), kShardCount);
   CatchUp catch_up = CreateCatchUp();
   applier_.BeginCatchUp();
   ASSERT_OK(ReplayLog(catch_up));
   TestLog restored_log;
   restored_log.AppendEntry({}, TestLog::kTerm + 1);
-  EXPECT_TRUE(applier_.ResetLog(restored_log.GetHistory()));
+  EXPECT_FALSE(applier_.BeginSkip(restored_log.GetHistory()));
+  applier_.ResetLog(restored_log.GetHistory());
   EXPECT_TRUE(absl::IsAborted(applier_.FinishCatchUp(catch_up)));
   EXPECT_THAT(applier_.GetReplicas(), IsEmpty());
+}
+
+TEST_F(ChangeApplierTest, SkipKeepsTheOldEndAndHasNoStateInBetween) {
+  LoadReplicas();
+  ApplyChanges({FormatPut(1, "a", 1)});
+  log_.AppendEntry({FormatPut(1, "a", 2)});
+  const change_log::EntryPointer last_entry = log_.AppendEntry({FormatPut(1, "a", 3)});
+  applier_.BeginSkip(log_.GetHistory()).value().ApplyChange(3, 0, last_entry->message.changes(0));
+  applier_.FinishSkip(log_.GetHistory(), now_);
+  applier_.ExpirePositions(now_, kNoPinnedPosition);
+  LogWindow window = applier_.GetWindow();
+  window.can_answer = true;
+  for (const uint64_t position : {1, 2, 3}) {
+    EXPECT_EQ(window.ContainsPoint(position, TestLog::kTerm), position != 2);
+  }
+  EXPECT_THAT(FindValues(1, 1), ElementsAre(1));
+  EXPECT_THAT(FindValues(1, 3), ElementsAre(3));
 }
 
 TEST_F(ChangeApplierTest, ReplayOfAnotherForkIsNotAdopted) {
@@ -184,11 +200,11 @@ TEST_F(ChangeApplierTest, PositionStaysUntilItHasBeenSupersededForTheRetentionTi
   ApplyChanges({});
   ApplyChanges({});
   applier_.ExpirePositions(now_ + ChangeApplier::kRetentionTime, kNoPinnedPosition);
-  EXPECT_EQ(applier_.GetOldestPosition(), 1);
+  EXPECT_EQ(applier_.GetWindow().oldest_position, 1);
   applier_.ExpirePositions(now_ + 1h, /*pinned_position=*/2);
-  EXPECT_EQ(applier_.GetOldestPosition(), 2);
+  EXPECT_EQ(applier_.GetWindow().oldest_position, 2);
   applier_.ExpirePositions(now_ + 1h, kNoPinnedPosition);
-  EXPECT_EQ(applier_.GetOldestPosition(), 3);
+  EXPECT_EQ(applier_.GetWindow().oldest_position, 3);
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "node/live/live_manager.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <chrono>
 #include <utility>
@@ -43,14 +45,37 @@ void LiveManager::SetBlocklist(cluster::BlocklistPointer blocklist) {
 }
 
 void LiveManager::ResetLog(const internal::LogHistory& history) {
+  absl::ReleasableMutexLock begin_lock(&mutex_);
+  const internal::LogPoint end = applier_.GetEnd();
+  if (end.position() == history.end().position() && end.term() == history.end().term()) return;
+  std::optional<LiveReplicaSet> replicas = applier_.BeginSkip(history);
+  begin_lock.Release();
+  const bool has_skipped = replicas && ReplaySkippedChanges(*replicas, end.position());
   {
     const absl::MutexLock lock(&mutex_);
-    if (!applier_.ResetLog(history)) return;
-    catalog_.versions.clear();
+    if (has_skipped) {
+      applier_.FinishSkip(history, Clock::now());
+    } else {
+      applier_.ResetLog(history);
+      catalog_.versions.clear();
+    }
     PublishCatalog();
     changed_condition_.NotifyAll();
   }
   environment_.request_step();
+}
+
+bool LiveManager::ReplaySkippedChanges(LiveReplicaSet& replicas, uint64_t position) const {
+  const auto result = environment_.replay_changes(
+      position, [&](uint64_t change_position, int64_t time_ms, const v1::Change& change) {
+        replicas.ApplyChange(change_position, time_ms, change);
+        return absl::OkStatus();
+      });
+  if (!result.ok()) {
+    spdlog::warn("cannot replay the change log after position {}, so all replicas start again: {}",
+                 position, result.status());
+  }
+  return result.ok();
 }
 
 void LiveManager::ApplyEntry(const change_log::EntryPointer& entry) {
@@ -93,7 +118,7 @@ void LiveManager::PublishReplicas(Catalog catalog, internal::NodeReport& report)
   std::erase_if(failures_, [&](const auto& item) { return !keys.contains(item.first); });
   ReportPendingReplicas(first_versions, report);
   *report.mutable_log() = status_->MakeReport();
-  *report.mutable_log()->mutable_end() = applier_.GetHistory().end();
+  *report.mutable_log()->mutable_end() = applier_.GetEnd();
 
   std::erase_if(catalog.versions, [](const ServedVersion& version) {
     return std::ranges::all_of(version.replicas, std::logical_not());
@@ -147,9 +172,8 @@ void LiveManager::ReportPendingReplicas(
 }
 
 void LiveManager::PublishCatalog() {
-  catalog_.log = {.can_answer = status_->CanAnswer(),
-                  .history = applier_.GetHistory(),
-                  .oldest_position = applier_.GetOldestPosition()};
+  catalog_.log = applier_.GetWindow();
+  catalog_.log.can_answer = status_->CanAnswer();
   environment_.catalog.PublishCatalog(std::make_shared<const Catalog>(catalog_));
 }
 

@@ -46,7 +46,7 @@ class LiveManager {
   // The memory of all changes.
   uint64_t CountLiveBytes() const;
 
-  // Ends the threads, and drops all replicas. The environment's functions are not called again.
+  // Ends the threads, and drops all replicas, so that the log is not replayed again.
   void Stop();
 
  private:
@@ -60,6 +60,8 @@ class LiveManager {
     TimePoint retry_time;
   };
 
+  // Returns whether `replicas` have all changes after `position` now.
+  bool ReplaySkippedChanges(LiveReplicaSet& replicas, uint64_t position) const;
   // Replaces the replicas of `version` that have not caught up with nulls. Adds all keys to `keys`.
   void AttachReplicas(ServedVersion& version, std::set<std::string>& keys)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -43,7 +43,7 @@ void CompactReplica(const LiveReplica& replica) {
 
 std::vector<LiveManager::PendingReplica> LiveManager::ChooseBatch(TimePoint now) const {
   std::vector<PendingReplica> batch;
-  // Before that, the follower may still skip to a checkpoint, which would discard the replicas.
+  // Before that, the follower may still skip to a checkpoint, which would abort the catch-up.
   if (!status_->CanAnswer()) return batch;
   for (const PendingReplica& pending : pending_replicas_) {
     if (!batch.empty() && pending.version != batch.front().version) break;

@@ -240,9 +240,15 @@ TEST_F(ReplicaManagerTest, SkippedEntriesAreReplayedBeforeTheNextAnswer) {
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
   log_.AppendEntry({FormatDelete(1)});
   manager_->GetLiveManager().ResetLog(log_.GetHistory());
-  EXPECT_EQ(FindItem(table_.next(), 1), std::nullopt);
-  ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
   EXPECT_EQ(FindItem(table_.next(), 1), false);
+
+  log_.AppendEntry({FormatDelete(2)});
+  is_log_readable_ = false;
+  manager_->GetLiveManager().ResetLog(log_.GetHistory());
+  EXPECT_EQ(FindItem(table_.next(), 2), std::nullopt);
+  is_log_readable_ = true;
+  ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
+  EXPECT_EQ(FindItem(table_.next(), 2), false);
   EXPECT_EQ(report_.fetched_segment_count(), 1);
 }
 
