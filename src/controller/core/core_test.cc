@@ -2,7 +2,6 @@
 
 #include <bit>
 
-#include "cluster/blocklist/blocklist.h"
 #include "cluster/etcd/table_codec.h"
 #include "common/digest.h"
 #include "common/testing/assertions.h"
@@ -49,12 +48,11 @@ TEST_F(CoreTest, HoldStopsAtStagedUntilActivate) {
   EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_STAGED);
   EXPECT_EQ(GetTable().epoch(), 1);
   EXPECT_THAT(cluster_.BeginRollout(MakeVersion("v3", "c")), HasError(StatusCode::kAborted, "v2"));
-  EXPECT_THAT(cluster_.ApplyCommand(StartRollback), HasError(StatusCode::kAborted, "v2"));
-  RunCommand(ReleaseHold);
+  RunCommand(MakeActivateCommand("v2"));
   EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_ACTIVE);
   EXPECT_EQ(GetTable().active().activation_epoch(), 2);
   EXPECT_EQ(GetTable().previous().activation_epoch(), 1);
-  EXPECT_THAT(cluster_.ApplyCommand(AbortRollout),
+  EXPECT_THAT(cluster_.ApplyCommand(MakeAbortCommand("v2")),
               HasError(StatusCode::kFailedPrecondition, "rollback"));
 }
 
@@ -69,7 +67,7 @@ TEST_F(CoreTest, ActivationWaitsForReplicasThatRestartedAfterStaging) {
   RunRollout(second_, MakeHoldOptions());
   cluster_.GetNode(0).warm_digests.clear();
   cluster_.GetNode(0).stalled = true;
-  RunCommand(ReleaseHold);
+  RunCommand(MakeActivateCommand("v2"));
   EXPECT_EQ(GetTable().epoch(), 1);
   for (const auto& assignment : cluster::FindNode(GetTable(), "node-0")->assignments()) {
     EXPECT_FALSE(assignment.routable());
@@ -89,7 +87,7 @@ TEST_F(CoreTest, ActivationWaitsForPreparedRouters) {
 TEST_F(CoreTest, RouterThatDoesNotConfirmLosesItsLeaseBeforeActiveIsReported) {
   RunRollout(second_, MakeHoldOptions());
   GetRouter().stalled = true;
-  RunCommand(ReleaseHold);
+  RunCommand(MakeActivateCommand("v2"));
   cluster_.AdvanceTime(4s);
   EXPECT_EQ(GetTable().epoch(), 2);
   EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_STAGED);
@@ -152,7 +150,7 @@ TEST_F(CoreTest, KeepsAVersionThatOnlyRoutersWithoutALeaseUse) {
 
 TEST_F(CoreTest, ActivationThatNoProcessHasReceivedIsNotReported) {
   RunRollout(second_, MakeHoldOptions());
-  ASSERT_OK(cluster_.ApplyCommand(ReleaseHold));
+  ASSERT_OK(cluster_.ApplyCommand(MakeActivateCommand("v2")));
   cluster_.routers.clear();
   for (auto& [name, node] : cluster_.nodes) node.live = false;
   cluster_.AdvanceTime(1h);
@@ -165,7 +163,9 @@ TEST_F(CoreTest, ActivationThatNoProcessHasReceivedIsNotReported) {
 TEST_F(CoreTest, IgnoresNodeReportsFromBeforeAnAdoptedTable) {
   const Reports& reports = cluster_.GetSnapshot().reports;
   EXPECT_THAT(SelectValidReports(reports, GetTable()).nodes, SizeIs(6));
-  EXPECT_THAT(SelectValidReports(reports, *AdoptTable({}, GetTable())).nodes, SizeIs(0));
+  internal::RoutingTable adopted = GetTable();
+  adopted.mutable_controller()->set_adoption_table_number(adopted.number() + 1);
+  EXPECT_THAT(SelectValidReports(reports, adopted).nodes, SizeIs(0));
 }
 
 TEST_F(CoreTest, RefusesAVersionWhoseTableEtcdWouldRefuse) {
@@ -193,7 +193,7 @@ TEST_F(CoreTest, NewRolloutEndsTheRetentionAndNeverHoldsThreeVersions) {
 TEST_F(CoreTest, RollbackOfAResidentVersionIsOneWriteAndKeepsTheWithdrawnSpace) {
   RunRollout(second_);
   cluster_.write_count = 0;
-  ASSERT_OK(cluster_.ApplyCommand(StartRollback));
+  ASSERT_OK(cluster_.ApplyCommand(MakeRollbackFromCommand("v2")));
   EXPECT_EQ(cluster_.write_count, 1);
   EXPECT_EQ(GetTable().epoch(), 3);
   EXPECT_EQ(GetTable().active().name(), "v1");
@@ -205,7 +205,7 @@ TEST_F(CoreTest, RollbackOfAResidentVersionIsOneWriteAndKeepsTheWithdrawnSpace) 
 TEST_F(CoreTest, RollbackOfARetiredVersionReturnsToTheSameNodes) {
   const auto holders = cluster_.ListHolders(first_.version);
   ASSERT_OK(cluster_.CompleteRollout(MakeCandidate("v2", "b", MakeSkewedSizes(12, 1.3, 7))));
-  RunCommand(StartRollback);
+  RunCommand(MakeRollbackFromCommand("v2"));
   EXPECT_EQ(GetTable().active().name(), "v1");
   EXPECT_EQ(cluster_.ListHolders(first_.version), holders);
 }
@@ -214,7 +214,7 @@ TEST_F(CoreTest, AbortRestoresTheReplicaCount) {
   cluster_.RationMemory(1.4);
   RunRollout(second_, MakeHoldOptions());
   EXPECT_EQ(cluster_.fewest_active_replicas, 2);
-  RunCommand(AbortRollout);
+  RunCommand(MakeAbortCommand("v2"));
   EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_ABORTED);
   EXPECT_THAT(cluster_.ListHolders(first_.version), Each(SizeIs(3)));
   EXPECT_THAT(cluster_.ListHolders(second_.version), Each(SizeIs(0)));
@@ -317,7 +317,7 @@ TEST(CapacityGateTest, RejectsAVersionOnAMinorityOfNodesThatLackTheActiveOne) {
 TEST_F(CoreTest, NodesMissingInTwoZonesStopActivation) {
   RunRollout(second_, MakeHoldOptions());
   cluster_.GetNode(0).live = cluster_.GetNode(4).live = false;
-  RunCommand(ReleaseHold);
+  RunCommand(MakeActivateCommand("v2"));
   cluster_.AdvanceTime(1h);
   EXPECT_EQ(GetTable().epoch(), 1);
   EXPECT_THAT(cluster_.GetRollout().waiting_for(), HasSubstr("node-0, node-4"));
@@ -349,12 +349,13 @@ TEST_F(CoreTest, RetryOfACommandActsOnce) {
   v1::CommandHeader header;
   header.set_request_id("rollback");
   header.set_expected_epoch(2);
-  const absl::StatusOr<uint64_t> rollout_id = cluster_.ApplyCommand(StartRollback, header);
+  const absl::StatusOr<uint64_t> rollout_id =
+      cluster_.ApplyCommand(MakeRollbackFromCommand("v2"), header);
   cluster_.ReplaceLeader();
   cluster_.RunUntilStable();
-  EXPECT_EQ(cluster_.ApplyCommand(StartRollback, header), rollout_id);
+  EXPECT_EQ(cluster_.ApplyCommand(MakeRollbackFromCommand("v2"), header), rollout_id);
   header.set_request_id("another");
-  EXPECT_THAT(cluster_.ApplyCommand(StartRollback, header),
+  EXPECT_THAT(cluster_.ApplyCommand(MakeRollbackFromCommand("v2"), header),
               HasError(StatusCode::kAborted, "epoch 3"));
   EXPECT_EQ(GetTable().epoch(), 3);
 }
@@ -374,26 +375,22 @@ TEST_F(CoreTest, TableSizeIsBoundedOverManyCutovers) {
   EXPECT_LT(GetTable().ByteSizeLong(), size_bytes * 1.05);
 }
 
-TEST(TableSizeTest, TheMostShardsOfEachFormatFitOnTheDocumentedNodeCount) {
-  for (const auto& [format_version, shard_count] :
-       {std::pair(1U, 1500U), {2U, manifest::kMaxShardCount}}) {
-    TestCluster cluster(1500);
-    for (const std::string name : {"v1", "v2"}) {
-      Candidate candidate = MakeCandidate(name, "a", MakeEvenSizes(shard_count));
-      candidate.version.set_format_version(format_version);
-      for (internal::SegmentEntry& segment : *candidate.version.mutable_segments()) {
-        segment.set_digest(ComputeDigest(segment.digest()));
-      }
-      ASSERT_OK(cluster.BeginRollout(candidate));
-      cluster.RunUntilStable();
-      ASSERT_EQ(cluster.GetTable().active().name(), name);
+TEST(TableSizeTest, TheMostShardsFitOnTheDocumentedNodeCount) {
+  TestCluster cluster(1500);
+  for (const std::string name : {"v1", "v2"}) {
+    Candidate candidate = MakeCandidate(name, "a", MakeEvenSizes(manifest::kMaxShardCount));
+    candidate.version.set_format_version(4);
+    for (internal::SegmentEntry& segment : *candidate.version.mutable_segments()) {
+      segment.set_digest(ComputeDigest(segment.digest()));
     }
-    // Both versions have all their replicas, and one of them is the rollback target too.
-    const internal::RoutingTable& table = cluster.GetTable();
-    const size_t size_bytes =
-        format_version == 1 ? table.ByteSizeLong() : cluster::EncodeTable(table).value.size();
-    EXPECT_LT(size_bytes + table.active().ByteSizeLong(), cluster::kMaxEncodedTableBytes);
+    ASSERT_OK(cluster.BeginRollout(candidate));
+    cluster.RunUntilStable();
+    ASSERT_EQ(cluster.GetTable().active().name(), name);
   }
+  // Both versions have all their replicas, and one of them is the rollback target too.
+  const internal::RoutingTable& table = cluster.GetTable();
+  EXPECT_LT(cluster::EncodeTable(table).value.size() + table.active().ByteSizeLong(),
+            cluster::kMaxEncodedTableBytes);
 }
 
 TEST(LargeClusterTest, LeaseExpiriesShareOneTableWrite) {
@@ -411,40 +408,16 @@ TEST(LargeClusterTest, LeaseExpiriesShareOneTableWrite) {
             10);
 }
 
-TEST(FirstActivationTest, WaitsForTheRoutersToApplyTheBlocklist) {
-  TestCluster cluster(3);
-  internal::BlocklistRecord record;
-  record.set_sequence(1);
-  record.mutable_blob()->set_digest("blocklist");
-  ASSERT_OK(cluster.ApplyCommand([&](TableUpdate& update) {
-    cluster::SetBlocklistRecord(record, update.table);
-    return 0;
-  }));
-  ASSERT_OK(cluster.BeginRollout(MakeVersion("v1", "a")));
-  cluster.RunUntilStable();
-  EXPECT_EQ(cluster.GetTable().epoch(), 0);
-  for (auto& [name, router] : cluster.routers) router.report.set_blocklist_digest("blocklist");
-  cluster.RunUntilStable();
-  EXPECT_EQ(cluster.GetTable().epoch(), 1);
-}
-
-TEST(AdoptTableTest, AdoptsOnlyATableThatProvesLostWrites) {
-  const auto make_table = [](const std::string& cluster_id, uint64_t epoch, uint64_t write_count) {
-    internal::RoutingTable table;
-    table.set_cluster_id(cluster_id);
-    table.set_epoch(epoch);
-    table.set_number((epoch * kTableNumbersPerEpoch) + write_count);
-    return table;
-  };
-  EXPECT_GT(AdoptTable(make_table("a", 2, 9), make_table("a", 3, 1))->number(),
-            make_table("a", 3, 1).number());
-  EXPECT_TRUE(AdoptTable(make_table("a", 2, 9), make_table("a", 2, 10)));
-  EXPECT_TRUE(AdoptTable({}, make_table("a", 0, 1)));
-  EXPECT_TRUE(AdoptTable(make_table("b", 0, 9), make_table("a", 1, 0)));
-  EXPECT_FALSE(AdoptTable(make_table("a", 2, 9), make_table("a", 2, 9)));
-  EXPECT_FALSE(AdoptTable(make_table("b", 0, 1), make_table("a", 0, 9)));
-  EXPECT_FALSE(AdoptTable(make_table("b", 1, 0), make_table("a", 5, 0)));
-  EXPECT_FALSE(AdoptTable({}, {}));
+TEST_F(CoreTest, RefreshDoesNotWaitForOneLaggingNodeOrItsRouter) {
+  cluster_.GetNode(0).loads_next_manifest = false;
+  cluster_.routers["node-0"].prepares_versions = false;
+  cluster_.routers["node-1"].prepares_versions = false;
+  RunRollout(MakeRefresh("r1", first_, {0}));
+  cluster_.AdvanceTime(1min);
+  EXPECT_EQ(GetTable().active().name(), "v1");
+  cluster_.routers["node-1"].prepares_versions = true;
+  cluster_.RunUntilStable();
+  EXPECT_EQ(GetTable().active().name(), "r1");
 }
 
 }  // namespace

@@ -53,7 +53,7 @@ TEST_F(RetentionTest, RetentionWithoutACheckpointStartsFromTheWallClock) {
     retention.clear_checkpoint_time_ms();
     retention.clear_checkpoint_table_number();
     retention.clear_start_table_number();
-    return 0;
+    return MakeResponse(0);
   });
   cluster_.AdvanceTime(9min);
   EXPECT_TRUE(GetTable().has_previous());
@@ -84,15 +84,13 @@ TEST_F(RetentionTest, VersionWithALostShardBecomesIdle) {
   EXPECT_FALSE(GetTable().has_previous());
 }
 
-TEST_F(RetentionTest, FrequentUpsertsDoNotKeepAnUnusedVersion) {
+TEST_F(RetentionTest, FrequentWritesDoNotKeepAnUnusedVersion) {
   v1::RolloutOptions options;
   options.set_retain_ms(0);
   RunRollout(second_, options);
-  Candidate version = second_;
   for (int step = 0; step < 3; ++step) {
     EXPECT_TRUE(GetTable().has_previous());
-    version = MakeUpsert(fmt::format("u{}", step), version);
-    RunRollout(version);
+    cluster_.AppendLogEntry();
     cluster_.AdvanceTime(4s);
   }
   EXPECT_FALSE(GetTable().has_previous());

@@ -73,7 +73,7 @@ TEST(CapacityTest, WholeCatalogNodesKeepHalfOfTheCopiesWholeForEachVersion) {
     EXPECT_THAT(CountNodesByShardCount(cluster, cluster.GetTable().next()),
                 ElementsAre(Pair(16, 6), Pair(48, 6)));
     EXPECT_THAT(cluster.ListHolders(cluster.GetTable().next()), Each(SizeIs(8)));
-    ASSERT_OK(cluster.ApplyCommand(ReleaseHold));
+    ASSERT_OK(cluster.ApplyCommand(MakeActivateCommand(cluster.GetTable().next().name())));
     cluster.AdvanceTime(1h);
     ASSERT_EQ(cluster.GetRollout().phase(), v1::ROLLOUT_PHASE_COMPLETE);
   }
@@ -162,25 +162,6 @@ TEST(CapacityTest, RefusesWhatCannotCarryAPeakThatCameWhileANodeWasDown) {
               HasError(StatusCode::kResourceExhausted, "cannot carry the 24-hour peak"));
 }
 
-TEST(CapacityTest, QueriesThatSkipShardsOfCellsSpareThePartnerOfAFailedNode) {
-  const auto predict_lowest_capacity = [](float searches_per_query) {
-    TestCluster cluster = StartCluster(12, 3, 0.1);
-    Candidate version = MakeVersion(2);
-    version.version.set_cell_shards_hash(1);
-    EXPECT_OK(cluster.CompleteRollout(version));
-    cluster.AdvanceTime(1h);
-    auto& router = cluster.routers.at("router-0");
-    router.shard_loads.set_cell_shards_hash(1);
-    router.shard_loads.mutable_loads()->Resize(kShardCount, searches_per_query * router.query_qps);
-    cluster.RunUntilStable();
-    version = MakeVersion(3);
-    version.version.set_cell_shards_hash(2);
-    const v1::RolloutPlan plan = cluster.PredictWaves(version).value();
-    return std::ranges::min(plan.waves(), {}, &v1::PlannedWave::capacity_qps).capacity_qps();
-  };
-  EXPECT_GT(predict_lowest_capacity(0.05F), 1.1 * predict_lowest_capacity(1));
-}
-
 TEST(CapacityTest, AcceptsAnyPeakIfTheRolloutTakesNoCapacity) {
   EXPECT_OK(StartCluster(6, 3, 0.9, 2.1).CompleteRollout(MakeVersion(2)));
   TestCluster cluster = StartCluster(12, 12, 0.9);
@@ -214,7 +195,7 @@ TEST(CapacityTest, RollbackWithinTheRetentionFindsTheOldCapacity) {
   TestCluster cluster = StartCluster(12, 12, 0.37);
   ASSERT_OK(cluster.BeginRollout(MakeVersion(2)));
   cluster.AdvanceTime(119s);
-  ASSERT_OK(cluster.ApplyCommand(StartRollback));
+  ASSERT_OK(cluster.ApplyCommand(MakeRollbackFromCommand(cluster.GetTable().active().name())));
   EXPECT_EQ(cluster.GetTable().active().name(), "v1");
   EXPECT_EQ(CountWholeCopies(cluster, cluster.GetTable().active()), 6);
   cluster.AdvanceTime(1min);

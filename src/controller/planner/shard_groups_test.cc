@@ -77,7 +77,7 @@ TEST_P(ShardGroupsTest, GroupsStayWholeThroughRolloutsAndAnyFailure) {
       EXPECT_LE(FindSmallestCover(damaged, damaged.GetTable().active()), GetParam().rationed_cover);
       EXPECT_LE(FindSmallestCover(damaged, damaged.GetTable().next()), GetParam().rationed_cover);
     }
-    ASSERT_OK(cluster_.ApplyCommand(ReleaseHold));
+    ASSERT_OK(cluster_.ApplyCommand(MakeActivateCommand(cluster_.GetTable().next().name())));
     cluster_.AdvanceTime(1h);
     ASSERT_EQ(cluster_.GetRollout().phase(), v1::ROLLOUT_PHASE_COMPLETE);
   }
@@ -97,7 +97,7 @@ TEST_P(ShardGroupsTest, GroupsAreWholeAgainAfterANodeReturnsDuringStaging) {
     cluster.RunUntilStable();
     EXPECT_LE(FindSmallestCover(cluster, cluster.GetTable().active()), GetParam().rationed_cover);
     EXPECT_LE(FindSmallestCover(cluster, cluster.GetTable().next()), GetParam().rationed_cover);
-    ASSERT_OK(cluster.ApplyCommand(ReleaseHold));
+    ASSERT_OK(cluster.ApplyCommand(MakeActivateCommand(cluster.GetTable().next().name())));
     cluster.AdvanceTime(1h);
     EXPECT_EQ(FindSmallestCover(cluster, cluster.GetTable().active()), GetParam().steady_cover);
   }

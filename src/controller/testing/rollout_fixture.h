@@ -11,6 +11,19 @@ inline v1::RolloutOptions MakeHoldOptions() {
   return options;
 }
 
+inline v1::RolloutOptions MakeForceOptions() {
+  v1::RolloutOptions options;
+  options.set_force(true);
+  return options;
+}
+
+inline Validation MakeValidation(const std::string& version) {
+  Validation validation;
+  validation.request.set_version(version);
+  validation.request.mutable_header()->set_request_id("validation-" + version);
+  return validation;
+}
+
 // A TestCluster of six nodes that runs until it is stable after each command.
 class RolloutFixture : public testing::Test {
  protected:
@@ -25,6 +38,24 @@ class RolloutFixture : public testing::Test {
   const internal::RoutingTable& GetTable() const { return cluster_.GetTable(); }
 
   TestCluster cluster_{6};
+};
+
+// v2 has replaced v1, which is no longer resident. All versions have one space.
+class TwoVersionFixture : public RolloutFixture {
+ protected:
+  TwoVersionFixture() {
+    EXPECT_OK(cluster_.CompleteRollout(first_));
+    EXPECT_OK(cluster_.CompleteRollout(second_));
+  }
+
+  static Candidate MakeVersion(const std::string& name) {
+    return MakeCandidate(name, "a", MakeEvenSizes(12));
+  }
+  std::string GetActiveName() const { return GetTable().active().name(); }
+
+  const Candidate first_ = MakeVersion("v1");
+  const Candidate second_ = MakeVersion("v2");
+  const Candidate third_ = MakeVersion("v3");
 };
 
 }  // namespace lockstep::controller

@@ -16,13 +16,20 @@ void UpdateRouterReport(const internal::RoutingTable& table, TestRouter& router)
   if (!router.has_pinned_queries) report.set_drained_table_number(table.number());
   report.set_query_qps(router.query_qps);
   report.set_fallback_qps(router.fallback_qps);
-  *report.mutable_shard_loads() = router.shard_loads;
   report.set_fallback_idle_seconds(router.fallback_idle_seconds);
   report.clear_prepared_manifest_digests();
   for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
     if (router.prepares_versions)
       report.add_prepared_manifest_digests(version->manifest().digest());
   }
+}
+
+// Returns what no loss of etcd may undo.
+std::string DescribeDurableState(const internal::RoutingTable& table) {
+  std::string text = fmt::format("{} {}", table.epoch(), table.next().name());
+  for (const v1::Rollout& rollout : table.controller().rollouts())
+    text += fmt::format(" {} {} {}", rollout.id(), HasEnded(rollout), rollout.options().hold());
+  return text;
 }
 
 }  // namespace
@@ -87,14 +94,27 @@ void TestCluster::AdvanceTime(Duration duration) {
   RunUntilStable();
 }
 
+uint64_t TestCluster::AppendLogEntry() {
+  auto log = std::make_shared<internal::LogState>(*snapshot_.log);
+  internal::LogHistory& history = *log->mutable_history();
+  const uint64_t position = history.end().position() + 1;
+  history.mutable_end()->set_position(position);
+  history.mutable_end()->set_term(1);
+  if (position == 1) *history.add_term_starts() = history.end();
+  history.set_takedown_position(position);
+  log->set_change_position(position);
+  snapshot_.log = std::move(log);
+  return position;
+}
+
 absl::StatusOr<uint64_t> TestCluster::ApplyCommand(const CommandFunction& command,
                                                    v1::CommandHeader header) {
   if (header.request_id().empty()) header.set_request_id(std::to_string(++request_count_));
   CollectReports();
   LOCKSTEP_ASSIGN_OR_RETURN(Decision decision, core_.ApplyCommand(snapshot_, header, command));
-  const uint64_t rollout_id = decision.rollout_id;
+  last_response = decision.response;
   CommitDecision(std::move(decision));
-  return rollout_id;
+  return last_response.rollout_id();
 }
 
 absl::StatusOr<uint64_t> TestCluster::BeginRollout(Candidate candidate,
@@ -174,15 +194,23 @@ internal::NodeReport TestCluster::ReconcileNode(const std::string& name, TestNod
   report.set_table_number(GetTable().number());
   report.set_index_memory_limit_bytes(node.limit_bytes);
   report.set_search_thread_count(1);
+  report.set_stopping(node.stopping);
+  report.set_is_memory_full(node.is_memory_full);
+  if (node.follows_log) {
+    node.log.set_is_caught_up(true);
+    node.log.set_is_diverged(false);
+    *node.log.mutable_end() = snapshot_.log->history().end();
+    node.log.set_takedown_position(node.log.end().position());
+  }
+  *report.mutable_log() = node.log;
   report.set_busy_thread_count(node.busy_thread_count);
-  report.set_max_format_version(node.max_format_version);
   for (const internal::VersionEntry* version : cluster::ListVersions(GetTable())) {
+    if (!node.loads_next_manifest && IsSameVersion(*version, GetTable().next())) continue;
     internal::ManifestReport& manifest = *report.add_manifests();
     manifest.set_manifest_digest(version->manifest().digest());
     manifest.set_idle_seconds(node.idle_seconds);
-    for (int shard = 0; shard < version->segments_size() && !node.loads_deltas; ++shard) {
-      if (!version->segments(shard).deltas().empty()) manifest.add_incomplete_shards(shard);
-    }
+    for (const internal::MissingVectorCount& count : node.missing_vectors[version->name()])
+      *manifest.add_missing_vectors() = count;
     const auto is_warm = [&](const internal::SegmentEntry& segment) {
       return node.warm_digests.contains(segment.digest());
     };
@@ -230,6 +258,9 @@ bool TestCluster::CommitDecision(Decision decision) {
   for (const std::string& name : decision.expired_routers) routers.erase(name);
   if (!decision.table) return !decision.expired_routers.empty();
   LOCKSTEP_CHECK(decision.table->number() > GetTable().number());
+  LOCKSTEP_CHECK(decision.must_be_logged ||
+                 DescribeDurableState(*decision.table) == DescribeDurableState(GetTable()));
+  if (decision.must_be_logged) ++logged_table_count;
   snapshot_.table = std::make_shared<internal::RoutingTable>(*std::move(decision.table));
   ++write_count;
   largest_table_bytes = std::max(largest_table_bytes, GetTable().ByteSizeLong());

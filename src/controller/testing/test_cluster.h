@@ -8,18 +8,24 @@
 #include "controller/core/core.h"
 #include "controller/core/status.h"
 #include "controller/testing/test_versions.h"
-#include "manifest/format_version.h"
 
 namespace lockstep::controller {
 
 struct TestNode {
   std::string zone;
   uint64_t limit_bytes = 0;
-  uint32_t max_format_version = manifest::kMaxFormatVersion;
   bool live = true;
   // The node finishes no load.
   bool stalled = false;
-  bool loads_deltas = true;
+  bool stopping = false;
+  // The node loads the manifest of the staged version.
+  bool loads_next_manifest = true;
+  // The node applies each entry of the log within one step. Otherwise `log` stays as it is.
+  bool follows_log = true;
+  internal::LogReport log;
+  bool is_memory_full = false;
+  // By version name.
+  std::map<std::string, std::vector<internal::MissingVectorCount>> missing_vectors;
   double idle_seconds = 1e9;
   double busy_thread_count = 0;
   // By version name: multiplies TestCluster::cpu_seconds_per_shard_query. The default is 1.
@@ -30,8 +36,6 @@ struct TestNode {
 };
 
 struct TestRouter {
-  TestRouter() { report.set_max_format_version(manifest::kMaxFormatVersion); }
-
   // The router keeps its lease and its last report.
   bool stalled = false;
   bool prepares_versions = true;
@@ -39,13 +43,13 @@ struct TestRouter {
   bool has_pinned_queries = false;
   double query_qps = 0;
   double fallback_qps = 0;
-  internal::ShardLoads shard_loads;
   double fallback_idle_seconds = 1e9;
   internal::RouterReport report;
 };
 
 // Drives a Core with model nodes and routers that follow each table within one step. Tests change
-// the public members between steps. Stops the process if a node's assignments exceed its limit.
+// the public members between steps. Stops the process if a node's assignments exceed its limit,
+// or if a decision that needs the log does not say so.
 class TestCluster {
  public:
   static constexpr uint64_t kAmpleBytes = uint64_t{1} << 40;
@@ -66,6 +70,9 @@ class TestCluster {
   void AdvanceTime(Duration duration);
   void StepWallClock(std::chrono::milliseconds step) { snapshot_.wall_time_ms += step.count(); }
   void ReplaceLeader() { core_ = Core(options_); }
+  // Appends an entry with a change of an item and a takedown, and returns its position.
+  uint64_t AppendLogEntry();
+  void SetLogHealth(absl::Status health) { snapshot_.log_health = std::move(health); }
 
   // These run no further step.
   absl::StatusOr<uint64_t> ApplyCommand(const CommandFunction& command,
@@ -91,7 +98,10 @@ class TestCluster {
   // By version name. A node reports it once it has a warm replica of the version.
   std::map<std::string, double> cpu_seconds_per_shard_query;
 
+  v1::CommandResponse last_response;
+
   // Statistics.
+  uint64_t logged_table_count = 0;
   uint64_t write_count = 0;
   size_t largest_table_bytes = 0;
   uint32_t fewest_active_replicas = UINT32_MAX;

@@ -24,6 +24,7 @@ Candidate MakeCandidate(const std::string& name, const std::string& space,
   Candidate candidate;
   internal::VersionEntry& version = candidate.version;
   version.set_name(name);
+  version.set_build_id(name);
   version.set_space(space);
   version.set_dimension(1);
   version.mutable_manifest()->set_digest(name);
@@ -41,6 +42,7 @@ Candidate MakeRefresh(const std::string& name, const Candidate& base,
                       .base_name = base.version.name(),
                       .base_manifest_digest = base.version.manifest().digest()};
   candidate.version.set_name(name);
+  candidate.version.set_base_name(candidate.base_name);
   candidate.version.set_base_manifest_digest(candidate.base_manifest_digest);
   candidate.version.mutable_manifest()->set_digest(name);
   for (const uint32_t shard : changed_shards) {
@@ -49,18 +51,23 @@ Candidate MakeRefresh(const std::string& name, const Candidate& base,
   return candidate;
 }
 
-Candidate MakeUpsert(const std::string& name, const Candidate& base,
-                     const std::vector<uint32_t>& merged_shards, double fraction) {
-  Candidate candidate = MakeRefresh(name, base, merged_shards);
-  candidate.version.set_upsert(true);
-  for (int shard = 0; shard < candidate.version.segments_size(); ++shard) {
-    internal::SegmentEntry& segment = *candidate.version.mutable_segments(shard);
-    internal::BlobReference& delta = *segment.add_deltas();
-    delta.set_digest(fmt::format("{}/delta-{}", name, shard));
-    delta.set_size_bytes(fraction * kTestSegmentBytes);
-    if (std::ranges::count(merged_shards, shard) > 0) segment.clear_deltas();
-  }
-  return candidate;
+CommandFunction MakeActivateCommand(const std::string& version) {
+  v1::VersionRequest request;
+  request.set_version(version);
+  return [request](TableUpdate& update) { return ReleaseHold(update, request); };
+}
+
+CommandFunction MakeAbortCommand(const std::string& version) {
+  return [version](TableUpdate& update) { return AbortRollout(update, {}, version); };
+}
+
+CommandFunction MakeRollbackFromCommand(const std::string& version, const Candidate& stored) {
+  return
+      [=](TableUpdate& update) { return StartRollbackFrom(update, {}, version, stored.version); };
+}
+
+CommandFunction MakeRollbackToCommand(const std::string& version, const Candidate& stored) {
+  return [=](TableUpdate& update) { return StartRollbackTo(update, version, stored.version); };
 }
 
 }  // namespace lockstep::controller

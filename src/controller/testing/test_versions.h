@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "controller/core/commands.h"
+#include "controller/core/core.h"
 
 namespace lockstep::controller {
 
@@ -17,13 +18,16 @@ std::vector<uint64_t> MakeEvenSizes(uint32_t shard_count, uint64_t seed = 0);
 // Shuffled sizes in a geometric series from kTestSegmentBytes to `skew` times that.
 std::vector<uint64_t> MakeSkewedSizes(uint32_t shard_count, double skew, uint64_t seed = 0);
 
-// The manifest's digest is `name`, and a segment's digest is "<name>/<shard>".
+// The manifest's digest and the build id are `name`, and a segment's digest is "<name>/<shard>".
 Candidate MakeCandidate(const std::string& name, const std::string& space,
                         const std::vector<uint64_t>& segment_sizes);
 Candidate MakeRefresh(const std::string& name, const Candidate& base,
                       const std::vector<uint32_t>& changed_shards);
-// Each shard outside `merged_shards` gets a delta of `fraction` times its size.
-Candidate MakeUpsert(const std::string& name, const Candidate& base,
-                     const std::vector<uint32_t>& merged_shards = {}, double fraction = 0.02);
+
+// The commands, for versions that the table lists. A rollback reads any other from `stored`.
+CommandFunction MakeActivateCommand(const std::string& version);
+CommandFunction MakeAbortCommand(const std::string& version);
+CommandFunction MakeRollbackFromCommand(const std::string& version, const Candidate& stored = {});
+CommandFunction MakeRollbackToCommand(const std::string& version, const Candidate& stored = {});
 
 }  // namespace lockstep::controller
