@@ -30,6 +30,8 @@ def active_cluster(start_module_cluster):
         "rollout --cluster=c",
         "rollout v1 --cluster=c --wait-for=never",
         "rollout v1 --cluster=c --retain=soon",
+        "rollout v1 --cluster=c --max-missing-vectors=-1",
+        "rollback",
         "up --store=s",
         "up --directory=d",
         "up --directory=d --store=s --nodes=0",
@@ -53,9 +55,9 @@ def test_bad_blocklist_usage_exits_with_2(active_cluster, arguments):
     ("command_line", "expected_message"),
     [
         ("rollout absent", "absent"),
-        ("activate", "rollout"),
-        ("abort", "rollout"),
-        ("rollback", "version"),
+        ("activate v2", "rollout"),
+        ("abort v2", "rollout"),
+        ("rollback --from v1", "no other version"),
         ("drain-node absent", "absent"),
         ("remove-node node-0", "node-0"),
     ],
@@ -78,7 +80,9 @@ def test_status_json_has_numbers_nulls_and_lowercase_states(active_cluster):
     assert status["active"].items() >= {"version": "v1", "space": "model-a"}.items()
     expected_rollout = {"version": "v1", "phase": "complete", "waiting_for": ""}
     assert status["rollout"].items() >= expected_rollout.items()
+    assert status["log_position"] > 0 and status["active"]["missing_vector_count"] == 0
     for node in status["nodes"]:
+        assert node["log_disk_bytes"] > 0
         assert node["live"] is True
         assert 0 < node["index_bytes"] <= node["peak_index_bytes"]
         replicas = [(r["version"], r["shard"], r["state"]) for r in node["replicas"]]
@@ -181,10 +185,10 @@ def test_commands_of_a_version_life_cycle(store, start_cluster):
     cluster.run_command("retire")
     assert "v3: staged" in cluster.run_command("rollout", "v3", "--hold").stdout
     assert "v3" in cluster.run_command("rollout", "v2", expected_status=75).stderr
-    cluster.run_command("abort")
+    cluster.run_command("abort", "v3")
     cluster.run_command("rollout", "v2", "--hold")
     assert "v2: active, epoch 2" in cluster.run_command("activate", "v2").stdout
-    assert "v1: active, epoch 3" in cluster.run_command("rollback").stdout
+    assert "v1: active, epoch 3" in cluster.run_command("rollback", "--from", "v2").stdout
     assert cluster.get_status()["previous"]["version"] == "v2"
     cluster.run_command("retire")
     assert cluster.get_status()["previous"] is None
@@ -218,7 +222,7 @@ def test_waiting_rollout_exits_with_1_when_it_is_aborted(store, start_cluster):
         node.inject_faults(cold_slowdown=1000, cold_duration_ms=3_600_000)
     with cluster.start_command("rollout", "v1") as rollout:
         assert any("v1: staging" in line for line in rollout.stderr)
-        cluster.run_command("abort")
+        cluster.run_command("abort", "v1")
         assert "was aborted" in rollout.stderr.read()
     assert rollout.returncode == 1
 

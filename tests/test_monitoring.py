@@ -7,13 +7,13 @@ import json
 import re
 import subprocess
 import tomllib
-from dataclasses import replace
 from functools import partial
 
 import pytest
 import yaml
 from harness import REPOSITORY, BackgroundLoad, find_tool, make_catalog, make_queries, wait_until
 from harness.prometheus import ALERTS, ALERTS_PATH, run_prometheus
+from test_rollback_writes import write_changes
 
 DASHBOARD = json.loads((REPOSITORY / "deploy/grafana/lockstep.json").read_text())
 METRIC_NAME = re.compile(r"\blockstep_\w+")
@@ -61,7 +61,11 @@ def test_latency_alert_fires_after_its_delay(tmp_path, slow_percentage, firing_m
 
 @pytest.mark.parametrize(
     ("problem", "alert"),
-    [("store_error", "LockstepStoreUnwritable"), ("routers_down", "LockstepProcessDown")],
+    [
+        ("store_error", "LockstepStoreUnwritable"),
+        ("routers_down", "LockstepProcessDown"),
+        ("log_lagging", "LockstepNodeLagging"),
+    ],
 )
 def test_problem_raises_its_alert_while_every_process_is_scraped(tmp_path, problem, alert):
     series = [
@@ -69,6 +73,20 @@ def test_problem_raises_its_alert_while_every_process_is_scraped(tmp_path, probl
         {"series": 'up{job="lockstep"}', "values": "1x120"},
     ]
     check_firing_minutes(tmp_path, series, alert, (1, 3), [3])
+
+
+@pytest.mark.parametrize(
+    ("problem", "alert", "firing_minutes"),
+    [
+        ("restore_needed", "LockstepRestoreNeeded", [1, 11]),
+        ("log_diverged", "LockstepRestoreNeeded", [1, 11]),
+        ("memory_full", "LockstepMemoryFull", [1, 11]),
+        ("vectors_missing", "LockstepVectorsMissing", [11]),
+    ],
+)
+def test_problem_of_the_log_raises_its_alert(tmp_path, problem, alert, firing_minutes):
+    series = [{"series": f'lockstep_controller_problems{{name="{problem}"}}', "values": "1x120"}]
+    check_firing_minutes(tmp_path, series, alert, (1, 11), firing_minutes)
 
 
 def test_prometheus_scrapes_every_process_of_the_example_configuration():
@@ -93,6 +111,7 @@ def test_dashboard_has_data_and_alerts_follow_failures(store, start_cluster, tmp
     store.build_version("v2", make_catalog(seed=1, space="model-b"))
     cluster = start_cluster(controllers=2)
     cluster.run_command("rollout", "v1")
+    cluster.run_command("space", "create", "model-a", "--dimension=32", "--unverified")
     with (
         run_prometheus(cluster, tmp_path) as prometheus,
         BackgroundLoad(cluster, {"model-a": make_queries(10)}),
@@ -119,29 +138,17 @@ def test_dashboard_has_data_and_alerts_follow_failures(store, start_cluster, tmp
         assert "ShardUnavailable" not in prometheus.list_alerts()
 
 
-def test_rollout_of_one_kind_hides_no_rejection_of_the_other(store, start_cluster, tmp_path):
+def test_write_hides_no_rejection_of_a_rollout(store, start_cluster, tmp_path):
     catalog = make_catalog()
-    store.build_version("v1", catalog)
-    store.build_version("v2", make_catalog(seed=1, space="model-b"))
-    store.build_version("truncated", catalog.select_rows(range(300)))
-    for name, rows in [("good", catalog.select_rows([0])), ("bad", make_catalog(seed=2))]:
-        store.run_build(name, replace(rows, shards=None), base="v1", upsert=True)
+    for name, rows in [("v1", 3000), ("truncated", 300), ("v2", 3000)]:
+        store.build_version(name, catalog.select_rows(range(rows)), log_position=0)
     cluster = start_cluster()
     cluster.run_command("rollout", "v1")
     with run_prometheus(cluster, tmp_path) as prometheus:
-
-        def wait_for_rejected_kinds(*kinds):
-            def list_kinds():
-                alerts = prometheus.evaluate_query('ALERTS{alertname="LockstepRolloutRejected"}')
-                return sorted(alert["metric"].get("kind") for alert in alerts)
-
-            wait_until(lambda: list_kinds() == list(kinds), f"rejections of {kinds}")
-
-        cluster.run_command("rollout", "v2", "--hold")
-        cluster.run_command("rollout", "bad", expected_status=1)
-        wait_for_rejected_kinds("upsert")
-        cluster.run_command("abort")
         cluster.run_command("rollout", "truncated", expected_status=1)
-        wait_for_rejected_kinds("full", "upsert")
-        cluster.run_command("rollout", "good")
-        wait_for_rejected_kinds("full")
+        write_changes(cluster, {"delete": {"id": "7"}})
+        query = f"lockstep_controller_log_position >= {cluster.get_status()['log_position']}"
+        wait_until(partial(prometheus.evaluate_query, query), query)
+        prometheus.wait_for_alerts("RolloutRejected")
+        cluster.run_command("rollout", "v2")
+        wait_until(lambda: "RolloutRejected" not in prometheus.list_alerts(), "the alert to end")

@@ -24,10 +24,9 @@ def run_refused(cluster, *arguments):
 
 
 def test_second_rollback_changes_nothing(cluster):
-    for _ in range(2):
-        assert "v1: active, epoch 3" in cluster.run_command("rollback").stdout
-    assert "the active version is v1" in run_refused(cluster, "rollback", "--from", "v2")
-    assert "the active version is v1" in run_refused(cluster, "rollback", "--from", "")
+    assert "v1: active, epoch 3" in cluster.run_command("rollback", "--from", "v2").stdout
+    assert "the active version is v1" in cluster.run_command("rollback", "--from", "v2").stdout
+    run_refused(cluster, "rollback", "--from", "")
     assert get_activation(cluster) == ("v1", 3)
     cluster.run_command("rollback", "--from", "v1")
     assert get_activation(cluster) == ("v2", 4)
@@ -38,24 +37,24 @@ def test_rollback_after_a_failed_rollout_keeps_the_active_version(cluster, store
     store.build_version("truncated", make_catalog(100))
     run_refused(cluster, "rollout", version)
     cluster.controllers[0].restart()
-    assert "rollback --from v2" in run_refused(cluster, "rollback")
+    assert "nothing changed" in cluster.run_command("rollback", "--from", version).stdout
     assert get_activation(cluster) == ("v2", 2)
     cluster.run_command("rollout", "v3")
-    cluster.run_command("rollback")
+    cluster.run_command("rollback", "--from", "v3")
     assert get_activation(cluster) == ("v2", 4)
 
 
 def test_activate_releases_only_the_intended_version(cluster):
     cluster.run_command("rollout", "v3", "--hold")
-    cluster.run_command("abort")
+    cluster.run_command("abort", "v3")
     cluster.run_command("rollout", "v4", "--hold")
-    assert "activate v4" in run_refused(cluster, "activate")
+    assert "activate v4" in cluster.run_command("activate", expected_status=2).stderr
     assert "the held version is v4" in run_refused(cluster, "activate", "v3")
     assert get_activation(cluster) == ("v2", 2)
     cluster.run_command("activate", "v4")
     # A retried job succeeds, and activates nothing.
     cluster.run_command("activate", "v4")
-    run_refused(cluster, "activate")
+    run_refused(cluster, "activate", "v3")
     assert get_activation(cluster) == ("v4", 3)
 
 

@@ -111,7 +111,7 @@ def test_abort_restores_the_replica_count(store, start_cluster):
     with BackgroundLoad(cluster, QUERIES) as load:
         cluster.run_command("rollout", "v2", "--hold")
         assert has_replica_count(cluster.get_status(), 2)
-        cluster.run_command("abort")
+        cluster.run_command("abort", "v2")
         cluster.wait_for_status(has_replica_count)
     assert load.check_answers() == {"v1"}
 
@@ -135,7 +135,7 @@ def test_rollout_resumes_after_the_leader_is_killed_in_each_phase(
         for node in cluster.nodes:
             node.inject_faults()
         restart_leader_in("staged")
-        cluster.run_command("activate")
+        cluster.run_command("activate", "v2")
         restart_leader_in("active")
         cluster.run_command("retire")
         assert rollout.wait(timeout=60) == 0
@@ -250,7 +250,7 @@ def test_paused_router_delays_activation_and_then_catches_up(store, start_cluste
     cluster.run_command("rollout", "v2", "--hold")
     router = cluster.routers[1]
     router.pause()
-    cluster.run_command("activate")
+    cluster.run_command("activate", "v2")
     assert [entry["name"] for entry in cluster.get_status()["routers"]] == ["router-0"]
     router.resume()
     cluster.wait_for_status(lambda status: len(status["routers"]) == 2)

@@ -65,7 +65,7 @@ def test_only_a_request_that_names_it_reaches_a_staged_version(store, start_clus
             cluster.search(query, **fields)
 
     # The command returns once it is recorded, which may be before the router has the table.
-    cluster.run_command("abort")
+    cluster.run_command("abort", "held")
     wait_until(lambda: cluster.get_epoch()["next"] is None, "the router to drop the version")
     with pytest.raises(SearchError, match="not resident"):
         cluster.search(query, version="held")

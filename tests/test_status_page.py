@@ -2,13 +2,13 @@
 
 import re
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import replace
 
 import lockstep
 import pytest
 from harness import BackgroundLoad, make_catalog, make_queries, wait_until
 from harness.browser import list_texts, wait_for_text
 from selenium.webdriver.common.by import By
+from test_rollback_writes import write_changes
 
 # The table cells and figures that span several lines, and whether the page exceeds the screen.
 LIST_LAYOUT_FAULTS = """
@@ -47,7 +47,7 @@ def test_follows_a_rollout_and_a_node_failure(store, start_cluster, browser, tmp
     wait_for_count(browser, "#grid .next.serving", 144)
     wait_for_text(browser, "#nodes", "of 4.0 MiB")
 
-    cluster.run_command("activate")
+    cluster.run_command("activate", "tuesday")
     wait_for_count(browser, "#grid .previous.serving", 144)
     with BackgroundLoad(cluster, {"model-b": make_queries(10)}):
         cluster.nodes[0].kill()
@@ -140,16 +140,11 @@ def test_names_a_dead_router_and_links_to_the_other_controllers(store, start_clu
     assert status["missing_routers"] == []
 
 
-def test_shows_the_last_outcome_of_each_kind_of_rollout(store, start_cluster, browser):
+def test_shows_the_log_and_writes_hide_no_outcome_of_a_rollout(store, start_cluster, browser):
     catalog = make_catalog()
     store.build_version("monday", catalog)
     store.build_version("tuesday", make_catalog(seed=1, space="model-b"))
     store.build_version("truncated", catalog.select_rows(range(300)))
-    store.run_build(
-        "good", replace(catalog.select_rows([0]), shards=None), base="monday", upsert=True
-    )
-    garbled = replace(make_catalog(seed=2), shards=None)
-    store.run_build("bad", garbled, base="monday", upsert=True)
     cluster = start_cluster()
     cluster.run_command("rollout", "monday", "--wait-for=complete")
     browser.get(f"http://{cluster.controllers[0].http_address}/")
@@ -159,18 +154,23 @@ def test_shows_the_last_outcome_of_each_kind_of_rollout(store, start_cluster, br
         assert re.search(f"^{label} +{text}", cluster.run_command("status").stdout, re.MULTILINE)
 
     cluster.run_command("rollout", "tuesday", "--hold")
-    cluster.run_command("rollout", "bad", expected_status=1)
     expect_outcome("rollout", "rollout", "tuesday: staged")
-    expect_outcome("last-rollouts", "last upsert", "bad: rejected")
-    cluster.run_command("abort")
+    cluster.run_command("abort", "tuesday")
     cluster.run_command("rollout", "truncated", expected_status=1)
     cluster.run_command("rollout", "unpublished", expected_status=1)
+    cluster.run_command("space", "create", "model-c", "--dimension=8", "--unverified")
     # More than the table's history of rollouts.
-    for _ in range(33):
-        cluster.run_command("rollout", "bad", expected_status=1)
-    cluster.run_command("rollout", "good")
-    expect_outcome("rollout", "rollout", "good: ")
-    expect_outcome("last-rollouts", "last full", "truncated: rejected")
+    for item_id in range(33):
+        write_changes(cluster, {"delete": {"id": str(item_id)}})
+    position = cluster.run_command("log-position").stdout.strip()
+    wait_for_text(browser, "#summary", position)
+    wait_for_text(browser, "#spaces", "unverified")
+    output = cluster.run_command("status").stdout
+    assert f"position {position}\n" in output and "model-c (dimension 8, unverified)" in output
+    cluster.wait_for_status(
+        lambda status: all(node["log_lag"] == 0 < node["live_bytes"] for node in status["nodes"])
+    )
+    expect_outcome("rollout", "rollout", "truncated: rejected")
     expect_outcome("refusals", "refused", "unpublished")
 
 

@@ -205,7 +205,8 @@ void MeasureActivations(Flags flags) {
     const TimePoint start_time = Clock::now();
     RunCommand(leader, [&](controller::TableUpdate& update) {
       start_times.push_back(Clock::now() - start_time);
-      return controller::StartRollbackFrom(update, update.table.active().name());
+      return controller::StartRollbackFrom(update, {}, std::string(update.table.active().name()),
+                                           {});
     });
     command_times.push_back(Clock::now() - start_time);
     first_switch_times.push_back(
