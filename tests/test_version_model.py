@@ -21,7 +21,7 @@ TAGS = ["red", "green", "blue"]
 class ModelVersion:
     name: str
     space: str
-    # Its export, by id: {"vector": a row of the generated vectors, "tags": a tag, "price": a number}.
+    # Its export, by id: {"vector": a row of Model.vectors, "tags": a tag, "price": a number}.
     items: dict
     # The names of the versions from which it derives, and its own.
     lineage: tuple

@@ -87,10 +87,7 @@ internal::VersionEntry MakeVersionEntry(const internal::Manifest& manifest,
   if (manifest.has_columns()) *version.mutable_columns() = manifest.columns();
   version.set_fallback_reason(manifest.fallback_reason());
   if (manifest.has_recall()) *version.mutable_recall() = manifest.recall();
-  uint64_t export_position = manifest.segments().empty() ? 0 : UINT64_MAX;
   for (const internal::SegmentReference& segment : manifest.segments()) {
-    export_position =
-        std::min({export_position, segment.log_position(), segment.absent_log_position()});
     internal::SegmentEntry& entry = *version.add_segments();
     entry.set_digest(segment.blob().digest());
     entry.set_size_bytes(segment.blob().size_bytes());
@@ -102,7 +99,7 @@ internal::VersionEntry MakeVersionEntry(const internal::Manifest& manifest,
   version.set_build_id(manifest.build_id());
   *version.mutable_tag_fields() = manifest.tag_fields();
   *version.mutable_derived_tag_fields() = manifest.derived_tag_fields();
-  version.set_export_log_position(export_position);
+  version.set_export_log_position(manifest::GetExportPosition(manifest));
   return version;
 }
 
