@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <numeric>
-#include <ranges>
 #include <set>
 
 namespace lockstep::simulation {
@@ -65,6 +64,7 @@ bool HasMissingNodesInTwoZones(const internal::RoutingTable& table) {
 }  // namespace
 
 void Checker::RecordViolation(const std::string& description) {
+  if (description.empty()) return;
   violation_.Update(absl::InternalError(
       fmt::format("at {:.3f} s, {}", scheduler_.GetElapsedSeconds(), description)));
 }
@@ -79,7 +79,9 @@ void Checker::CheckCommit(const internal::RoutingTable& before,
   CheckEpoch(after);
   // A recovered table was checked when it was first committed.
   if (after.number() != before.number() + 1 && !is_new_epoch) return;
-  if (is_new_epoch && after.epoch() > 0) CheckActivation(before, after);
+  // A restore starts an epoch without an activation.
+  if (is_new_epoch && after.epoch() > 0 && after.active().activation_epoch() == after.epoch())
+    CheckActivation(before, after);
   CheckAssignments(before, after);
   for (const v1::Rollout& rollout : after.controller().rollouts()) {
     const auto& earlier_rollouts = before.controller().rollouts();
@@ -106,18 +108,14 @@ void Checker::CheckRouter(const SimulatedRouter& router) {
     RecordViolation(fmt::format("P5: {} has a lease at epoch {} after epoch {} was reported active",
                                 router.GetName(), router.GetTable()->epoch(), confirmed_epoch_));
   }
-  if (router.GetBlocklist() != nullptr &&
-      !std::ranges::includes(router.GetBlocklist()->GetIds(), takedowns_ | std::views::keys)) {
-    RecordViolation(fmt::format("P12: {} has a lease and lacks a blocked id", router.GetName()));
-  }
 }
 
-Takedowns Checker::CheckQueryStart(const SimulatedRouter& router) {
+QueryStart Checker::CheckQueryStart(const SimulatedRouter& router) {
   CheckRouter(router);
-  return router.IsRegistered() ? takedowns_ : Takedowns();
+  return {scheduler_.GetTime(), takedowns_};
 }
 
-void Checker::CheckAnswer(const v1::SearchRequest& request, const Takedowns& takedowns_at_start,
+void Checker::CheckAnswer(const v1::SearchRequest& request, const QueryStart& start,
                           const v1::SearchResponse& response) {
   const internal::VersionEntry& version = store_.GetVersion(response.version()).version;
   if (std::ranges::count(request.vectors(), version.space(), &v1::QueryVector::space) == 0 ||
@@ -132,12 +130,13 @@ void Checker::CheckAnswer(const v1::SearchRequest& request, const Takedowns& tak
   }
   std::vector<uint32_t> shards(version.segments_size());
   std::iota(shards.begin(), shards.end(), 0);
-  std::vector<index::Hit> expected = store_.SearchShards(version.name(), shards);
-  for (const auto& [id, time] : takedowns_at_start) {
+  std::vector<index::Hit> expected = store_.SearchShards(
+      version.name(), shards, writes_.GetItems(), writes_.GetSequence(response.log_position()));
+  for (const auto& [id, time] : start.takedowns) {
     const auto current = takedowns_.find(id);
     if (current != takedowns_.end() && current->second == time &&
         std::ranges::count(response.ids(), id) > 0) {
-      RecordViolation(fmt::format("P12: a router with a lease returned the blocked id {}", id));
+      RecordViolation(fmt::format("P12: a router returned the blocked id {}", id));
     }
   }
   std::erase_if(expected, [&](const index::Hit& hit) {
@@ -146,7 +145,24 @@ void Checker::CheckAnswer(const v1::SearchRequest& request, const Takedowns& tak
   expected.resize(std::min<size_t>(expected.size(), request.k()));
   if (!std::ranges::equal(response.ids(), expected, {}, {}, &index::Hit::id)) {
     RecordViolation(
-        fmt::format("P1, P3, P4: an answer is not the top k of version {}", version.name()));
+        fmt::format("P1, P3, P4: an answer is not the top k of version {} at position {}",
+                    version.name(), response.log_position()));
+  }
+  CheckFreshness(request, start, response);
+}
+
+void Checker::CheckFreshness(const v1::SearchRequest& request, const QueryStart& start,
+                             const v1::SearchResponse& response) {
+  if (response.log_position() < request.min_log_position()) {
+    RecordViolation(fmt::format("P14: an answer has position {} with min_log_position {}",
+                                response.log_position(), request.min_log_position()));
+  }
+  const std::optional<TimePoint> time =
+      writes_.FindNextAcknowledgementTime(response.log_position());
+  if (time && *time + std::chrono::milliseconds(response.staleness_ms()) < start.time) {
+    RecordViolation(
+        fmt::format("P14: an answer has staleness_ms {}, and lacks a write of {:.3f} s ago",
+                    response.staleness_ms(), ToSeconds(start.time - *time)));
   }
 }
 

@@ -8,6 +8,7 @@
 
 #include "controller/core/snapshot.h"
 #include "simulation/simulated_router.h"
+#include "simulation/write_model.h"
 
 namespace lockstep::simulation {
 
@@ -15,25 +16,37 @@ using RouterList = std::vector<std::unique_ptr<SimulatedRouter>>;
 // By item id: when its takedown was acknowledged.
 using Takedowns = std::map<uint64_t, TimePoint>;
 
+struct QueryStart {
+  TimePoint time;
+  // The ids that the answer must omit unless their removal starts first.
+  Takedowns takedowns;
+};
+
 // Compares what happens with the promises of docs/guarantees.md, using the true state of every
 // process. It keeps the first violation.
 class Checker {
  public:
   // All arguments must outlive the checker.
-  Checker(const Scheduler& scheduler, const ModelStore& store, const NodeMap& nodes,
-          const RouterList& routers, const controller::PlacementPolicy& policy)
-      : scheduler_(scheduler), store_(store), nodes_(nodes), routers_(routers), policy_(policy) {}
+  Checker(const Scheduler& scheduler, const ModelStore& store, const WriteModel& writes,
+          const NodeMap& nodes, const RouterList& routers,
+          const controller::PlacementPolicy& policy)
+      : scheduler_(scheduler),
+        store_(store),
+        writes_(writes),
+        nodes_(nodes),
+        routers_(routers),
+        policy_(policy) {}
 
   const absl::Status& GetViolation() const { return violation_; }
+  // Ignores an empty description.
   void RecordViolation(const std::string& description);
 
   void CheckCommit(const internal::RoutingTable& before, const internal::RoutingTable& after);
   void CheckUnload(const SimulatedNode& node, const std::string& digest);
-  // Checks the epoch and the blocklist of a router with a lease, also when no query arrives.
+  // Checks the epoch of a router with a lease, also when no query arrives.
   void CheckRouter(const SimulatedRouter& router);
-  // Returns the ids that the answer must omit unless their removal starts first.
-  Takedowns CheckQueryStart(const SimulatedRouter& router);
-  void CheckAnswer(const v1::SearchRequest& request, const Takedowns& takedowns_at_start,
+  QueryStart CheckQueryStart(const SimulatedRouter& router);
+  void CheckAnswer(const v1::SearchRequest& request, const QueryStart& start,
                    const v1::SearchResponse& response);
 
   // From the start of its takedown, an answer may omit an id. After the acknowledgement it must.
@@ -51,6 +64,8 @@ class Checker {
                                   const internal::VersionEntry& version) const;
 
  private:
+  void CheckFreshness(const v1::SearchRequest& request, const QueryStart& start,
+                      const v1::SearchResponse& response);
   void CheckEpoch(const internal::RoutingTable& table);
   void CheckActivation(const internal::RoutingTable& before, const internal::RoutingTable& after);
   void CheckAssignments(const internal::RoutingTable& before, const internal::RoutingTable& after);
@@ -58,6 +73,7 @@ class Checker {
 
   const Scheduler& scheduler_;
   const ModelStore& store_;
+  const WriteModel& writes_;
   const NodeMap& nodes_;
   const RouterList& routers_;
   const controller::PlacementPolicy& policy_;

@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "change_log/log_keys.h"
+
 namespace lockstep::simulation {
 namespace {
 
 using namespace std::chrono_literals;
 
 constexpr Duration kRecoveryDelay = 3s;
+constexpr Duration kRestoreRetryInterval = 10s;
 // Longer than the confirmation timeout and shorter than the drain timeout.
 constexpr Duration kMaxWatchLag = 8s;
 
@@ -34,13 +37,14 @@ void FaultInjector::HealCluster() {
   mode_ = FaultMode::kNone;
   cluster_.etcd.SetAvailable(true);
   cluster_.bucket.is_available = true;
-  for (Process* process : cluster_.ListProcesses()) HealProcess(*process);
+  for (const auto& [name, process] : cluster_.processes) HealProcess(*process);
 }
 
 void FaultInjector::ScheduleFault() {
   cluster_.scheduler.ScheduleEvent(cluster_.scheduler.DrawDuration(200ms, 10s), [this] {
     if (mode_ == FaultMode::kNone) return;
-    if (mode_ == FaultMode::kOverlapping || HasRecovered()) InjectFault();
+    // Until the restore has ended, the processes hold the only copies of some entries.
+    if (!is_restoring_ && (mode_ == FaultMode::kOverlapping || HasRecovered())) InjectFault();
     ScheduleFault();
   });
 }
@@ -106,9 +110,8 @@ void FaultInjector::InjectProcessFault(const std::vector<Process*>& targets, Dur
   }
 }
 
-// A write that no process has received cannot be recovered, so etcd is restored only when every
-// member has the current table.
 void FaultInjector::RestoreEtcd() {
+  // The checks of placements assume that the processes supply the one that etcd has lost.
   const bool all_current = std::ranges::all_of(cluster_.members, [&](const auto& entry) {
     return entry.second->GetTable()->number() == cluster_.GetTable().number();
   });
@@ -119,26 +122,58 @@ void FaultInjector::RestoreEtcd() {
   cluster_.scheduler.TraceEvent("etcd is restored to table {}", cluster_.GetTable().number());
 }
 
-// Only the control state and the blocklist's blobs are restored; versions cannot be recovered.
+// An entry that no process has received cannot be recovered.
+bool FaultInjector::HasMemberLastEntry() const {
+  const std::string prefix = change_log::GetClusterPrefix(ServerOptions().cluster_name);
+  return std::ranges::any_of(cluster_.members, [&](const auto& entry) {
+    const uint64_t position = entry.second->GetLogStatus()->history.end().position();
+    const auto next =
+        cluster_.bucket.objects.upper_bound(prefix + change_log::GetEntryKey(position));
+    return next == cluster_.bucket.objects.end() ||
+           !next->first.starts_with(prefix + std::string(change_log::kEntryPrefix));
+  });
+}
+
+// Only the log is restored; versions cannot be recovered.
 void FaultInjector::RestoreStore() {
+  if (!HasMemberLastEntry()) return;
   cluster_.scheduler.TraceEvent("the store is restored");
   auto& objects = cluster_.bucket.objects;
-  for (const auto& blob :
-       cluster::ListBlocklistBlobs(cluster::GetBlocklistRecord(cluster_.GetTable()))) {
-    objects.erase(store::GetBlobKey(blob.digest()));
-  }
-  const auto is_control_state = [](const auto& entry) {
-    return entry.first.starts_with(store::kControlPrefix);
+  const auto is_log = [](const auto& entry) {
+    return entry.first.starts_with(change_log::kClustersPrefix);
   };
-  std::erase_if(objects, is_control_state);
-  std::ranges::copy_if(store_backup_.objects, std::inserter(objects, objects.end()),
-                       is_control_state);
-  // A new leader has no copy of the blobs in its memory.
+  std::erase_if(objects, is_log);
+  std::ranges::copy_if(store_backup_.objects, std::inserter(objects, objects.end()), is_log);
+  is_restoring_ = true;
+  cluster_.scheduler.ScheduleEvent(cluster_.scheduler.DrawDuration(100ms, 10s),
+                                   [this] { SendRestore(restore_count_); });
+  // A new leader has nothing of the log in its memory.
   if (cluster_.scheduler.DrawChance(0.5)) return;
   for (const auto& controller : cluster_.controllers) {
     controller->CrashProcess(/*loses_disk=*/false);
     controller->StartProcess();
   }
+}
+
+void FaultInjector::SendRestore(uint64_t restore_number) {
+  if (restore_number != restore_count_) return;
+  v1::RestoreRequest request;
+  request.mutable_header()->set_request_id(fmt::format("restore-{}", restore_number));
+  const auto handler = [request](controller::Leader& leader,
+                                 controller::TakedownLog&) -> absl::StatusOr<uint64_t> {
+    LOCKSTEP_ASSIGN_OR_RETURN(const v1::RestoreResponse response, leader.RestoreLog(request));
+    return response.recovered_entry_count();
+  };
+  const auto on_response = [this, restore_number](const absl::StatusOr<uint64_t>& entry_count) {
+    cluster_.scheduler.TraceEvent("restore: {}", entry_count.status().ToString());
+    if (!entry_count.ok() || restore_number != restore_count_) return;
+    ++restore_count_;
+    is_restoring_ = false;
+    recovery_time_ = std::max(recovery_time_, cluster_.scheduler.GetTime() + kRecoveryDelay);
+  };
+  for (const auto& controller : cluster_.controllers) controller->SubmitCall(handler, on_response);
+  cluster_.scheduler.ScheduleEvent(kRestoreRetryInterval,
+                                   [=, this] { SendRestore(restore_number); });
 }
 
 bool FaultInjector::HasRecovered() const {

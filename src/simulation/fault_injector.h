@@ -24,6 +24,8 @@ class FaultInjector {
   // Ends all faults and injects no more.
   void HealCluster();
   uint64_t GetFaultCount() const { return fault_count_; }
+  uint64_t GetRestoreCount() const { return restore_count_; }
+  bool IsRestoring() const { return is_restoring_; }
 
  private:
   void ScheduleFault();
@@ -32,11 +34,17 @@ class FaultInjector {
   void InjectProcessFault(const std::vector<Process*>& targets, Duration duration);
   void RestoreEtcd();
   void RestoreStore();
+  // Repeats `lockstep restore` until it succeeds.
+  void SendRestore(uint64_t restore_number);
+  bool HasMemberLastEntry() const;
   bool HasRecovered() const;
 
   SimulatedCluster& cluster_;
   FaultMode mode_;
   uint64_t fault_count_ = 0;
+  // Of the store.
+  uint64_t restore_count_ = 0;
+  bool is_restoring_ = false;
   // When the last fault ends and every process has noticed.
   TimePoint recovery_time_;
   cluster::MemoryEtcd::State etcd_backup_;

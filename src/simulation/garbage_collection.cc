@@ -3,7 +3,6 @@
 #include <oneapi/tbb/global_control.h>
 
 #include "controller/core/status.h"
-#include "manifest/format_version.h"
 #include "manifest/manifest.h"
 
 namespace lockstep::simulation {
@@ -16,7 +15,10 @@ SimulatedStore OpenDirectStore(SimulatedCluster& cluster) {
   return {cluster.bucket, cluster.scheduler, absl::OkStatus};
 }
 
-absl::Status CheckVersionIsComplete(store::Store& store, const std::string& name) {
+}  // namespace
+
+absl::Status CheckVersionIsComplete(SimulatedCluster& cluster, const std::string& name) {
+  SimulatedStore store = OpenDirectStore(cluster);
   LOCKSTEP_ASSIGN_OR_RETURN(const auto stored, manifest::ReadManifest(store, name));
   for (const internal::BlobReference& blob : manifest::ListBlobs(stored.manifest)) {
     LOCKSTEP_RETURN_IF_ERROR(store::ReadBlob(store, blob).status());
@@ -24,12 +26,10 @@ absl::Status CheckVersionIsComplete(store::Store& store, const std::string& name
   return absl::OkStatus();
 }
 
-}  // namespace
-
 void PublishManifest(SimulatedCluster& cluster, const internal::VersionEntry& version) {
   SimulatedStore store = OpenDirectStore(cluster);
   internal::Manifest manifest;
-  manifest.set_format_version(manifest::kMinWrittenFormatVersion);
+  manifest.set_format_version(manifest::kFormatVersion);
   manifest.set_name(version.name());
   manifest.set_space(version.space());
   manifest.set_metric("dot");
@@ -68,7 +68,6 @@ absl::StatusOr<uint64_t> RunCollector(SimulatedCluster& cluster,
   cluster.scheduler.TraceEvent("gc: {}", result.status().ToString());
   LOCKSTEP_RETURN_IF_ERROR(result.status());
 
-  SimulatedStore direct_store = OpenDirectStore(cluster);
   // After a restore of etcd, only the members know what is in use.
   const internal::RoutingTable* newest = &cluster.GetTable();
   for (const auto& [name, member] : cluster.members) {
@@ -76,15 +75,8 @@ absl::StatusOr<uint64_t> RunCollector(SimulatedCluster& cluster,
   }
   const v1::ListReferencesResponse references = controller::ListStoreReferences(*newest);
   for (const std::string& name : references.versions()) {
-    if (const absl::Status status = CheckVersionIsComplete(direct_store, name); !status.ok()) {
+    if (const absl::Status status = CheckVersionIsComplete(cluster, name); !status.ok()) {
       cluster.checker.RecordViolation(fmt::format("P9: gc damaged version {}: {}", name, status));
-    }
-  }
-  for (const store::ObjectInfo& blob : result->blobs) {
-    const std::string digest = blob.key.substr(store::kBlobPrefix.size());
-    if (std::ranges::count(references.blob_digests(), digest) > 0 &&
-        !cluster.bucket.objects.contains(blob.key)) {
-      cluster.checker.RecordViolation("P12: gc deleted the blocklist's blob " + digest);
     }
   }
   return result->blobs.size();

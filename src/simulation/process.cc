@@ -1,5 +1,7 @@
 #include "simulation/process.h"
 
+#include "simulation/simulated_network.h"
+
 namespace lockstep::simulation {
 
 void Process::StartProcess() {
@@ -13,6 +15,7 @@ void Process::StartProcess() {
 void Process::CrashProcess(bool loses_disk) {
   if (!IsAlive()) return;
   std::exchange(incarnation_, nullptr)->Crash();
+  call_server_ = nullptr;
   is_paused_ = false;
   deferred_events_.clear();
   HandleCrash(loses_disk);
@@ -35,6 +38,15 @@ void Process::PostEvent(Duration delay, Event event) {
     } else {
       event();
     }
+  });
+}
+
+void Process::PostCall(Duration delay, CallHandler handler) {
+  PostEvent(delay, [this, handler = std::move(handler)] {
+    if (!IsListening()) return;
+    call_server_->StartCall([handler, &incarnation = *incarnation_](const std::stop_token& token) {
+      if (incarnation.IsAlive()) handler(incarnation, token);
+    });
   });
 }
 

@@ -4,13 +4,18 @@
 #include <string>
 #include <vector>
 
+#include "change_log/log_source.h"
 #include "simulation/incarnation.h"
 
 namespace lockstep::simulation {
 
+class CallServer;
+
 // Something that can crash, pause, and lose its connection to etcd.
 class Process {
  public:
+  using CallHandler = std::function<void(Incarnation&, const std::stop_token&)>;
+
   Process(Scheduler& scheduler, std::string name) : scheduler_(scheduler), name_(std::move(name)) {}
   Process(const Process&) = delete;
   Process& operator=(const Process&) = delete;
@@ -29,6 +34,14 @@ class Process {
   // Runs `event` now and then after each `interval`, until the process crashes.
   void RepeatEvent(Duration interval, const Event& event);
 
+  // `server` runs the calls until the process crashes.
+  void SetCallServer(CallServer& server) { call_server_ = &server; }
+  bool IsListening() const { return call_server_ != nullptr; }
+  // Like PostEvent, for a handler that may block. It is also dropped unless the process listens.
+  void PostCall(Duration delay, CallHandler handler);
+  // For a call that is running.
+  virtual absl::StatusOr<std::shared_ptr<change_log::LogSource>> GetLogSource() = 0;
+
   bool is_cut_off = false;
   // Added to the delay of the watch events from etcd.
   Duration watch_lag{};
@@ -44,6 +57,7 @@ class Process {
   const std::string name_;
   // Null while the process is down.
   std::shared_ptr<Incarnation> incarnation_;
+  CallServer* call_server_ = nullptr;
   bool is_paused_ = false;
   std::vector<Event> deferred_events_;
 };

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "change_log/log_keys.h"
 #include "cluster/etcd/keys.h"
 #include "controller/testing/test_versions.h"
 
@@ -12,9 +13,9 @@ namespace {
 std::string DescribeTable(const internal::RoutingTable& table) {
   const auto& rollouts = table.controller().rollouts();
   std::string text =
-      fmt::format("table {}: active {:?}, previous {:?}, next {:?}, blocklist {}, {}",
-                  table.number(), table.active().name(), table.previous().name(),
-                  table.next().name(), table.controller().blocklist_sequence(),
+      fmt::format("table {}: active {:?}, previous {:?}, next {:?}, entry {}, {}", table.number(),
+                  table.active().name(), table.previous().name(), table.next().name(),
+                  table.log_point().position(),
                   rollouts.empty() ? "" : v1::RolloutPhase_Name(rollouts.rbegin()->phase()));
   for (const internal::NodeEntry& node : table.nodes()) {
     text += fmt::format("\n          {} {}{}{}:", node.name(), node.zone(),
@@ -39,8 +40,8 @@ SimulatedCluster::SimulatedCluster(const ClusterShape& cluster_shape, uint64_t s
              if (traces) scheduler.TraceEvent("{}", DescribeTable(after));
              checker.CheckCommit(before, after);
            }),
-      checker(scheduler, store, nodes, routers, shape.core.placement) {
-  const Services services{scheduler, etcd, bucket, members};
+      checker(scheduler, store, writes, nodes, routers, shape.core.placement) {
+  const Services services{scheduler, etcd, bucket, members, processes};
   const std::vector<uint64_t> sizes = DrawSegmentSizes();
   const double steady_bytes = std::max<double>(
       std::ranges::max(sizes), std::reduce(sizes.begin(), sizes.end(), 0.0) *
@@ -66,31 +67,33 @@ SimulatedCluster::SimulatedCluster(const ClusterShape& cluster_shape, uint64_t s
         std::make_unique<SimulatedRouter>(services, nodes, fmt::format("router-{}", index)));
     members[routers.back()->GetName()] = routers.back().get();
     controllers.push_back(std::make_unique<SimulatedController>(
-        services, fmt::format("controller-{}", index), shape.core, shape.archive));
+        services, fmt::format("controller-{}", index), shape.core));
   }
+  processes.insert(members.begin(), members.end());
+  for (const auto& controller : controllers) processes[controller->GetName()] = controller.get();
+  bucket.on_put = [this, prefix = change_log::GetClusterPrefix(ServerOptions().cluster_name) +
+                                  std::string(change_log::kEntryPrefix)](const std::string& key,
+                                                                         std::string_view bytes) {
+    if (!key.starts_with(prefix)) return;
+    const change_log::EntryPointer entry = change_log::DecodeEntry(std::string(bytes)).value();
+    scheduler.TraceEvent("the store has entry {}", entry->message.point().ShortDebugString());
+    checker.RecordViolation(writes.RecordStoredEntry(entry->message));
+  };
   etcd.GetKeys().AddListener(cluster::kRouterKeyPrefix, [this](const cluster::EtcdEntry*) {
     scheduler.ScheduleEvent({}, [this] {
       for (const auto& router : routers) checker.CheckRouter(*router);
     });
   });
-  for (Process* process : ListProcesses()) process->StartProcess();
+  for (const auto& [name, process] : processes) process->StartProcess();
 }
 
 SimulatedCluster::~SimulatedCluster() {
-  for (Process* process : ListProcesses()) process->CrashProcess(/*loses_disk=*/false);
+  for (const auto& [name, process] : processes) process->CrashProcess(/*loses_disk=*/false);
   scheduler.FinishTasks();
 }
 
 std::vector<uint64_t> SimulatedCluster::DrawSegmentSizes() {
   return controller::MakeSkewedSizes(shape.shard_count, shape.skew, scheduler.DrawIndex(1000));
-}
-
-std::vector<Process*> SimulatedCluster::ListProcesses() const {
-  std::vector<Process*> processes;
-  processes.reserve(members.size() + controllers.size());
-  for (const auto& [name, member] : members) processes.push_back(member);
-  for (const auto& controller : controllers) processes.push_back(controller.get());
-  return processes;
 }
 
 }  // namespace lockstep::simulation

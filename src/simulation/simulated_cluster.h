@@ -20,7 +20,7 @@ struct ClusterShape {
   // segment sizes is added, because nodes hold few segments.
   double memory_factor = 1.4;
   controller::CoreOptions core;
-  controller::ArchiveOptions archive;
+  Duration max_write_interval = std::chrono::milliseconds(300);
 };
 
 // All processes of one simulated cluster. They start with it.
@@ -32,16 +32,17 @@ struct SimulatedCluster {
 
   std::vector<uint64_t> DrawSegmentSizes();
   const internal::RoutingTable& GetTable() const { return etcd.GetTable(); }
-  std::vector<Process*> ListProcesses() const;
 
   const ClusterShape shape;
   Scheduler scheduler;
   ModelStore store;
+  WriteModel writes;
   Bucket bucket;
   SimulatedEtcd etcd;
   NodeMap nodes;
   RouterList routers;
   MemberMap members;
+  ProcessMap processes;
   std::vector<std::unique_ptr<SimulatedController>> controllers;
   Checker checker;
 };

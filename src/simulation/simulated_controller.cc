@@ -1,29 +1,27 @@
 #include "simulation/simulated_controller.h"
 
-#include <list>
-
 namespace lockstep::simulation {
 
 using namespace std::chrono_literals;
 
 struct SimulatedController::Instance {
-  Incarnation& incarnation;
   controller::Leader& leader;
-  controller::Archive& archive;
-  std::list<std::unique_ptr<Task>> calls;
+  controller::TakedownLog& takedowns;
 };
 
 void SimulatedController::SubmitCall(Handler handler, ResponseHandler on_response) {
-  PostEvent(GetScheduler().DrawDuration(1ms, 50ms), [this, handler = std::move(handler),
-                                                     on_response = std::move(on_response)] {
-    if (instance_ == nullptr) return;
-    const auto run_call = [&instance = *instance_, handler, on_response](const std::stop_token&) {
-      const absl::StatusOr<uint64_t> response = handler(instance.leader, instance.archive);
-      if (instance.incarnation.IsAlive() && !absl::IsUnavailable(response.status()))
-        on_response(response);
-    };
-    instance_->calls.push_back(instance_->incarnation.StartTask("call", run_call));
-  });
+  PostCall(GetScheduler().DrawDuration(1ms, 50ms),
+           [this, handler = std::move(handler), on_response = std::move(on_response)](
+               Incarnation& incarnation, const std::stop_token&) {
+             const absl::StatusOr<uint64_t> response =
+                 handler(instance_->leader, instance_->takedowns);
+             if (incarnation.IsAlive() && !absl::IsUnavailable(response.status()))
+               on_response(response);
+           });
+}
+
+absl::StatusOr<std::shared_ptr<change_log::LogSource>> SimulatedController::GetLogSource() {
+  return instance_->leader.GetWriter();
 }
 
 std::string SimulatedController::DescribeProgress() const {
@@ -36,10 +34,15 @@ void SimulatedController::RunMainTask(Incarnation& incarnation, const std::stop_
   if (!incarnation.IsAlive()) return;
   SimulatedCoordinator coordinator(services_.etcd, services_.members, *this, incarnation);
   SimulatedStore store(services_.bucket, GetScheduler(), incarnation);
-  controller::Leader leader(coordinator, GetName(), core_options_);
-  controller::Archive archive(leader, store, archive_options_);
-  Instance instance{incarnation, leader, archive};
+  controller::Leader leader(coordinator, store,
+                            {.name = GetName(),
+                             .log_address = GetName(),
+                             .core = core_options_,
+                             .log = {.connect = services_.MakeLogConnector(incarnation)}});
+  controller::TakedownLog takedowns(leader);
+  Instance instance{leader, takedowns};
   instance_ = &instance;
+  CallServer call_server(*this, incarnation);
   while (incarnation.SleepFor(1h, stop_token)) {
   }
 }

@@ -66,18 +66,6 @@ absl::StatusOr<internal::RoutingTable> SimulatedCoordinator::FetchPeerTable(
   return *peer->GetTable();
 }
 
-absl::StatusOr<internal::RoutingTable> SimulatedCoordinator::FetchPeerBlocklist(
-    const std::string& peer_address) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const SimulatedMember* peer, ReachPeer(peer_address));
-  return peer->GetVerifiedBlocklist();
-}
-
-absl::StatusOr<std::string> SimulatedCoordinator::FetchPeerBlob(
-    const std::string& peer_address, const internal::BlobReference& blob) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const SimulatedMember* peer, ReachPeer(peer_address));
-  return peer->ReadCachedBlob(blob);
-}
-
 absl::Status SimulatedCoordinator::SendRequest(const std::function<void()>& apply, bool is_write) {
   Scheduler& scheduler = process_.GetScheduler();
   incarnation_.SleepFor(scheduler.DrawDuration(200us, 20ms), {});

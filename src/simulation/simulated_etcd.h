@@ -56,12 +56,8 @@ class SimulatedCoordinator final : public cluster::MemoryCoordinator {
   // Returns whether `key` is under a lease that this coordinator took.
   bool HoldsKey(const std::string& key) const;
 
-  absl::StatusOr<internal::RoutingTable> FetchPeerBlocklist(const std::string& peer_address);
-
   absl::StatusOr<int64_t> GrantLease(std::chrono::seconds time_to_live) override;
   absl::StatusOr<internal::RoutingTable> FetchPeerTable(const std::string& peer_address) override;
-  absl::StatusOr<std::string> FetchPeerBlob(const std::string& peer_address,
-                                            const internal::BlobReference& blob) override;
 
  private:
   absl::Status SendRequest(const std::function<void()>& apply, bool is_write) override;

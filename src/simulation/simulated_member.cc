@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "absl/cleanup/cleanup.h"
 #include "cluster/etcd/keys.h"
 #include "cluster/etcd/table_codec.h"
 
@@ -37,20 +38,40 @@ cluster::TableStorage MakeStorage(std::optional<internal::RoutingTable>& file,
 
 }  // namespace
 
+// Passes the follower's calls on until the incarnation crashes.
+class SimulatedMember::Consumer final : public cluster::LogConsumer {
+ public:
+  Consumer(SimulatedMember& member, Incarnation& incarnation)
+      : member_(member), incarnation_(incarnation) {}
+
+  void AdoptBlocklist(const cluster::BlocklistPointer& blocklist) override {
+    if (!incarnation_.IsAlive()) return;
+    member_.blocklist_ = blocklist;
+    member_.ApplyTable();
+  }
+  void ResetLog(const internal::LogHistory& /*history*/,
+                const internal::Takedown& /*blocklist*/) override {
+    if (incarnation_.IsAlive()) member_.ResetLog();
+  }
+  void ApplyEntry(const change_log::EntryPointer& entry) override {
+    if (incarnation_.IsAlive()) member_.ApplyEntry(entry->message);
+  }
+  void UpdateLogStatus(const change_log::FollowerStatusPointer& status) override {
+    if (!incarnation_.IsAlive()) return;
+    const change_log::FollowerStatusPointer earlier = std::exchange(member_.log_status_, status);
+    if (earlier->CanAnswer() != status->CanAnswer()) member_.ApplyTable();
+    if (earlier->history.takedown_position() != status->history.takedown_position())
+      member_.PublishReport();
+    member_.HandleLogStatus(*member_.follower_, incarnation_);
+  }
+
+ private:
+  SimulatedMember& member_;
+  Incarnation& incarnation_;
+};
+
 bool SimulatedMember::IsRegistered() const {
   return coordinator_ != nullptr && coordinator_->HoldsKey(GetKeyPrefix() + GetName());
-}
-
-absl::StatusOr<std::string> SimulatedMember::ReadCachedBlob(
-    const internal::BlobReference& blob) const {
-  const auto entry = disk_.blobs.find(blob.digest());
-  if (entry == disk_.blobs.end()) return absl::NotFoundError("the blob is not cached");
-  return entry->second;
-}
-
-absl::StatusOr<internal::RoutingTable> SimulatedMember::GetVerifiedBlocklist() const {
-  if (member_ == nullptr) return absl::UnavailableError("the process is starting");
-  return follower_->GetVerifiedList();
 }
 
 void SimulatedMember::CatchUpFromPeer(const SimulatedMember& peer) {
@@ -73,41 +94,32 @@ void SimulatedMember::HandleStart() {
 }
 
 void SimulatedMember::RunMainTask(Incarnation& incarnation, const std::stop_token& stop_token) {
+  if (!incarnation.IsAlive()) return;
   const auto coordinator =
       std::make_shared<SimulatedCoordinator>(services_.etcd, services_.members, *this, incarnation);
   SimulatedStore store(services_.bucket, GetScheduler(), incarnation);
-  const auto load_blob = [&](const internal::BlobReference& blob,
-                             const internal::RoutingTable& table) {
-    absl::StatusOr<std::string> content = ReadCachedBlob(blob);
-    if (!content.ok()) content = store::ReadBlob(store, blob);
-    for (int attempt = 0; attempt < 3 && !content.ok() && !table.nodes().empty(); ++attempt) {
-      const auto index = static_cast<int>(GetScheduler().DrawIndex(table.nodes_size()));
-      auto copy = coordinator->FetchPeerBlob(table.nodes(index).grpc_address(), blob);
-      if (copy.ok()) content = std::move(copy);
-    }
-    if (content.ok() && incarnation.IsAlive()) disk_.blobs[blob.digest()] = *content;
-    return content;
-  };
-  const auto report_lost_takedowns = [&](std::string report) {
-    if (!incarnation.IsAlive() || member_ == nullptr) return absl::UnavailableError("no member");
-    member_->PublishReport(cluster::kLostTakedownsKeyPrefix, std::move(report));
-    return absl::OkStatus();
-  };
-  cluster::BlocklistFollower follower(
-      {incarnation, store, load_blob,
-       std::bind_front(&SimulatedCoordinator::FetchPeerBlocklist, coordinator.get()),
-       MakeStorage(disk_.blocklist, incarnation), report_lost_takedowns},
-      [&](cluster::BlocklistPointer blocklist, bool is_verified) {
-        if (!incarnation.IsAlive()) return;
-        blocklist_ = is_verified || !is_router_ ? std::move(blocklist) : nullptr;
-        ApplyTable();
-        PublishReport();
-      });
+  const std::shared_ptr<Bucket> log_disk = disk_.log;
+  SimulatedStore local_store(*log_disk, GetScheduler(), [&] {
+    return incarnation.IsAlive() ? absl::OkStatus() : absl::UnavailableError("the process crashed");
+  });
+  Consumer consumer(*this, incarnation);
+  cluster::LogDispatcher dispatcher({&consumer});
+  const auto follower =
+      change_log::LogFollower::Start({.scheduler = incarnation,
+                                      .store = store,
+                                      .local_store = local_store,
+                                      .cluster_name = ServerOptions().cluster_name,
+                                      .node_name = is_router_ ? "" : GetName(),
+                                      .connect = services_.MakeLogConnector(incarnation)},
+                                     dispatcher);
+  const absl::Cleanup stop_following = [&] { follower->StopFollowing(); };
+  follower_ = follower;
+  CallServer call_server(*this, incarnation);
 
   const auto on_table = [&](const cluster::TablePointer& table) {
     if (!incarnation.IsAlive()) return;
     table_ = table;
-    follower.FollowTable(table);
+    follower->FollowTable(table);
     ApplyTable();
   };
   const auto member = cluster::Member::StartOn(coordinator, MakeStorage(disk_.table, incarnation),
@@ -117,7 +129,7 @@ void SimulatedMember::RunMainTask(Incarnation& incarnation, const std::stop_toke
                                                 .decode_shared_table = DecodeSharedTable});
   if (!incarnation.IsAlive()) return;
   member_ = member.get();
-  follower_ = &follower;
+  follower->FollowTable(table_);
   coordinator_ = coordinator.get();
   PublishReport();
   while (incarnation.SleepFor(1h, stop_token)) {
@@ -128,7 +140,9 @@ void SimulatedMember::HandleCrash(bool loses_disk) {
   if (loses_disk) disk_ = {};
   member_ = nullptr;
   coordinator_ = nullptr;
+  follower_.reset();
   blocklist_.reset();
+  log_status_ = std::make_shared<change_log::FollowerStatus>();
   is_report_scheduled_ = false;
   StopRole();
 }

@@ -4,9 +4,10 @@
 #include <optional>
 #include <string>
 
-#include "cluster/blocklist/blocklist_follower.h"
+#include "cluster/log_dispatcher.h"
 #include "cluster/membership/member.h"
 #include "simulation/simulated_etcd.h"
+#include "simulation/simulated_network.h"
 #include "simulation/simulated_store.h"
 
 namespace lockstep::simulation {
@@ -17,9 +18,16 @@ struct Services {
   SimulatedEtcd& etcd;
   Bucket& bucket;
   const MemberMap& members;
+  const ProcessMap& processes;
+
+  auto MakeLogConnector(Incarnation& client) const {
+    return [&client, &servers = processes](const std::string& address) {
+      return ConnectLogSource(client, *servers.at(address));
+    };
+  }
 };
 
-// The real cluster::Member and cluster::BlocklistFollower of a node or a router, on a simulated
+// The real cluster::Member and change_log::LogFollower of a node or a router, on a simulated
 // disk.
 class SimulatedMember : public Process {
  public:
@@ -28,12 +36,13 @@ class SimulatedMember : public Process {
 
   // Never null.
   const cluster::TablePointer& GetTable() const { return table_; }
-  // Null until the first list has been loaded.
-  const std::shared_ptr<const cluster::Blocklist>& GetBlocklist() const { return blocklist_; }
+  // Null until the follower has read its disk.
+  const cluster::BlocklistPointer& GetBlocklist() const { return blocklist_; }
+  // Never null.
+  const change_log::FollowerStatusPointer& GetLogStatus() const { return log_status_; }
+  absl::StatusOr<std::shared_ptr<change_log::LogSource>> GetLogSource() final { return follower_; }
   // Returns whether this incarnation's report is in etcd under its own lease.
   bool IsRegistered() const;
-  absl::StatusOr<std::string> ReadCachedBlob(const internal::BlobReference& blob) const;
-  absl::StatusOr<internal::RoutingTable> GetVerifiedBlocklist() const;
   void CatchUpFromPeer(const SimulatedMember& peer);
 
  protected:
@@ -43,16 +52,20 @@ class SimulatedMember : public Process {
   // Called after each change of the table or of the blocklist.
   virtual void ApplyTable() = 0;
   virtual std::string SerializeReport() = 0;
+  // The calls of a change_log::LogSubscriber. The last one may block.
+  virtual void ResetLog() {}
+  virtual void ApplyEntry(const internal::LogEntry& /*entry*/) {}
+  virtual void HandleLogStatus(change_log::LogFollower& follower, Incarnation& incarnation) = 0;
 
   // Schedules SerializeReport.
   void PublishReport();
 
  private:
+  class Consumer;
   struct Disk {
     std::optional<internal::RoutingTable> table;
-    std::optional<internal::RoutingTable> blocklist;
-    // By digest.
-    std::map<std::string, std::string> blobs;
+    // A crashed incarnation may still read the one that it had.
+    std::shared_ptr<Bucket> log = std::make_shared<Bucket>();
   };
 
   void HandleStart() final;
@@ -64,11 +77,12 @@ class SimulatedMember : public Process {
   const bool is_router_;
   Disk disk_;
   cluster::TablePointer table_ = std::make_shared<internal::RoutingTable>();
-  std::shared_ptr<const cluster::Blocklist> blocklist_;
+  cluster::BlocklistPointer blocklist_;
+  change_log::FollowerStatusPointer log_status_ = std::make_shared<change_log::FollowerStatus>();
   // These belong to the main task, and are valid while `member_` is set.
   cluster::Member* member_ = nullptr;
   const SimulatedCoordinator* coordinator_ = nullptr;
-  const cluster::BlocklistFollower* follower_ = nullptr;
+  std::shared_ptr<change_log::LogFollower> follower_;
   bool is_report_scheduled_ = false;
 };
 

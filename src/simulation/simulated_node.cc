@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "manifest/format_version.h"
+#include "change_log/history.h"
+#include "cluster/cluster_hash.h"
 
 namespace lockstep::simulation {
 namespace {
@@ -21,6 +22,11 @@ SimulatedNode::SimulatedNode(const Services& services, const ModelStore& store, 
 internal::ReplyFrame SimulatedNode::AnswerFrame(const internal::RequestFrame& frame) {
   internal::ReplyFrame reply;
   reply.set_table_number(GetTable()->number());
+  reply.set_cluster_hash(cluster::HashClusterIdentity(*GetTable()));
+  if (CanAnswer()) {
+    *reply.mutable_log_end() = GetLogStatus()->history.end();
+    reply.set_oldest_log_position(oldest_position_);
+  }
   for (const internal::SubQuery& query : frame.queries()) {
     *reply.add_replies() = AnswerQuery(query);
     if (manifests_.contains(query.manifest_digest())) {
@@ -49,6 +55,8 @@ void SimulatedNode::StopRole() {
   }
   resident_.clear();
   manifests_.clear();
+  connections_.clear();
+  applied_position_.reset();
   options_.on_crash(*this);
 }
 
@@ -79,10 +87,8 @@ std::string SimulatedNode::SerializeReport() {
   report.set_zone(options_.zone);
   report.set_query_address(GetName());
   report.set_grpc_address(GetName());
-  if (GetBlocklist() != nullptr) {
-    report.set_blocklist_digest(GetBlocklist()->GetDigest());
-    report.set_blocklist_sequence(GetBlocklist()->GetRecord().sequence());
-  }
+  *report.mutable_log() = GetLogStatus()->MakeReport();
+  if (!CanAnswer()) report.mutable_log()->set_is_caught_up(false);
   for (const internal::VersionEntry* version : cluster::ListVersions(*GetTable())) {
     const auto query_time = manifests_.find(version->name());
     if (query_time == manifests_.end()) continue;
@@ -90,8 +96,42 @@ std::string SimulatedNode::SerializeReport() {
     manifest.set_manifest_digest(version->name());
     manifest.set_idle_seconds(ToSeconds(GetScheduler().GetTime() - query_time->second));
   }
-  report.set_max_format_version(manifest::kMaxFormatVersion);
   return report.SerializeAsString();
+}
+
+void SimulatedNode::ApplyEntry(const internal::LogEntry& entry) {
+  if (!applied_position_ || entry.point().position() <= *applied_position_) return;
+  LOCKSTEP_CHECK(entry.point().position() == ++*applied_position_);
+  for (const v1::Change& change : entry.changes()) items_.ApplyChange(*applied_position_, change);
+}
+
+void SimulatedNode::HandleLogStatus(change_log::LogFollower& follower, Incarnation& incarnation) {
+  if (!applied_position_) ReplayLog(follower, incarnation);
+  if (!incarnation.IsAlive()) return;
+  const auto position =
+      CanAnswer() ? std::optional(GetLogStatus()->history.end().position()) : std::nullopt;
+  if (std::exchange(announced_position_, position) == position) return;
+  for (const auto& [name, send_frame] : connections_) send_frame(AnswerFrame({}));
+}
+
+// After a failure, the next status of the follower repeats the replay.
+void SimulatedNode::ReplayLog(change_log::LogFollower& follower, const Incarnation& incarnation) {
+  ItemHistory items;
+  const absl::StatusOr<change_log::ReplayResult> result =
+      follower.ReplayChanges(0, [&](uint64_t position, int64_t, const v1::Change& change) {
+        items.ApplyChange(position, change);
+        return absl::OkStatus();
+      });
+  if (!result.ok() || !incarnation.IsAlive()) return;
+  items_ = std::move(items);
+  oldest_position_ = result->first_exact_position;
+  applied_position_ = result->end.position();
+  announced_position_.reset();
+}
+
+bool SimulatedNode::CanAnswer() const {
+  return GetLogStatus()->CanAnswer() && applied_position_ &&
+         oldest_position_ <= GetLogStatus()->history.end().position();
 }
 
 void SimulatedNode::ContinueLoad(const std::string& digest, internal::ReplicaState next_state) {
@@ -128,7 +168,7 @@ internal::SubReply SimulatedNode::AnswerQuery(const internal::SubQuery& query) c
   reply.set_request_id(query.request_id());
   const std::string& name = query.manifest_digest();
   for (const uint32_t shard : query.shards()) {
-    if (GetBlocklist() == nullptr || !manifests_.contains(name) ||
+    if (!manifests_.contains(name) ||
         !IsWarm(store_.GetVersion(name).version.segments(shard).digest())) {
       reply.add_absent_shards(shard);
     }
@@ -137,15 +177,23 @@ internal::SubReply SimulatedNode::AnswerQuery(const internal::SubQuery& query) c
     reply.set_code(internal::SUB_REPLY_CODE_NOT_RESIDENT);
     return reply;
   }
+  internal::LogPoint point;
+  point.set_position(query.log_position());
+  point.set_term(query.log_term());
+  if (!CanAnswer() || point.position() < oldest_position_ ||
+      !change_log::ContainsPoint(GetLogStatus()->history, point)) {
+    reply.set_code(internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE);
+    return reply;
+  }
   reply.set_code(internal::SUB_REPLY_CODE_OK);
   reply.set_manifest_digest(name);
-  const cluster::Blocklist& blocklist = GetBlocklist()->SelectForQuery(query);
-  reply.set_blocklist_fingerprint(cluster::GetBlocklistFingerprint(blocklist.GetDigest()));
+  reply.set_log_position(point.position());
+  reply.set_log_term(point.term());
   *reply.mutable_shards() = query.shards();
-  for (const index::Hit& hit :
-       store_.SearchShards(name, std::vector(query.shards().begin(), query.shards().end()))) {
+  const std::vector shards(query.shards().begin(), query.shards().end());
+  for (const index::Hit& hit : store_.SearchShards(name, shards, items_, point.position())) {
     if (query.has_minimum_score() && hit.score < query.minimum_score()) break;
-    if (std::ranges::binary_search(blocklist.GetIds(), hit.id) ||
+    if (GetBlocklist()->BlocksId(hit.id) ||
         std::ranges::binary_search(query.exclude_ids(), hit.id)) {
       continue;
     }

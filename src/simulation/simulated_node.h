@@ -13,7 +13,8 @@
 
 namespace lockstep::simulation {
 
-// The real node::Reconciler, with loads that take random times and searches of the model store.
+// The real node::Reconciler, with loads that take random times and searches of the model store
+// at the position of a sub-query.
 class SimulatedNode final : public SimulatedMember {
  public:
   struct Options {
@@ -25,9 +26,15 @@ class SimulatedNode final : public SimulatedMember {
     std::function<void(const SimulatedNode&)> on_crash;
   };
 
+  using FrameSender = std::function<void(const internal::ReplyFrame&)>;
+
   SimulatedNode(const Services& services, const ModelStore& store, Options options);
 
   internal::ReplyFrame AnswerFrame(const internal::RequestFrame& frame);
+  // Until the node crashes, `send_frame` gets a frame for each change of its log's end.
+  void AcceptConnection(const std::string& router_name, FrameSender send_frame) {
+    connections_[router_name] = std::move(send_frame);
+  }
 
   bool IsWarm(const std::string& digest) const;
   // Returns whether a crash has ever taken a warm replica of the segment.
@@ -40,6 +47,11 @@ class SimulatedNode final : public SimulatedMember {
   void StopRole() override;
   void ApplyTable() override;
   std::string SerializeReport() override;
+  void ResetLog() override { applied_position_.reset(); }
+  void ApplyEntry(const internal::LogEntry& entry) override;
+  void HandleLogStatus(change_log::LogFollower& follower, Incarnation& incarnation) override;
+  void ReplayLog(change_log::LogFollower& follower, const Incarnation& incarnation);
+  bool CanAnswer() const;
   void ContinueLoad(const std::string& digest, internal::ReplicaState next_state);
   void ReleaseReplica(const std::string& digest, const absl::Status& cause);
   internal::SubReply AnswerQuery(const internal::SubQuery& query) const;
@@ -52,6 +64,12 @@ class SimulatedNode final : public SimulatedMember {
   std::set<std::string> crashed_digests_;
   // When each loaded manifest was last queried.
   std::map<std::string, TimePoint> manifests_;
+  std::map<std::string, FrameSender> connections_;
+  // Exact from `oldest_position_` to `applied_position_`, which is unset until a replay has ended.
+  ItemHistory items_;
+  uint64_t oldest_position_ = 0;
+  std::optional<uint64_t> applied_position_;
+  std::optional<uint64_t> announced_position_;
 };
 
 }  // namespace lockstep::simulation

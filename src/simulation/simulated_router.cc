@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "manifest/format_version.h"
-
 namespace lockstep::simulation {
 namespace {
 
@@ -40,7 +38,10 @@ void SimulatedRouter::BreakConnection(const SimulatedNode& node) {
 
 void SimulatedRouter::StartRole() {
   router::NodeTransport& transport = *this;
-  engine_.emplace(router::EngineOptions{.seed = GetScheduler().DrawIndex(1000) + 1}, transport);
+  pins_ = std::make_shared<router::SharedPins>();
+  engine_.emplace(
+      router::EngineOptions{.seed = GetScheduler().DrawIndex(1000) + 1, .shared_pins = pins_},
+      transport);
   report_builder_.emplace(1, GetScheduler().GetTime());
 }
 
@@ -62,7 +63,11 @@ void SimulatedRouter::ApplyTable() {
     });
   }
   const TimePoint now = GetScheduler().GetTime();
-  routes_ = router::BuildRoutes(GetTable(), prepared_versions_, GetBlocklist(), routes_.get(), now);
+  pins_->RetainVersions(*GetTable());
+  pins_->SetLogStatus(GetLogStatus());
+  routes_ = router::BuildRoutes(GetTable(), prepared_versions_,
+                                GetLogStatus()->CanAnswer() ? GetBlocklist() : nullptr,
+                                routes_.get(), now);
   engine_->SetRoutes(routes_, now);
   RunEngine();
 }
@@ -71,12 +76,16 @@ std::string SimulatedRouter::SerializeReport() {
   const TimePoint now = GetScheduler().GetTime();
   report_builder_->SetStatus(0, engine_->GetStatus());
   report_builder_->AddStatistics(engine_->TakeStatistics(), now);
-  internal::RouterReport report = report_builder_->BuildReport(
-      *GetTable(), GetBlocklist() == nullptr ? "" : GetBlocklist()->GetDigest(), now);
+  internal::RouterReport report =
+      report_builder_->BuildReport(*GetTable(), GetLogStatus()->MakeReport(), now);
   report.set_grpc_address(GetName());
   report.set_peer_address(GetName());
-  report.set_max_format_version(manifest::kMaxFormatVersion);
   return report.SerializeAsString();
+}
+
+void SimulatedRouter::HandleLogStatus(change_log::LogFollower& /*follower*/,
+                                      Incarnation& /*incarnation*/) {
+  pins_->SetLogStatus(GetLogStatus());
 }
 
 void SimulatedRouter::SendFrame(router::NodeIndex node, const internal::RequestFrame& frame) {
@@ -85,11 +94,15 @@ void SimulatedRouter::SendFrame(router::NodeIndex node, const internal::RequestF
   const uint64_t number = connection_numbers_[peer.GetName()];
   peer.PostEvent(DrawFrameDelay(), [this, &peer, node, number, frame] {
     if (frame.table_number() > peer.GetTable()->number()) peer.CatchUpFromPeer(*this);
-    PostEvent(DrawFrameDelay(), [this, &peer, node, number, reply = peer.AnswerFrame(frame)] {
-      if (connection_numbers_[peer.GetName()] != number) return;
-      engine_->HandleFrame(node, reply, GetScheduler().GetTime());
-      RunEngine();
-    });
+    const auto send_reply = [this, &peer, node, number](const internal::ReplyFrame& reply) {
+      PostEvent(DrawFrameDelay(), [this, &peer, node, number, reply] {
+        if (connection_numbers_[peer.GetName()] != number) return;
+        engine_->HandleFrame(node, reply, GetScheduler().GetTime());
+        RunEngine();
+      });
+    };
+    if (connection_numbers_[peer.GetName()] == number) peer.AcceptConnection(GetName(), send_reply);
+    send_reply(peer.AnswerFrame(frame));
   });
 }
 

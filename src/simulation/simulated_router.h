@@ -30,6 +30,7 @@ class SimulatedRouter final : public SimulatedMember, private router::NodeTransp
   void StopRole() override;
   void ApplyTable() override;
   std::string SerializeReport() override;
+  void HandleLogStatus(change_log::LogFollower& follower, Incarnation& incarnation) override;
   void SendFrame(router::NodeIndex node, const internal::RequestFrame& frame) override;
   void FetchTable(router::NodeIndex node) override;
   void RunEngine();
@@ -39,6 +40,7 @@ class SimulatedRouter final : public SimulatedMember, private router::NodeTransp
   }
 
   const NodeMap& nodes_;
+  std::shared_ptr<router::SharedPins> pins_;
   std::optional<router::Engine> engine_;
   std::optional<router::ReportBuilder> report_builder_;
   router::PreparedVersions prepared_versions_;

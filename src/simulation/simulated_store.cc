@@ -34,6 +34,7 @@ absl::Status SimulatedStore::PutObject(const std::string& key, std::string_view 
     return absl::AlreadyExistsError(key + " exists");
   }
   bucket_.objects[key] = {std::string(bytes), GetStoreTime()};
+  if (bucket_.on_put) bucket_.on_put(key, bytes);
   // The response can be lost too.
   return send_request_();
 }

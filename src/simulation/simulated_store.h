@@ -18,6 +18,8 @@ struct Bucket {
 
   std::map<std::string, Object> objects;
   bool is_available = true;
+  // If set, it is called after each write.
+  std::function<void(const std::string& key, std::string_view bytes)> on_put;
 };
 
 // One client's view of a Bucket. Its clock runs so fast that garbage collection deletes an

@@ -3,8 +3,11 @@
 #include <algorithm>
 #include <array>
 
+#include "controller/core/versions.h"
+#include "controller/testing/test_versions.h"
 #include "simulation/takedown_client.h"
 #include "simulation/workload.h"
+#include "simulation/write_client.h"
 
 namespace lockstep::simulation {
 namespace {
@@ -49,23 +52,14 @@ absl::Status CompleteRollout(SimulatedCluster& cluster, Operator& user) {
 // Undoes what the random commands left pending. The rollout in progress must resume by itself.
 absl::Status ReturnToSteadyState(SimulatedCluster& cluster, Operator& user) {
   cluster.scheduler.RunUntil([] { return false; }, 10s);
-  // Each command writes a table that every node copies. This many overflow the log of drain
-  // commands.
-  constexpr int kMaxRedundantUndrainCount = 100;
-  int redundant_count = 0;
-  for (const auto& [name, node] : cluster.nodes) {
-    if (!user.HasSentDrain(name) && ++redundant_count > kMaxRedundantUndrainCount) continue;
+  for (const std::string& name : user.GetDrainedNodes()) {
     const auto undrain = [name](controller::TableUpdate& update) {
       return controller::SetNodeDraining(update, name, false);
     };
     LOCKSTEP_RETURN_IF_ERROR(user.RunCommand("undrain " + name, undrain).status());
   }
-  const std::string held = cluster.GetTable().has_next() ? cluster.GetTable().next().name()
-                                                         : cluster.GetTable().previous().name();
-  user.RunCommand(
-          "activate " + held,
-          [=](controller::TableUpdate& update) { return controller::ReleaseHoldOf(update, held); })
-      .IgnoreError();
+  const std::string held = controller::GetTargetVersion(cluster.GetTable()).name();
+  user.RunCommand("activate " + held, controller::MakeActivateCommand(held)).IgnoreError();
   LOCKSTEP_RETURN_IF_ERROR(RequireProgress(cluster, "the interrupted rollout", [&] {
     return std::ranges::all_of(
         cluster.GetTable().controller().rollouts(),
@@ -83,9 +77,9 @@ absl::Status SettleBlocklist(SimulatedCluster& cluster, Operator& user, Takedown
       RequireProgress(cluster, "a takedown", [&] { return takedowns.IsIdle(); }));
   const auto compare_ids = [ids = takedowns.GetBlockedIds()](
                                controller::Leader&,
-                               controller::Archive& archive) -> absl::StatusOr<uint64_t> {
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto items, archive.ReconcileBlocklist());
-    if (std::ranges::equal(items->ids, ids)) return 0;
+                               controller::TakedownLog& log) -> absl::StatusOr<uint64_t> {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto blocklist, log.ReadBlocklist());
+    if (std::ranges::equal(blocklist->ListEntries().ids(), ids)) return 0;
     return absl::InternalError("P12: the blocklist is not the acknowledged one");
   };
   cluster.scheduler.RunUntil([] { return false; }, 10s);
@@ -107,8 +101,6 @@ Scenario DrawScenario(uint64_t seed) {
   shape.memory_factor = std::array{1.45, 1.45, 1.7, 2.5}[random.DrawIndex(4)];
   shape.core.repair_grace_period = random.DrawDuration(1s, 30s);
   shape.core.idle_period = 2s;
-  // The blocklist is always a blob, a blob with a delta, or in the table.
-  shape.archive.max_inline_blocklist_bytes = std::array{0, 20, 1000}[random.DrawIndex(3)];
   return {.seed = seed,
           .shape = shape,
           .fault_mode = random.DrawChance(0.5) ? FaultMode::kTolerated : FaultMode::kOverlapping,
@@ -121,8 +113,10 @@ absl::StatusOr<Outcome> RunSimulation(const Scenario& scenario) {
   LOCKSTEP_RETURN_IF_ERROR(RequireProgress(cluster, "the start", [&] {
     return cluster.GetTable().nodes_size() == std::ssize(cluster.nodes);
   }));
+  LOCKSTEP_RETURN_IF_ERROR(user.CreateSpaces());
   LOCKSTEP_RETURN_IF_ERROR(CompleteRollout(cluster, user));
 
+  WriteClient writes(cluster);
   const SearchClient client(cluster, scenario.fault_mode != FaultMode::kOverlapping);
   TakedownClient takedowns(cluster);
   FaultInjector faults(cluster, scenario.fault_mode);
@@ -135,6 +129,11 @@ absl::StatusOr<Outcome> RunSimulation(const Scenario& scenario) {
   }
 
   faults.HealCluster();
+  writes.Stop();
+  LOCKSTEP_RETURN_IF_ERROR(RequireProgress(cluster, "the last write to be visible", [&] {
+    return !faults.IsRestoring() && writes.IsIdle() &&
+           client.GetHighestPosition() >= cluster.writes.GetAcknowledgedPosition();
+  }));
   LOCKSTEP_RETURN_IF_ERROR(SettleBlocklist(cluster, user, takedowns));
   LOCKSTEP_RETURN_IF_ERROR(ReturnToSteadyState(cluster, user));
   LOCKSTEP_RETURN_IF_ERROR(CompleteRollout(cluster, user));
@@ -142,6 +141,7 @@ absl::StatusOr<Outcome> RunSimulation(const Scenario& scenario) {
   LOCKSTEP_RETURN_IF_ERROR(cluster.checker.GetViolation());
   return Outcome{cluster.GetTable().epoch(), client.GetAnswerCount(),
                  faults.GetFaultCount(),     takedowns.GetChangeCount(),
+                 writes.GetWriteCount(),     faults.GetRestoreCount(),
                  collected_blob_count,       cluster.scheduler.GetElapsedSeconds()};
 }
 

@@ -25,6 +25,8 @@ struct Outcome {
   uint64_t answer_count = 0;
   uint64_t fault_count = 0;
   uint64_t blocklist_change_count = 0;
+  uint64_t write_count = 0;
+  uint64_t restore_count = 0;
   // By the last garbage collection.
   uint64_t collected_blob_count = 0;
   double simulated_seconds = 0;

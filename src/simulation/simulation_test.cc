@@ -33,15 +33,19 @@ TEST(SimulationTest, KeepsThePromises) {
     total.answer_count += outcome->answer_count;
     total.fault_count += outcome->fault_count;
     total.blocklist_change_count += outcome->blocklist_change_count;
+    total.write_count += outcome->write_count;
+    total.restore_count += outcome->restore_count;
     total.collected_blob_count += outcome->collected_blob_count;
     total.simulated_seconds += outcome->simulated_seconds;
   }
   fmt::print(
-      "{:.1f} simulated hours, {} activations, {} faults, {} blocklist changes, {} answers\n",
-      total.simulated_seconds / 3600, total.epoch, total.fault_count, total.blocklist_change_count,
-      total.answer_count);
+      "{:.1f} simulated hours, {} activations, {} faults, {} restores, {} blocklist changes, {} "
+      "writes, {} answers\n",
+      total.simulated_seconds / 3600, total.epoch, total.fault_count, total.restore_count,
+      total.blocklist_change_count, total.write_count, total.answer_count);
   EXPECT_GT(total.answer_count, 0);
   EXPECT_GT(total.fault_count, 0);
+  EXPECT_GT(total.write_count, 0);
   EXPECT_GT(total.blocklist_change_count, 0);
   EXPECT_GT(total.collected_blob_count, 0);
 }

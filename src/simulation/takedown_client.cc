@@ -8,6 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kRetryInterval = 2s;
+constexpr Duration kConfirmationTimeout = 15s;
 
 }  // namespace
 
@@ -41,11 +42,11 @@ void TakedownClient::ScheduleChange() {
 void TakedownClient::SendChange(const v1::UpdateBlocklistRequest& request, uint64_t change_number) {
   if (change_number != change_count_) return;
   const auto handler = [request](controller::Leader& leader,
-                                 controller::Archive& archive) -> absl::StatusOr<uint64_t> {
-    LOCKSTEP_RETURN_IF_ERROR(archive.UpdateBlocklist(request));
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto response,
-                              controller::WaitForBlocklistConfirmation(leader, request));
-    return response.blocked_id_count();
+                                 controller::TakedownLog& takedowns) -> absl::StatusOr<uint64_t> {
+    LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t position, takedowns.UpdateBlocklist(request));
+    const uint64_t id_count = takedowns.GetBlockedIdCount();
+    LOCKSTEP_RETURN_IF_ERROR(controller::WaitForTakedown(leader, position, kConfirmationTimeout));
+    return id_count;
   };
   const auto on_response = [this, request,
                             change_number](const absl::StatusOr<uint64_t>& id_count) {

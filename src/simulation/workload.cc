@@ -1,7 +1,7 @@
 #include "simulation/workload.h"
 
-#include <array>
-
+#include "controller/core/status.h"
+#include "controller/core/versions.h"
 #include "controller/testing/test_versions.h"
 #include "simulation/garbage_collection.h"
 
@@ -10,11 +10,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::array kSpaces = {"model-a", "model-b", "model-c"};
 constexpr Duration kClientHedgeDelay = 200ms;
 // Two attempts with the default timeout of 1 s.
 constexpr Duration kClientTimeout = 1500ms;
 constexpr int kCommandAttemptCount = 20;
+
+controller::CommandResult KeepTable(controller::TableUpdate& /*update*/) {
+  return v1::CommandResponse();
+}
 
 }  // namespace
 
@@ -38,6 +41,8 @@ void SearchClient::StartQuery() {
   query->request.set_k(
       1 + scheduler.DrawIndex(cluster_.shape.shard_count * (ModelStore::kRowsPerSegment + 1)));
   if (scheduler.DrawChance(0.5)) query->request.set_min_epoch(highest_epoch_);
+  if (scheduler.DrawChance(0.1))
+    query->request.set_min_log_position(cluster_.writes.GetAcknowledgedPosition());
 
   const size_t first_router = scheduler.DrawIndex(2);
   SendQuery(query, *cluster_.routers[first_router]);
@@ -45,7 +50,9 @@ void SearchClient::StartQuery() {
     if (!query->answered) SendQuery(query, *cluster_.routers[1 - first_router]);
   });
   scheduler.ScheduleEvent(kClientTimeout, [this, query] {
-    if (must_succeed_ && query->has_all_spaces && !query->answered) {
+    // A fault may delay a write by longer than a query waits for it.
+    if (must_succeed_ && query->has_all_spaces && query->request.min_log_position() == 0 &&
+        !query->answered) {
       cluster_.checker.RecordViolation("P8: a query failed on both routers" + query->errors);
     }
   });
@@ -54,15 +61,16 @@ void SearchClient::StartQuery() {
 
 void SearchClient::SendQuery(const std::shared_ptr<Query>& query, SimulatedRouter& router) {
   router.PostEvent(1ms, [this, query, &router] {
-    const Takedowns takedowns = cluster_.checker.CheckQueryStart(router);
+    const QueryStart start = cluster_.checker.CheckQueryStart(router);
     router.StartSearch(query->request,
-                       [this, query, takedowns](const absl::StatusOr<v1::SearchResponse>& answer) {
+                       [this, query, start](const absl::StatusOr<v1::SearchResponse>& answer) {
                          if (!answer.ok()) {
                            query->errors += fmt::format("; {}", answer.status());
                            return;
                          }
-                         cluster_.checker.CheckAnswer(query->request, takedowns, *answer);
+                         cluster_.checker.CheckAnswer(query->request, start, *answer);
                          highest_epoch_ = std::max(highest_epoch_, answer->epoch());
+                         highest_position_ = std::max(highest_position_, answer->log_position());
                          query->answered = true;
                          ++answer_count_;
                        });
@@ -70,12 +78,29 @@ void SearchClient::SendQuery(const std::shared_ptr<Query>& query, SimulatedRoute
 }
 
 absl::StatusOr<uint64_t> Operator::RunCommand(const std::string& label,
-                                              const controller::CommandFunction& command) {
+                                              const controller::CommandFunction& command,
+                                              const controller::EntryEditor& edit_entry) {
   v1::CommandHeader header;
   header.set_request_id(std::to_string(++request_count_));
-  return CallLeader(label, [=](controller::Leader&, controller::Archive& archive) {
-    return archive.GetTables().RunCommand(header, command);
-  });
+  return CallLeader(
+      label, [=](controller::Leader& leader, controller::TakedownLog&) -> absl::StatusOr<uint64_t> {
+        LOCKSTEP_ASSIGN_OR_RETURN(const auto response,
+                                  leader.RunCommand(header, command, edit_entry));
+        return response.rollout_id();
+      });
+}
+
+absl::Status Operator::CreateSpaces() {
+  const auto add_spaces = [](const auto&, const auto&, internal::LogCommands& commands) {
+    for (const char* name : kSpaces) {
+      internal::Space& space = *commands.add_spaces();
+      space.set_name(name);
+      space.set_dimension(1);
+      space.set_is_unverified(true);
+    }
+    return absl::OkStatus();
+  };
+  return RunCommand("space create", KeepTable, add_spaces).status();
 }
 
 absl::StatusOr<uint64_t> Operator::CallLeader(const std::string& label,
@@ -114,6 +139,9 @@ void Operator::RunRandomCommand() {
   Scheduler& scheduler = cluster_.scheduler;
   const std::string node = fmt::format("node-{}", scheduler.DrawIndex(cluster_.shape.node_count));
   const std::string active = cluster_.GetTable().active().name();
+  const std::string pending = controller::GetTargetVersion(cluster_.GetTable()).name();
+  const std::string recent = fmt::format(
+      "v{}", version_count_ - scheduler.DrawIndex(std::min<uint64_t>(version_count_, 4)));
   v1::RolloutOptions options;
   options.set_hold(scheduler.DrawChance(0.2));
   options.set_retain_ms(scheduler.DrawIndex(10'000));
@@ -126,17 +154,14 @@ void Operator::RunRandomCommand() {
   };
   const std::vector<std::pair<double, std::function<absl::StatusOr<uint64_t>()>>> commands = {
       {0.45, [&] { return RollOutVersion(DrawVersion(), options); }},
-      {0.15, [&] { return RunCommand("rollback", controller::StartRollback); }},
-      {0.15,
-       [&] {
-         return RunCommand("rollback --from " + active, [=](controller::TableUpdate& update) {
-           return controller::StartRollbackFrom(update, active);
-         });
-       }},
+      {0.15, [&] { return RunRollback(controller::RollbackDirection::kFrom, recent); }},
+      {0.15, [&] { return RunRollback(controller::RollbackDirection::kFrom, active); }},
+      {0.10, [&] { return RunRollback(controller::RollbackDirection::kTo, recent); }},
       {0.15, [&] { return CollectGarbage(); }},
-      {0.30, [&] { return RunCommand("activate", controller::ReleaseHold); }},
+      {0.30,
+       [&] { return RunCommand("activate " + pending, controller::MakeActivateCommand(pending)); }},
       {0.30, [&] { return RunCommand("retire", controller::RetireNow); }},
-      {0.25, [&] { return RunCommand("abort", controller::AbortRollout); }},
+      {0.25, [&] { return RunCommand("abort " + pending, controller::MakeAbortCommand(pending)); }},
       {0.15, [&] { return set_draining(true); }},
       {1.00, [&] { return set_draining(false); }}};
   for (const auto& [probability, run_command] : commands) {
@@ -145,20 +170,35 @@ void Operator::RunRandomCommand() {
   }
 }
 
+absl::StatusOr<uint64_t> Operator::RunRollback(controller::RollbackDirection direction,
+                                               const std::string& name) {
+  const bool is_from = direction == controller::RollbackDirection::kFrom;
+  const auto command = [&cluster = cluster_, direction, is_from,
+                        name](controller::TableUpdate& update) -> controller::CommandResult {
+    internal::VersionEntry stored;
+    if (const auto target = controller::FindUnlistedRollbackTarget(update.table, name, direction)) {
+      LOCKSTEP_RETURN_IF_ERROR(CheckVersionIsComplete(cluster, target->name()));
+      stored = cluster.store.GetVersion(target->name()).version;
+    }
+    return is_from ? controller::StartRollbackFrom(update, {}, name, stored)
+                   : controller::StartRollbackTo(update, name, stored);
+  };
+  return RunCommand(fmt::format("rollback --{} {}", is_from ? "from" : "to", name), command);
+}
+
 absl::StatusOr<uint64_t> Operator::CollectGarbage() {
   const auto get_references = [&]() -> absl::StatusOr<builder::ClusterReferences> {
-    const auto references = std::make_shared<builder::ClusterReferences>();
-    const auto handler = [references](controller::Leader& leader,
-                                      controller::Archive& archive) -> absl::StatusOr<uint64_t> {
-      LOCKSTEP_ASSIGN_OR_RETURN(const auto response, archive.ListReferences());
-      LOCKSTEP_ASSIGN_OR_RETURN(const auto state, leader.GetState());
-      *references = {state->snapshot.table->cluster_id(),
-                     {response.versions().begin(), response.versions().end()},
-                     {response.blob_digests().begin(), response.blob_digests().end()}};
-      return 0;
+    const auto response = std::make_shared<v1::ListReferencesResponse>();
+    // As the admin service does.
+    const auto list_references = [response](const auto&, const auto& table, auto&) {
+      *response = controller::ListStoreReferences(table);
+      return absl::OkStatus();
     };
-    LOCKSTEP_RETURN_IF_ERROR(CallLeader("list references", handler).status());
-    return *references;
+    LOCKSTEP_RETURN_IF_ERROR(RunCommand("list references", KeepTable, list_references).status());
+    const auto to_set = [](const auto& names) { return std::set(names.begin(), names.end()); };
+    return builder::ClusterReferences{
+        cluster_.GetTable().cluster_id(), to_set(response->versions()),
+        to_set(response->blob_digests()), to_set(response->validating_versions())};
   };
   return RunCollector(cluster_, get_references);
 }

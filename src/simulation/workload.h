@@ -16,6 +16,7 @@ class SearchClient {
   SearchClient(SimulatedCluster& cluster, bool must_succeed);
 
   uint64_t GetAnswerCount() const { return answer_count_; }
+  uint64_t GetHighestPosition() const { return highest_position_; }
 
  private:
   struct Query {
@@ -32,6 +33,7 @@ class SearchClient {
   SimulatedCluster& cluster_;
   const bool must_succeed_;
   uint64_t highest_epoch_ = 0;
+  uint64_t highest_position_ = 0;
   uint64_t answer_count_ = 0;
 };
 
@@ -42,17 +44,21 @@ class Operator {
 
   // Returns the response, or DEADLINE_EXCEEDED. Runs the scheduler.
   absl::StatusOr<uint64_t> RunCommand(const std::string& label,
-                                      const controller::CommandFunction& command);
+                                      const controller::CommandFunction& command,
+                                      const controller::EntryEditor& edit_entry = nullptr);
   absl::StatusOr<uint64_t> CallLeader(const std::string& label,
                                       const SimulatedController::Handler& handler);
+  absl::Status CreateSpaces();
   absl::StatusOr<uint64_t> RollOutNewVersion();
   // Returns the number of deleted blobs.
   absl::StatusOr<uint64_t> CollectGarbage();
   void RunRandomCommand();
-  // Returns whether a drain command was sent for `node`, whatever its response.
-  bool HasSentDrain(const std::string& node) const { return drained_nodes_.contains(node); }
+  // The nodes for which a drain command was sent, whatever its response.
+  const std::set<std::string>& GetDrainedNodes() const { return drained_nodes_; }
 
  private:
+  absl::StatusOr<uint64_t> RunRollback(controller::RollbackDirection direction,
+                                       const std::string& name);
   controller::Candidate DrawVersion();
   absl::StatusOr<uint64_t> RollOutVersion(const controller::Candidate& candidate,
                                           const v1::RolloutOptions& options);
