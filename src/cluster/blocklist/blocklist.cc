@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <optional>
 
 #include "absl/container/flat_hash_map.h"
 #include "index/columns/string_ids.h"
@@ -9,6 +10,19 @@
 
 namespace lockstep::cluster {
 namespace {
+
+// Returns the value of `text` if that is how a uint64 or an int64 prints.
+std::optional<uint64_t> ParseDecimalId(std::string_view text) {
+  const bool is_negative = text.starts_with('-');
+  const std::string_view digits = text.substr(is_negative ? 1 : 0);
+  uint64_t magnitude = 0;
+  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), magnitude);
+  if (error != std::errc() || end != digits.end() || (digits.front() == '0' && text.size() > 1) ||
+      (is_negative && magnitude > uint64_t{1} << 63)) {
+    return std::nullopt;
+  }
+  return is_negative ? -magnitude : magnitude;
+}
 
 // Returns the strings for which ParseDecimalId returns `id`.
 std::vector<std::string> ListDecimalStrings(uint64_t id) {
@@ -127,18 +141,6 @@ bool Blocklist::BlocksStringId(std::string_view string_id) const {
   const std::optional<uint64_t> id =
       hashed_id_count_ > 0 ? ParseDecimalId(string_id) : std::nullopt;
   return id && index::IsHashedId(*id) && HasIntegerEntry(*id);
-}
-
-std::optional<uint64_t> ParseDecimalId(std::string_view text) {
-  const bool is_negative = text.starts_with('-');
-  const std::string_view digits = text.substr(is_negative ? 1 : 0);
-  uint64_t magnitude = 0;
-  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), magnitude);
-  if (error != std::errc() || end != digits.end() || (digits.front() == '0' && text.size() > 1) ||
-      (is_negative && magnitude > uint64_t{1} << 63)) {
-    return std::nullopt;
-  }
-  return is_negative ? -magnitude : magnitude;
 }
 
 }  // namespace lockstep::cluster
