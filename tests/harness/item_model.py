@@ -6,7 +6,9 @@ from pathlib import Path
 
 import lockstep
 import numpy as np
+from lockstep.v1.admin_pb2 import CreateSpaceRequest
 
+from harness.admin import call_admin_service
 from harness.binary import format_flags, run_lockstep
 from harness.search import call_search_service, make_request
 
@@ -216,10 +218,10 @@ def make_item_model(item_count=1200, has_string_ids=False):
 
 
 def create_space(cluster, space):
-    with tempfile.TemporaryDirectory() as directory:
-        np.save(f"{directory}/probes.npy", make_probes(space))
-        flags = [f"--dimension={DIMENSION}", f"--probes={directory}/probes.npy"]
-        cluster.run_command("space", "create", space, *flags)
+    probe_values = make_probes(space).ravel().tolist()
+    request = CreateSpaceRequest(name=space, dimension=DIMENSION, probe_values=probe_values)
+    request.header.request_id = f"create-{space}"
+    call_admin_service(cluster, "CreateSpace", request)
 
 
 def draw_changes(model, random, change_count, spaces=SPACES[:1]):
