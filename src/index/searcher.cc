@@ -73,6 +73,24 @@ absl::Status MakeScanLimitError(const SearchQuery& query) {
       fmt::format("the search would scan more than {} rows", query.max_scanned_row_count));
 }
 
+SearchQuery MakeExactQuery(SearchQuery query, std::span<const Segment* const> segments) {
+  query.segments = segments;
+  // The exact search's lower bounds count the items of every group.
+  query.max_group_count = 0;
+  return query;
+}
+
+// Omits the hits that cannot join `result`, which is that of `query` for other segments.
+void RaiseMinimumScore(const SearchResult& result, SearchQuery& query) {
+  if (result.truncated && !result.hits.empty()) query.minimum_score = result.hits.back().score;
+}
+
+float CountLiveRows(std::span<const Segment* const> segments) {
+  size_t row_count = 0;
+  for (const Segment* segment : segments) row_count += segment->GetLiveRowCount();
+  return static_cast<float>(row_count);
+}
+
 // Returns what the exact search of `segments` adds to SearchResult::GetCost.
 uint64_t EstimateExactCost(std::span<const Segment* const> segments) {
   uint64_t cost = 0;
@@ -119,18 +137,14 @@ std::vector<absl::StatusOr<SearchResult>> Searcher::Search(std::span<const Searc
     } else if (ScoresAllRowsZero(schema->metric, queries[i].vector)) {
       results[i] = ScoreLowestIds(queries[i], instruction_set_);
     } else if (std::ranges::all_of(queries[i].segments, &Segment::HasLists)) {
-      results[i] = SearchIvf(queries[i], *quantizer);
+      results[i] = SearchIvf(queries[i], *quantizer, {});
+    } else if (schema->type == IndexType::kIvf) {
+      results[i] =
+          SearchLiveIvf(queries[i], *quantizer, ordered_segments.emplace_back(), exact_queries);
     } else {
-      SearchQuery query = queries[i];
-      if (schema->type == IndexType::kIvf) {
-        results[i] = SearchLists(query, *quantizer, ordered_segments.emplace_back());
-        if (!results[i].ok()) continue;
-      }
-      // The exact search's lower bounds count the items of every group.
-      query.max_group_count = 0;
-      exact_queries.push_back(std::move(query));
-      result_indexes.push_back(i);
+      exact_queries.push_back(MakeExactQuery(queries[i], queries[i].segments));
     }
+    result_indexes.resize(exact_queries.size(), i);
   }
   if (exact_queries.empty()) return results;
   auto exact_results = exact_searcher_->Search(exact_queries, *schema);
@@ -145,31 +159,42 @@ std::vector<absl::StatusOr<SearchResult>> Searcher::Search(std::span<const Searc
   return results;
 }
 
-absl::StatusOr<SearchResult> Searcher::SearchLists(SearchQuery& query, const Quantizer& quantizer,
-                                                   std::vector<const Segment*>& segments) {
+absl::StatusOr<SearchResult> Searcher::SearchLiveIvf(const SearchQuery& query,
+                                                     const Quantizer& quantizer,
+                                                     std::vector<const Segment*>& segments,
+                                                     std::vector<SearchQuery>& exact_queries) {
   segments.assign(query.segments.begin(), query.segments.end());
-  const std::span<const Segment* const> exact_segments =
-      std::ranges::stable_partition(segments, &Segment::HasLists);
-  const uint64_t exact_cost = EstimateExactCost(exact_segments);
+  SearchQuery exact_query =
+      MakeExactQuery(query, std::ranges::stable_partition(segments, &Segment::HasLists));
+  const uint64_t exact_cost = EstimateExactCost(exact_query.segments);
   if (exact_cost > query.max_scanned_row_count) return MakeScanLimitError(query);
-  query.max_scanned_row_count -= exact_cost;
-  query.segments = std::span(segments).first(segments.size() - exact_segments.size());
-  LOCKSTEP_ASSIGN_OR_RETURN(SearchResult result, SearchIvf(query, quantizer));
-  query.segments = exact_segments;
-  if (result.truncated && !result.hits.empty()) query.minimum_score = result.hits.back().score;
+  SearchQuery list_query = query;
+  list_query.segments = std::span(segments).first(segments.size() - exact_query.segments.size());
+  list_query.max_scanned_row_count -= exact_cost;
+  SearchPlan plan;
+  LOCKSTEP_RETURN_IF_ERROR(ParseSearchPlan(query.plan, quantizer.GetModel().GetCellCount(), plan));
+  if (!plan.is_out_of_distribution) {
+    LOCKSTEP_ASSIGN_OR_RETURN(SearchResult result, SearchIvf(list_query, quantizer, {}));
+    RaiseMinimumScore(result, exact_queries.emplace_back(std::move(exact_query)));
+    return result;
+  }
+  // The query may be for a topic that only written rows have. Their hits then spare it the lists.
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const SearchResult exact_result,
+      std::move(exact_searcher_->Search({&exact_query, 1}, quantizer.GetSchema()).front()));
+  RaiseMinimumScore(exact_result, list_query);
+  WrittenHits written_hits = {.row_fraction = CountLiveRows(exact_query.segments) /
+                                              std::max(CountLiveRows(segments), 1.0F)};
+  for (const Hit& hit : exact_result.hits) written_hits.scores.push_back(hit.score);
+  LOCKSTEP_ASSIGN_OR_RETURN(SearchResult result,
+                            SearchIvf(list_query, quantizer, std::move(written_hits)));
+  MergeResults(query, exact_result, result);
   return result;
 }
 
 absl::StatusOr<SearchResult> Searcher::SearchIvf(const SearchQuery& query,
-                                                 const Quantizer& quantizer) {
-  if (!quantizer.HasCells()) {
-    uint64_t cost = 0;
-    for (const Segment* segment : query.segments) {
-      cost += SearchResult::kRefiningCost * segment->GetRowCount();
-    }
-    if (cost > query.max_scanned_row_count) return MakeScanLimitError(query);
-    return ScoreAllRows(query, instruction_set_);
-  }
+                                                 const Quantizer& quantizer,
+                                                 WrittenHits written_hits) {
   if (query.paused_search != nullptr && *query.paused_search != nullptr) {
     SpareSearches::GetInstance(instruction_set_)
         .AddSearch(std::exchange(ivf_search_, std::exchange(*query.paused_search, nullptr)));
@@ -177,7 +202,7 @@ absl::StatusOr<SearchResult> Searcher::SearchIvf(const SearchQuery& query,
     if (ivf_search_ == nullptr)
       ivf_search_ = SpareSearches::GetInstance(instruction_set_).TakeSearch();
     if (ivf_search_ == nullptr) ivf_search_ = std::make_shared<IvfSearch>(instruction_set_);
-    LOCKSTEP_RETURN_IF_ERROR(ivf_search_->StartQuery(query, quantizer));
+    LOCKSTEP_RETURN_IF_ERROR(ivf_search_->StartQuery(query, quantizer, std::move(written_hits)));
   }
   std::optional<SearchResult> result = ivf_search_->ContinueQuery(query.max_scanned_row_count);
   if (!result.has_value()) {

@@ -12,6 +12,7 @@ namespace lockstep::index {
 
 class ExactSearcher;
 class Quantizer;
+struct WrittenHits;
 
 // Searches segments, and keeps its scratch memory between calls. Not thread-safe: use one per
 // thread.
@@ -32,11 +33,13 @@ class Searcher {
                                                    const Quantizer* quantizer);
 
  private:
-  // Searches those segments of `query` that have lists, and makes it the query for the others.
-  // `segments` holds the array that it then refers to.
-  absl::StatusOr<SearchResult> SearchLists(SearchQuery& query, const Quantizer& quantizer,
-                                           std::vector<const Segment*>& segments);
-  absl::StatusOr<SearchResult> SearchIvf(const SearchQuery& query, const Quantizer& quantizer);
+  // Searches an `ivf` query with written rows. If it leaves those to the caller, it appends the
+  // query for them to `exact_queries`. `segments` holds the array that the query refers to.
+  absl::StatusOr<SearchResult> SearchLiveIvf(const SearchQuery& query, const Quantizer& quantizer,
+                                             std::vector<const Segment*>& segments,
+                                             std::vector<SearchQuery>& exact_queries);
+  absl::StatusOr<SearchResult> SearchIvf(const SearchQuery& query, const Quantizer& quantizer,
+                                         WrittenHits written_hits);
 
   InstructionSet instruction_set_;
   std::unique_ptr<ExactSearcher> exact_searcher_;

@@ -22,7 +22,7 @@ size_t FindFirstRow(std::span<const uint32_t> rows, size_t row, size_t start_ind
 
 void ListChangedColumns(const RowChanges& changes, const TagFilter& filter,
                         std::vector<const ColumnChanges*>& columns) {
-  if (changes.tags.row_count > 0 && HasTagConditions(filter)) columns.push_back(&changes.tags);
+  if (changes.tags.DiffersFromBase() && HasTagConditions(filter)) columns.push_back(&changes.tags);
   const auto add_attribute = [&](std::string_view name) {
     if (const ColumnChanges* const column = changes.FindAttribute(name)) columns.push_back(column);
   };

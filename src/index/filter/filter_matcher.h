@@ -24,7 +24,7 @@ inline bool HasConditions(const TagFilter* filter) {
          (HasTagConditions(*filter) || !filter->ranges.empty() || !filter->excluded_values.empty());
 }
 
-// Appends the columns of `changes` that `filter` reads and that have a changed row.
+// Appends the columns of `changes` that `filter` reads and that have ever changed.
 void ListChangedColumns(const RowChanges& changes, const TagFilter& filter,
                         std::vector<const ColumnChanges*>& columns);
 

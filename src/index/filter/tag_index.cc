@@ -168,6 +168,7 @@ RowTags TagIndex::DecodeTags() const {
     tags.names.emplace_back(GetName(tag));
     GetRows(tag).VisitRows([&](uint32_t row) { ++tags.offsets[row + 1]; });
   }
+  for (const Alias& alias : aliases_) tags.names[alias.tag] = alias.normalized_name;
   std::partial_sum(tags.offsets.begin(), tags.offsets.end(), tags.offsets.begin());
   tags.name_indexes.resize(tags.offsets.back());
   std::vector<uint64_t> next_offsets = tags.offsets;

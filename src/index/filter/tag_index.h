@@ -83,7 +83,7 @@ class TagIndex {
     return std::ranges::equal_range(aliases_, normalized_name, {}, &Alias::normalized_name);
   }
 
-  // Returns the tags of every row.
+  // Returns the tags of every row, with the names that a filter finds them by.
   RowTags DecodeTags() const;
 
  private:

@@ -1,5 +1,7 @@
 #include "index/live/compaction.h"
 
+#include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "absl/container/flat_hash_map.h"
@@ -13,6 +15,26 @@ namespace {
 constexpr size_t kMinCompactedRowCount = 64;
 // Each segment has more than this multiple of the rows of the next one.
 constexpr size_t kSegmentSizeRatio = 4;
+
+// A column is indexed again when this part of its rows has changed.
+constexpr size_t kReindexingDivisor = 16;
+
+class TagCollector {
+ public:
+  void AddRow(std::span<const std::string> names) {
+    for (const std::string& name : names) {
+      const auto [entry, is_new] = name_indexes_.try_emplace(name, tags_.names.size());
+      if (is_new) tags_.names.push_back(name);
+      tags_.name_indexes.push_back(entry->second);
+    }
+    tags_.offsets.push_back(tags_.name_indexes.size());
+  }
+  const RowTags& GetTags() const { return tags_; }
+
+ private:
+  RowTags tags_ = {.offsets = {0}};
+  absl::flat_hash_map<std::string, uint32_t> name_indexes_;
+};
 
 // The input of BuildSegment.
 class RowCollector {
@@ -37,12 +59,7 @@ class RowCollector {
       for (size_t i = 0; i < attributes.size(); ++i) {
         columns_.attributes[i].values.AppendValue(attributes[i]);
       }
-      for (const std::string& tag : ReadTags(segment, stored_tags, row)) {
-        const auto [entry, is_new] = tag_indexes_.try_emplace(tag, tags_.names.size());
-        if (is_new) tags_.names.push_back(tag);
-        tags_.name_indexes.push_back(entry->second);
-      }
-      tags_.offsets.push_back(tags_.name_indexes.size());
+      tags_.AddRow(ReadTags(segment, stored_tags, row));
     }
   }
 
@@ -51,7 +68,7 @@ class RowCollector {
             .shard = shard,
             .ids = ids_,
             .vectors = {values_, schema.dimension},
-            .tags = &tags_,
+            .tags = &tags_.GetTags(),
             .columns = &columns_};
   }
 
@@ -59,17 +76,62 @@ class RowCollector {
   const LiveShardOptions& options_;
   std::vector<uint64_t> ids_;
   std::vector<float> values_;
-  RowTags tags_ = {.offsets = {0}};
-  absl::flat_hash_map<std::string, uint32_t> tag_indexes_;
+  TagCollector tags_;
   Columns columns_;
 };
 
 struct OwnedSegment {
   PageBuffer bytes;
   std::unique_ptr<Segment> segment;
+  // Null unless `segment` refers to it.
+  std::shared_ptr<const Segment> base;
 };
 
+// Returns a segment file with only the columns of `state` that differ from its base.
+absl::StatusOr<PageBuffer> WriteChangedColumns(const Segment& state,
+                                               const LiveShardOptions& options) {
+  std::vector<uint32_t> rows(state.GetRowCount());
+  std::iota(rows.begin(), rows.end(), 0);
+  TagCollector tags;
+  const bool has_tags = state.GetChanges()->tags.DiffersFromBase();
+  if (has_tags) {
+    const RowTags stored_tags = state.GetTags().DecodeTags();
+    for (const uint32_t row : rows) tags.AddRow(ReadTags(state, stored_tags, row));
+  }
+  const RowTags no_tags;
+  LOCKSTEP_ASSIGN_OR_RETURN(std::vector<Section> sections,
+                            EncodeTags(has_tags ? tags.GetTags() : no_tags, rows));
+  size_t position = 0;
+  for (const auto& [name, type] : options.attributes) {
+    const AttributeColumn column = state.FindColumn(name);
+    if (column.changes == nullptr) continue;
+    Attribute attribute = {name, type};
+    for (const uint32_t row : rows) attribute.values.AppendValue(column.GetValue(row));
+    EncodeAttribute(attribute, position++, rows, sections);
+  }
+  std::vector<SectionSize> sizes;
+  sizes.reserve(sections.size());
+  for (const Section& section : sections) sizes.push_back({section.kind, section.bytes.size()});
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      SegmentFileWriter writer,
+      SegmentFileWriter::Create(
+          {.schema = state.GetSchema(), .row_count = static_cast<uint32_t>(rows.size())}, sizes));
+  for (size_t i = 0; i < sections.size(); ++i) {
+    std::ranges::copy(sections[i].bytes, writer.GetSectionBytes(i).begin());
+  }
+  return writer.FinishFile();
+}
+
 }  // namespace
+
+bool NeedsReindexing(const Segment& segment) {
+  const auto is_due = [&](const ColumnChanges& column) {
+    return column.row_count >=
+           std::max(segment.GetRowCount() / kReindexingDivisor, kMinCompactedRowCount);
+  };
+  return is_due(segment.GetChanges()->tags) ||
+         std::ranges::any_of(segment.GetChanges()->attributes, is_due);
+}
 
 size_t CountDueSegments(std::span<const Segment* const> segments) {
   size_t first = segments.size();
@@ -79,7 +141,7 @@ size_t CountDueSegments(std::span<const Segment* const> segments) {
     if (!segments[i]->HasIndex()) {
       buffered_row_count += row_count;
       if (buffered_row_count >= kMinCompactedRowCount) first = i;
-    } else if (2 * segments[i]->GetLiveRowCount() < row_count) {
+    } else if (2 * segments[i]->GetLiveRowCount() < row_count || NeedsReindexing(*segments[i])) {
       first = i;
     }
   }
@@ -114,6 +176,24 @@ absl::StatusOr<CompactedSegment> CompactSegments(std::span<const Segment* const>
     }
   }
   return result;
+}
+
+absl::StatusOr<CompactedSegment> ReindexColumns(std::shared_ptr<const Segment> base,
+                                                const Segment& state,
+                                                const LiveShardOptions& options) {
+  const auto owned = std::make_shared<OwnedSegment>();
+  LOCKSTEP_ASSIGN_OR_RETURN(owned->bytes, WriteChangedColumns(state, options));
+  LOCKSTEP_ASSIGN_OR_RETURN(const SegmentFile file, SegmentFile::Parse(owned->bytes.GetBytes()));
+  LOCKSTEP_ASSIGN_OR_RETURN(FilterIndex index, FilterIndex::Open(file));
+  if (!state.GetChanges()->tags.DiffersFromBase()) index.tags = base->GetTags();
+  for (const AttributeIndex& attribute : base->GetAttributes()) {
+    if (FindAttribute(index.attributes, attribute.GetName()) == nullptr) {
+      index.attributes.push_back(attribute);
+    }
+  }
+  owned->segment = std::make_unique<Segment>(base->WithFilterIndex(std::move(index)));
+  owned->base = std::move(base);
+  return CompactedSegment{{owned, owned->segment.get()}, owned->bytes.GetBytes().size()};
 }
 
 }  // namespace lockstep::index

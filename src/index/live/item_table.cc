@@ -231,9 +231,11 @@ void ItemTable::ReplaceSegments(size_t first, size_t source_count,
   }
   for (size_t i = 0; i < source_count; ++i) {
     MutableSegment& source = *segments_[first + i];
+    const bool keeps_rows = compacted.segment != nullptr && compacted.new_rows.empty();
+    if (keeps_rows) target->InheritRows(source);
     // Only rows that the compaction has copied can change.
     for (const uint32_t row : source.StopRecording()) {
-      target->CopyChanges(compacted.new_rows[i][row], source, row);
+      target->CopyChanges(keeps_rows ? row : compacted.new_rows[i][row], source, row);
     }
     if (!source.IsBuffer()) continue;
     const Segment& rows = source.GetNewestState();

@@ -74,7 +74,8 @@ class LiveShard::State {
   };
 
   State(const std::shared_ptr<const Segment>& base, LiveShardOptions options)
-      : context(MakeContext(std::move(options))),
+      : base(base),
+        context(MakeContext(std::move(options))),
         items(context, base),
         history{{0, std::make_shared<BaseSnapshot>(base)}} {}
 
@@ -95,6 +96,35 @@ class LiveShard::State {
     return index::CountDueSegments(segments);
   }
 
+  bool IsBaseDue() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex) {
+    return !is_compacting && NeedsReindexing(items.GetSegments().front()->GetNewestState());
+  }
+
+  // Replaces `count` segments from index `first` on, which are the base alone or hold written rows.
+  // Releases the lock while it builds the replacement.
+  absl::Status CompactSegments(size_t first, size_t count)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex) {
+    const auto segments = items.GetSegments().subspan(first, count);
+    for (const std::shared_ptr<MutableSegment>& segment : segments) segment->StartRecording();
+    const PinnedSnapshot sources(context, segments);
+    is_compacting = true;
+    writer_mutex.Unlock();
+    const absl::StatusOr<CompactedSegment> compacted =
+        first == 0 ? ReindexColumns(base, *sources.segments.front(), context->options)
+                   : index::CompactSegments(sources.segments, context->options);
+    writer_mutex.Lock();
+    is_compacting = false;
+    if (!compacted.ok()) {
+      for (const auto& segment : items.GetSegments()) segment->StopRecording();
+      return compacted.status();
+    }
+    items.ReplaceSegments(first, count, *compacted);
+    // Otherwise the next commit publishes the result.
+    if (!has_uncommitted_changes) PublishSnapshot();
+    return absl::OkStatus();
+  }
+
+  const std::shared_ptr<const Segment> base;
   const std::shared_ptr<ShardContext> context;
 
   absl::Mutex writer_mutex ABSL_ACQUIRED_BEFORE(history_mutex);
@@ -151,34 +181,20 @@ void LiveShard::ReleaseBefore(uint64_t position) {
 
 bool LiveShard::NeedsCompaction() const {
   const absl::MutexLock lock(&state_->writer_mutex);
-  return state_->CountDueSegments() > 0;
+  return state_->IsBaseDue() || state_->CountDueSegments() > 0;
 }
 
 absl::Status LiveShard::Compact() {
   State& state = *state_;
-  size_t first = 0;
-  std::unique_ptr<PinnedSnapshot> sources;
   {
     const absl::MutexLock lock(&state.writer_mutex);
-    const size_t source_count = state.CountDueSegments();
-    if (source_count == 0) return absl::OkStatus();
-    state.is_compacting = true;
-    first = state.items.GetSegments().size() - source_count;
-    const auto segments = state.items.GetSegments().subspan(first);
-    for (const std::shared_ptr<MutableSegment>& segment : segments) segment->StartRecording();
-    sources = std::make_unique<PinnedSnapshot>(state.context, segments);
+    if (const size_t count = state.CountDueSegments(); count > 0) {
+      LOCKSTEP_RETURN_IF_ERROR(
+          state.CompactSegments(state.items.GetSegments().size() - count, count));
+    }
+    if (state.IsBaseDue()) LOCKSTEP_RETURN_IF_ERROR(state.CompactSegments(0, 1));
   }
-  const absl::StatusOr<CompactedSegment> compacted =
-      CompactSegments(sources->segments, state.context->options);
-  const absl::MutexLock lock(&state.writer_mutex);
-  state.is_compacting = false;
-  if (!compacted.ok()) {
-    for (const auto& segment : state.items.GetSegments()) segment->StopRecording();
-    return compacted.status();
-  }
-  state.items.ReplaceSegments(first, sources->segments.size(), *compacted);
-  // Otherwise the next commit publishes the result.
-  if (!state.has_uncommitted_changes) state.PublishSnapshot();
+  state.context->memory.FreeUnreachableBlocks();
   return absl::OkStatus();
 }
 

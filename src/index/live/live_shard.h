@@ -73,7 +73,7 @@ class LiveShard {
   // snapshot refers to any more. Call it periodically, also without changes.
   void ReleaseBefore(uint64_t position);
 
-  // Written vectors are scored one by one until Compact indexes them.
+  // Searches evaluate written vectors and changed values one by one, until Compact indexes them.
   bool NeedsCompaction() const;
   // Changes the state of no position. It may take seconds, and blocks the other calls only briefly,
   // so call it on a background thread. Does nothing while another call of it runs.

@@ -128,7 +128,7 @@ class ChangedShards {
   uint64_t position_ = 0;
 };
 
-// An iteration is one query for `ivf`, and a batch of 16 for `exact`.
+// An iteration is one batch.
 void MeasureQuery(benchmark::State& state) {
   const auto type = static_cast<IndexType>(state.range(0));
   const Catalog& catalog = GetCatalog();
@@ -148,7 +148,7 @@ void MeasureQuery(benchmark::State& state) {
   }
   const std::vector<QueryPlan> plans = catalog.version.planner->PlanQueries(requests);
   Searcher searcher;
-  std::vector<SearchQuery> queries(type == IndexType::kExact ? 16 : 1);
+  std::vector<SearchQuery> queries(type == IndexType::kExact ? 16 : 128);
   size_t query_count = 0;
   for ([[maybe_unused]] const auto iteration : state) {
     for (SearchQuery& query : queries) {
@@ -193,11 +193,11 @@ void AddQueryCases(benchmark::internal::Benchmark* benchmark) {
 BENCHMARK(MeasureQuery)
     ->ArgNames({"ivf", "change", "filter", "percent"})
     ->Apply(AddQueryCases)
-    ->Iterations(256);
+    ->Iterations(16);
 BENCHMARK(MeasureChange)
     ->ArgNames({"change", "percent"})
     ->ArgsProduct({{0, 1, 2}, {0, 1, 20, 100}})
-    ->Iterations(20);
+    ->Iterations(75);
 
 }  // namespace
 }  // namespace lockstep::index

@@ -54,7 +54,14 @@ TEST_F(LiveShardTest, FieldChangesAddNoRow) {
   }
   shard_.Commit(1);
   EXPECT_EQ(shard_.GetSnapshot(1)->stored_row_count, kRowCount);
-  EXPECT_FALSE(shard_.NeedsCompaction());
+  ASSERT_TRUE(shard_.NeedsCompaction());
+  ASSERT_TRUE(shard_.Compact().ok());
+  const auto snapshot = shard_.GetSnapshot(1);
+  ASSERT_EQ(snapshot->segments.size(), 1);
+  const Segment& segment = *snapshot->segments.front();
+  EXPECT_EQ(segment.GetVectorBytes(0).data(), base_->GetVectorBytes(0).data());
+  EXPECT_EQ(segment.GetChanges()->tags.row_count, 0);
+  EXPECT_EQ(segment.FindColumn("price").stored->GetValue(7), EncodeInteger(1));
 }
 
 TEST_F(LiveShardTest, ReleasesOnlyEarlierStates) {

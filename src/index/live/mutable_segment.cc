@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "index/filter/bitmap.h"
 #include "index/live/tag_list.h"
 
 namespace lockstep::index {
@@ -74,7 +75,7 @@ std::shared_ptr<const Segment> MutableSegment::CaptureState() {
   const auto state = std::make_shared<CapturedState>(CapturedState{changes_, buffer_});
   RowChanges& changes = state->changes;
   changes.deleted_rows.generation = changes.tags.generation = context_->generation;
-  std::erase_if(changes.attributes, [](const auto& column) { return column.row_count == 0; });
+  std::erase_if(changes.attributes, [](const auto& column) { return !column.DiffersFromBase(); });
   for (ColumnChanges& column : changes.attributes) column.generation = context_->generation;
   captured_state_ = {state, &state->segment.emplace(newest_state_.WithChanges(&changes))};
   return captured_state_;
@@ -144,6 +145,17 @@ void MutableSegment::SetAttribute(uint32_t row, size_t attribute, std::string_vi
 
 std::vector<uint32_t> MutableSegment::StopRecording() {
   return std::exchange(recorded_rows_, std::nullopt).value_or(std::vector<uint32_t>());
+}
+
+void MutableSegment::InheritRows(const MutableSegment& source) {
+  changes_.tags.is_reindexed = source.changes_.tags.DiffersFromBase();
+  for (size_t i = 0; i < changes_.attributes.size(); ++i) {
+    changes_.attributes[i].is_reindexed = source.changes_.attributes[i].DiffersFromBase();
+  }
+  for (size_t word = 0; word < GetWordCount(newest_state_.GetRowCount()); ++word) {
+    const uint64_t mask = source.changes_.deleted_rows.GetRowMask(word);
+    VisitBits({&mask, 1}, [&](uint32_t bit) { DeleteRow(64 * word + bit); });
+  }
 }
 
 void MutableSegment::CopyChanges(uint32_t row, const MutableSegment& source, uint32_t source_row) {

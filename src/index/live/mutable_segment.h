@@ -63,6 +63,8 @@ class MutableSegment {
   std::vector<uint32_t> StopRecording();
   // Gives `row` the changes that `source_row` of `source` has.
   void CopyChanges(uint32_t row, const MutableSegment& source, uint32_t source_row);
+  // For a segment that has indexed the columns of `source` again: takes its deleted rows.
+  void InheritRows(const MutableSegment& source);
 
  private:
   // Its vectors never reallocate, since captured states refer to them.

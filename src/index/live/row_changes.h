@@ -66,6 +66,7 @@ struct ColumnChanges {
     const ValueBlock* const block = FindBlock(word);
     return block != nullptr ? block->row_mask : 0;
   }
+  bool DiffersFromBase() const { return row_count > 0 || is_reindexed; }
   // Returns nothing if the row has the value that its segment stores.
   std::optional<std::string_view> FindValue(size_t row) const {
     const ValueBlock* const block = FindBlock(row / 64);
@@ -94,13 +95,15 @@ struct ColumnChanges {
   uint64_t generation = 0;
   // The changed rows.
   size_t row_count = 0;
+  // The stored values include earlier changes, so any of them may differ from that of MergedLists.
+  bool is_reindexed = false;
 };
 
 struct RowChanges {
-  // Returns null unless the attribute has changed in a row.
+  // Returns null if the attribute has never changed.
   const ColumnChanges* FindAttribute(std::string_view name) const {
     const auto found = std::ranges::find(attributes, name, &ColumnChanges::name);
-    return found != attributes.end() && found->row_count > 0 ? &*found : nullptr;
+    return found != attributes.end() && found->DiffersFromBase() ? &*found : nullptr;
   }
 
   // Has only empty values. A deleted row is never restored.

@@ -75,6 +75,12 @@ Segment Segment::WithChanges(const RowChanges* changes) const {
   return view;
 }
 
+Segment Segment::WithFilterIndex(FilterIndex filter_index) const {
+  Segment view = *this;
+  view.filter_index_ = std::move(filter_index);
+  return view;
+}
+
 AttributeColumn Segment::FindColumn(std::string_view attribute) const {
   return {FindAttribute(GetAttributes(), attribute),
           changes_ != nullptr ? changes_->FindAttribute(attribute) : nullptr};

@@ -51,6 +51,8 @@ class Segment {
   // Returns a view of the same bytes with `changes`, which outlives it. Searches, FindRow and
   // FindColumn apply the changes. The other accessors return what is stored.
   Segment WithChanges(const RowChanges* changes) const;
+  // Returns a view of the same rows with other stored tags and attributes.
+  Segment WithFilterIndex(FilterIndex filter_index) const;
 
   const Schema& GetSchema() const { return properties_.schema; }
   uint32_t GetShard() const { return properties_.shard; }

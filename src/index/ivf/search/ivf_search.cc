@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <utility>
 
 namespace lockstep::index {
@@ -28,10 +29,6 @@ constexpr float kFirstRefinedRowsPerHit = 3;
 constexpr float kFirstRescoredRowsPerHit = 1.1F;
 // Each step of refining takes a pass over all candidates, and refines this many times the last.
 constexpr size_t kRefiningGrowthFactor = 6;
-// The parameters of format 2 were calibrated on another search, and miss the first percentile as
-// they are.
-constexpr float kFormat2ToleranceFactor = 0.6F;
-constexpr float kFormat2MinSpreadFactor = 1;
 // A query unlike the samples is expected to exceed a budget, so it pauses after about the work of
 // an ordinary one.
 constexpr uint64_t kOutOfDistributionBudgetDivisor = 4;
@@ -59,18 +56,16 @@ bool ShouldScoreAllRows(const IvfModel& model, const SearchParameters& parameter
 
 }  // namespace
 
-absl::Status IvfSearch::StartQuery(const SearchQuery& query, const Quantizer& quantizer) {
+absl::Status IvfSearch::StartQuery(const SearchQuery& query, const Quantizer& quantizer,
+                                   WrittenHits written_hits) {
   const IvfModel& model = quantizer.GetModel();
   LOCKSTEP_RETURN_IF_ERROR(ParseSearchPlan(query.plan, model.GetCellCount(), plan_));
-  const bool is_format2 = quantizer.GetFormatVersion() < Quantizer::kFormatVersion;
-  if (is_format2) {
-    SearchParameters& parameters = plan_.parameters;
-    parameters.miss_tolerance *= kFormat2ToleranceFactor;
-    parameters.spread_factor = std::max(parameters.spread_factor, kFormat2MinSpreadFactor);
-  }
   query_ = query;
   quantizer_ = &quantizer;
+  written_hits_ = std::move(written_hits);
   rows_.StartQuery(query, model);
+  // The router has chosen the lists for a catalog that has those rows.
+  if (rows_.MasksDeletedRows() && !plan_.planned_cells.empty()) plan_ = {plan_.parameters};
   rescorer_.StartQuery(query_, model.metric, instruction_set_, kMinHitCount);
   work_ = {};
   selections_ = {};
@@ -85,7 +80,7 @@ absl::Status IvfSearch::StartQuery(const SearchQuery& query, const Quantizer& qu
   // One missed row is more of few hits, and few rows are cheap to rescore.
   const float fine_margin = plan_.parameters.fine_margin +
                             std::max(2 / std::sqrt(static_cast<float>(hit_count)) - 0.2F, 0.0F);
-  const bool is_calibrated = !rows_.HasFilter() && !plan_.is_out_of_distribution && !is_format2;
+  const bool is_calibrated = !rows_.HasFilter() && !plan_.is_out_of_distribution;
   scanner_.StartQuery(model.metric, terms_.vector, terms_.alpha,
                       fine_margin + plan_.parameters.coarse_offset +
                           (is_calibrated ? kExtraCoarseMargin : kUncalibratedCoarseMargin),
@@ -192,12 +187,27 @@ void IvfSearch::SelectLists() {
   }
   selections_ = selector_.SelectLists(progress_);
   if (!selections_.empty() || !plan_.is_distant) return;
-  const float threshold = rescorer_.GetThreshold();
-  const size_t outlier_hit_count =
-      std::ranges::count_if(outlier_scores_, [&](float score) { return score >= threshold; });
-  if (2 * outlier_hit_count > rescorer_.GetHits().size()) return;
+  if (AreMostHitsOutsideLists()) return;
   plan_.parameters.miss_tolerance = 0;
   selections_ = selector_.SelectLists(progress_);
+}
+
+bool IvfSearch::AreMostHitsOutsideLists() const {
+  std::vector<float> scores = written_hits_.scores;
+  for (const Hit& hit : rescorer_.GetHits()) scores.push_back(hit.score);
+  std::ranges::sort(scores, std::greater());
+  scores.resize(std::min(scores.size(), rescorer_.GetRequiredHitCount()));
+  const auto count_hits = [&](std::span<const float> candidates) {
+    return static_cast<float>(
+        std::ranges::count_if(candidates, [&](float score) { return score >= scores.back(); }));
+  };
+  if (scores.empty()) return false;
+  const auto hit_count = static_cast<float>(scores.size());
+  const float written_count = count_hits(written_hits_.scores);
+  // Written rows that are like the others have this many hits, and prove nothing about the lists.
+  const float ordinary_count = written_hits_.row_fraction * hit_count;
+  return 2 * (count_hits(outlier_scores_) + std::max(written_count - ordinary_count, 0.0F)) >
+         hit_count;
 }
 
 void IvfSearch::SelectNextRound() {

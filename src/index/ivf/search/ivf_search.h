@@ -16,6 +16,13 @@
 
 namespace lockstep::index {
 
+// The result of the same query for the written rows of the same shards, which are in no list.
+struct WrittenHits {
+  std::vector<float> scores;
+  // The part of the shards' items that those rows are.
+  float row_fraction = 0;
+};
+
 // One search of `ivf` segments at a time, in rounds. A round scans the coarse codes of the most
 // promising lists, refines the rows that may be hits with their fine codes, and rescores those that
 // still may be. The threshold is the true score of the last hit so far, one for all segments, and
@@ -30,9 +37,10 @@ class IvfSearch {
         extra_selector_(instruction_set),
         scanner_(instruction_set) {}
 
-  // `query` is valid but for its plan, and its segments are of `quantizer`, which has cells. What
+  // `query` is valid but for its plan, and its segments are of `quantizer`. What
   // it refers to, but for its array of segments, outlives the search.
-  absl::Status StartQuery(const SearchQuery& query, const Quantizer& quantizer);
+  absl::Status StartQuery(const SearchQuery& query, const Quantizer& quantizer,
+                          WrittenHits written_hits);
   // Returns nothing if the next step would raise SearchResult::GetCost above `max_cost`. A later
   // call continues from there.
   std::optional<SearchResult> ContinueQuery(uint64_t max_cost);
@@ -46,6 +54,8 @@ class IvfSearch {
   void FindPlannedRows();
   // Fills `selections_`. Follows UpdateProgress.
   void SelectLists();
+  // Returns whether the outlier cell and the written rows have most hits of a distant query.
+  bool AreMostHitsOutsideLists() const;
   // Fills `selections_` or `planned_ranges_`, unless the search is complete.
   void SelectNextRound();
   // Fills `planned_ranges_`. Follows UpdateProgress.
@@ -101,6 +111,7 @@ class IvfSearch {
   std::vector<float> earlier_scores_;
   // For a distant query: those after the round that scans the outlier cell.
   std::vector<float> outlier_scores_;
+  WrittenHits written_hits_;
 
   std::vector<float> scores_;
   std::vector<const uint32_t*> planned_offsets_;

@@ -32,12 +32,17 @@ void RowSet::StartQuery(const SearchQuery& query, const IvfModel& model) {
   has_conditions_ = HasConditions(query.filter);
   masked_fraction_ = static_cast<float>(CountBlockedIds(query)) / model.row_count;
   masked_ids_ = masked_fraction_ >= kMinMaskedFraction ? query.blocked_id_set : nullptr;
-  table_count_ = row_count_ = named_row_count_ = max_passing_count_ = 0;
+  table_count_ = row_count_ = named_row_count_ = live_row_count_ = max_passing_count_ = 0;
   page_tables_.clear();
   page_codes_.clear();
   segments_.clear();
   unassigned_segments_.assign(query.segments.begin(), query.segments.end());
-  for (const Segment* segment : query.segments) named_row_count_ += segment->GetRowCount();
+  for (const Segment* segment : query.segments) {
+    named_row_count_ += segment->GetRowCount();
+    live_row_count_ += segment->GetLiveRowCount();
+  }
+  masks_deleted_rows_ = static_cast<float>(named_row_count_ - live_row_count_) >
+                        kMinMaskedFraction * static_cast<float>(named_row_count_);
   for (const auto& merged : query.merged_lists) AddMergedLists(*merged, query.filter);
   for (const Segment* segment : unassigned_segments_) {
     if (segment->GetRowCount() == 0) continue;
@@ -65,7 +70,7 @@ void RowSet::AddMergedLists(const MergedLists& merged, const TagFilter* filter) 
     table.merged = &merged;
     table.first_segment = first_segment;
     table.has_unnamed_segments = row_count < merged.GetRowSources().size();
-    if (has_conditions_) StartSegmentFilters(table, *filter);
+    if (has_conditions_ || masks_deleted_rows_) StartSegmentFilters(table, fraction);
     for (size_t row = 0; page_codes_.size() < page_tables_.size(); row += kPageRowCount) {
       page_codes_.push_back(merged.GetFineCodes() + row * GetFineCodeSizeBytes(dimension_));
     }
@@ -93,22 +98,43 @@ void RowSet::AddTable(const ListDirectory& lists, const FilterIndex& filter_inde
   max_passing_count_ += table.matcher.GetMaxPassingCount();
 }
 
-void RowSet::StartSegmentFilters(Table& table, const TagFilter& filter) {
+void RowSet::StartSegmentFilters(Table& table, float named_fraction) {
   segment_filters_.resize(std::max(segment_filters_.size(), segments_.size()));
   for (size_t i = table.first_segment; i < segments_.size(); ++i) {
     SegmentFilter& state = segment_filters_[i];
     state.changed_columns.clear();
-    const RowChanges* const changes =
-        segments_[i] != nullptr ? segments_[i]->GetChanges() : nullptr;
-    if (changes != nullptr) ListChangedColumns(*changes, filter, state.changed_columns);
-    if (state.changed_columns.empty()) continue;
-    table.has_changes = true;
-    state.matcher.StartFilter(segments_[i]->GetFilterIndex(), &filter, changes);
+    state.deleted_rows = nullptr;
     state.word = UINT32_MAX;
-    size_t changed_count = 0;
-    for (const ColumnChanges* column : state.changed_columns) changed_count += column->row_count;
-    max_passing_count_ += std::min(changed_count, state.matcher.GetMaxPassingCount());
+    if (segments_[i] == nullptr || segments_[i]->GetChanges() == nullptr) continue;
+    const RowChanges& changes = *segments_[i]->GetChanges();
+    if (has_conditions_) ListChangedColumns(changes, *filter_, state.changed_columns);
+    if (masks_deleted_rows_) state.deleted_rows = &changes.deleted_rows;
+    table.has_changes |= state.HasChanges();
   }
+  if (!table.has_changes) return;
+  float passing_count = 0;
+  for (size_t i = table.first_segment; i < segments_.size(); ++i) {
+    if (segments_[i] == nullptr) continue;
+    FilterMatcher& matcher = segment_filters_[i].matcher;
+    matcher.StartFilter(segments_[i]->GetFilterIndex(), filter_, segments_[i]->GetChanges());
+    passing_count +=
+        static_cast<float>(std::min(matcher.GetMaxPassingCount(), segments_[i]->GetLiveRowCount()));
+  }
+  // Like the bound that it replaces, it includes the segments that the query does not name.
+  max_passing_count_ -= table.matcher.GetMaxPassingCount();
+  max_passing_count_ += static_cast<size_t>(std::ceil(passing_count / named_fraction));
+}
+
+void RowSet::SegmentFilter::EvaluateWord(uint32_t new_word) {
+  word = new_word;
+  changed_rows = 0;
+  for (const ColumnChanges* column : changed_columns) {
+    changed_rows |= column->is_reindexed ? ~uint64_t{0} : column->GetRowMask(word);
+  }
+  if (changed_rows != 0) matcher.FillMasks(word, {&passing_rows, 1});
+  const uint64_t deleted = deleted_rows != nullptr ? deleted_rows->GetRowMask(word) : 0;
+  changed_rows |= deleted;
+  passing_rows &= ~deleted;
 }
 
 void RowSet::ApplyChanges(const Table& table, uint32_t begin, uint32_t end,
@@ -117,16 +143,9 @@ void RowSet::ApplyChanges(const Table& table, uint32_t begin, uint32_t end,
   const uint32_t* const sources = table.merged->GetRowSources().data();
   for (uint32_t row = begin; row < end; ++row) {
     SegmentFilter& state = segment_filters_[table.first_segment + sources[row] / kRowCount];
-    if (state.changed_columns.empty()) continue;
+    if (!state.HasChanges()) continue;
     const uint32_t segment_row = sources[row] % kRowCount;
-    if (state.word != segment_row / 64) {
-      state.word = segment_row / 64;
-      state.changed_rows = 0;
-      for (const ColumnChanges* column : state.changed_columns) {
-        state.changed_rows |= column->GetRowMask(state.word);
-      }
-      if (state.changed_rows != 0) state.matcher.FillMasks(state.word, {&state.passing_rows, 1});
-    }
+    if (state.word != segment_row / 64) state.EvaluateWord(segment_row / 64);
     const uint64_t changed = (state.changed_rows >> segment_row % 64 & 1) << row % 64;
     const uint64_t passing = state.passing_rows >> segment_row % 64 << row % 64;
     uint64_t& mask = masks[row / 64 - begin / 64];
@@ -151,7 +170,7 @@ float RowSet::EstimatePassingFraction() {
   const float allowed_fraction =
       GetNamedFraction() *
       (masked_ids_ != nullptr ? 1 - std::min(masked_fraction_, kMaxMaskedFraction) : 1);
-  if (!has_conditions_) return allowed_fraction;
+  if (!has_conditions_ && !masks_deleted_rows_) return allowed_fraction;
   const size_t stride = GetWordCount(row_count_) / kSampledWordCount + 1;
   size_t sampled_count = 1;
   size_t word = stride / 2;

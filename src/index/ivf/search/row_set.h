@@ -29,7 +29,7 @@ class RowSet {
     bool has_unnamed_segments = false;
     // Applies changes only to a segment's own rows.
     FilterMatcher matcher;
-    // For merged lists: the filter reads a changed value of one of the segments.
+    // For merged lists: the masks depend on the changes of one of the segments.
     bool has_changes = false;
   };
 
@@ -37,8 +37,9 @@ class RowSet {
   void StartQuery(const SearchQuery& query, const IvfModel& model);
 
   std::span<Table> GetTables() { return std::span(tables_).first(table_count_); }
-  // A blocklist of much of the catalog counts as a filter.
-  bool HasFilter() const { return has_conditions_ || masked_ids_ != nullptr; }
+  // A blocklist of much of the catalog counts as a filter, and so do as many deleted rows.
+  bool HasFilter() const { return has_conditions_ || masked_ids_ != nullptr || MasksDeletedRows(); }
+  bool MasksDeletedRows() const { return masks_deleted_rows_; }
   // About the part of the candidates that is on a shorter blocklist.
   float GetUnmaskedBlockedFraction() const;
   // Of the tables, which may hold segments that the query does not name.
@@ -47,7 +48,7 @@ class RowSet {
   float GetNamedFraction() const {
     return static_cast<float>(named_row_count_) / static_cast<float>(row_count_);
   }
-  size_t GetMaxPassingCount() const { return std::min(max_passing_count_, named_row_count_); }
+  size_t GetMaxPassingCount() const { return std::min(max_passing_count_, live_row_count_); }
   // The part of the rows that passes the filter, from a sample, and rather too high than too low.
   float EstimatePassingFraction();
 
@@ -72,8 +73,13 @@ class RowSet {
  private:
   // The filter on one segment of merged lists.
   struct SegmentFilter {
-    // Those that the filter reads. If there are none, the merged filter data is valid.
+    bool HasChanges() const { return !changed_columns.empty() || deleted_rows != nullptr; }
+    void EvaluateWord(uint32_t new_word);
+
+    // The changed columns that the filter reads.
     std::vector<const ColumnChanges*> changed_columns;
+    // Null unless those are masked.
+    const ColumnChanges* deleted_rows = nullptr;
     FilterMatcher matcher;
     // The word that was evaluated last, its changed rows, and those of them that pass.
     uint32_t word = 0;
@@ -90,7 +96,7 @@ class RowSet {
   void AddMergedLists(const MergedLists& merged, const TagFilter* filter);
   void AddTable(const ListDirectory& lists, const FilterIndex& filter_index,
                 const TagFilter* filter, const RowChanges* changes);
-  void StartSegmentFilters(Table& table, const TagFilter& filter);
+  void StartSegmentFilters(Table& table, float named_fraction);
   // Corrects the bits of the changed rows of a merged table from `begin` up to `end`. `masks`
   // starts at the word of `begin`.
   void ApplyChanges(const Table& table, uint32_t begin, uint32_t end, std::span<uint64_t> masks);
@@ -122,6 +128,9 @@ class RowSet {
   float masked_fraction_ = 0;
   size_t row_count_ = 0;
   size_t named_row_count_ = 0;
+  // Those of them that are not deleted.
+  size_t live_row_count_ = 0;
+  bool masks_deleted_rows_ = false;
   size_t max_passing_count_ = 0;
   std::vector<uint64_t> masks_;
 };

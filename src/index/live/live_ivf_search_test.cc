@@ -1,0 +1,182 @@
+// The recall and the cost of `ivf` searches of several shards with changes.
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "index/live/live_shard.h"
+#include "index/searcher.h"
+#include "index/testing/test_ivf_version.h"
+
+namespace lockstep::index {
+namespace {
+
+constexpr uint32_t kDimension = 48;
+constexpr size_t kShardCount = 4;
+constexpr size_t kItemCount = 24'000;
+constexpr uint32_t kLimit = 20;
+
+// Item i is in topic `first_topic` + i % `topic_count`. The base has the first 60 topics.
+std::vector<TestItem> MakeTopicItems(size_t count, uint64_t seed, size_t first_topic = 0,
+                                     size_t topic_count = 60) {
+  std::vector<TestItem> items = MakeGaussianItems(count, kDimension, seed);
+  for (TestItem& item : items) {
+    std::ranges::transform(
+        item.vector, MakeGaussianVector(kDimension, 100 + first_topic + item.id % topic_count),
+        item.vector.begin(), [](float noise, float center) { return center + noise / 3; });
+  }
+  return items;
+}
+
+class LiveIvfSearchTest : public ::testing::Test {
+ protected:
+  struct Measurement {
+    double recall = 0;
+    double mean_cost = 0;
+  };
+
+  LiveIvfSearchTest() {
+    for (const Segment* segment : GetVersion().segments) {
+      shards_.push_back(std::make_unique<LiveShard>(
+          std::shared_ptr<const Segment>(std::shared_ptr<void>(), segment),
+          LiveShardOptions{.attributes = {{"seller", ValueType::kString}}}));
+    }
+  }
+
+  static const TestIvfVersion& GetVersion() {
+    static const TestIvfVersion version = BuildTestIvfVersion(
+        Metric::kDot, MakeTopicItems(kItemCount, 1), MakeTopicItems(600, 2), kShardCount);
+    return version;
+  }
+
+  void ApplyChange(const ItemChange& change) {
+    ASSERT_TRUE(
+        shards_[change.id / (kItemCount / kShardCount) % kShardCount]->ApplyChange(change).ok());
+  }
+
+  void AddItems(std::span<const TestItem> items) {
+    for (const TestItem& item : items) {
+      ApplyChange({.operation = ItemChange::Operation::kPut,
+                   .id = kItemCount + item.id * (kItemCount / kShardCount + 1),
+                   .vector_action = ItemChange::VectorAction::kSet,
+                   .vector = item.vector});
+    }
+  }
+
+  // Returns a query of the first `shard_count` shards with all changes, valid until the next call.
+  SearchQuery PrepareQuery(std::span<const float> vector, const TagFilter* filter = nullptr,
+                           size_t shard_count = kShardCount) {
+    segments_.clear();
+    for (const auto& shard : std::span(shards_).first(shard_count)) {
+      shard->Commit(1);
+      EXPECT_TRUE(shard->Compact().ok());
+      std::ranges::copy(shard->GetSnapshot(1)->segments, std::back_inserter(segments_));
+    }
+    const PlanRequest request = {vector, kLimit, filter};
+    plan_ = GetVersion().planner->PlanQueries({&request, 1}).front().bytes;
+    return {.segments = segments_,
+            .vector = vector,
+            .plan = plan_,
+            .limit = kLimit,
+            .filter = filter,
+            .merged_lists = GetVersion().merged_lists};
+  }
+
+  absl::StatusOr<SearchResult> Search(const SearchQuery& query) {
+    return searcher_.Search({&query, 1}, GetVersion().quantizer.get()).front();
+  }
+
+  Measurement MeasureQueries(std::span<const TestItem> queries, const TagFilter* filter = nullptr,
+                             size_t shard_count = kShardCount) {
+    Measurement sum;
+    for (const TestItem& item : queries) {
+      SearchQuery query = PrepareQuery(item.vector, filter, shard_count);
+      const SearchResult result = Search(query).value();
+      query.is_brute_force = true;
+      const std::vector<Hit> expected = Search(query).value().hits;
+      EXPECT_EQ(result.hits.size(), kLimit);
+      std::vector<Hit> unexpected;
+      std::ranges::set_difference(result.hits, expected, std::back_inserter(unexpected),
+                                  RanksBefore);
+      if (!unexpected.empty()) EXPECT_LE(unexpected.front().score, expected.back().score);
+      sum.recall += 1 - static_cast<double>(unexpected.size()) / kLimit;
+      sum.mean_cost += static_cast<double>(result.GetCost());
+    }
+    return {sum.recall / queries.size(), sum.mean_cost / queries.size()};
+  }
+
+  const std::vector<TestItem> queries_ = MakeTopicItems(60, 3);
+  std::vector<std::unique_ptr<LiveShard>> shards_;
+  std::vector<const Segment*> segments_;
+  std::string plan_;
+  Searcher searcher_;
+};
+
+TEST_F(LiveIvfSearchTest, DeletedRowsKeepTheRecallAndAreNotRescored) {
+  const double initial_cost = MeasureQueries(queries_).mean_cost;
+  AddItems(MakeTopicItems(100, 4));
+  for (const uint64_t deleted_percent : {10, 50, 95, 100}) {
+    for (uint64_t id = 0; id < kItemCount; ++id) {
+      if (id % 101 <= deleted_percent) ApplyChange({ItemChange::Operation::kDelete, id});
+    }
+    const Measurement measurement = MeasureQueries(queries_);
+    EXPECT_GE(measurement.recall, 0.95) << deleted_percent;
+    EXPECT_LE(measurement.mean_cost, 3 * initial_cost + kItemCount) << deleted_percent;
+  }
+}
+
+TEST_F(LiveIvfSearchTest, FilterOnChangedTagsKeepsTheRecall) {
+  // The last period makes a compaction index the tags.
+  for (const uint64_t period : {499, 31, 7}) {
+    const TagFilter filter = {.all_of = {fmt::format("one-in-{}", period)}};
+    for (uint64_t id = 0; id < kItemCount; id += period) {
+      ApplyChange({.id = id, .add_tags = {filter.all_of.front()}});
+    }
+    for (const size_t shard_count : {kShardCount, kShardCount / 2}) {
+      EXPECT_GE(MeasureQueries(queries_, &filter, shard_count).recall, 0.95) << period;
+    }
+  }
+}
+
+TEST_F(LiveIvfSearchTest, QueriesForAWrittenTopicDoNotScanTheLists) {
+  AddItems(MakeTopicItems(600, 4, 60, 3));
+  const Measurement measurement = MeasureQueries(MakeTopicItems(30, 5, 60, 3));
+  EXPECT_EQ(measurement.recall, 1);
+  EXPECT_LT(measurement.mean_cost, kItemCount / 10);
+}
+
+TEST_F(LiveIvfSearchTest, OrdinaryWrittenRowsKeepTheRecallOfDistantQueries) {
+  AddItems(MakeTopicItems(2 * kItemCount, 4));
+  EXPECT_GE(MeasureQueries(MakeGaussianItems(60, kDimension, 5)).recall, 0.95);
+}
+
+TEST_F(LiveIvfSearchTest, PausedSearchIncludesWrittenRows) {
+  AddItems(MakeTopicItems(2000, 4));
+  for (const auto& vector : {queries_.front().vector, MakeGaussianVector(kDimension, 5)}) {
+    SearchQuery query = PrepareQuery(vector);
+    const std::vector<Hit> expected = Search(query).value().hits;
+    std::shared_ptr<IvfSearch> paused_search;
+    query.paused_search = &paused_search;
+    query.max_scanned_row_count = 2100;
+    ASSERT_TRUE(absl::IsResourceExhausted(Search(query).status()));
+    ASSERT_NE(paused_search, nullptr);
+    query.max_scanned_row_count = UINT64_MAX;
+    EXPECT_EQ(Search(query).value().hits, expected);
+  }
+}
+
+TEST_F(LiveIvfSearchTest, GroupLimitReadsChangedValues) {
+  const std::vector<Hit> hits = Search(PrepareQuery(queries_.front().vector)).value().hits;
+  for (const Hit& hit : std::span(hits).first(5)) {
+    ApplyChange({.id = hit.id, .attributes = {{"seller", "same"}}});
+  }
+  SearchQuery query = PrepareQuery(queries_.front().vector);
+  query.max_group_count = 1;
+  query.group_attribute = "seller";
+  const std::vector<Hit> limited_hits = Search(query).value().hits;
+  EXPECT_EQ(limited_hits[0], hits[0]);
+  EXPECT_EQ(limited_hits[1], hits[5]);
+}
+
+}  // namespace
+}  // namespace lockstep::index
