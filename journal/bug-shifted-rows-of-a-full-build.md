@@ -1,4 +1,4 @@
-# Open: searches by the ids of shifted rows miss the recall
+# Searches by the ids of shifted rows missed the recall
 
 Found by a tester of the clients. 200 of 100,000 `trained` items have a common offset. After a full build, searches by their ids had a
 recall of 0.78, and with a larger offset on 400,000 items as little as 0.34.
@@ -10,7 +10,7 @@ to see [unexplained hits](bug-rebuild-recall-of-small-clusters.md).
 **Fix, in part.** A search now [scans the long rows](bug-long-rows-below-the-outlier-limit.md) of its merged lists, which include rows
 that an offset has lengthened. Searches by their ids have a mean recall of 0.97 or more.
 
-**Still open.** Shifted rows whose norms stay ordinary have 0.90 to 0.92 at k = 10 to 100, up from 0.87 to 0.89. Their hits are 4 to 5
+**Fixed later** by [cells of their own](ivf-group-cells.md). Until then, shifted rows whose norms stay ordinary had 0.90 to 0.92 at k = 10 to 100, up from 0.87 to 0.89. Their hits are 4 to 5
 deviations above the means of cells that rank anywhere, and no property of a single row marks them.
 
 **What failed.**
@@ -26,6 +26,4 @@ deviations above the means of cells that rank anywhere, and no property of a sin
   outliers, a query scanned 9.4% of a catalog, against 2.6% without unusual rows.
 - The Mahalanobis distance separates only about half of the rows.
 
-**Tests.** In tests/test_upsert_recall.py, `test_shifted_rows_of_a_full_build_are_found`;
-`test_shifted_rows_with_ordinary_norms_are_found` is the expected failure. `test_topic_with_large_norms_is_found_in_shards_of_cells`
-fails with the undone rule.
+**Tests.** `test_shifted_rows_of_a_full_build_are_found` and `test_shifted_rows_with_ordinary_norms_are_found`.
