@@ -53,7 +53,7 @@ absl::Status CheckUnwrittenPairs(store::Store& store, const internal::Manifest& 
                                  std::vector<std::vector<VectorPair>> shard_pairs,
                                  size_t min_pooled_count, const LogReplayer& replay_log,
                                  uint64_t position) {
-  const absl::Status status =
+  absl::Status status =
       CheckVectorPairs(store, reference, candidate, shard_pairs, min_pooled_count);
   if (!absl::IsFailedPrecondition(status)) return status;
   absl::flat_hash_set<uint64_t> ids;

@@ -73,7 +73,7 @@ absl::Status CheckCommaIsSeparator(const std::filesystem::path& path, const inde
 }
 
 absl::Status ValidateTag(const std::string& tag, bool has_declared_separator) {
-  const absl::Status status = manifest::ValidateName("tag", tag, kMaxTagBytes);
+  absl::Status status = manifest::ValidateName("tag", tag, kMaxTagBytes);
   if (status.ok() || has_declared_separator || tag.find_first_of("\t;|") == std::string_view::npos)
     return status;
   const char character = tag[tag.find_first_of("\t;|")];
