@@ -156,8 +156,6 @@ class Calibrator {
   // `levels` are from FitLevels.
   SplitParametersByK FitSplitLevels(const ParametersByK& levels) const {
     SplitParametersByK split_levels;
-    // Routers that have the engine of format 2 could not read them.
-    if (searched_.quantizer->GetFormatVersion() < Quantizer::kFormatVersion) return split_levels;
     for (size_t level = 0; level < levels.size(); ++level)
       split_levels[level] = FitSplitLevel(GetSearchedK(level), levels[level]);
     return split_levels;
@@ -240,12 +238,6 @@ absl::StatusOr<Calibration> CalibrateIndex(const CalibrationInput& input) {
         "and {} values in rows of {}",
         input.quantizer->GetSchema().dimension, input.target_recall, input.queries.values.size(),
         input.queries.dimension));
-  }
-  if (!input.quantizer->HasCells()) {
-    return Calibration{.bytes = std::string(input.base_calibration),
-                       .recall = {kCalibratedKs[kReportedLevel], 0, 1, 1, 1, 1},
-                       .scanned_fraction = 1,
-                       .meets_gates = true};
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const auto merged_lists,
                             MergedLists::MergeAll(input.segments, input.quantizer));

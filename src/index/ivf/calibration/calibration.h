@@ -60,8 +60,7 @@ struct CalibrationInput {
   double row_fraction = 1;
   MatrixView queries;
   double target_recall = 0;
-  // For a refresh, the calibration of its base, which the result only tightens. That of a format 1
-  // quantizer stays, because its search scores every row.
+  // For a refresh, the calibration of its base, which the result only tightens.
   std::string_view base_calibration;
 };
 

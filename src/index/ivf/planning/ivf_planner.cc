@@ -54,11 +54,7 @@ class IvfPlanner final : public QueryPlanner {
   std::vector<QueryPlan> PlanQueries(std::span<const PlanRequest> requests) const override {
     std::vector<QueryPlan> plans;
     plans.reserve(requests.size());
-    for (const PlanRequest& request : requests) {
-      plans.push_back(quantizer_->HasCells()
-                          ? PlanQuery(request)
-                          : QueryPlan{quantizer_->GetFormat1Projection().PlanQuery(request)});
-    }
+    for (const PlanRequest& request : requests) plans.push_back(PlanQuery(request));
     return plans;
   }
 
@@ -165,10 +161,7 @@ class IvfPlanner final : public QueryPlanner {
 
 absl::StatusOr<std::unique_ptr<QueryPlanner>> CreateIvfPlanner(
     std::shared_ptr<const Quantizer> quantizer, std::string_view calibration) {
-  CalibratedParameters parameters;
-  if (quantizer->HasCells()) {
-    LOCKSTEP_ASSIGN_OR_RETURN(parameters, ParseCalibration(calibration));
-  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const CalibratedParameters parameters, ParseCalibration(calibration));
   return std::make_unique<IvfPlanner>(std::move(quantizer), parameters);
 }
 

@@ -49,8 +49,6 @@ SearchPlan ListPlanner::StartQuery(const Quantizer& quantizer, std::span<const f
   cells_.resize(std::min(cells_.size(), kMaxPlannedRankingSize));
   parameters_.residual_cosine =
       EstimateResidualCosine(GetInstructionSet(), quantizer, query_, cells_);
-  // A node that has the engine of format 2 expects a ranking of its own size, or none.
-  if (quantizer.GetFormatVersion() <= 2) return {parameters};
   SearchPlan plan = {parameters_, std::vector<uint16_t>(cells_.size())};
   std::ranges::transform(cells_, plan.best_cells.begin(), &CellScores::cell);
   return plan;

@@ -1,6 +1,6 @@
 // What calibration decides about a search, and what the router adds for one query. The router ranks
 // the cells. A node chooses the lists, because only it sees the filter's rows and the scores found
-// so far, unless many nodes would repeat that choice. Both layouts extend those of format 2.
+// so far, unless many nodes would repeat that choice.
 
 #pragma once
 
