@@ -115,6 +115,8 @@ absl::StatusOr<manifest::StoredManifest> BuildVersion(store::Store& store,
   LOCKSTEP_ASSIGN_OR_RETURN(const BuildInput input,
                             LoadBuildInput(options.files, options.version.shard_count));
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder, BuildSegments(store, options, input));
+  if (!options.files.shard_assignment.empty())
+    LOCKSTEP_RETURN_IF_ERROR(CheckCollidingIdsShareShard(store, builder.manifest));
   LOCKSTEP_RETURN_IF_ERROR(
       manifest::SetIdOverrides(store, !options.files.shard_assignment.empty(), builder.manifest));
   return PublishVersion(store, builder);
@@ -174,6 +176,7 @@ absl::StatusOr<manifest::StoredManifest> BuildRefresh(store::Store& store,
   if (builder.quantizer != nullptr)
     LOCKSTEP_RETURN_IF_ERROR(
         VerifyRefreshRecall(store, shards, options.memory_limit_bytes, builder));
+  LOCKSTEP_RETURN_IF_ERROR(CheckCollidingIdsShareShard(store, builder.manifest));
   LOCKSTEP_RETURN_IF_ERROR(manifest::UpdateIdOverrides(
       store, base.manifest, shards, !options.files.shard_assignment.empty(), builder.manifest));
   return PublishVersion(store, builder);

@@ -7,12 +7,11 @@
 #include "common/digest.h"
 #include "common/parallel.h"
 #include "manifest/manifest.h"
-#include "manifest/upsert_history.h"
 
 namespace lockstep::builder {
 namespace {
 
-// The controller writes a blocklist without the lock, and refers to it only afterwards.
+// Lets a failed build be repeated, and the next step of a split build start, with any --min-age.
 constexpr Duration kMinOrphanAge = std::chrono::hours(1);
 
 struct CollectionPlan {
@@ -55,21 +54,6 @@ absl::Status CheckReferences(store::Store& store, const ClusterReferences& refer
   return absl::OkStatus();
 }
 
-// The other cluster may be running, or be the predecessor whose blocklist is yet to be recovered.
-absl::Status CheckOnlyCluster(store::Store& store, const std::string& cluster_id) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto objects,
-                            store.ListObjects(std::string(store::kControlPrefix)));
-  const std::string own_prefix = fmt::format("{}{}/", store::kControlPrefix, cluster_id);
-  for (const store::ObjectInfo& object : objects) {
-    if (object.key.starts_with(own_prefix)) continue;
-    return absl::FailedPreconditionError(fmt::format(
-        "store {} holds the state of another cluster than {} ({}); pass --ignore-other-clusters if "
-        "the versions and the blocklist of that cluster may be deleted",
-        store.GetUri(), cluster_id, object.key));
-  }
-  return absl::OkStatus();
-}
-
 std::set<std::string> ListReferencedKeys(const ClusterReferences& references) {
   std::set<std::string> keys;
   for (const std::string& name : references.versions) keys.insert(manifest::GetVersionKey(name));
@@ -90,29 +74,24 @@ absl::StatusOr<std::set<std::string>> ListKeptKeys(store::Store& store,
   return keys;
 }
 
-// The log of upserts of release 0.2.0 can be derived only while their bases exist. Adds those bases
-// to `kept_keys` if the derivation fails, as it does in a full store.
-absl::Status DeriveSampledLogs(store::Store& store, std::set<std::string>& kept_keys) {
-  std::set<std::string> base_keys;
-  const auto read_manifest = [&](const std::string& key) -> absl::StatusOr<internal::Manifest> {
-    const auto bytes = store::ReadWholeObject(store, key, manifest::kMaxManifestBytes);
-    if (absl::IsNotFound(bytes.status())) return internal::Manifest();
+void KeepVersion(const internal::Manifest& manifest, CollectionPlan& plan) {
+  AddDigests(manifest::ListBlobs(manifest), plan.kept_digests);
+  plan.result.min_export_position =
+      std::min(plan.result.min_export_position, manifest::GetExportPosition(manifest));
+}
+
+// A killed collector may have deleted the name of a version that another cluster uses.
+absl::Status PlanReferencedManifests(store::Store& store, const ClusterReferences& references,
+                                     CollectionPlan& plan) {
+  for (const std::string& digest : references.blob_digests) {
+    if (!IsDigest(digest) || !plan.kept_digests.insert(digest).second) continue;
+    const absl::StatusOr<std::string> bytes =
+        store::ReadWholeObject(store, store::GetBlobKey(digest), manifest::kMaxManifestBytes);
+    if (absl::IsNotFound(bytes.status())) continue;
     LOCKSTEP_RETURN_IF_ERROR(bytes.status());
-    absl::StatusOr<internal::Manifest> manifest = manifest::ParseManifest(*bytes);
-    LOCKSTEP_RETURN_IF_ERROR(AddContext(manifest.status(), key));
-    return manifest;
-  };
-  for (const std::string& key : kept_keys) {
-    LOCKSTEP_ASSIGN_OR_RETURN(internal::Manifest version, read_manifest(key));
-    const absl::Status status = manifest::DeriveLogIfSampled(store, version);
-    if (status.ok() || absl::IsDataLoss(status)) continue;
-    while (version.upsert_history().has_sample() && !version.base_name().empty()) {
-      const std::string base_key = manifest::GetVersionKey(version.base_name());
-      if (!base_keys.insert(base_key).second) break;
-      LOCKSTEP_ASSIGN_OR_RETURN(version, read_manifest(base_key));
-    }
+    LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest manifest, manifest::ParseManifest(*bytes));
+    KeepVersion(manifest, plan);
   }
-  kept_keys.merge(base_keys);
   return absl::OkStatus();
 }
 
@@ -129,17 +108,12 @@ absl::Status PlanVersions(store::LockedStore& store, const std::set<std::string>
     LOCKSTEP_RETURN_IF_ERROR(AddContext(manifest.status(), object.key));
     const bool kept =
         kept_keys.contains(object.key) || !IsOlderThan(store, object, options.min_age);
-    std::set<std::string>& digests = kept ? plan.kept_digests : plan.released_digests;
-    digests.insert(ComputeDigest(bytes));
-    if (const auto& history = manifest->upsert_history(); history.has_sample()) {
-      const auto log_blobs = manifest::ListLogBlobs(store, history.sample());
-      if (!absl::IsDataLoss(log_blobs.status())) LOCKSTEP_RETURN_IF_ERROR(log_blobs.status());
-      if (log_blobs.ok()) AddDigests(*log_blobs, digests);
-    }
-    AddDigests(manifest::ListBlobs(*manifest), digests);
+    (kept ? plan.kept_digests : plan.released_digests).insert(ComputeDigest(bytes));
     if (kept) {
+      KeepVersion(*manifest, plan);
       ++plan.result.kept_version_count;
     } else {
+      AddDigests(manifest::ListBlobs(*manifest), plan.released_digests);
       plan.result.versions.push_back(manifest->name());
       plan.deleted_manifests[object.key] = std::move(bytes);
     }
@@ -156,19 +130,23 @@ absl::Status PlanSplitBuilds(store::LockedStore& store, Duration min_age, Collec
   }
   for (const store::ObjectInfo& object : objects) {
     if (!object.key.ends_with(".json")) continue;
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto blobs, ListSplitBuildBlobs(store, object.key));
-    const bool kept = live_directories.contains(get_directory(object.key));
-    AddDigests(blobs, kept ? plan.kept_digests : plan.released_digests);
-    if (!kept) plan.deleted_build_keys.push_back(object.key);
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto references, ReadSplitBuildReferences(store, object.key));
+    if (live_directories.contains(get_directory(object.key))) {
+      AddDigests(references.blobs, plan.kept_digests);
+      plan.result.min_export_position =
+          std::min(plan.result.min_export_position, references.export_position);
+    } else {
+      AddDigests(references.blobs, plan.released_digests);
+      plan.deleted_build_keys.push_back(object.key);
+    }
   }
   return absl::OkStatus();
 }
 
-// The objects below `prefix` are named by the digest of the blob that they are or describe.
-absl::Status PlanBlobs(store::LockedStore& store, std::string_view prefix, CollectionPlan& plan) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto objects, store.ListObjects(std::string(prefix)));
+absl::Status PlanBlobs(store::LockedStore& store, CollectionPlan& plan) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto objects, store.ListObjects(std::string(store::kBlobPrefix)));
   for (const store::ObjectInfo& object : objects) {
-    const std::string digest = object.key.substr(prefix.size());
+    const std::string digest = object.key.substr(store::kBlobPrefix.size());
     if (IsDigest(digest) && !plan.kept_digests.contains(digest) &&
         (plan.released_digests.contains(digest) || IsOlderThan(store, object, kMinOrphanAge))) {
       plan.result.blobs.push_back(object);
@@ -178,45 +156,43 @@ absl::Status PlanBlobs(store::LockedStore& store, std::string_view prefix, Colle
 }
 
 // Once their names are gone, no rollout of the versions can start. One that started before shows
-// in the references.
+// in the references, and gets its name back. That renews the version's age, so an interruption
+// restores no other name.
 absl::Status DeleteVersionNames(store::Store& store, const ReferenceSource& get_references,
                                 const CollectionPlan& plan) {
-  if (plan.deleted_manifests.empty()) return absl::OkStatus();
+  absl::Status status;
+  std::vector<std::string> deleted_keys;
   for (const auto& [key, bytes] : plan.deleted_manifests) {
-    LOCKSTEP_RETURN_IF_ERROR(store.DeleteObject(key));
+    status = store.DeleteObject(key);
+    // After another error, the deletion may have taken effect.
+    if (!absl::IsCancelled(status)) deleted_keys.push_back(key);
+    if (!status.ok()) break;
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const ClusterReferences references, get_references());
-  for (const std::string& key : ListReferencedKeys(references)) {
-    if (plan.deleted_manifests.contains(key)) {
-      return absl::AbortedError(
-          fmt::format("the cluster started to use {}; nothing was deleted", key));
-    }
+  if (deleted_keys.empty()) return status;
+  const absl::StatusOr<ClusterReferences> references = get_references();
+  status.Update(references.status());
+  if (references.ok()) {
+    const std::set<std::string> referenced_keys = ListReferencedKeys(*references);
+    std::erase_if(deleted_keys, [&](const auto& key) { return !referenced_keys.contains(key); });
   }
-  return absl::OkStatus();
-}
-
-absl::Status DeleteBlob(store::Store& store, const store::ObjectInfo& blob) {
-  // A blocklist can return to an earlier content, which the controller then writes again.
-  const absl::StatusOr<store::ObjectInfo> current = store.GetObjectInfo(blob.key);
-  if (absl::IsNotFound(current.status())) return absl::OkStatus();
-  LOCKSTEP_RETURN_IF_ERROR(current.status());
-  if (current->modification_time != blob.modification_time) return absl::OkStatus();
-  return store.DeleteObject(blob.key);
+  for (const std::string& key : deleted_keys) {
+    LOCKSTEP_RETURN_IF_ERROR(
+        store.PutObject(key, plan.deleted_manifests.at(key), store::PutMode::kReplace));
+    status.Update(
+        absl::AbortedError(fmt::format("the cluster started to use {}; no blob was deleted", key)));
+  }
+  return status;
 }
 
 absl::Status ExecutePlan(store::Store& store, const ReferenceSource& get_references,
                          const CollectionPlan& plan) {
-  if (absl::Status status = DeleteVersionNames(store, get_references, plan); !status.ok()) {
-    for (const auto& [key, bytes] : plan.deleted_manifests) {
-      LOCKSTEP_RETURN_IF_ERROR(store.PutObject(key, bytes, store::PutMode::kReplace));
-    }
-    return status;
-  }
+  LOCKSTEP_RETURN_IF_ERROR(DeleteVersionNames(store, get_references, plan));
   for (const std::string& key : plan.deleted_build_keys) {
     LOCKSTEP_RETURN_IF_ERROR(store.DeleteObject(key));
   }
-  return RunInParallel(plan.result.blobs.size(),
-                       [&](size_t index) { return DeleteBlob(store, plan.result.blobs[index]); });
+  return RunInParallel(plan.result.blobs.size(), [&](size_t index) {
+    return store.DeleteObject(plan.result.blobs[index].key);
+  });
 }
 
 }  // namespace
@@ -226,17 +202,13 @@ absl::StatusOr<CollectionResult> CollectGarbage(store::LockedStore& store,
                                                 const CollectionOptions& options) {
   LOCKSTEP_ASSIGN_OR_RETURN(const ClusterReferences references, get_references());
   LOCKSTEP_RETURN_IF_ERROR(CheckReferences(store, references));
-  if (!options.ignore_other_clusters) {
-    LOCKSTEP_RETURN_IF_ERROR(CheckOnlyCluster(store, references.cluster_id));
-  }
-  LOCKSTEP_ASSIGN_OR_RETURN(auto kept_keys, ListKeptKeys(store, references, options));
-  if (!options.dry_run) LOCKSTEP_RETURN_IF_ERROR(DeriveSampledLogs(store, kept_keys));
-  CollectionPlan plan{.kept_digests = references.blob_digests};
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto kept_keys, ListKeptKeys(store, references, options));
+  CollectionPlan plan{.result = {.start_time = store.GetLockTime()}};
   LOCKSTEP_RETURN_IF_ERROR(PlanVersions(store, kept_keys, options, plan));
   // No process holds the lock between the steps of a split build.
   LOCKSTEP_RETURN_IF_ERROR(PlanSplitBuilds(store, std::max(options.min_age, kMinOrphanAge), plan));
-  LOCKSTEP_RETURN_IF_ERROR(PlanBlobs(store, store::kBlobPrefix, plan));
-  LOCKSTEP_RETURN_IF_ERROR(PlanBlobs(store, manifest::kRowDigestsPrefix, plan));
+  LOCKSTEP_RETURN_IF_ERROR(PlanReferencedManifests(store, references, plan));
+  LOCKSTEP_RETURN_IF_ERROR(PlanBlobs(store, plan));
   if (!options.dry_run) {
     LOCKSTEP_RETURN_IF_ERROR(ExecutePlan(store, get_references, plan));
     LOCKSTEP_RETURN_IF_ERROR(store.DeleteAbandonedWrites(store.GetLockTime() - kMinOrphanAge));

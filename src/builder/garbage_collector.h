@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <limits>
 #include <set>
 #include <string>
 #include <vector>
@@ -14,12 +15,13 @@
 
 namespace lockstep::builder {
 
-// What a cluster uses or may return to.
+// What the clusters of a store use or may return to.
 struct ClusterReferences {
-  std::string cluster_id;
+  // They must be in the store.
   std::set<std::string> versions;
+  // Of manifests. Their blobs are kept even if the versions have lost their names.
   std::set<std::string> blob_digests;
-  // Names whose rollout is being admitted. They may be invalid or unpublished.
+  // Kept if they exist, as are those whose rollout is being admitted. A name may be invalid.
   std::set<std::string> validating_versions;
 };
 
@@ -32,21 +34,22 @@ struct CollectionOptions {
   Duration min_age = std::chrono::hours(24);
   std::vector<std::string> kept_versions;
   bool dry_run = false;
-  // Permits deleting the versions and the blocklists of other clusters that have used the store.
-  bool ignore_other_clusters = false;
 };
 
 struct CollectionResult {
+  // By the clock of the store.
+  std::chrono::system_clock::time_point start_time;
   // Deleted or, in a dry run, deletable.
   std::vector<std::string> versions;
   std::vector<store::ObjectInfo> blobs;
   size_t kept_version_count = 0;
+  // The kept versions and split builds need the change log after this position.
+  uint64_t min_export_position = std::numeric_limits<uint64_t>::max();
 };
 
 // `store` holds the collector's lock. Deletes nothing if `get_references` fails, if the cluster has
-// no version or refers to one that this store lacks, if another cluster has used the store, or if a
-// manifest cannot be read. Fails with ABORTED, and leaves every version in place, if a rollout
-// starts to use a deletable one.
+// no version or refers to one that this store lacks, or if a manifest cannot be read. Fails with
+// ABORTED, and deletes no blob, if a rollout starts to use a deletable version.
 absl::StatusOr<CollectionResult> CollectGarbage(store::LockedStore& store,
                                                 const ReferenceSource& get_references,
                                                 const CollectionOptions& options);

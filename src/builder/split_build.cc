@@ -13,6 +13,7 @@
 #include "builder/row_metadata.h"
 #include "builder/shard_builder.h"
 #include "builder/shard_list.h"
+#include "builder/string_id_resolver.h"
 #include "builder/tag_field_spelling.h"
 #include "builder/tag_fields.h"
 #include "builder/version_calibration.h"
@@ -361,6 +362,7 @@ absl::Status AddParts(store::Store& store, const VersionOptions& options, Loaded
       AddContext(CheckStoredTagFieldSpelling(store, manifest,
                                              std::vector(tag_fields.begin(), tag_fields.end())),
                  "repeat the steps that had the wrong flag"));
+  if (has_assigned_shards) LOCKSTEP_RETURN_IF_ERROR(CheckCollidingIdsShareShard(store, manifest));
   LOCKSTEP_RETURN_IF_ERROR(AddStoredTagFields(store, manifest));
   LOCKSTEP_RETURN_IF_ERROR(SetShardPositions(options.log_position, shard_positions, manifest));
   return manifest::SetIdOverrides(store, has_assigned_shards, manifest);
@@ -529,21 +531,22 @@ absl::StatusOr<manifest::StoredManifest> PublishSplitBuild(store::Store& store,
   return published;
 }
 
-absl::StatusOr<std::vector<internal::BlobReference>> ListSplitBuildBlobs(store::Store& store,
-                                                                         const std::string& key) {
-  std::vector<internal::BlobReference> blobs;
+absl::StatusOr<SplitBuildReferences> ReadSplitBuildReferences(store::Store& store,
+                                                              const std::string& key) {
+  SplitBuildReferences references;
   internal::StepInput input;
   if (key.ends_with(kPlanFileName)) {
     LOCKSTEP_ASSIGN_OR_RETURN(const auto plan, ReadRecord<internal::BuildPlan>(store, key));
-    blobs = {plan.manifest().samples(), plan.manifest().quantizer()};
+    references = {{plan.manifest().samples(), plan.manifest().quantizer()},
+                  manifest::GetExportPosition(plan.manifest())};
     input = plan.input();
   } else {
     LOCKSTEP_ASSIGN_OR_RETURN(const auto part, ReadRecord<internal::BuildPart>(store, key));
-    blobs = manifest::ListBlobs(part.segment());
+    references = {manifest::ListBlobs(part.segment()), part.segment().log_position()};
     input = part.input();
   }
-  if (input.has_sample()) blobs.push_back(input.sample());
-  return blobs;
+  if (input.has_sample()) references.blobs.push_back(input.sample());
+  return references;
 }
 
 }  // namespace lockstep::builder

@@ -39,8 +39,13 @@ absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
 absl::StatusOr<manifest::StoredManifest> PublishSplitBuild(store::Store& store,
                                                            const BuildOptions& options);
 
-// Returns the blobs that the object `key` below kBuildPrefix refers to.
-absl::StatusOr<std::vector<internal::BlobReference>> ListSplitBuildBlobs(store::Store& store,
-                                                                         const std::string& key);
+struct SplitBuildReferences {
+  std::vector<internal::BlobReference> blobs;
+  uint64_t export_position = 0;
+};
+
+// Returns what the object `key` below kBuildPrefix needs.
+absl::StatusOr<SplitBuildReferences> ReadSplitBuildReferences(store::Store& store,
+                                                              const std::string& key);
 
 }  // namespace lockstep::builder

@@ -9,6 +9,7 @@
 #include "common/parallel.h"
 #include "common/text.h"
 #include "manifest/id_list.h"
+#include "manifest/stored_shard.h"
 
 namespace lockstep::builder {
 namespace {
@@ -25,9 +26,7 @@ struct InputId {
 // Returns them ascending.
 absl::StatusOr<std::vector<StoredId>> FindBaseIds(store::Store& store,
                                                   const internal::Manifest& base,
-                                                  std::span<const InputId> inputs) {
-  absl::flat_hash_set<uint64_t> hashes(inputs.size());
-  for (const InputId& input : inputs) hashes.insert(input.digest.hash);
+                                                  const absl::flat_hash_set<uint64_t>& hashes) {
   std::vector<std::vector<StoredId>> shard_ids(base.segments_size());
   LOCKSTEP_RETURN_IF_ERROR(RunInParallel(shard_ids.size(), [&](size_t shard) -> absl::Status {
     LOCKSTEP_ASSIGN_OR_RETURN(shard_ids[shard],
@@ -39,6 +38,17 @@ absl::StatusOr<std::vector<StoredId>> FindBaseIds(store::Store& store,
     stored.insert(stored.end(), ids.begin(), ids.end());
   tbb::parallel_sort(stored);
   return stored;
+}
+
+absl::StatusOr<std::string> DescribeStoredId(store::Store& store,
+                                             const internal::Manifest& manifest,
+                                             const StoredId& stored_id) {
+  manifest::StoredShard shard(store, manifest.segments(stored_id.location->shard));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto found,
+                            shard.FindRows({stored_id.id}, /*needs_vectors=*/false));
+  return fmt::format("{} in shard {}",
+                     QuoteText(found.segment->GetStringIds().GetValue(found.rows[0])),
+                     stored_id.location->shard);
 }
 
 }  // namespace
@@ -59,7 +69,9 @@ absl::StatusOr<ResolvedIds> ResolveStringIds(store::Store& store, const internal
                         static_cast<uint32_t>(position)};
   });
   tbb::parallel_sort(inputs);
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<StoredId> stored, FindBaseIds(store, base, inputs));
+  absl::flat_hash_set<uint64_t> hashes(inputs.size());
+  for (const InputId& input : inputs) hashes.insert(input.digest.hash);
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<StoredId> stored, FindBaseIds(store, base, hashes));
 
   ResolvedIds resolved = {.ids = std::vector<uint64_t>(inputs.size())};
   resolved.base_locations.reserve(stored.size());
@@ -89,6 +101,31 @@ absl::StatusOr<ResolvedIds> ResolveStringIds(store::Store& store, const internal
     taken.push_back({id, check});
   }
   return resolved;
+}
+
+absl::Status CheckCollidingIdsShareShard(store::Store& store, const internal::Manifest& manifest) {
+  if (manifest.columns().id_type() != v1::ID_TYPE_STRING) return absl::OkStatus();
+  // Of two strings with one hash, at most one has that hash as its id.
+  absl::flat_hash_set<uint64_t> hashes;
+  for (const internal::SegmentReference& segment : manifest.segments()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto ids, manifest::ReadSegmentIds(store, segment));
+    for (const uint64_t id : ids) {
+      if (index::GetStringHash(id) != id) hashes.insert(index::GetStringHash(id));
+    }
+  }
+  if (hashes.empty()) return absl::OkStatus();
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<StoredId> stored,
+                            FindBaseIds(store, manifest, hashes));
+  const auto first = std::ranges::adjacent_find(stored, [](const auto& left, const auto& right) {
+    return index::GetStringHash(left.id) == index::GetStringHash(right.id) &&
+           left.location->shard != right.location->shard;
+  });
+  if (first == stored.end()) return absl::OkStatus();
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string left, DescribeStoredId(store, manifest, first[0]));
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string right, DescribeStoredId(store, manifest, first[1]));
+  return absl::InvalidArgumentError(fmt::format(
+      "the ids {} and {} have the same hash, so --shard-assignment must give them one shard", left,
+      right));
 }
 
 }  // namespace lockstep::builder

@@ -33,4 +33,8 @@ struct ResolvedIds {
 absl::StatusOr<ResolvedIds> ResolveStringIds(store::Store& store, const internal::Manifest& base,
                                              std::span<const std::string_view> string_ids);
 
+// Fails with INVALID_ARGUMENT if two strings with one hash are in different shards. One shard
+// applies the writes of all strings with that hash.
+absl::Status CheckCollidingIdsShareShard(store::Store& store, const internal::Manifest& manifest);
+
 }  // namespace lockstep::builder

@@ -1,4 +1,4 @@
-// The object store that holds versions and blocklists: a directory or an S3 bucket.
+// The object store that holds versions and change logs: a directory or an S3 bucket.
 
 #pragma once
 
@@ -57,7 +57,7 @@ class Store {
   virtual const std::string& GetUri() const = 0;
 
   // Creates an empty store if there is none. No other method does, so that a write to an unmounted
-  // store fails. A bucket must already exist.
+  // store fails. A bucket must already exist, and honour If-None-Match.
   virtual absl::Status CreateIfAbsent() = 0;
 
   // Delivers each byte of `range` once and in order, resuming after a broken connection. Returns
@@ -65,7 +65,8 @@ class Store {
   virtual absl::Status ReadObject(const std::string& key, ByteRange range,
                                   const ChunkConsumer& consumer) = 0;
 
-  // Atomic, and durable on return. kIfAbsent fails with ALREADY_EXISTS.
+  // Atomic, and durable on return. kIfAbsent fails with ALREADY_EXISTS; it may succeed if the
+  // object already has these bytes. After UNAVAILABLE, the write may have taken effect.
   virtual absl::Status PutObject(const std::string& key, std::string_view bytes, PutMode mode) = 0;
 
   virtual absl::StatusOr<ObjectInfo> GetObjectInfo(const std::string& key) = 0;

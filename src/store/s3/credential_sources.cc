@@ -42,8 +42,9 @@ absl::Status MakeHttpError(long http_status, const std::string& body) {
   document.load_buffer(body.data(), body.size());
   const pugi::xml_node error = document.first_element_by_path("ErrorResponse/Error");
   const std::string_view code = error.child_value("Code");
+  // STS answers InvalidIdentityToken while it cannot fetch the provider's keys.
   const bool is_transient = http_status >= 500 || http_status == 429 || code == "Throttling" ||
-                            code == "IDPCommunicationError";
+                            code == "IDPCommunicationError" || code == "InvalidIdentityToken";
   return {is_transient ? absl::StatusCode::kUnavailable : absl::StatusCode::kPermissionDenied,
           fmt::format("HTTP {} {}: {}", http_status, code, error.child_value("Message"))};
 }
@@ -106,8 +107,10 @@ absl::StatusOr<Credentials> FetchContainerCredentials(const ContainerEndpoint& e
     LOCKSTEP_ASSIGN_OR_RETURN(token, ReadToken(endpoint.token_path));
   }
   if (!token.empty()) request.headers.push_back("Authorization: " + token);
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::string document, FetchDocument(request));
-  return ParseJsonCredentials(document);
+  // The agents also answer with client errors while they start, and the AWS libraries retry those.
+  const absl::StatusOr<std::string> document = FetchDocument(request);
+  if (!document.ok()) return absl::UnavailableError(document.status().message());
+  return ParseJsonCredentials(*document);
 }
 
 absl::StatusOr<Credentials> FetchInstanceCredentials(const std::string& metadata_url) {

@@ -1,6 +1,7 @@
 #include "store/s3/s3_config.h"
 
 #include <cstdlib>
+#include <regex>
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
@@ -64,8 +65,10 @@ absl::StatusOr<std::string> GetEndpoint(const ProfileSettings& profile, const st
     return absl::InvalidArgumentError(
         fmt::format("{} is not supported; set {} to that endpoint", key, variable));
   }
-  return fmt::format("https://{}.{}.amazonaws.com{}", service, region,
-                     region.starts_with("cn-") ? ".cn" : "");
+  std::string_view suffix = "com";
+  if (region.starts_with("cn-")) suffix = "com.cn";
+  if (region.starts_with("eusc-")) suffix = "eu";
+  return fmt::format("https://{}.{}.amazonaws.{}", service, region, suffix);
 }
 
 // Returns an empty text if the file does not exist.
@@ -126,6 +129,17 @@ absl::StatusOr<CredentialSource> MakeWebIdentitySource(const S3Config& config,
                        .role_arn = GetOption(profile, "role_arn"),
                        .session_name = GetOption(profile, "role_session_name", "lockstep"),
                        .token_path = GetOption(profile, "web_identity_token_file")};
+  if (identity.role_arn.empty()) {
+    return absl::InvalidArgumentError(
+        "a web identity token file requires AWS_ROLE_ARN, or role_arn in the AWS profile");
+  }
+  // The variables would sign as another identity than the profile names.
+  if (profile.contains("role_arn") && !profile.contains("web_identity_token_file") &&
+      profile.at("role_arn") != identity.role_arn) {
+    return absl::InvalidArgumentError(
+        fmt::format("the AWS profile has role_arn {}, but AWS_ROLE_ARN is {}; remove one of them",
+                    profile.at("role_arn"), identity.role_arn));
+  }
   LOCKSTEP_ASSIGN_OR_RETURN(identity.sts_url, GetEndpoint(profile, "sts", config.region));
   return std::bind_front(FetchWebIdentityCredentials, identity);
 }
@@ -133,7 +147,7 @@ absl::StatusOr<CredentialSource> MakeWebIdentitySource(const S3Config& config,
 // Returns an empty function if the profile names no credentials.
 absl::StatusOr<CredentialSource> SelectProfileSource(const ProfileSettings& profile) {
   // A later source would sign as another identity than the profile names.
-  for (const char* key : {"role_arn", "sso_session", "sso_start_url"}) {
+  for (const char* key : {"role_arn", "sso_session", "sso_start_url", "login_session"}) {
     if (!profile.contains(key)) continue;
     return absl::InvalidArgumentError(fmt::format(
         "the AWS profile has {}, which is not supported; select a profile with credential_process "
@@ -151,6 +165,19 @@ absl::StatusOr<CredentialSource> SelectProfileSource(const ProfileSettings& prof
   return CredentialSource();
 }
 
+// The token of a container endpoint goes over plain HTTP only to loopback and to the agents of
+// Amazon ECS and EKS.
+absl::Status CheckContainerUrl(const std::string& url) {
+  if (url.starts_with("https://")) return absl::OkStatus();
+  static const std::regex kLocalUrl(
+      R"(http://(localhost|127(\.\d{1,3}){3}|\[::1\]|169\.254\.170\.23?|\[fd00:ec2::23\])(:\d+)?(/.*)?)");
+  if (std::regex_match(url, kLocalUrl)) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format(
+      "AWS_CONTAINER_CREDENTIALS_FULL_URI is {:?}; expected https://, or http:// with a "
+      "loopback address or that of the ECS or EKS agent",
+      url));
+}
+
 // No endpoint is tried unless a variable names it.
 absl::StatusOr<CredentialSource> SelectPlatformSource(const S3Config& config) {
   const std::string path = GetVariable({"AWS_CONTAINER_CREDENTIALS_RELATIVE_URI"});
@@ -158,6 +185,7 @@ absl::StatusOr<CredentialSource> SelectPlatformSource(const S3Config& config) {
                               ? kContainerAgentUrl + path
                               : GetVariable({"AWS_CONTAINER_CREDENTIALS_FULL_URI"});
   if (!url.empty()) {
+    LOCKSTEP_RETURN_IF_ERROR(CheckContainerUrl(url));
     return std::bind_front(
         FetchContainerCredentials,
         ContainerEndpoint{.url = url,

@@ -17,7 +17,6 @@
 #include "common/backoff.h"
 #include "common/metrics.h"
 #include "common/parallel.h"
-#include "store/s3/write_claim.h"
 
 namespace lockstep::store {
 namespace {
@@ -76,7 +75,7 @@ class S3Store final : public Store {
 
   const std::string& GetUri() const override { return uri_; }
 
-  absl::Status CreateIfAbsent() override { return absl::OkStatus(); }
+  absl::Status CreateIfAbsent() override { return CheckPreconditionSupport(); }
 
   absl::Status ReadObject(const std::string& key, ByteRange range,
                           const ChunkConsumer& consumer) override {
@@ -136,8 +135,8 @@ class S3Store final : public Store {
 
   absl::Status PutObject(const std::string& key, std::string_view bytes, PutMode mode) override {
     if (mode == PutMode::kIfAbsent) {
-      LOCKSTEP_ASSIGN_OR_RETURN(const bool has_preconditions, HasPreconditions());
-      return has_preconditions ? SendConditionalPut(key, bytes) : PutUnderClaim(key, bytes);
+      LOCKSTEP_RETURN_IF_ERROR(CheckPreconditionSupport());
+      return PutIfAbsent(key, bytes);
     }
     if (bytes.size() <= part_bytes_) {
       return SendWithRetries({.method = "PUT", .key = prefix_ + key, .body = bytes}).status();
@@ -192,46 +191,35 @@ class S3Store final : public Store {
   }
 
   // One request, of up to 5 GiB: servers honour the header on fewer multipart uploads.
-  absl::Status SendConditionalPut(const std::string& key, std::string_view bytes) {
-    return SendWithRetries({.method = "PUT",
-                            .key = prefix_ + key,
-                            .headers = {"If-None-Match: *"},
-                            .body = bytes})
-        .status();
+  S3Request MakeConditionalPut(const std::string& key, std::string_view bytes) const {
+    return {.method = "PUT", .key = prefix_ + key, .headers = {"If-None-Match: *"}, .body = bytes};
   }
 
-  // Returns whether the server refuses a conditional write of an existing key. One that ignores the
-  // header reports nothing, so only a test reveals it.
-  absl::StatusOr<bool> HasPreconditions() {
+  // A server that ignores the header reports nothing, so only a test reveals it.
+  absl::Status CheckPreconditionSupport() {
     for (int attempt = 0; attempt < 2 && !has_preconditions_; ++attempt) {
-      absl::Status status = SendConditionalPut(kPreconditionProbeKey, "");
+      absl::Status status = SendWithRetries(MakeConditionalPut(kPreconditionProbeKey, "")).status();
       if (absl::IsUnimplemented(status)) break;
       if (!status.ok() && !absl::IsAlreadyExists(status)) return status;
       if (!status.ok()) has_preconditions_ = true;
     }
-    return has_preconditions_.load();
+    if (has_preconditions_) return absl::OkStatus();
+    return absl::FailedPreconditionError(fmt::format(
+        "the server of {} does not honour If-None-Match on PUT, without which two writers could "
+        "overwrite each other's log entries and versions; upgrade it, or use another store",
+        uri_));
   }
 
-  absl::Status PutUnderClaim(const std::string& key, std::string_view bytes) {
-    WriteClaim claim(*this, key);
-    bool is_write_pending = false;
-    const auto put_once = [&]() -> absl::Status {
-      LOCKSTEP_RETURN_IF_ERROR(claim.AcquireClaim());
-      absl::Status status = GetObjectInfo(key).status();
-      if (status.ok()) return absl::AlreadyExistsError(fmt::format("{} exists in {}", key, uri_));
-      if (!absl::IsNotFound(status)) return status;
-      LOCKSTEP_RETURN_IF_ERROR(claim.CheckHeld());
-      S3Response response;
-      status =
-          client_.SendRequest({.method = "PUT", .key = prefix_ + key, .body = bytes}, response);
-      is_write_pending = absl::IsUnavailable(status);
-      return status;
-    };
-    RetrySchedule schedule(client_, retry_period_);
-    absl::Status status = put_once();
-    while (schedule.WaitForRetry(status)) status = put_once();
-    if (!is_write_pending || absl::IsAlreadyExists(status)) claim.ReleaseClaim();
-    return status;
+  // An attempt whose response was lost may have created the object, and then makes the next one
+  // fail. libcurl also repeats a request by itself if a reused connection closes.
+  absl::Status PutIfAbsent(const std::string& key, std::string_view bytes) {
+    absl::Status status = SendWithRetries(MakeConditionalPut(key, bytes)).status();
+    if (!absl::IsAlreadyExists(status)) return status;
+    const absl::StatusOr<std::string> stored = ReadWholeObject(*this, key, bytes.size());
+    if (stored.ok() && *stored == bytes) return absl::OkStatus();
+    if (stored.ok() || absl::IsOutOfRange(stored.status())) return status;
+    return absl::UnavailableError(
+        fmt::format("cannot tell whether {} was written: {}", key, stored.status()));
   }
 
   absl::Status PutMultipartObject(const std::string& key, std::string_view bytes) {
