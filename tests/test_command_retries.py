@@ -1,14 +1,16 @@
 """A command acts once, and its guard sees every command before it."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import grpc
 import pytest
-from harness import make_catalog
+from harness import make_catalog, wait_until
 from harness.admin import call_admin_service
 from harness.mock_s3 import make_error
-from harness.upserts import build_upsert
+from harness.recovery import delete_item, list_blocked_ids, wait_for_live_nodes
 from lockstep.v1 import admin_pb2
 
-# More than the table and one blocklist record remember.
+# More than the table remembers.
 LATER_COMMAND_COUNT = 150
 
 
@@ -20,10 +22,6 @@ def update_blocklist(cluster, request_id, **fields):
 def send_node_command(cluster, method, request_id, node):
     request = admin_pb2.NodeRequest(header={"request_id": request_id}, node=node)
     call_admin_service(cluster, method, request)
-
-
-def list_blocked_ids(cluster):
-    return sorted(map(int, cluster.run_command("blocklist", "list").stdout.split()))
 
 
 def start_active_cluster(store, start_cluster, **flags):
@@ -38,37 +36,30 @@ def s3_cluster(mock_s3, start_cluster):
     return start_active_cluster(mock_s3.make_store(), start_cluster)
 
 
-def is_record_write(request):
-    key = request.path.rpartition("/blocklist/")[2]
-    return request.method == "PUT" and key.isdigit()
+def is_append(request):
+    return request.method == "PUT" and request.path.rpartition("/log/")[2].isdigit()
 
 
-def test_retry_of_a_full_rollout_tolerates_only_upserts_since_its_epoch(store, start_cluster):
-    def start_rollout(version, epoch, **options):
+def test_retry_of_a_rollout_tolerates_writes_but_no_activation(store, start_cluster):
+    def start_rollout(version, epoch, hold=True):
         header = {"request_id": f"{version}-{epoch}", "expected_epoch": epoch}
         request = admin_pb2.StartRolloutRequest(
-            header=header, version=version, options={"hold": True} | options
+            header=header, version=version, options={"hold": hold}
         )
         call_admin_service(cluster, "StartRollout", request)
 
     cluster = start_active_cluster(store, start_cluster)
-    catalog = make_catalog()
-    no_rows = catalog.select_rows([])
-    upsert = build_upsert(store, "u1", store.build_version("v2", catalog), no_rows, [7])
-    build_upsert(store, "u2", upsert, no_rows, [8])
-    build_upsert(store, "catch-up", store.build_version("v3", catalog), no_rows, [7])
-    for name in ["v2", "u1"]:
-        cluster.run_command("rollout", name)
-    for version, epoch in [("v3", 1), ("v3", 4), ("u2", 2)]:
+    for name in ["v2", "v3"]:
+        store.build_version(name, make_catalog(), log_position=0)
+    cluster.run_command("rollout", "v2")
+    delete_item(cluster.routers[0], 7)
+    for epoch in [1, 3]:
         with pytest.raises(grpc.RpcError, match=f"expected_epoch is {epoch}"):
-            start_rollout(version, epoch)
-    with pytest.raises(grpc.RpcError, match="expected_epoch is 2"):
-        start_rollout("v3", 2, discard_upserts=True)
-    for version in ["v3", "catch-up"]:
-        start_rollout(version, 2)
-    # The activation since epoch 2 is that of the requested version.
-    start_rollout("u1", 2, hold=False)
-    assert cluster.get_status()["next"]["version"] == "catch-up"
+            start_rollout("v3", epoch)
+    # The activation since epoch 1 is that of the requested version.
+    start_rollout("v2", 1, hold=False)
+    start_rollout("v3", 2)
+    assert cluster.get_status()["next"]["version"] == "v3"
 
 
 def test_late_retry_of_a_removal_keeps_a_later_takedown(store, start_cluster):
@@ -96,10 +87,10 @@ def test_late_retry_of_a_drain_keeps_the_later_undrain(store, start_cluster):
 @pytest.mark.parametrize("restarts_leader", [False, True])
 def test_retry_of_an_update_that_reached_only_the_store(s3_cluster, mock_s3, restarts_leader):
     def store_and_refuse(request):
-        if not is_record_write(request):
+        if not is_append(request):
             return None
-        mock_s3.intercept_request = lambda request: None
         mock_s3.put_object(request.path.removeprefix("/bucket/"), request.body)
+        mock_s3.intercept_request = lambda request: make_error(403, "AccessDenied")
         return make_error(403, "AccessDenied")
 
     update_blocklist(s3_cluster, "first", added_ids=[7, 8])
@@ -107,8 +98,11 @@ def test_retry_of_an_update_that_reached_only_the_store(s3_cluster, mock_s3, res
     with pytest.raises(grpc.RpcError, match="AccessDenied"):
         update_blocklist(s3_cluster, "removal", removed_ids=[7])
     if restarts_leader:
+        s3_cluster.controllers[0].kill()
+    mock_s3.intercept_request = lambda request: None
+    if restarts_leader:
         s3_cluster.controllers[0].restart()
-    assert list_blocked_ids(s3_cluster) == [8]
+    wait_until(lambda: list_blocked_ids(s3_cluster) == [8], "the removal")
     update_blocklist(s3_cluster, "second", added_ids=[7])
     update_blocklist(s3_cluster, "removal", removed_ids=[7])
     assert list_blocked_ids(s3_cluster) == [7, 8]
@@ -131,3 +125,26 @@ def test_controller_refuses_a_replacement_that_lacks_a_blocked_id(store, start_c
     )
     log = cluster.controllers[0].read_log()
     assert log.count("replace_without_unblocking=true") == 4
+
+
+@pytest.mark.slow
+def test_waiting_takedowns_leave_room_for_other_commands(store, start_cluster):
+    def add_id(item_id):
+        with pytest.raises(grpc.RpcError, match="node-2"):
+            update_blocklist(cluster, f"addition-{item_id}", added_ids=[item_id])
+
+    cluster = start_active_cluster(store, start_cluster)
+    cluster.nodes[2].kill()
+    wait_for_live_nodes(cluster, 2)
+    # More than the 256 calls that the admin server runs at once.
+    item_ids = range(300)
+    with ThreadPoolExecutor(len(item_ids)) as executor:
+        additions = []
+        for item_id in item_ids:
+            additions.append(executor.submit(add_id, item_id))
+            if item_id % 50 == 49:
+                cluster.wait_for_status(lambda status: status["blocked_id_count"] == len(additions))
+                cluster.run_command("undrain-node", "node-0")
+        for addition in additions:
+            addition.result()
+    assert list_blocked_ids(cluster) == list(item_ids)

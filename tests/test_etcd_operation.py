@@ -42,7 +42,7 @@ def test_members_of_etcd_3_4_upgrade_one_at_a_time(store, start_cluster):
 
 def test_only_etcd_itself_compacts_its_history(store, start_cluster):
     store.build_version("v1", make_catalog())
-    bundled, shared = start_cluster(), start_cluster()
+    bundled, shared = start_cluster(), start_cluster(cluster_name="shared")
     shared.etcd_members[0].restart("--auto-compaction-retention=0")
     revisions = {}
     for cluster in (shared, bundled):

@@ -1,11 +1,10 @@
 """The store and the nodes have lost the active version, and its intact base is not resident."""
 
-import numpy as np
+import json
+
 import pytest
 from harness import make_catalog, make_queries, wait_until
-from harness.admin import call_admin_service
-from harness.upserts import read_manifest, run_upsert
-from lockstep.v1 import admin_pb2
+from harness.recovery import delete_item, wait_for_answer
 
 
 def lose_new_blobs(cluster, store, backup_paths):
@@ -18,43 +17,35 @@ def lose_new_blobs(cluster, store, backup_paths):
         process.restart(wait_until_ready=False)
     cluster.wait_for_status(
         lambda status: all(
-            node["live"] and {replica["state"] for replica in node["replicas"]} == {"failed"}
+            node["live"] and "failed" in {replica["state"] for replica in node["replicas"]}
             for node in status["nodes"]
         )
     )
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("case", ["refresh", "upsert", "two_upserts"])
-def test_cluster_returns_to_the_base(store, start_cluster, case):
+@pytest.mark.parametrize(("refresh_count", "retention"), [(1, "0s"), (1, "1h"), (2, "1h")])
+def test_cluster_returns_to_the_base(store, start_cluster, refresh_count, retention):
     catalog = make_catalog()
-    store.build_version("v1", catalog)
+    version = store.build_version("v1", catalog)
     backup_paths = set(store.path.glob("objects/*"))
-    versions = ["v1", "v2"]
-    if case == "refresh":
-        rows = catalog.perturb_shards([0]).select_rows(np.flatnonzero(catalog.shards == 0))
-        store.run_build("v2", rows, base="v1", refresh_shards=0)
-    else:
-        run_upsert(store, "v2", "v1", delete_ids=catalog.ids[:1])
-    if case == "two_upserts":
-        run_upsert(store, "v3", "v2", delete_ids=catalog.ids[1:2])
-        versions.append("v3")
     cluster = start_cluster(servers=3)
-    for version in versions:
-        flags = ["--retain=1h"] if version == "v3" else ["--retain=0s", "--wait-for=complete"]
-        cluster.run_command("rollout", version, *flags)
+    cluster.run_command("rollout", "v1")
+    for shard in range(refresh_count):
+        catalog = catalog.perturb_shards([shard])
+        version = store.build_refresh(f"refresh-{shard}", version, catalog, [shard])
+        cluster.run_command("rollout", version.name, f"--retain={retention}")
+    if retention == "0s":
+        cluster.wait_for_phase("complete")
+    delete_item(cluster.servers[0], 5)
     lose_new_blobs(cluster, store, backup_paths)
-    if case == "two_upserts":
-        # The target of this rollback is lost too.
-        call_admin_service(cluster, "Rollback", admin_pb2.CommandHeader(request_id="rollback"))
-        assert cluster.get_status()["active"]["version"] == "v3"
-        cluster.run_command("abort")
-        cluster.run_command(
-            "rollout", "v1", "--accept-content-change", "--discard-upserts", "--force"
-        )
+    if refresh_count == 2:
+        # The version that the last refresh replaced is lost too.
+        cluster.run_command("rollback", "--to=v1")
     else:
-        cluster.run_command("rollback")
-    assert wait_until(lambda: cluster.try_search(make_queries(1)[0]), "an answer").version == "v1"
+        cluster.run_command("rollback", f"--from={version.name}")
+    answer = wait_for_answer(cluster, cluster.servers[0], 5)
+    assert answer.version == "v1" and 5 not in answer.ids
     for server in cluster.servers:
         wait_until(server.is_ready, "a ready server")
 
@@ -65,14 +56,14 @@ def test_rollback_from_a_lost_version_fits_in_rationed_memory(store, start_clust
     store.build_version("v1", make_catalog(item_count=24_000, shard_count=24))
     backup_paths = set(store.path.glob("objects/*"))
     store.build_version("v2", make_catalog(24_000, seed=1, shard_count=24, space="model-b"))
-    segments = read_manifest(store, "v1")["segments"]
+    segments = json.loads((store.path / "manifests/v1.json").read_text())["segments"]
     version_bytes = sum(int(segment["blob"]["size_bytes"]) for segment in segments)
     limit_bytes = int(1.4 * 3 * version_bytes / sum(layout.values()))
     cluster = start_cluster(index_memory_limit=limit_bytes, **layout)
     for version in ["v1", "v2"]:
         cluster.run_command("rollout", version, "--retain=0s", "--wait-for=complete")
     lose_new_blobs(cluster, store, backup_paths)
-    cluster.run_command("rollback")
+    cluster.run_command("rollback", "--from=v2")
     assert wait_until(lambda: cluster.try_search(make_queries(1)[0]), "an answer").version == "v1"
     for router in cluster.routers:
         wait_until(router.is_ready, "a ready router")

@@ -11,9 +11,7 @@ from harness import (
     run_lockstep,
     wait_until,
 )
-from harness.backups import SKIPPED_EPOCH_COUNT
 from harness.etcd import get_flag, restore_etcd_member, run_etcdctl
-from harness.files import remove_live_directory
 from harness.replicas import has_replica_count
 from harness.servers import reserve_address
 
@@ -33,13 +31,13 @@ def advance_to_epoch_2(cluster):
     return cluster.get_status()["cluster_id"]
 
 
-def check_continuation(cluster, cluster_id, epoch=2):
+def check_continuation(cluster, cluster_id):
     status = cluster.wait_for_status(
         lambda status: status["blocked_id_count"] == 1 and has_replica_count(status)
     )
-    assert (status["cluster_id"], status["epoch"]) == (cluster_id, epoch)
+    assert (status["cluster_id"], status["epoch"]) == (cluster_id, 2)
     assert cluster.run_command("blocklist", "list").stdout.split() == [BLOCKED_ID]
-    assert f"v1: active, epoch {epoch + 1}" in cluster.run_command("rollback").stdout
+    assert "v1: active, epoch 3" in cluster.run_command("rollback", "--from=v2").stdout
 
 
 @pytest.fixture
@@ -163,14 +161,13 @@ def test_etcd_command_names_an_invalid_setting(tmp_path, flag, message):
 
 
 @pytest.mark.parametrize("backup", ["old", "none"])
-def test_nodes_and_routers_restore_etcd(start_active_cluster, store, tmp_path, backup):
+def test_store_refills_etcd_under_load(start_active_cluster, tmp_path, backup):
     cluster = start_active_cluster(etcd_members=3, controllers=2)
     run_etcdctl(cluster.etcd_members[0], "snapshot", "save", tmp_path / "backup.db")
     cluster_id = advance_to_epoch_2(cluster)
     with BackgroundLoad(cluster, QUERIES, min_epoch=2) as load:
         for member in cluster.etcd_members:
             member.erase_data()
-        remove_live_directory(store.path / "control")
         for member in cluster.etcd_members if backup == "old" else []:
             restore_etcd_member(member, tmp_path / "backup.db")
         start_members(cluster)
@@ -184,15 +181,11 @@ def test_store_restores_a_cluster_that_lost_every_disk(start_active_cluster):
     cluster_id = advance_to_epoch_2(cluster)
     for process in cluster.processes.values():
         process.erase_data()
-    cluster.controllers[0].argv.remove("--inherit-other-blocklists")
     for role in ["etcd", "controller", "node", "router"]:
         for process in cluster.list_processes(role):
-            process.restart()
-    refusal = cluster.run_command("rollout", "v2", expected_status=1).stderr
-    assert f"--recover-cluster-id {cluster_id}" in refusal
-    cluster.controllers[0].restart(f"--recover-cluster-id={cluster_id}")
-    check_continuation(cluster, cluster_id, 2 + SKIPPED_EPOCH_COUNT)
-    assert cluster.search(QUERIES["model-a"][0], min_epoch=3 + SKIPPED_EPOCH_COUNT).version == "v1"
+            process.restart(wait_until_ready=role in ("etcd", "controller"))
+    check_continuation(cluster, cluster_id)
+    assert cluster.search(QUERIES["model-a"][0], min_epoch=3).version == "v1"
 
 
 def test_reserved_etcd_member_serves_no_node_and_may_fail(start_active_cluster):

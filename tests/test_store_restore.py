@@ -1,12 +1,12 @@
 """Rollouts after a restore of the store from a backup that lacks the active version."""
 
-import re
+import json
 from dataclasses import replace
 
 import numpy as np
 import pytest
-from harness import make_catalog, make_queries, wait_until
-from harness.upserts import build_upsert, read_manifest, run_upsert
+from harness import make_catalog
+from harness.recovery import delete_item
 
 
 @pytest.mark.parametrize("keeps_first_version", [True, False])
@@ -39,7 +39,8 @@ def test_a_lost_fingerprint_leaves_the_other_shards_compared(store, start_cluste
     store.build_version("v1", catalog)
     cluster = start_cluster(nodes=1, replicas=1, routers=1)
     cluster.run_command("rollout", "v1")
-    digest = read_manifest(store, "v1")["segments"][0]["fingerprint"]["digest"]
+    manifest = json.loads((store.path / "manifests/v1.json").read_text())
+    digest = manifest["segments"][0]["fingerprint"]["digest"]
     (store.path / "objects" / digest).unlink()
 
     catalog = catalog.perturb_shards(range(6))
@@ -53,90 +54,16 @@ def test_a_lost_fingerprint_leaves_the_other_shards_compared(store, start_cluste
     cluster.run_command("rollout", "v2", "--accept-content-change")
 
 
-def test_a_lost_upsert_log_is_discarded_once(store, start_cluster):
+def test_writes_outlast_the_loss_of_the_version_on_which_they_were_made(store, start_cluster):
     catalog = make_catalog()
-    for number in (1, 2, 3, 4):
-        store.build_version(f"v{number}", catalog.perturb_shards([number]))
-    backup_paths = set(store.path.glob("*/*"))
-    run_upsert(store, "lost", "v1", delete_ids=np.array(catalog.ids[:1]))
+    store.build_version("v2", catalog.perturb_shards([2]), log_position=0)
+    backup_paths = {*store.path.glob("objects/*"), *store.path.glob("manifests/*")}
+    store.build_version("v1", catalog.perturb_shards(range(6), seed=2))
     cluster = start_cluster()
     cluster.run_command("rollout", "v1")
-    cluster.run_command("rollout", "lost", "--retain=0s", "--wait-for=complete")
+    delete_item(cluster.routers[0], 0)
     for path in {*store.path.glob("objects/*"), *store.path.glob("manifests/*")} - backup_paths:
         path.unlink(missing_ok=True)
-
-    arguments = ["rollout", "v2", "--accept-content-change"]
-    cluster.run_command(*arguments, "--discard-upserts", "--hold")
-    cluster.run_command("abort")
-    assert "cannot be compared" in cluster.run_command(*arguments, expected_status=1).stderr
-    cluster.run_command(*arguments, "--discard-upserts")
-    cluster.run_command("rollout", "v3")
-    run_upsert(store, "later", "v3", delete_ids=np.array(catalog.ids[1:2]))
-    cluster.run_command("rollout", "later")
-    assert "would return" in cluster.run_command("rollout", "v4", expected_status=1).stderr
-
-
-def test_aborted_rollout_does_not_discard_a_lost_earlier_log(store, start_cluster):
-    catalog = make_catalog()
-    base = store.build_version("v1", catalog)
-    upsert = build_upsert(store, "u1", base, catalog.select_rows([]), catalog.ids[:1])
-    for number in (2, 3, 4):
-        store.build_version(f"v{number}", upsert.catalog.perturb_shards([number]))
-    cluster = start_cluster(nodes=1, replicas=1, routers=1)
-    for name in ["v1", "u1", "v2"]:
-        cluster.run_command("rollout", name)
-    digest = read_manifest(store, "u1")["upsert_history"]["sample"]["digest"]
-    (store.path / "objects" / digest).unlink()
-    cluster.run_command("rollout", "v3", "--hold", "--discard-upserts")
-    cluster.run_command("abort")
-    assert "cannot be compared" in cluster.run_command("rollout", "v1", expected_status=1).stderr
-    cluster.run_command("rollout", "v3", "--hold")
-    cluster.run_command("activate", "v3", "--discard-upserts")
-    cluster.run_command("rollout", "v4")
-
-
-def test_rollback_from_an_upsert_that_no_node_can_load(store, start_cluster):
-    store.build_version("v1", make_catalog())
-    backup_paths = set(store.path.glob("objects/*"))
-    run_upsert(store, "lost", "v1", delete_ids=np.array(make_catalog().ids[:1]))
-    cluster = start_cluster(servers=3)
-    cluster.run_command("rollout", "v1")
-    cluster.run_command("rollout", "lost", "--retain=1h")
-    for server in cluster.servers:
-        server.erase_data()
-    for path in set(store.path.glob("objects/*")) - backup_paths:
-        path.unlink(missing_ok=True)
-    cluster.wait_for_status(lambda status: not any(node["live"] for node in status["nodes"]))
-    for server in cluster.servers:
-        server.restart(wait_until_ready=False)
-    cluster.wait_for_status(lambda status: all(node["live"] for node in status["nodes"]))
-    cluster.run_command("rollback", "--from=lost")
-    answer = wait_until(lambda: cluster.try_search(make_queries(1)[0]), "an answer")
-    assert answer.version == "v1"
-
-
-def test_gc_ignores_a_lost_part_of_a_withdrawn_log(store, start_cluster):
-    catalog = make_catalog(40_000, dimension=4)
-    store.build_version("v1", catalog)
-    store.build_version("v2", catalog.perturb_shards([0]))
-    run_upsert(
-        store,
-        "large",
-        "v1",
-        delete_ids=catalog.ids[:1],
-        ids=catalog.ids[1:9000],
-        tags=[["sold"]] * 8999,
-    )
-    head_digest = read_manifest(store, "large")["upsert_history"]["sample"]["digest"]
-    part_digest = re.search(rb"[0-9a-f]{64}", (store.path / "objects" / head_digest).read_bytes())[
-        0
-    ]
-    cluster = start_cluster()
-    for command in ["rollout v1", "rollout large", "rollback", "rollout v2"]:
-        cluster.run_command(*command.split())
-    (store.path / "objects" / part_digest.decode()).unlink()
-    store.build_version("v3", catalog.perturb_shards([1]))
-    cluster.run_command("rollout", "v3", "--discard-upserts")
-    output = cluster.run_command("gc", "--store", store.uri, "--min-age=0s").stdout
-    assert 'deleted version "large"' in output
-    assert (store.path / "objects" / head_digest).exists()
+    cluster.run_command("rollout", "v2", "--accept-content-change")
+    answer = cluster.search(catalog.vectors[0])
+    assert answer.version == "v2" and 0 not in answer.ids

@@ -27,8 +27,6 @@ std::vector<const internal::VersionEntry*> ListVersions(const internal::RoutingT
   std::vector<const internal::VersionEntry*> versions;
   if (table.has_active()) versions.push_back(&table.active());
   if (table.has_previous()) versions.push_back(&table.previous());
-  if (table.has_previous_upsert()) versions.push_back(&table.previous_upsert());
-  if (table.has_next_upsert()) versions.push_back(&table.next_upsert());
   if (table.has_next()) versions.push_back(&table.next());
   return versions;
 }

@@ -23,8 +23,7 @@ absl::Status CheckClusterName(const internal::RoutingTable& table, const std::st
 bool SupersedesTable(const internal::RoutingTable& candidate,
                      const internal::RoutingTable& current);
 
-// Returns those of active, previous, previous_upsert, next_upsert and next that are set, in that
-// order.
+// Returns those of active, previous and next that are set, in that order.
 std::vector<const internal::VersionEntry*> ListVersions(const internal::RoutingTable& table);
 
 // Returns the period over which the processes of a cluster spread the work that one event causes in

@@ -18,6 +18,7 @@
 #include "net/grpc.h"
 #include "net/http/http_server.h"
 #include "status_page/status_page.h"
+#include "store/migration_check.h"
 
 namespace lockstep::controller {
 namespace {
@@ -89,11 +90,12 @@ absl::Status RunController(const ControllerOptions& options, const std::stop_tok
   const auto connect = [&](const std::string& address) {
     return change_log::ConnectLogSource(address, server.security);
   };
+  const auto check_new_store = [&] { return store::CheckStoreIsMigrated(*store); };
   leader.emplace(etcd, *store,
                  LeaderOptions{.name = server.name,
                                .log_address = server.GetAdvertisedAddress(log_server.port),
                                .core = options.core,
-                               .log = {server.cluster_name, connect}});
+                               .log = {server.cluster_name, connect, check_new_store}});
   monitor.emplace(server, options.monitor, *leader, *store);
   is_started = true;
   DependencyMonitor& dependencies = monitor->GetDependencies();

@@ -1,31 +1,63 @@
-"""Backups of a cluster's control state."""
+"""Backups of a cluster's etcd and store."""
 
+import contextlib
 import shutil
+import tempfile
+from pathlib import Path
 
 from harness.etcd import restore_etcd_member, run_etcdctl
 
-# By a recovery from the store alone.
-SKIPPED_EPOCH_COUNT = 1_000_000
+
+@contextlib.contextmanager
+def unmount_store(store):
+    moved_path = store.path.rename(store.path.with_name("unmounted"))
+    yield
+    moved_path.rename(store.path)
 
 
-class ControlStateBackup:
-    """A backup of a cluster's only etcd member and of its store, saved in directory."""
+def copy_directory(source, target):
+    shutil.copytree(source, target, ignore=shutil.ignore_patterns("*write-probe*", ".*"))
 
-    def __init__(self, cluster, directory):
+
+def copy_disk(process, target):
+    """Copies the data directory of a running process."""
+    process.pause()
+    shutil.copytree(process.data_directory, target)
+    process.resume()
+
+
+def replace_disk(process, source):
+    """Kills process, and gives it a copy of the directory source."""
+    process.erase_data()
+    shutil.copytree(source, process.data_directory)
+
+
+class ClusterBackup:
+    """A backup of a cluster's only etcd member and of its store."""
+
+    def __init__(self, cluster):
         self._cluster = cluster
-        self._snapshot_path = directory / "backup.db"
-        self._store_path = directory / "store-backup"
-        run_etcdctl(cluster.etcd_members[0], "snapshot", "save", self._snapshot_path)
-        temporary_files = shutil.ignore_patterns("*write-probe*", ".*")
-        shutil.copytree(cluster.store.path, self._store_path, ignore=temporary_files)
+        self._directory = Path(tempfile.mkdtemp(prefix="backup-", dir=cluster.directory))
+        run_etcdctl(cluster.etcd_members[0], "snapshot", "save", self._directory / "etcd.db")
+        copy_directory(cluster.store.path, self._directory / "store")
 
-    def restore_state(self, spared_processes=()):
-        """Kills every other process, and restores etcd and the store."""
+    def restore_etcd(self):
+        """Leaves the member stopped."""
+        (etcd,) = self._cluster.etcd_members
+        etcd.erase_data()
+        restore_etcd_member(etcd, self._directory / "etcd.db")
+
+    def restore_store(self):
+        """Replaces the store's directory, also under running processes."""
+        work_directory = Path(tempfile.mkdtemp(dir=self._directory))
+        copy_directory(self._directory / "store", work_directory / "restored")
+        self._cluster.store.path.rename(work_directory / "lost")
+        (work_directory / "restored").rename(self._cluster.store.path)
+
+    def restore_both(self, spared_processes=()):
+        """Kills every other process first."""
         for process in self._cluster.processes.values():
             if process not in spared_processes:
                 process.kill()
-        (etcd,) = self._cluster.etcd_members
-        etcd.erase_data()
-        restore_etcd_member(etcd, self._snapshot_path)
-        shutil.rmtree(self._cluster.store.path)
-        shutil.copytree(self._store_path, self._cluster.store.path)
+        self.restore_etcd()
+        self.restore_store()

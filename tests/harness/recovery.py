@@ -1,20 +1,31 @@
 """The cluster and the steps that the tests of recovery share."""
 
+from harness.binary import format_flags
 from harness.catalog import make_catalog
 from harness.waiting import wait_until
+from harness.write_calls import send_write
 
 CATALOG = make_catalog()
 BUSY_EXIT_STATUS = 75
 
 
-def start_cluster_with_takedown(store, start_cluster):
-    """Returns three servers on which v1 is active and item 1 is blocked. v2 is in the store."""
+def start_cluster_with_takedown(store, start_cluster, **flags):
+    """Returns a cluster, by default of three servers, on which v1 is active and item 1 is blocked.
+
+    v2 and v3 are in the store.
+    """
     store.build_version("v1", CATALOG)
-    store.build_version("v2", CATALOG.perturb_shards([0]))
-    cluster = start_cluster(servers=3)
+    for shard, name in enumerate(["v2", "v3"]):
+        store.build_version(name, CATALOG.perturb_shards([shard]), log_position=0)
+    cluster = start_cluster(store, **(flags or {"servers": 3}))
     cluster.run_command("rollout", "v1", "--wait-for=complete")
     cluster.run_command("blocklist", "add", 1)
     return cluster
+
+
+def replace_flags(argv, flags):
+    prefixes = tuple(f"--{name}=" for name in flags)
+    return [flag for flag in argv if not flag.startswith(prefixes)] + format_flags(flags)
 
 
 def restart_processes(processes):
@@ -28,16 +39,40 @@ def wait_for_live_nodes(cluster, node_count):
     )
 
 
-def is_item_returned(cluster, router, item_id):
+def list_problems(status):
+    return [problem["name"] for problem in status["problems"]]
+
+
+def wait_for_problem(cluster, name):
+    """Returns the problem's message."""
+    status = cluster.wait_for_status(lambda status: name in list_problems(status), name)
+    return status["problems"][list_problems(status).index(name)]["message"]
+
+
+def list_blocked_ids(cluster):
+    return sorted(map(int, cluster.run_command("blocklist", "list").stdout.split()))
+
+
+def delete_item(router, item_id):
+    """Returns the log position once every router answers without the item."""
+    body = {"changes": [{"delete": {"id": str(item_id)}}], "wait_until_visible": True}
+    return send_write(router, body).log_position
+
+
+def wait_for_answer(cluster, router, item_id=0, **fields):
+    """Returns the router's first answer to the item's vector."""
     query = CATALOG.vectors[item_id]
-    return item_id in wait_until(lambda: cluster.try_search(query, 10, router), "an answer").ids
+    return wait_until(lambda: cluster.try_search(query, 10, router, **fields), "an answer")
 
 
-def run_until_not_busy(cluster, *arguments):
-    """Repeats the command while its exit status is 75, and returns the finished command."""
+def is_item_returned(cluster, router, item_id):
+    return item_id in wait_for_answer(cluster, router, item_id).ids
 
-    def try_command():
-        result = cluster.run_command(*arguments, "--controller-timeout=90s", expected_status=None)
-        return result.returncode != BUSY_EXIT_STATUS and result
 
-    return wait_until(try_command, "an exit status other than 75")
+def check_items_are_absent(cluster, item_ids):
+    """Checks the first answer of every running router from the end of the log."""
+    position = cluster.get_status()["log_position"]
+    for router in filter(lambda router: router.is_running(), cluster.routers):
+        for item_id in item_ids:
+            answer = wait_for_answer(cluster, router, item_id, min_log_position=position)
+            assert item_id not in answer.ids, f"{router} returns item {item_id}"

@@ -217,7 +217,7 @@ absl::Status Leader::RunStep() {
   if (current.number() == 0 && (step.snapshot.reports.nodes.empty() || !is_log_writable)) {
     decision.table.reset();
   }
-  if (!decision.table && is_log_writable && HasUnloggedNode(step)) {
+  if (!decision.table && is_log_writable && ShouldLogPlacement(step)) {
     decision.table.emplace(current).set_number(current.number() + 1);
     decision.must_be_logged = true;
   }
@@ -404,10 +404,13 @@ bool Leader::AppendTable(const Step& step, internal::LogCommands commands,
 }
 
 // After a loss of etcd, the log's table tells the leader whom to ask, and takedowns whom to await.
-bool Leader::HasUnloggedNode(const Step& step) const {
+bool Leader::ShouldLogPlacement(const Step& step) const {
+  // Once a leader has appended, `migrate` refuses to run again.
+  const internal::RoutingTable& logged_table = term_->logged->table;
+  if (logged_table.number() > 0 && logged_table.leader_address().empty()) return true;
   if (step.snapshot.now < term_->logged_time + kNodeLogInterval) return false;
   std::set<std::pair<std::string_view, std::string_view>> logged_nodes;
-  for (const internal::NodeEntry& node : term_->logged->table.nodes()) {
+  for (const internal::NodeEntry& node : logged_table.nodes()) {
     logged_nodes.emplace(node.name(), node.grpc_address());
   }
   return std::ranges::any_of(step.snapshot.table->nodes(), [&](const internal::NodeEntry& node) {

@@ -136,7 +136,7 @@ class Leader {
   // Sets `table.log_point`. Returns false if the append is still pending.
   bool AppendTable(const Step& step, internal::LogCommands commands, internal::RoutingTable& table)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
-  bool HasUnloggedNode(const Step& step) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
+  bool ShouldLogPlacement(const Step& step) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
   absl::Status FinishStep(Step step, Decision decision) ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
   void UpdateWriteSchema(const Step& step) ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
   // Writes if this controller still leads and the table is still that of `view`.

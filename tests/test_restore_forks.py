@@ -1,0 +1,252 @@
+"""A process returns with lost entries after the restored cluster has made changes of its own."""
+
+import pytest
+from harness import Catalog, wait_until
+from harness.backups import ClusterBackup, copy_disk, replace_disk
+from harness.recovery import (
+    BUSY_EXIT_STATUS,
+    CATALOG,
+    check_items_are_absent,
+    delete_item,
+    is_item_returned,
+    list_blocked_ids,
+    restart_processes,
+    start_cluster_with_takedown,
+    wait_for_answer,
+    wait_for_live_nodes,
+    wait_for_problem,
+)
+from harness.write_calls import send_write
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture
+def cluster(store, start_cluster):
+    return start_cluster_with_takedown(store, start_cluster)
+
+
+@pytest.fixture
+def routed_cluster(store, start_cluster):
+    return start_cluster_with_takedown(store, start_cluster, nodes=3, routers=2)
+
+
+def restore_with_empty_disks(cluster, backup, processes, **options):
+    """Starts only processes, none of which knows of the loss."""
+    backup.restore_both(**options)
+    for process in processes:
+        process.erase_data()
+    restart_processes([*cluster.etcd_members, *cluster.controllers, *processes])
+    wait_for_live_nodes(cluster, len(set(processes) & set(cluster.nodes)))
+
+
+def merge_processes(cluster, processes):
+    """Starts processes, and runs the restore that the leader then demands."""
+    restart_processes(processes)
+    for process in processes:
+        wait_until(lambda process=process: process.read_log().count("serves HTTP") > 1, "the start")
+    wait_for_problem(cluster, "restore_needed")
+    stopped_names = [node.name for node in cluster.nodes if not node.is_running()]
+    cluster.run_command("restore", *[f"--without={name}" for name in stopped_names])
+
+
+def check_item_is_never_returned(cluster, router, item_id):
+    for _ in range(20):
+        answer = cluster.try_search(CATALOG.vectors[item_id], 10, router, timeout_ms=100)
+        assert not answer or item_id not in answer.ids
+
+
+# With more changes than one, the lost log is the longer one.
+@pytest.mark.parametrize(("disk", "lost_ids"), [("empty", [2]), ("stale", [2, 4, 5])])
+def test_lost_and_later_takedowns_both_apply(cluster, tmp_path, disk, lost_ids):
+    first, *others = cluster.servers
+    backup = ClusterBackup(cluster)
+    copy_disk(first, tmp_path / "stale-disk")
+    for item_id in lost_ids:
+        cluster.run_command("blocklist", "add", item_id)
+    backup.restore_both()
+    first.erase_data()
+    if disk == "stale":
+        replace_disk(first, tmp_path / "stale-disk")
+    restart_processes([*cluster.etcd_members, *cluster.controllers, first])
+    wait_for_live_nodes(cluster, 1)
+    # The change is saved, but the stopped servers cannot confirm it.
+    cluster.run_command("blocklist", "add", 3, expected_status=BUSY_EXIT_STATUS)
+    assert list_blocked_ids(cluster) == [1, 3]
+
+    restart_processes(others)
+    wait_for_problem(cluster, "restore_needed")
+    for item_id in [2, 3]:
+        check_item_is_never_returned(cluster, others[0], item_id)
+    wait_for_live_nodes(cluster, 3)
+    cluster.run_command("restore")
+    assert list_blocked_ids(cluster) == sorted([1, 3, *lost_ids])
+    cluster.run_command("blocklist", "add", 3)
+    check_items_are_absent(cluster, [3, *lost_ids])
+
+    cluster.run_command("blocklist", "remove", 2)
+    others[0].restart()
+    assert is_item_returned(cluster, others[0], 2)
+
+
+def test_merged_takedown_does_not_return_with_a_further_server(cluster):
+    first, second, third = cluster.servers
+    backup = ClusterBackup(cluster)
+    cluster.run_command("blocklist", "add", 2, 4)
+    restore_with_empty_disks(cluster, backup, [first])
+    cluster.run_command("blocklist", "replace", 3, "--allow-unblock", expected_status=75)
+    merge_processes(cluster, [second])
+    assert list_blocked_ids(cluster) == [2, 3, 4]
+    cluster.run_command("blocklist", "remove", 4, expected_status=BUSY_EXIT_STATUS)
+    third.restart()
+    cluster.run_command("blocklist", "add", 3)
+    assert is_item_returned(cluster, third, 4) and not is_item_returned(cluster, third, 2)
+
+
+def test_large_lost_takedown_survives_restarts_before_the_restore(cluster):
+    *empty, holder = cluster.servers
+    backup = ClusterBackup(cluster)
+    lost_ids = [2, *range(10**7, 10**7 + 50_000)]
+    cluster.run_command("blocklist", "add", "--file=-", input="\n".join(map(str, lost_ids)))
+    restore_with_empty_disks(cluster, backup, empty)
+    cluster.run_command("rollout", "v2", "--retain=1h")
+    holder.restart(wait_until_ready=False)
+    wait_for_problem(cluster, "restore_needed")
+    holder.terminate()
+    assert holder.name in cluster.run_command("restore", expected_status=BUSY_EXIT_STATUS).stderr
+    cluster.controllers[0].restart()
+    holder.restart(wait_until_ready=False)
+    wait_for_problem(cluster, "restore_needed")
+    cluster.run_command("restore")
+    assert list_blocked_ids(cluster) == [1, *lost_ids]
+    assert cluster.get_status()["active"]["version"] == "v2"
+    check_items_are_absent(cluster, [2])
+
+
+@pytest.mark.parametrize("has_lost_activation", [False, True])
+def test_returning_router_does_not_stop_the_running_one(routed_cluster, has_lost_activation):
+    cluster = routed_cluster
+    first, late = cluster.routers
+    (controller,) = cluster.controllers
+    backup = ClusterBackup(cluster)
+    if has_lost_activation:
+        cluster.run_command("rollout", "v2")
+    for item_id in range(100, 140):
+        cluster.run_command("blocklist", "add", item_id)
+    delete_item(first, 7)
+    restore_with_empty_disks(cluster, backup, [*cluster.nodes, first])
+    cluster.run_command("blocklist", "add", 3)
+    assert not is_item_returned(cluster, first, 3)
+    controller.kill()
+
+    late.restart(wait_until_ready=False)
+    wait_until(lambda: late.read_log().count("serves HTTP") == 2, "the start")
+    for _ in range(5):
+        check_item_is_never_returned(cluster, late, 3)
+        assert 3 not in cluster.search(CATALOG.vectors[3], 10, first).ids
+
+    controller.restart()
+    wait_for_problem(cluster, "restore_needed")
+    cluster.run_command("restore")
+    assert list_blocked_ids(cluster) == [1, 3, *range(100, 140)]
+    status = cluster.get_status()
+    assert status["active"]["version"] == ("v2" if has_lost_activation else "v1")
+    assert status["epoch"] > 1 + has_lost_activation
+    check_items_are_absent(cluster, [3, 7, 100])
+
+
+@pytest.mark.parametrize(
+    ("id_prefix", "lost_actions", "has_lost_term"),
+    [("S", ["add"], False), ("", ["add", "remove"], True), ("S", ["remove", "add", "add"], True)],
+)
+def test_router_that_was_paused_through_a_restore_returns_no_blocked_item(
+    store, start_cluster, tmp_path, id_prefix, lost_actions, has_lost_term
+):
+    ids = [f"{id_prefix}{row}" for row in range(len(CATALOG.ids))]
+    ids_path = tmp_path / "ids.txt"
+    ids_path.write_text("\n".join(ids))
+    catalog = Catalog(CATALOG.vectors, None) if id_prefix else CATALOG
+    for name in ["v1", "v2"]:
+        store.build_version(name, catalog, **({"string_ids": ids_path} if id_prefix else {}))
+    cluster = start_cluster(routers=2)
+    first, late = cluster.routers
+    (controller,) = cluster.controllers
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    cluster.run_command("blocklist", "add", ids[1])
+    backup = ClusterBackup(cluster)
+    if has_lost_term:
+        controller.restart()
+    # With its higher epoch, the late router adopts no table of the restored cluster.
+    cluster.run_command("rollout", "v2")
+    for index, action in enumerate(lost_actions):
+        cluster.run_command("blocklist", action, ids[10 + index if action == "add" else 1])
+    late.pause()
+    restore_with_empty_disks(cluster, backup, [*cluster.nodes, first], spared_processes=[late])
+    wait_for_answer(cluster, first)
+    cluster.run_command("blocklist", "add", ids[3])
+    controller.kill()
+    late.resume()
+
+    def search_late_router():
+        request = {"vectors": [{"space": CATALOG.space, "values": CATALOG.vectors[3].tolist()}]}
+        response = late.request_http("POST", "/v1/search", json=request | {"k": 10})
+        assert f'"{ids[3]}"' not in response.text
+        return response.ok
+
+    for _ in range(5):
+        search_late_router()
+    controller.restart()
+    wait_for_problem(cluster, "restore_needed")
+    cluster.run_command("restore")
+    wait_until(search_late_router, "an answer of the late router")
+
+
+@pytest.mark.parametrize(
+    ("lost_command", "later_command"),
+    [
+        ("drain-node server-2 --no-wait", "undrain-node server-0"),
+        ("drain-node server-2 --no-wait", "retire"),
+        ("undrain-node server-2", "drain-node server-2 --no-wait"),
+        ("rollout v2 --hold", "drain-node server-2 --no-wait"),
+        ("rollout v2 --hold", "retire"),
+    ],
+)
+def test_lost_and_later_commands_both_apply(cluster, lost_command, later_command):
+    first, *others = cluster.servers
+    backup = ClusterBackup(cluster)
+    cluster.run_command(*lost_command.split())
+    # This waits until every server has the command's entry.
+    cluster.run_command("blocklist", "add", 2)
+    restore_with_empty_disks(cluster, backup, [first])
+    # The log's table gets a higher number than the lost one.
+    for _ in range(10):
+        cluster.run_command(*later_command.split())
+    merge_processes(cluster, others)
+    status = wait_for_live_nodes(cluster, 3)
+    is_drained = "drain-node server-2 --no-wait" in (lost_command, later_command)
+    assert [node["draining"] for node in status["nodes"]] == [False, False, is_drained]
+    assert (status["rollout"]["version"] == "v2") == ("--hold" in lost_command)
+
+
+def test_later_write_supersedes_a_lost_one_and_reused_positions_are_refused(cluster, store):
+    *empty, holder = cluster.servers
+    backup = ClusterBackup(cluster)
+
+    def write_sale_tag(actions_by_id):
+        changes = [
+            {"update": {"id": key, action: ["sale"]}} for key, action in actions_by_id.items()
+        ]
+        return send_write(empty[0], {"changes": changes, "wait_until_visible": True}).log_position
+
+    lost_position = write_sale_tag({"6": "add_tags", "7": "add_tags"})
+    restore_with_empty_disks(cluster, backup, empty)
+    wait_for_answer(cluster, empty[0])
+    write_sale_tag({"7": "remove_tags", "8": "add_tags"})
+    merge_processes(cluster, [holder])
+    position = cluster.get_status()["log_position"]
+    for server in cluster.servers:
+        fields = {"min_log_position": position, "filter": {"all_of": ["sale"]}}
+        assert sorted(wait_for_answer(cluster, server, **fields).ids) == [6, 8]
+
+    store.build_version("v4", CATALOG, log_position=lost_position)
+    assert "has reused" in cluster.run_command("rollout", "v4", expected_status=1).stderr
