@@ -6,35 +6,25 @@
 
 namespace lockstep::change_log {
 
-absl::Status CheckAllOrNothing(bool is_all_or_nothing, const ValidatedWrite& write) {
-  if (!is_all_or_nothing || write.errors.empty()) return absl::OkStatus();
-  return absl::InvalidArgumentError(
-      fmt::format("change {}: {}; nothing was written, and {} changes are invalid",
-                  write.errors[0].index(), write.errors[0].message(), write.errors.size()));
-}
-
-absl::Status EntryBuilder::AddAppend(PendingAppend& append) {
+void EntryBuilder::AddAppend(PendingAppend& append) {
   if (append.commands) {
     entry_.mutable_commands()->MergeFrom(*append.commands);
-    return absl::OkStatus();
+    return;
   }
   if (!append.producer_id.empty()) {
     const auto queued = sequences_.find(append.producer_id);
     if (append.sequence <=
         (queued != sequences_.end() ? queued->second : fold_.GetLastSequence(append.producer_id))) {
-      return absl::OkStatus();
+      return;
     }
   }
   ValidatedWrite& write = append.write;
-  std::vector<v1::Change*> accepted;
-  VectorPositions own_vectors(position_ - 1);
   for (size_t i = 0; i < write.changes.size(); ++i) {
     v1::Change& change = write.changes[i];
     if (change.add_vector().has_if_unchanged_since()) {
       const std::string& id = change.add_vector().id();
       const uint64_t position =
-          std::max({vector_positions_->FindPosition(id), added_vectors_.FindPosition(id),
-                    own_vectors.FindPosition(id)});
+          std::max(vector_positions_->FindPosition(id), added_vectors_.FindPosition(id));
       if (position > change.add_vector().if_unchanged_since()) {
         v1::ChangeError& error = write.errors.emplace_back();
         error.set_index(write.indexes[i]);
@@ -46,15 +36,11 @@ absl::Status EntryBuilder::AddAppend(PendingAppend& append) {
       }
       change.mutable_add_vector()->clear_if_unchanged_since();
     }
-    if (vector_positions_ != nullptr) own_vectors.RecordChange(position_, change);
-    accepted.push_back(&change);
+    if (vector_positions_ != nullptr) added_vectors_.RecordChange(position_, change);
+    *entry_.add_changes() = std::move(change);
   }
   std::ranges::sort(write.errors, {}, &v1::ChangeError::index);
-  LOCKSTEP_RETURN_IF_ERROR(CheckAllOrNothing(append.is_all_or_nothing, write));
-  added_vectors_.Merge(own_vectors);
-  for (v1::Change* change : accepted) *entry_.add_changes() = std::move(*change);
   if (!append.producer_id.empty()) sequences_[append.producer_id] = append.sequence;
-  return absl::OkStatus();
 }
 
 internal::LogEntry EntryBuilder::FinishEntry(uint64_t term, int64_t time_ms,

@@ -16,14 +16,10 @@ struct PendingAppend {
   ValidatedWrite write;
   std::string producer_id;
   uint64_t sequence = 0;
-  bool is_all_or_nothing = false;
 
-  // Set once the outcome is known.
-  std::optional<absl::StatusOr<internal::LogPoint>> result;
+  // Set once the entry is durable.
+  std::optional<internal::LogPoint> result;
 };
-
-// Fails with INVALID_ARGUMENT if the request is `all_or_nothing` and `write` has an error.
-absl::Status CheckAllOrNothing(bool is_all_or_nothing, const ValidatedWrite& write);
 
 // Combines appends into the entry that follows `fold`, and decides their conditions, so that the
 // entry has none. No I/O, and not thread-safe.
@@ -33,8 +29,8 @@ class EntryBuilder {
   EntryBuilder(const LogFold& fold, const VectorPositions* vector_positions)
       : fold_(fold), vector_positions_(vector_positions) {}
 
-  // Moves the content of `append` into the entry. On an error it adds nothing.
-  absl::Status AddAppend(PendingAppend& append);
+  // Moves the content of `append` into the entry.
+  void AddAppend(PendingAppend& append);
   // True if the appends repeat earlier ones or have no valid change.
   bool IsEmpty() const {
     return !entry_.has_commands() && entry_.changes().empty() && sequences_.empty();

@@ -116,6 +116,10 @@ class StoreLogWriter final : public LogWriter {
     lock.Release();
 
     absl::StatusOr<ValidatedWrite> write = ValidateWrite(request, *schema, *state);
+    if (request.return_schema()) {
+      LOCKSTEP_RETURN_IF_ERROR(write.status());
+      *response.mutable_schema() = DescribeSchema(*schema, *state);
+    }
     if (is_repeated) {
       // The caller may not have received the first response.
       if (write.ok()) response.mutable_errors()->Add(write->errors.begin(), write->errors.end());
@@ -123,14 +127,12 @@ class StoreLogWriter final : public LogWriter {
       return response;
     }
     LOCKSTEP_RETURN_IF_ERROR(write.status());
-    LOCKSTEP_RETURN_IF_ERROR(CheckAllOrNothing(request.all_or_nothing(), *write));
     if (!write->changes.empty()) LOCKSTEP_RETURN_IF_ERROR(schema->refusal);
     if (const std::optional<uint64_t> position = FindOldestCondition(*write)) {
       LOCKSTEP_RETURN_IF_ERROR(LoadVectorPositions(*position));
     }
-    const auto append =
-        std::make_shared<PendingAppend>(std::nullopt, *std::move(write), request.producer_id(),
-                                        request.sequence(), request.all_or_nothing());
+    const auto append = std::make_shared<PendingAppend>(std::nullopt, *std::move(write),
+                                                        request.producer_id(), request.sequence());
     LOCKSTEP_ASSIGN_OR_RETURN(const internal::LogPoint point, Append(append));
     response.set_log_position(point.position());
     response.mutable_errors()->Add(append->write.errors.begin(), append->write.errors.end());
@@ -248,11 +250,7 @@ class StoreLogWriter final : public LogWriter {
         continue;
       }
       queued_bytes_ -= size_bytes;
-      if (const absl::Status status = builder.AddAppend(*append); !status.ok()) {
-        append->result = status;
-        changed_->NotifyAll();
-        continue;
-      }
+      builder.AddAppend(*append);
       committing_bytes_ += size_bytes;
       group.push_back(std::move(append));
     }

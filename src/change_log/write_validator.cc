@@ -64,6 +64,14 @@ class ChangeValidator {
     }
   }
 
+  void DescribeNames(v1::CatalogSchema& schema) const {
+    for (const auto& [name, types] : attribute_types_) {
+      schema.mutable_attributes()->insert({name, *types.begin()});
+    }
+    schema.mutable_tag_fields()->Add(tag_fields_.begin(), tag_fields_.end());
+    schema.mutable_derived_tag_fields()->Add(derived_fields_.begin(), derived_fields_.end());
+  }
+
   // A request may clear a field that it is the first to give.
   void RecordTagFields(const v1::Change& change) {
     for (const std::string& tag :
@@ -279,6 +287,17 @@ absl::Status ValidateProducer(const v1::WriteRequest& request) {
   return manifest::ValidateText("producer_id", request.producer_id(), kMaxProducerIdBytes);
 }
 
+v1::CatalogSchema DescribeSchema(const WriteSchema& schema, const internal::LogState& state) {
+  v1::CatalogSchema description;
+  const internal::ColumnSchema& columns = schema.versions.front().columns();
+  description.set_id_type(columns.id_type());
+  for (const internal::AttributeSchema& attribute : columns.attributes()) {
+    description.mutable_attributes()->insert({attribute.name(), attribute.type()});
+  }
+  ChangeValidator(schema, state).DescribeNames(description);
+  return description;
+}
+
 absl::StatusOr<ValidatedWrite> ValidateWrite(v1::WriteRequest& request, const WriteSchema& schema,
                                              const internal::LogState& state) {
   if (schema.versions.empty()) {
@@ -301,6 +320,10 @@ absl::StatusOr<ValidatedWrite> ValidateWrite(v1::WriteRequest& request, const Wr
     write.indexes.push_back(index);
   }
   LOCKSTEP_RETURN_IF_ERROR(validator.CheckProbes(request));
+  if (request.all_or_nothing() && !write.errors.empty()) {
+    return MakeError("change {}: {}; nothing was written, and {} changes are invalid",
+                     write.errors[0].index(), write.errors[0].message(), write.errors.size());
+  }
   return write;
 }
 

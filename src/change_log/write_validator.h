@@ -21,6 +21,9 @@ struct ValidatedWrite {
 // Checks `producer_id` and `sequence`.
 absl::Status ValidateProducer(const v1::WriteRequest& request);
 
+// Requires an active version.
+v1::CatalogSchema DescribeSchema(const WriteSchema& schema, const internal::LogState& state);
+
 // Moves the valid changes out of `request`. Fails if the whole request must: before the first
 // activation, and for missing or wrong probes. No I/O.
 absl::StatusOr<ValidatedWrite> ValidateWrite(v1::WriteRequest& request, const WriteSchema& schema,

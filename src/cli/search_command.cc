@@ -34,6 +34,8 @@ struct SearchFlags {
   // Has the fields of AddFilterFlags, and after CompleteRequest all but the vectors.
   v1::SearchRequest request;
   uint64_t min_epoch = 0;
+  uint64_t min_log_position = 0;
+  Duration max_staleness{};
   Duration timeout = std::chrono::seconds(30);
   bool allow_partial = false;
   bool json = false;
@@ -81,6 +83,9 @@ absl::Status CompleteRequest(SearchFlags& flags, client::SearchClient& client) {
   request.set_k(flags.k);
   request.set_version(flags.version);
   request.set_min_epoch(flags.min_epoch);
+  request.set_min_log_position(flags.min_log_position);
+  request.set_max_staleness_ms(
+      std::chrono::ceil<std::chrono::milliseconds>(flags.max_staleness).count());
   request.set_timeout_ms(std::chrono::ceil<std::chrono::milliseconds>(flags.timeout).count());
   request.set_allow_partial(flags.allow_partial);
   return SetIds(flags, client);
@@ -96,8 +101,9 @@ std::string FormatValue(const v1::AttributeValues& values, int rank) {
 
 std::string FormatResponse(const v1::SearchResponse& response, uint64_t row, bool json) {
   if (json) return FormatSearchJson(response) + "\n";
-  std::string text = fmt::format("query {}: version {}, space {}, epoch {}\n", row,
-                                 response.version(), response.space(), response.epoch());
+  std::string text =
+      fmt::format("query {}: version {}, space {}, epoch {}, log position {}\n", row,
+                  response.version(), response.space(), response.epoch(), response.log_position());
   auto output = std::back_inserter(text);
   if (!response.missing_shards().empty()) {
     fmt::format_to(output, "missing shards: {}\n", fmt::join(response.missing_shards(), ", "));
@@ -199,6 +205,10 @@ CommandRunner ConfigureSearch(CLI::App& command) {
   command.add_option("--pin-version", flags->version,
                      "The active, previous or staged version that must answer");
   command.add_option("--min-epoch", flags->min_epoch, "Refuse answers from an older epoch");
+  command.add_option("--min-log-position", flags->min_log_position,
+                     "Answer with the changes up to this position");
+  AddDurationFlag(command, "--max-staleness", flags->max_staleness,
+                  "Refuse answers that may lack older changes; 0s is no limit");
   AddDurationFlag(command, "--timeout", flags->timeout, "The timeout of each batch of queries");
   command.add_flag("--allow-partial", flags->allow_partial, "Accept answers that lack shards");
   command.add_flag("--json", flags->json, "Print one SearchResponse per line");

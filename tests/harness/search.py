@@ -1,6 +1,6 @@
 """Search requests to one router, without retries, so that tests see every failure."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import grpc
 import numpy as np
@@ -22,6 +22,8 @@ class Answer:
     version_epoch: int
     space: str
     missing_shards: list
+    log_position: int = field(default=0, compare=False)
+    staleness_ms: int = field(default=0, compare=False)
 
 
 class SearchError(Exception):
@@ -56,6 +58,8 @@ def convert_response(response):
         response.version_epoch,
         response.space,
         list(response.missing_shards),
+        response.log_position,
+        response.staleness_ms,
     )
 
 

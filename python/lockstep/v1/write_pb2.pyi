@@ -6,6 +6,7 @@ import builtins
 import google.protobuf.descriptor
 import google.protobuf.internal.containers
 import google.protobuf.message
+import lockstep.v1.search_pb2
 import typing
 import typing_extensions
 
@@ -275,6 +276,7 @@ class WriteRequest(google.protobuf.message.Message):
     WAIT_UNTIL_VISIBLE_FIELD_NUMBER: builtins.int
     PART_FIELD_NUMBER: builtins.int
     ALL_OR_NOTHING_FIELD_NUMBER: builtins.int
+    RETURN_SCHEMA_FIELD_NUMBER: builtins.int
     @property
     def changes(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___Change]: ...
     @property
@@ -295,7 +297,12 @@ class WriteRequest(google.protobuf.message.Message):
     @property
     def part(self) -> global___WritePart: ...
     all_or_nothing: builtins.bool
-    """One invalid change fails the request with INVALID_ARGUMENT, and nothing is applied."""
+    """One invalid change fails the request with INVALID_ARGUMENT, and nothing is applied. A change
+    whose `if_unchanged_since` does not hold is not invalid, and still fails alone.
+    """
+
+    return_schema: builtins.bool
+    """Sets WriteResponse.schema."""
 
     def __init__(self,
         *,
@@ -306,9 +313,10 @@ class WriteRequest(google.protobuf.message.Message):
         wait_until_visible: builtins.bool = ...,
         part: typing.Optional[global___WritePart] = ...,
         all_or_nothing: builtins.bool = ...,
+        return_schema: builtins.bool = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["part",b"part"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["all_or_nothing",b"all_or_nothing","changes",b"changes","part",b"part","probes",b"probes","producer_id",b"producer_id","sequence",b"sequence","wait_until_visible",b"wait_until_visible"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["all_or_nothing",b"all_or_nothing","changes",b"changes","part",b"part","probes",b"probes","producer_id",b"producer_id","return_schema",b"return_schema","sequence",b"sequence","wait_until_visible",b"wait_until_visible"]) -> None: ...
 global___WriteRequest = WriteRequest
 
 class ChangeError(google.protobuf.message.Message):
@@ -327,11 +335,53 @@ class ChangeError(google.protobuf.message.Message):
     def ClearField(self, field_name: typing_extensions.Literal["index",b"index","message",b"message"]) -> None: ...
 global___ChangeError = ChangeError
 
+class CatalogSchema(google.protobuf.message.Message):
+    """What changes may name."""
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    class AttributesEntry(google.protobuf.message.Message):
+        DESCRIPTOR: google.protobuf.descriptor.Descriptor
+        KEY_FIELD_NUMBER: builtins.int
+        VALUE_FIELD_NUMBER: builtins.int
+        key: typing.Text
+        value: typing.Text
+        def __init__(self,
+            *,
+            key: typing.Text = ...,
+            value: typing.Text = ...,
+            ) -> None: ...
+        def ClearField(self, field_name: typing_extensions.Literal["key",b"key","value",b"value"]) -> None: ...
+
+    ID_TYPE_FIELD_NUMBER: builtins.int
+    ATTRIBUTES_FIELD_NUMBER: builtins.int
+    TAG_FIELDS_FIELD_NUMBER: builtins.int
+    DERIVED_TAG_FIELDS_FIELD_NUMBER: builtins.int
+    id_type: lockstep.v1.search_pb2.IdType.ValueType
+    """Of the active version."""
+
+    @property
+    def attributes(self) -> google.protobuf.internal.containers.ScalarMap[typing.Text, typing.Text]:
+        """The type of each attribute, by name: the active version's, if that has the attribute."""
+        pass
+    @property
+    def tag_fields(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]: ...
+    @property
+    def derived_tag_fields(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]: ...
+    def __init__(self,
+        *,
+        id_type: lockstep.v1.search_pb2.IdType.ValueType = ...,
+        attributes: typing.Optional[typing.Mapping[typing.Text, typing.Text]] = ...,
+        tag_fields: typing.Optional[typing.Iterable[typing.Text]] = ...,
+        derived_tag_fields: typing.Optional[typing.Iterable[typing.Text]] = ...,
+        ) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["attributes",b"attributes","derived_tag_fields",b"derived_tag_fields","id_type",b"id_type","tag_fields",b"tag_fields"]) -> None: ...
+global___CatalogSchema = CatalogSchema
+
 class WriteResponse(google.protobuf.message.Message):
     DESCRIPTOR: google.protobuf.descriptor.Descriptor
     LOG_POSITION_FIELD_NUMBER: builtins.int
     LAST_SEQUENCE_FIELD_NUMBER: builtins.int
     ERRORS_FIELD_NUMBER: builtins.int
+    SCHEMA_FIELD_NUMBER: builtins.int
     log_position: builtins.int
     """A search at this position or a later one includes the changes."""
 
@@ -342,11 +392,15 @@ class WriteResponse(google.protobuf.message.Message):
     def errors(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___ChangeError]:
         """The changes that were not applied."""
         pass
+    @property
+    def schema(self) -> global___CatalogSchema: ...
     def __init__(self,
         *,
         log_position: builtins.int = ...,
         last_sequence: builtins.int = ...,
         errors: typing.Optional[typing.Iterable[global___ChangeError]] = ...,
+        schema: typing.Optional[global___CatalogSchema] = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["errors",b"errors","last_sequence",b"last_sequence","log_position",b"log_position"]) -> None: ...
+    def HasField(self, field_name: typing_extensions.Literal["schema",b"schema"]) -> builtins.bool: ...
+    def ClearField(self, field_name: typing_extensions.Literal["errors",b"errors","last_sequence",b"last_sequence","log_position",b"log_position","schema",b"schema"]) -> None: ...
 global___WriteResponse = WriteResponse

@@ -1,0 +1,215 @@
+#include "cli/write_input.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <set>
+
+#include "absl/container/flat_hash_set.h"
+#include "builder/input/id_file.h"
+#include "builder/input/vector_file.h"
+#include "common/text.h"
+#include "index/live/item_change.h"
+#include "manifest/column_schema.h"
+
+namespace lockstep::cli {
+namespace {
+
+using FieldSet = std::set<std::string, std::less<>>;
+
+constexpr uint64_t kChunkRowCount = 1024;
+
+std::string FormatId(const std::optional<index::ValueList>& string_ids,
+                     std::span<const uint64_t> ids, v1::IdType id_type, size_t row) {
+  // Integer ids of a version with string ids have no strings.
+  return string_ids && row < string_ids->GetRowCount()
+             ? std::string(string_ids->GetValue(row))
+             : manifest::FormatIntegerId(ids[row], id_type);
+}
+
+// Reads the files in the types of the catalog.
+absl::StatusOr<builder::BuildInput> LoadRows(const WriteInput& input,
+                                             const v1::CatalogSchema& schema) {
+  internal::Manifest catalog;
+  catalog.add_segments();
+  catalog.mutable_columns()->set_id_type(schema.id_type());
+  for (const auto& [name, type] :
+       std::map(schema.attributes().begin(), schema.attributes().end())) {
+    internal::AttributeSchema& attribute = *catalog.mutable_columns()->add_attributes();
+    attribute.set_name(name);
+    attribute.set_type(type);
+  }
+  if (!input.files.vectors.empty()) {
+    // The leader compares it with that of the space.
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto vectors, builder::OpenVectorFile(input.files.vectors));
+    catalog.set_dimension(vectors->GetDimension());
+  }
+  return builder::LoadBuildInput(input.files, catalog);
+}
+
+absl::StatusOr<FieldSet> ReadTagFields(const WriteInput& input, const index::RowTags& tags,
+                                       const v1::CatalogSchema& schema) {
+  FieldSet known(schema.tag_fields().begin(), schema.tag_fields().end());
+  for (const std::string& tag : tags.names) known.emplace(index::GetTagField(tag));
+  FieldSet fields;
+  for (const std::string& name : input.tag_fields) {
+    // A build takes *NAME for a column of tags without a prefix.
+    const std::string field = name.starts_with('*') ? "*" : NormalizeText(name);
+    if (field != index::kUnnamedTagField && !known.contains(field)) {
+      return absl::InvalidArgumentError(fmt::format(
+          "--tag-field {}: neither the catalog nor {} has that field; the fields are {}",
+          QuoteText(field), input.files.tags, fmt::join(known, ", ")));
+    }
+    fields.insert(field);
+  }
+  for (const std::string& tag : tags.names) {
+    const std::string_view field = index::GetTagField(tag);
+    const bool is_derived = std::ranges::count(schema.derived_tag_fields(), field) > 0;
+    if (is_derived && input.files.vectors.empty()) {
+      return absl::InvalidArgumentError(
+          fmt::format("{} has the tag {}, whose field is derived, so it needs --vectors",
+                      input.files.tags, QuoteText(tag)));
+    }
+    if (!is_derived && !input.adds_vectors && !fields.empty() && !fields.contains(field)) {
+      return absl::InvalidArgumentError(fmt::format("{} has the tag {}; add --tag-field '{}'",
+                                                    input.files.tags, QuoteText(tag), field));
+    }
+  }
+  for (const std::string& field : schema.derived_tag_fields()) fields.erase(field);
+  return fields;
+}
+
+// `fields` are those of --tag-field, without the derived ones.
+void SetReplacedTags(const WriteInput& input, const FieldSet& fields, v1::UpdateItem& update) {
+  if (input.tag_fields.empty()) {
+    return update.set_clear_tags(input.clears_missing || !update.add_tags().empty());
+  }
+  for (const std::string& field : fields) {
+    if (input.clears_missing || std::ranges::any_of(update.add_tags(), [&](const std::string& tag) {
+          return index::GetTagField(tag) == field;
+        })) {
+      update.add_clear_tag_fields(field);
+    }
+  }
+}
+
+void SetAttributes(const index::Columns& columns, size_t row, bool clears_missing,
+                   v1::UpdateItem& update) {
+  for (const index::Attribute& attribute : columns.attributes) {
+    const std::string_view bytes = attribute.values.GetValue(row);
+    if (bytes.empty()) {
+      if (clears_missing) update.add_clear_attributes(attribute.name);
+      continue;
+    }
+    v1::AttributeValue& value = (*update.mutable_attributes())[attribute.name];
+    if (attribute.type == index::ValueType::kString) {
+      value.set_string_value(std::string(bytes));
+    } else if (attribute.type == index::ValueType::kInt64) {
+      value.set_integer_value(index::DecodeInteger(bytes));
+    } else {
+      value.set_float_value(index::DecodeFloat(bytes));
+    }
+  }
+}
+
+absl::Status AddRows(const WriteInput& input, const v1::CatalogSchema& schema,
+                     v1::WriteRequest& request) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const builder::BuildInput rows, LoadRows(input, schema));
+  FieldSet fields;
+  if (rows.tags) {
+    LOCKSTEP_ASSIGN_OR_RETURN(fields, ReadTagFields(input, *rows.tags, schema));
+  }
+  const uint32_t dimension = rows.vectors ? rows.vectors->GetDimension() : 0;
+  if (!input.probe_files.empty() && !rows.ids.empty()) {
+    v1::Probes& probes = *request.add_probes();
+    probes.set_space(input.space);
+    LOCKSTEP_RETURN_IF_ERROR(
+        ReadProbeFiles(input.probe_files, dimension, *probes.mutable_values()));
+  }
+  std::vector<float> chunk;
+  for (size_t row = 0; row < rows.ids.size(); ++row) {
+    v1::UpdateItem update;
+    update.set_id(FormatId(rows.columns.string_ids, rows.ids, rows.id_type, row));
+    v1::ItemVector vector;
+    if (rows.vectors) {
+      if (row % kChunkRowCount == 0) {
+        chunk.resize(std::min(kChunkRowCount, rows.ids.size() - row) * dimension);
+        LOCKSTEP_RETURN_IF_ERROR(rows.vectors->ReadRows(row, chunk));
+      }
+      const float* const values = &chunk[row % kChunkRowCount * dimension];
+      vector.set_space(input.space);
+      vector.mutable_values()->Add(values, values + dimension);
+    }
+    if (rows.tags) {
+      for (uint64_t i = rows.tags->offsets[row]; i < rows.tags->offsets[row + 1]; ++i) {
+        const std::string& tag = rows.tags->names[rows.tags->name_indexes[i]];
+        // The leader refuses an added vector's tag that is not derived.
+        const bool follows_vector =
+            input.adds_vectors ||
+            std::ranges::count(schema.derived_tag_fields(), index::GetTagField(tag)) > 0;
+        *(follows_vector ? vector.add_tags() : update.add_add_tags()) = tag;
+      }
+      SetReplacedTags(input, fields, update);
+    }
+    if (input.adds_vectors) {
+      v1::AddVector& addition = *request.add_changes()->mutable_add_vector();
+      addition.set_id(update.id());
+      *addition.mutable_vector() = std::move(vector);
+      if (input.if_unchanged_since) addition.set_if_unchanged_since(*input.if_unchanged_since);
+      continue;
+    }
+    if (rows.vectors) *update.add_vectors() = std::move(vector);
+    update.set_create_if_absent(rows.vectors != nullptr);
+    SetAttributes(rows.columns, row, input.clears_missing, update);
+    *request.add_changes()->mutable_update() = std::move(update);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status AddDeletions(const WriteInput& input, v1::IdType id_type, v1::WriteRequest& request) {
+  const std::string& path = input.deleted_id_file;
+  const bool is_text = id_type == v1::ID_TYPE_STRING && !path.ends_with(".npy");
+  LOCKSTEP_ASSIGN_OR_RETURN(const builder::IdList list, is_text ? builder::ReadStringIdFile(path)
+                                                                : builder::ReadIntegerIdFile(path));
+  LOCKSTEP_RETURN_IF_ERROR(builder::CheckIdType(list, path, id_type));
+  absl::flat_hash_set<std::string> written_ids;
+  for (const v1::Change& change : request.changes()) written_ids.insert(change.update().id());
+  for (size_t row = 0; row < list.ids.size(); ++row) {
+    const std::string id = FormatId(list.string_ids, list.ids, id_type, row);
+    if (written_ids.contains(id)) {
+      return absl::InvalidArgumentError(
+          fmt::format("{}: row {}: id {} is also in {}; a write either changes or deletes an id",
+                      path, row, QuoteText(id), input.files.ids));
+    }
+    request.add_changes()->mutable_delete_()->set_id(id);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<v1::WriteRequest> ReadWriteInput(const WriteInput& input,
+                                                const v1::CatalogSchema& schema) {
+  v1::WriteRequest request;
+  if (!input.files.ids.empty()) LOCKSTEP_RETURN_IF_ERROR(AddRows(input, schema, request));
+  if (!input.deleted_id_file.empty()) {
+    LOCKSTEP_RETURN_IF_ERROR(AddDeletions(input, schema.id_type(), request));
+  }
+  return request;
+}
+
+absl::Status ReadProbeFiles(const std::vector<std::string>& paths, uint32_t dimension,
+                            google::protobuf::RepeatedField<float>& values) {
+  for (const std::string& path : paths) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto file, builder::OpenVectorFile(path));
+    if (file->GetDimension() != dimension) {
+      return absl::InvalidArgumentError(fmt::format("--probes {} has dimension {}; expected {}",
+                                                    path, file->GetDimension(), dimension));
+    }
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> rows, file->ReadAllRows());
+    values.Add(rows.begin(), rows.end());
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace lockstep::cli
