@@ -1,4 +1,4 @@
-"""A certificate authority, a certificate for 127.0.0.1 and the two tokens."""
+"""A certificate authority, a certificate for 127.0.0.1 and the three tokens."""
 
 import secrets
 import subprocess
@@ -25,6 +25,9 @@ class Credentials:
         )
         self.search_token = secrets.token_hex(16)
         self.admin_token = secrets.token_hex(16)
+        self.write_token = secrets.token_hex(16)
+        self.write_token_file = directory / "write-token"
+        self.write_token_file.write_text(self.write_token + "\n")
         self.search_token_file = directory / "search-token"
         self.admin_token_file = directory / "admin-token"
         self.search_token_file.write_text(self.search_token + "\n")
@@ -35,6 +38,7 @@ class Credentials:
             f"--tls-ca={self.authority}",
             f"--search-token-file={self.search_token_file}",
             f"--admin-token-file={self.admin_token_file}",
+            f"--write-token-file={self.write_token_file}",
         ]
 
     def list_server_flags(self):
