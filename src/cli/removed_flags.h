@@ -9,10 +9,15 @@ namespace lockstep::cli {
 // does not list it.
 inline void AddRemovedFlag(CLI::App& command, const std::string& name,
                            const std::string& replacement) {
-  command.add_option(name)->expected(0, 1)->group("")->trigger_on_parse()->transform(
-      [replacement](const std::string&) -> std::string {
-        throw CLI::ValidationError("this flag was removed; " + replacement);
-      });
+  const std::string message = "this flag was removed; " + replacement;
+  // CLI11 validates only a value that is not empty, and calls the callback after all validators.
+  command
+      .add_option(name,
+                  [=](const CLI::results_t&) -> bool { throw CLI::ValidationError(name, message); })
+      ->expected(0, 1)
+      ->group("")
+      ->trigger_on_parse()
+      ->check([=](const std::string&) { return message; });
 }
 
 }  // namespace lockstep::cli
