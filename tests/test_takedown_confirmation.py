@@ -84,17 +84,18 @@ def test_stopped_server_delays_no_takedown_and_honours_it_on_its_return(cluster)
 
 @pytest.mark.slow
 def test_takedowns_that_wait_for_a_dead_server_block_no_other_command(cluster):
-    takedown_count = 400
+    # The limit of the running calls of one method.
+    takedown_count = 256
     best_id, second_id = cluster.search(QUERY, 2).ids
     cluster.servers[2].kill()
     addresses = lockstep.read_controller_addresses(cluster.cluster_file)
     with lockstep.AdminClient(addresses) as admin, ThreadPoolExecutor(takedown_count) as executor:
-        ids = [best_id, *range(10**6, 10**6 + takedown_count - 1)]
+        ids = [best_id, *range(10**6, 10**6 + 2 * takedown_count - 1)]
         takedowns = [executor.submit(admin.block_ids, [item_id]) for item_id in ids]
         while not all(takedown.done() for takedown in takedowns):
             cluster.run_command("status")
-            cluster.run_command("log-position")
-    assert cluster.get_status()["blocked_id_count"] == takedown_count
+            cluster.run_command("blocklist", "list")
+    assert cluster.get_status()["blocked_id_count"] == len(ids)
     assert cluster.search(QUERY, 1).ids == [second_id]
 
 

@@ -129,14 +129,15 @@ v1::ListBlocklistResponse Blocklist::ListEntries() const {
   ids_.GetIds().VisitElements([&](uint64_t id) {
     if (!parsed_ids_.ContainsElement(id)) entries.add_ids(id);
   });
-  string_ids_.VisitElements([&](const std::string& text) { entries.add_string_ids(text); });
+  string_ids_.VisitElements(
+      [&](std::string_view text) { entries.add_string_ids(text.data(), text.size()); });
   std::ranges::sort(*entries.mutable_ids());
   std::sort(entries.mutable_string_ids()->begin(), entries.mutable_string_ids()->end());
   return entries;
 }
 
 bool Blocklist::BlocksStringId(std::string_view string_id) const {
-  if (string_ids_.ContainsElement({string_id.data(), string_id.size()})) return true;
+  if (string_ids_.ContainsElement(string_id)) return true;
   // A smaller number is its string's integer id.
   const std::optional<uint64_t> id =
       hashed_id_count_ > 0 ? ParseDecimalId(string_id) : std::nullopt;

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "cluster/blocklist/packed_string_set.h"
 #include "common/status.h"
 #include "index/filter/id_set.h"
 #include "lockstep/internal/change_log.pb.h"
@@ -68,7 +69,7 @@ class Blocklist {
   index::PersistentSet<uint64_t> parsed_ids_;
   // Of the integer entries, those for which index::IsHashedId holds.
   size_t hashed_id_count_ = 0;
-  index::PersistentSet<std::string, absl::string_view> string_ids_;
+  index::PersistentSet<std::string_view, PackedStringSet> string_ids_;
 };
 
 }  // namespace lockstep::cluster

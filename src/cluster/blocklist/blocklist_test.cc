@@ -81,6 +81,22 @@ TEST(BlocklistTest, RandomTakedownsGiveThePlainSetsAndLeaveEarlierListsUnchanged
   }
 }
 
+TEST(BlocklistTest, RemovalsAmongManyStringsKeepTheOthers) {
+  std::vector<std::string> string_ids;
+  internal::Takedown removal;
+  for (size_t index = 0; index < 100'000; ++index) {
+    string_ids.push_back(fmt::format("{}-{}", std::string(index % 40, 'x'), index + 1));
+    if (index % 3 == 0) removal.add_removed_string_ids(string_ids.back());
+  }
+  const BlocklistPointer before = MakeList({}, string_ids);
+  const BlocklistPointer after = before->ApplyTakedown(removal, 2);
+  EXPECT_EQ(after->ListEntries().string_ids_size(), 66'666);
+  for (size_t index = 0; index < string_ids.size(); ++index) {
+    ASSERT_TRUE(before->BlocksStringId(string_ids[index]));
+    ASSERT_EQ(after->BlocksStringId(string_ids[index]), index % 3 != 0);
+  }
+}
+
 TEST(BlocklistTest, IntegerBlocksItsStringsAndStringBlocksItsInteger) {
   constexpr uint64_t kHalf = uint64_t{1} << 63;
   const BlocklistPointer list =

@@ -8,10 +8,26 @@
 
 namespace lockstep::index {
 
+// The default leaf of a PersistentSet.
+template <typename Key>
+class HashSetLeaf {
+ public:
+  bool ContainsElement(Key key) const { return keys_.contains(key); }
+  void InsertElement(Key key) { keys_.insert(key); }
+  void EraseElement(Key key) { keys_.erase(key); }
+  template <typename Visitor>
+  void VisitElements(const Visitor& visit) const {
+    for (const Key key : keys_) visit(key);
+  }
+
+ private:
+  absl::flat_hash_set<Key> keys_;
+};
+
 // A hash set whose copies share memory: a copy takes constant time, and a change copies only one of
 // 4,096 leaves. It suits up to a few million elements. A copy may be changed while other threads
 // read the original, provided that the original outlives the change.
-template <typename Element, typename Key = Element>
+template <typename Key, typename Leaf = HashSetLeaf<Key>>
 class PersistentSet {
  public:
   size_t GetSize() const { return size_; }
@@ -20,7 +36,7 @@ class PersistentSet {
     const size_t index = GetLeafIndex(key);
     const Branch* const branch = branches_[index / kFanOut].get();
     const Leaf* const leaf = branch != nullptr ? (*branch)[index % kFanOut].get() : nullptr;
-    return leaf != nullptr && leaf->contains(key);
+    return leaf != nullptr && leaf->ContainsElement(key);
   }
 
   // Inserts or erases `key`. Returns whether that changed the set.
@@ -29,10 +45,10 @@ class PersistentSet {
     const size_t index = GetLeafIndex(key);
     Leaf& leaf = MakeUnshared(MakeUnshared(branches_[index / kFanOut])[index % kFanOut]);
     if (is_member) {
-      leaf.emplace(key);
+      leaf.InsertElement(key);
       ++size_;
     } else {
-      leaf.erase(key);
+      leaf.EraseElement(key);
       --size_;
     }
     return true;
@@ -43,20 +59,18 @@ class PersistentSet {
   void VisitElements(const Visitor& visit) const {
     for (const std::shared_ptr<Branch>& branch : branches_) {
       for (size_t index = 0; branch != nullptr && index < kFanOut; ++index) {
-        if ((*branch)[index] == nullptr) continue;
-        for (const Element& element : *(*branch)[index]) visit(element);
+        if ((*branch)[index] != nullptr) (*branch)[index]->VisitElements(visit);
       }
     }
   }
 
  private:
   static constexpr size_t kFanOut = 64;
-  using Leaf = absl::flat_hash_set<Element>;
   using Branch = std::array<std::shared_ptr<Leaf>, kFanOut>;
 
   // A leaf uses the low bits of the same hash.
   static size_t GetLeafIndex(Key key) {
-    return (typename Leaf::hasher()(key) >> 40) % (kFanOut * kFanOut);
+    return (absl::Hash<Key>()(key) >> 40) % (kFanOut * kFanOut);
   }
 
   template <typename Node>

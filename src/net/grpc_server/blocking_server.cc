@@ -18,6 +18,7 @@ using google::protobuf::Message;
 using google::protobuf::MethodDescriptor;
 
 constexpr size_t kMaxRequestBytes = 64 << 20;
+// Of one method, so that a backlog of its calls leaves the other methods available.
 constexpr size_t kMaxRunningCallCount = 256;
 
 std::unique_ptr<Message> CreateMessage(const Descriptor* type) {
@@ -45,7 +46,9 @@ class ThreadPerCallServer final : public BlockingServer {
 
   ~ThreadPerCallServer() override {
     loop_.StopThreads();
-    for (std::jthread& thread : call_threads_) thread.request_stop();
+    for (auto& [method, threads] : call_threads_) {
+      for (std::jthread& thread : threads) thread.request_stop();
+    }
   }
 
   absl::Status StartServing() {
@@ -81,11 +84,12 @@ class ThreadPerCallServer final : public BlockingServer {
 
  private:
   absl::Status StartCall(const MethodDescriptor* method, const Request& request) {
-    if (call_threads_.size() >= kMaxRunningCallCount) {
-      return absl::ResourceExhaustedError(
-          fmt::format("{} calls are running, which is the limit", kMaxRunningCallCount));
+    std::list<std::jthread>& threads = call_threads_[method];
+    if (threads.size() >= kMaxRunningCallCount) {
+      return absl::ResourceExhaustedError(fmt::format(
+          "{} calls of {} are running, which is the limit", kMaxRunningCallCount, method->name()));
     }
-    const auto thread = call_threads_.emplace(call_threads_.end());
+    const auto thread = threads.emplace(threads.end());
     *thread = std::jthread(
         [this, method, thread, rpc_call = request.call, message = DetachedMessage(request),
          deadline = request.deadline, peer_address = request.call.GetPeerAddress(),
@@ -94,9 +98,9 @@ class ThreadPerCallServer final : public BlockingServer {
           absl::StatusOr<std::string> response =
               RunHandler(*method, options_.handlers.at(method->name()),
                          {peer_address, is_closed, deadline, stop_token}, message);
-          post_to_loop_([this, thread, rpc_call, response = std::move(response)]() mutable {
+          post_to_loop_([this, method, thread, rpc_call, response = std::move(response)]() mutable {
             rpc_call.SendEncodedResponse(std::move(response));
-            call_threads_.erase(thread);
+            call_threads_[method].erase(thread);
           });
         });
     return absl::OkStatus();
@@ -108,7 +112,7 @@ class ThreadPerCallServer final : public BlockingServer {
   const TaskPoster post_to_loop_ = loop_.MakePoster();
   std::unique_ptr<ClientListener> listener_;
   // Used by the loop's thread.
-  std::list<std::jthread> call_threads_;
+  std::map<const MethodDescriptor*, std::list<std::jthread>> call_threads_;
 };
 
 }  // namespace
