@@ -196,9 +196,9 @@ absl::StatusOr<uint64_t> Operator::CollectGarbage() {
     };
     LOCKSTEP_RETURN_IF_ERROR(RunCommand("list references", KeepTable, list_references).status());
     const auto to_set = [](const auto& names) { return std::set(names.begin(), names.end()); };
-    return builder::ClusterReferences{
-        cluster_.GetTable().cluster_id(), to_set(response->versions()),
-        to_set(response->blob_digests()), to_set(response->validating_versions())};
+    return builder::ClusterReferences{to_set(response->versions()),
+                                      to_set(response->blob_digests()),
+                                      to_set(response->validating_versions())};
   };
   return RunCollector(cluster_, get_references);
 }

@@ -133,6 +133,16 @@ TEST_F(LogStateTest, StoreOutageStopsActivationsAndRejectionsButNotRepairs) {
   }
 }
 
+TEST_F(LogStateTest, PreviousVersionStaysResidentWhileARollbackMayBePendingInTheLog) {
+  RunRollout(third_);
+  cluster_.SetLogHealth(absl::UnavailableError("an append is pending"));
+  cluster_.AdvanceTime(1h);
+  EXPECT_THAT(cluster_.ListHolders(second_.version), Each(SizeIs(3)));
+  cluster_.SetLogHealth(absl::OkStatus());
+  cluster_.RunUntilStable();
+  EXPECT_FALSE(GetTable().has_previous());
+}
+
 TEST_F(LogStateTest, OnlyANodeThatLacksAnOldEntryIsLagging) {
   cluster_.GetNode(0).follows_log = cluster_.GetNode(1).follows_log = false;
   for (int second = 0; second < 12; ++second) {

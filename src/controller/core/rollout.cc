@@ -254,8 +254,9 @@ std::string UpdateVersions(TableUpdate& update) {
     if (!HasReceivedActivation(update)) return "a router or a node to receive the epoch";
     rollout->set_phase(v1::ROLLOUT_PHASE_ACTIVE);
   }
-  if (IsFrozen(update.table)) return "";
-  return update.table.has_previous() ? ApplyRetention(update) : "";
+  if (IsFrozen(update.table) || !update.table.has_previous()) return "";
+  // A pending append may hold a rollback to the previous version.
+  return update.is_log_writable ? ApplyRetention(update) : kStoreWait;
 }
 
 // `plan_waiting_for` is empty if the planner has nothing left to do for `rollout`.
