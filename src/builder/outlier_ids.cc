@@ -171,7 +171,7 @@ absl::StatusOr<std::vector<uint64_t>> FindRefreshOutlierIds(
     const manifest::RowLocations& base_locations, std::span<const uint32_t> shards,
     uint64_t memory_limit_bytes) {
   std::vector<uint64_t> ids;
-  if (builder.quantizer == nullptr || !builder.quantizer->HasCells()) return ids;
+  if (builder.quantizer == nullptr) return ids;
   std::vector<uint32_t> new_rows;
   std::vector<ShardComparison> comparisons(builder.manifest.segments_size());
   for (uint32_t row = 0; row < base_locations.size(); ++row) {

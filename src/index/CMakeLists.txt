@@ -8,7 +8,7 @@ target_compile_options(lockstep_index PUBLIC -Wno-psabi)
 if(LOCKSTEP_SANITIZERS)
   # Every test that builds an ivf version spends its time in these.
   file(GLOB_RECURSE arithmetic_sources ivf/*.cc kernels/*.cc)
-  list(FILTER arithmetic_sources EXCLUDE REGEX "/(format1|ivf_model|list_directory|search_parameters|.*_test)\\.cc$")
+  list(FILTER arithmetic_sources EXCLUDE REGEX "/(ivf_model|list_directory|search_parameters|.*_test)\\.cc$")
   set_source_files_properties(${arithmetic_sources} testing/test_ivf_version.cc
                               PROPERTIES COMPILE_OPTIONS "-O2;-fno-sanitize=fuzzer-no-link"
                                          SKIP_PRECOMPILE_HEADERS ON)

@@ -17,7 +17,7 @@ constexpr size_t kBatchRowCount = 4096;
 constexpr size_t kPrefetchDistance = 8;
 
 bool CanMerge(const Segment& segment, const Quantizer* quantizer) {
-  return quantizer != nullptr && quantizer->HasCells() && quantizer->CheckSegment(segment).ok() &&
+  return quantizer != nullptr && quantizer->CheckSegment(segment).ok() &&
          segment.GetRowCount() < MergedLists::kMaxSegmentRowCount;
 }
 

@@ -19,21 +19,14 @@ absl::StatusOr<std::shared_ptr<const Quantizer>> Quantizer::Parse(std::string_vi
     return MakeDataLoss("the quantizer of {} bytes has a wrong checksum", bytes.size());
   }
   uint32_t format_version = 0;
-  if (!ReadValue(content, format_version) || format_version < 1 ||
-      format_version > kFormatVersion) {
-    return MakeDataLoss("the quantizer has format version {}, expected at most {}", format_version,
+  if (!ReadValue(content, format_version) || format_version != kFormatVersion) {
+    return MakeDataLoss("the quantizer has format version {}, expected {}", format_version,
                         kFormatVersion);
   }
+  LOCKSTEP_ASSIGN_OR_RETURN(IvfModel model, IvfModel::Parse(content));
   std::shared_ptr<Quantizer> quantizer(new Quantizer);
-  quantizer->format_version_ = format_version;
   quantizer->hash_ = ComputeHash(bytes);
-  if (format_version == 1) {
-    LOCKSTEP_ASSIGN_OR_RETURN(quantizer->format1_projection_, Format1Projection::Parse(content));
-    quantizer->schema_ = quantizer->format1_projection_.schema;
-  } else {
-    LOCKSTEP_ASSIGN_OR_RETURN(IvfModel model, IvfModel::Parse(format_version, content));
-    quantizer->SetModel(std::move(model));
-  }
+  quantizer->SetModel(std::move(model));
   return quantizer;
 }
 
@@ -58,7 +51,6 @@ absl::Status Quantizer::CheckSegment(const Segment& segment) const {
 }
 
 std::string Quantizer::Serialize() const {
-  LOCKSTEP_CHECK(format_version_ == kFormatVersion);
   std::string content;
   AppendValue(content, kFormatVersion);
   model_.AppendTo(content);

@@ -204,8 +204,7 @@ absl::StatusOr<builder::ManifestBuilder> VersionConverter::ConvertContent(
     LOCKSTEP_ASSIGN_OR_RETURN(const PageBuffer bytes, ReadLegacyBlob(store_, source.quantizer()));
     // The blob is intact, so a quantizer that does not parse has an older format.
     const auto quantizer = index::Quantizer::Parse(bytes.GetStringView());
-    if (!quantizer.ok() || (*quantizer)->GetFormatVersion() != index::Quantizer::kFormatVersion ||
-        !source.cell_shards().empty()) {
+    if (!quantizer.ok() || !source.cell_shards().empty()) {
       return RebuildContent(store_, source, builder, memory_limit_bytes_);
     }
     builder.quantizer = *quantizer;

@@ -128,7 +128,7 @@ class ChangedShards {
   uint64_t position_ = 0;
 };
 
-// An iteration is one batch.
+// An iteration is a batch of 16 for `exact`, and 64 single searches for `ivf`, as in a node.
 void MeasureQuery(benchmark::State& state) {
   const auto type = static_cast<IndexType>(state.range(0));
   const Catalog& catalog = GetCatalog();
@@ -148,9 +148,9 @@ void MeasureQuery(benchmark::State& state) {
   }
   const std::vector<QueryPlan> plans = catalog.version.planner->PlanQueries(requests);
   Searcher searcher;
-  std::vector<SearchQuery> queries(type == IndexType::kExact ? 16 : 128);
+  std::vector<SearchQuery> queries(type == IndexType::kExact ? 16 : 1);
   size_t query_count = 0;
-  for ([[maybe_unused]] const auto iteration : state) {
+  const auto search_batch = [&] {
     for (SearchQuery& query : queries) {
       const size_t index = query_count++ % requests.size();
       query = {segments, requests[index].vector, plans[index].bytes, kLimit};
@@ -158,6 +158,9 @@ void MeasureQuery(benchmark::State& state) {
       query.merged_lists = catalog.version.merged_lists;
     }
     LOCKSTEP_CHECK(searcher.Search(queries, catalog.version.quantizer.get()).front().ok());
+  };
+  for ([[maybe_unused]] const auto iteration : state) {
+    for (int i = 0; i < (type == IndexType::kExact ? 1 : 64); ++i) search_batch();
   }
   state.counters["query"] = {static_cast<double>(query_count),
                              benchmark::Counter::kIsRate | benchmark::Counter::kInvert};

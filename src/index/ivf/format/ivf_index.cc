@@ -86,7 +86,6 @@ void AssignRows(const SegmentInput& input, std::span<const uint32_t> rows,
 
 std::vector<uint32_t> FindListKeys(const SegmentInput& input) {
   std::vector<uint32_t> keys(input.ids.size());
-  if (!input.quantizer->HasCells()) return keys;
   // The assigner is efficient only on whole batches, so the rows that need it come first.
   std::vector<uint32_t> rows(keys.size());
   std::iota(rows.begin(), rows.end(), 0);
@@ -114,7 +113,7 @@ EncodedIndex EncodeIvfIndex(const SegmentInput& input, std::span<const uint32_t>
 }
 
 std::vector<uint32_t> ListKnownCells(const Segment& segment, const Quantizer* quantizer) {
-  if (quantizer == nullptr || !quantizer->HasCells() || !quantizer->CheckSegment(segment).ok()) {
+  if (quantizer == nullptr || !quantizer->CheckSegment(segment).ok()) {
     return {};
   }
   const ListDirectory& lists = segment.GetLists();

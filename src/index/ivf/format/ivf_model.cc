@@ -67,7 +67,7 @@ float Prior::GetPriority(float norm, float bias) const {
                                                      : 1 / kMinNeededProduct;
 }
 
-absl::StatusOr<IvfModel> IvfModel::Parse(uint32_t format_version, std::string_view bytes) {
+absl::StatusOr<IvfModel> IvfModel::Parse(std::string_view bytes) {
   const size_t size_bytes = bytes.size();
   Header header = {};
   if (!ReadValue(bytes, header) || header.metric > static_cast<uint32_t>(Metric::kL2) ||
@@ -85,7 +85,6 @@ absl::StatusOr<IvfModel> IvfModel::Parse(uint32_t format_version, std::string_vi
                     .bands = header.bands};
   const uint32_t cell_count = header.cell_count;
   const uint32_t dimension = GetRotatedDimension(header.dimension);
-  // Format 2 has no prior, and ends with the projections of its stored codes.
   if (!ReadFloats(bytes, header.dimension, model.origin) ||
       !ReadMatrix(bytes, cell_count + 1, dimension, model.centroids) ||
       !ReadMatrix(bytes, cell_count, dimension, model.assigner_vectors) ||
@@ -93,7 +92,7 @@ absl::StatusOr<IvfModel> IvfModel::Parse(uint32_t format_version, std::string_vi
       !ReadMatrix(bytes, cell_count, dimension, model.sample_residuals) ||
       !ReadFloats(bytes, cell_count, model.cells) ||
       !ReadFloats(bytes, cell_count, model.list_fractions) ||
-      (format_version > 2 && !bytes.empty() && !ReadPrior(bytes, header.dimension, model.prior))) {
+      (!bytes.empty() && !ReadPrior(bytes, header.dimension, model.prior))) {
     return MakeDataLoss("the quantizer of {} bytes contradicts its header or is not finite",
                         size_bytes);
   }

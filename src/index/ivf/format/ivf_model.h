@@ -73,10 +73,8 @@ struct CellStatistics {
 
 // Centroids and residuals are in the space of a Rotation.
 struct IvfModel {
-  // Reads format 2 or 3. Checks every size, and that all values are finite; damaged bytes give
-  // DATA_LOSS.
-  static absl::StatusOr<IvfModel> Parse(uint32_t format_version, std::string_view bytes);
-  // Writes format 3.
+  // Checks every size, and that all values are finite; damaged bytes give DATA_LOSS.
+  static absl::StatusOr<IvfModel> Parse(std::string_view bytes);
   void AppendTo(std::string& bytes) const;
 
   uint32_t GetCellCount() const { return cells.size(); }

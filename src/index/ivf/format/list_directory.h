@@ -22,7 +22,7 @@ class ListDirectory {
   // Returns the sections of a segment whose rows have the ascending `list_keys`.
   static std::vector<Section> EncodeSections(uint64_t quantizer_hash,
                                              std::span<const uint32_t> list_keys);
-  // A segment of format 1 has no lists.
+  // A segment of format 1, which only `migrate` opens, has no lists.
   static absl::StatusOr<ListDirectory> Open(const SegmentFile& file);
 
   uint64_t GetQuantizerHash() const { return quantizer_hash_; }

@@ -115,7 +115,6 @@ void ListSelector::StartQuery(const Quantizer& quantizer, const QueryTerms& quer
   scanned_row_count_ = selected_row_count_ = binned_fraction_ = 0;
   probed_cell_count_ = lookup_count_ = 0;
   residual_cosine_ = plan.parameters.residual_cosine;
-  // Only a router that has the engine of format 2 sends cells without it, and not best first.
   if (residual_cosine_ > 0 && !plan.best_cells.empty()) {
     cells_.resize(plan.best_cells.size());
     for (size_t i = 0; i < cells_.size(); ++i) cells_[i].cell = plan.best_cells[i];
@@ -147,7 +146,8 @@ void ListSelector::StartQuery(const Quantizer& quantizer, const QueryTerms& quer
       quantizer.GetCellTable().GetCell(cells_.front().cell).row_fraction;
   is_deep_ = expected_row_count >= kMinExpectedRowCount &&
              SumLanes(bins_[1].row_counts) < expected_row_count / kMinExpectedRowCount;
-  // Shards of cells cannot observe that the best rows, which others hold, are rejected.
+  // Shards that are assigned by topic cannot observe that the best rows, which others hold, are
+  // rejected.
   if (is_deep_ && (has_exclusions || rows.HasFilter())) ExtendRanking();
 }
 
@@ -210,7 +210,7 @@ void ListSelector::AddCells(size_t count) {
     // The row count has rounding errors, and must stay positive while a cell has no bin.
     const float cell_row_count =
         std::max(unbinned_row_count_, 1.0F) / static_cast<float>(unbinned_count + 1);
-    // Shards of cells that hold the ranked cells also hold their neighbours.
+    // Shards by topic that hold the ranked cells also hold their neighbours.
     const float neighbour_row_count =
         (static_cast<float>(rows_->GetRowCount()) - unbinned_row_count_) /
         std::max(binned_fraction_ * static_cast<float>(quantizer_->GetModel().GetCellCount()),
