@@ -122,13 +122,16 @@ def test_warning_follows_the_true_recall_of_a_hard_query(store, start_cluster):
     vectors, queries = np.split(generator.choice(topics, len(noise)) + 0.35 * noise, [50_000])
     catalog = replace(make_catalog(len(vectors), 1), vectors=vectors)
     version = store.build_version("v1", catalog, queries, index="ivf", require_index=True)
-    cluster = start_cluster(servers=1, replicas=1, controller_flag=["--live-recall-cpu-share=1"])
-    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    # The searches for a hard query need a cluster of their own, or they would be sampled too.
+    probed_cluster = start_cluster(servers=1, replicas=1, cluster_name="probed")
+    probed_cluster.run_command("rollout", "v1", "--wait-for=complete")
     for query in queries:
-        recall = measure_recall(cluster.search(query, 10), version, query, 10)
+        recall = measure_recall(probed_cluster.search(query, 10), version, query, 10)
         if recall < 0.95:
             break
     assert recall < 0.95
+    cluster = start_cluster(servers=1, replicas=1, controller_flag=["--live-recall-cpu-share=1"])
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
 
     def has_enough_samples(status):
         entry = get_live_recall(status, "plain")

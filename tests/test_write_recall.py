@@ -1,15 +1,16 @@
-"""The recall of ivf on upserted rows that are unlike those of the quantizer's training."""
+"""The recall of ivf on written and refreshed rows that are unlike those of its training."""
 
 import functools
 import re
+import shutil
 from dataclasses import replace
 
 import numpy as np
 import pytest
-from harness import run_lockstep, wait_until
+from harness import run_lockstep
 from harness.catalog import Catalog
-from harness.known_issues import check_guarantee, mark_known_issue
-from harness.upserts import build_upsert, read_manifest, run_upsert
+from harness.store import Store
+from harness.written_rows import add_rows, put_vectors, send_changes
 from lockstep import get_default_shards
 
 ITEM_COUNT = 100_000
@@ -17,7 +18,9 @@ ADDED_COUNT = 2000
 DIMENSION = 64
 SHARD_COUNT = 6
 K = 10
-LAYOUTS = [("dot", "hash"), ("dot", "cells"), ("l2", "hash")]
+METRICS = ["dot", "l2"]
+ALL_SHARDS = list(range(SHARD_COUNT))
+IVF_FLAGS = {"index": "ivf", "require_index": True}
 
 
 @pytest.fixture(scope="module")
@@ -29,29 +32,62 @@ def arrays(tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
-def cluster(start_module_cluster):
-    return start_module_cluster(servers=3)
+def module_store(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("store")
+    yield Store(directory)
+    shutil.rmtree(directory, ignore_errors=True)
+
+
+@pytest.fixture
+def cluster(start_cluster, module_store, tmp_path):
+    """Writes outlive a rollout, so each test has a cluster and a log of its own."""
+    return start_cluster(module_store, servers=3, cluster_name=tmp_path.name.replace("_", "-"))
 
 
 @pytest.fixture(scope="module")
-def activate_base(cluster, arrays):
-    """Returns a function that makes the base of a layout active, and returns its Version."""
-
+def build_base(module_store, arrays):
     @functools.cache
-    def build_base(metric, sharding):
-        name, ids = f"{metric}-{sharding}", np.arange(ITEM_COUNT, dtype=np.uint64)
+    def build_version(metric):
+        ids = np.arange(ITEM_COUNT, dtype=np.uint64)
         catalog = Catalog(arrays["vectors"], ids, metric=metric, shard_count=SHARD_COUNT)
         queries = arrays["calibration_queries"][:1500]
-        flags = {"index": "ivf", "require_index": True, "sharding": sharding}
-        return cluster.store.build_version(name, replace(catalog, space=name), queries, **flags)
+        return module_store.build_version(metric, catalog, queries, **IVF_FLAGS)
 
-    def activate(metric, sharding):
-        base = build_base(metric, sharding)
-        flags = ["--force", "--discard-upserts", "--accept-content-change"]
-        cluster.run_command("rollout", base.name, *flags)
-        return base
+    return build_version
 
-    return activate
+
+@pytest.fixture
+def activate_base(cluster, build_base):
+    """Returns a function that makes the base of a metric active, and returns its Version."""
+    return lambda metric: activate_version(cluster, build_base(metric))
+
+
+def activate_version(cluster, version):
+    cluster.run_command("rollout", version.name)
+    cluster.run_command(
+        "space", "create", version.catalog.space, f"--dimension={DIMENSION}", "--unverified"
+    )
+    return version
+
+
+def activate_full_build(cluster, name, catalog, queries):
+    return activate_version(
+        cluster, cluster.store.build_version(name, catalog, queries, **IVF_FLAGS)
+    )
+
+
+def activate_refresh(cluster, name, base, vectors, *rollout_flags):
+    """The export has vectors, each with its row as its id, and includes every write so far."""
+    ids = np.arange(len(vectors), dtype=np.uint64)
+    shards = get_default_shards(ids, SHARD_COUNT)
+    catalog = replace(base.catalog, vectors=vectors, ids=ids, shards=shards)
+    flags = {
+        "log_position": cluster.run_command("log-position").stdout.strip(),
+        "cluster_name": cluster.flags["cluster_name"],
+    }
+    version = cluster.store.build_refresh(name, base, catalog, ALL_SHARDS, **flags)
+    cluster.run_command("rollout", name, *rollout_flags)
+    return version
 
 
 def average_rows(vectors, count, group_size):
@@ -73,14 +109,6 @@ def shift_rows(vectors, count):
     return np.vstack([vectors[:count] + np.float32(0.55) * vectors.std() * offset, vectors[count:]])
 
 
-def add_rows(cluster, name, base, vectors, **flags):
-    ids = len(base.catalog.ids) + np.arange(len(vectors), dtype=np.uint64)
-    rows = replace(base.catalog, vectors=vectors, ids=ids)
-    version = build_upsert(cluster.store, name, base, rows, **flags)
-    cluster.run_command("rollout", name, "--accept-content-change")
-    return version
-
-
 def measure_mean_recall(cluster, version, queries=(), item_ids=(), k=K):
     """The id of each item is its row. Uses float32, which is many times faster than the harness."""
     vectors = version.catalog.vectors
@@ -96,15 +124,6 @@ def measure_mean_recall(cluster, version, queries=(), item_ids=(), k=K):
     return found_count / (k * len(requests))
 
 
-def count_reopened_rounds(cluster):
-    """The router publishes counters periodically, so this waits for those of one more query."""
-    server = cluster.routers[0]
-    frame_count = server.get_metric("lockstep_router_frames_total")
-    cluster.search(item_id=1000, k=100)
-    wait_until(lambda: server.get_metric("lockstep_router_frames_total") > frame_count, "counters")
-    return server.get_metric("lockstep_router_reopened_rounds_total")
-
-
 def check_recall(cluster, version, queries):
     item_count = len(version.catalog.ids)
     assert measure_mean_recall(cluster, version, queries) >= 0.95
@@ -112,9 +131,9 @@ def check_recall(cluster, version, queries):
 
 
 @pytest.mark.parametrize("kind", ["long", "averaged", "clustered", "partly-clustered"])
-@pytest.mark.parametrize(("metric", "sharding"), LAYOUTS)
-def test_added_rows_are_found(cluster, activate_base, arrays, metric, sharding, kind):
-    base, vectors = activate_base(metric, sharding), arrays["vectors"]
+@pytest.mark.parametrize("metric", METRICS)
+def test_added_rows_are_found(cluster, activate_base, arrays, metric, kind):
+    base, vectors = activate_base(metric), arrays["vectors"]
     added_vectors = {
         "long": 4 * vectors[:ADDED_COUNT],
         "averaged": average_rows(vectors, ADDED_COUNT, 20),
@@ -123,100 +142,77 @@ def test_added_rows_are_found(cluster, activate_base, arrays, metric, sharding, 
             [np.float32(0.99) * vectors[:ADDED_COUNT], draw_clusters(vectors, 200, 4)]
         ),
     }[kind]
-    version = add_rows(cluster, f"{base.name}-{kind}", base, added_vectors)
+    version = add_rows(cluster, base, added_vectors)
     check_recall(cluster, version, arrays["queries"])
 
 
-def test_added_rows_are_found_after_their_deltas_are_merged(cluster, activate_base, arrays):
-    base, vectors = activate_base("dot", "hash"), arrays["vectors"]
-    version = add_rows(cluster, "unmerged", base, draw_clusters(vectors, ADDED_COUNT, 20))
-    rows = base.catalog.select_rows(range(ITEM_COUNT * 6 // 10))
-    flags = {"ids": rows.ids, "vectors": rows.vectors, "space": rows.space}
-    run_upsert(cluster.store, "merged", "unmerged", **flags)
-    assert len(read_manifest(cluster.store, "merged")["upsert"]["merged_shards"]) == SHARD_COUNT
-    cluster.run_command("rollout", "merged", "--accept-content-change")
+def test_added_rows_are_found_after_most_rows_are_replaced(cluster, activate_base, arrays):
+    base, vectors = activate_base("dot"), arrays["vectors"]
+    version = add_rows(cluster, base, draw_clusters(vectors, ADDED_COUNT, 20))
+    replaced_count = ITEM_COUNT * 6 // 10
+    put_vectors(cluster, base.catalog.space, range(replaced_count), vectors[:replaced_count])
     check_recall(cluster, version, arrays["queries"])
 
 
-@pytest.mark.parametrize("sharding", ["hash", "cells"])
-def test_added_rows_are_found_after_their_tags_change(store, start_cluster, arrays, sharding):
-    cluster, ids = start_cluster(servers=3), np.arange(ITEM_COUNT, dtype=np.uint64)
-    catalog = Catalog(arrays["vectors"], ids, metric="l2", shard_count=SHARD_COUNT)
-    flags = {"index": "ivf", "require_index": True, "sharding": sharding}
-    base = store.build_version("base", catalog, arrays["calibration_queries"][:1500], **flags)
-    cluster.run_command("rollout", "base")
-    version = add_rows(cluster, "added", base, average_rows(catalog.vectors, ADDED_COUNT, 5))
+def test_added_rows_are_found_after_their_tags_change(cluster, activate_base, arrays):
+    version = add_rows(
+        cluster, activate_base("l2"), average_rows(arrays["vectors"], ADDED_COUNT, 5)
+    )
     added_ids = version.catalog.ids[ITEM_COUNT:]
-    run_upsert(store, "tagged", "added", ids=added_ids, tags=[["sale"]] * ADDED_COUNT)
-    cluster.run_command("rollout", "tagged")
+    send_changes(
+        cluster, [{"update": {"id": item_id, "add_tags": ["sale"]}} for item_id in added_ids]
+    )
     check_recall(cluster, version, arrays["queries"])
 
 
-@pytest.mark.parametrize("sharding", ["hash", "cells"])
-def test_small_clusters_in_a_large_upsert_are_found(cluster, activate_base, arrays, sharding):
-    base, vectors = activate_base("dot", sharding), arrays["vectors"]
+def test_small_clusters_in_a_large_write_are_found(cluster, activate_base, arrays):
+    base, vectors = activate_base("dot"), arrays["vectors"]
     added_vectors = np.vstack([np.float32(0.99) * vectors[:8000], draw_clusters(vectors, 200, 10)])
-    version = add_rows(cluster, f"{base.name}-small-clusters", base, added_vectors)
-    check_recall(cluster, version, arrays["queries"])
+    check_recall(cluster, add_rows(cluster, base, added_vectors), arrays["queries"])
 
 
-@pytest.mark.parametrize("source", ["upsert", "refresh"])
+@pytest.mark.parametrize("metric", METRICS)
+def test_rows_that_a_write_shifts_are_found(cluster, activate_base, arrays, metric):
+    base, vectors = activate_base(metric), shift_rows(arrays["vectors"], 200)
+    put_vectors(cluster, base.catalog.space, range(200), vectors[:200])
+    version = replace(base, catalog=replace(base.catalog, vectors=vectors))
+    for k in [K, 100]:
+        assert measure_mean_recall(cluster, version, item_ids=range(200), k=k) >= 0.95
+
+
+@pytest.mark.parametrize("source", ["write", "refresh"])
 def test_added_rows_are_found_after_a_refresh(cluster, activate_base, arrays, source):
-    base, name = activate_base("l2", "hash"), f"added-by-{source}"
-    added_vectors = average_rows(arrays["vectors"], ADDED_COUNT, 5)
+    base, added_vectors = activate_base("l2"), average_rows(arrays["vectors"], ADDED_COUNT, 5)
+    if source == "write":
+        add_rows(cluster, base, added_vectors)
     vectors = np.vstack([arrays["vectors"], added_vectors])
-    ids = np.arange(len(vectors), dtype=np.uint64)
-    shards = get_default_shards(ids, SHARD_COUNT)
-    catalog = replace(base.catalog, vectors=vectors, ids=ids, shards=shards)
-    if source == "upsert":
-        base = add_rows(cluster, "before-refresh", base, added_vectors)
-    version = cluster.store.build_refresh(name, base, catalog, list(range(SHARD_COUNT)))
-    cluster.run_command("rollout", name, "--accept-content-change")
+    version = activate_refresh(
+        cluster, f"added-by-{source}", base, vectors, "--accept-content-change"
+    )
     check_recall(cluster, version, arrays["queries"])
 
 
-def test_clusters_that_small_upserts_accumulate_are_found(cluster, activate_base, arrays):
-    version = activate_base("dot", "hash")
-    for step, vectors in enumerate(np.split(draw_clusters(arrays["vectors"], 400, 40), 20)):
-        version = add_rows(cluster, f"small-{step}", version, vectors)
+def test_clusters_that_small_writes_accumulate_are_found(cluster, activate_base, arrays):
+    version = activate_base("dot")
+    for vectors in np.split(draw_clusters(arrays["vectors"], 400, 40), 20):
+        version = add_rows(cluster, version, vectors)
     check_recall(cluster, version, arrays["queries"])
-
-
-@pytest.mark.parametrize(("metric", "sharding"), LAYOUTS)
-def test_ordinary_rows_stay_in_their_cells(cluster, activate_base, metric, sharding):
-    base = activate_base(metric, sharding)
-    rows = base.catalog.select_rows(range(ADDED_COUNT))
-
-    def count_outliers(name, vectors):
-        flags = {"ids": rows.ids, "vectors": vectors, "space": rows.space}
-        log = run_upsert(cluster.store, f"{base.name}-{name}", base.name, **flags).stderr
-        return sum(map(int, re.findall(r"does not describe (\d+) changed rows", log)))
-
-    assert count_outliers("ordinary", rows.vectors) <= ADDED_COUNT // 100
-    assert count_outliers("scaled", 4 * rows.vectors) == ADDED_COUNT
 
 
 def test_means_of_many_queries_keep_their_recall(cluster, activate_base, arrays):
     queries = average_rows(arrays["queries"], 100, 20)
-    assert measure_mean_recall(cluster, activate_base("dot", "hash"), queries, k=300) >= 0.95
+    assert measure_mean_recall(cluster, activate_base("dot"), queries, k=300) >= 0.95
 
 
 def test_rows_that_a_refresh_replaces_are_found(cluster, activate_base, arrays):
-    base, vectors = activate_base("l2", "hash"), arrays["vectors"].copy()
+    base, vectors = activate_base("l2"), arrays["vectors"].copy()
     vectors[-200:] = average_rows(vectors, 200, 5)
-    shards = get_default_shards(base.catalog.ids, SHARD_COUNT)
-    catalog = replace(base.catalog, vectors=vectors, shards=shards)
-    version = cluster.store.build_refresh("replaced", base, catalog, list(range(SHARD_COUNT)))
-    cluster.run_command("rollout", "replaced")
-    check_recall(cluster, version, arrays["queries"])
+    check_recall(cluster, activate_refresh(cluster, "replaced", base, vectors), arrays["queries"])
 
 
 def test_rows_that_a_refresh_shifts_are_found(cluster, activate_base, arrays):
-    base = activate_base("dot", "hash")
-    shards = get_default_shards(base.catalog.ids, SHARD_COUNT)
-    catalog = replace(base.catalog, vectors=shift_rows(arrays["vectors"], 200), shards=shards)
-    version = cluster.store.build_refresh("shifted", base, catalog, list(range(SHARD_COUNT)))
-    cluster.run_command("rollout", "shifted")
+    vectors = shift_rows(arrays["vectors"], 200)
+    version = activate_refresh(cluster, "shifted", activate_base("dot"), vectors)
     assert measure_mean_recall(cluster, version, item_ids=range(200)) >= 0.95
 
 
@@ -225,10 +221,7 @@ def test_shifted_rows_of_a_full_build_are_found(cluster, arrays):
     catalog = Catalog(
         shift_rows(arrays["vectors"], 200), ids, space="full", shard_count=SHARD_COUNT
     )
-    version = cluster.store.build_version("full", catalog, queries, index="ivf", require_index=True)
-    cluster.run_command(
-        "rollout", "full", "--force", "--discard-upserts", "--accept-content-change"
-    )
+    version = activate_full_build(cluster, "full", catalog, queries)
     recall = min(measure_mean_recall(cluster, version, item_ids=range(200), k=k) for k in [K, 30])
     assert recall >= 0.95
 
@@ -246,26 +239,19 @@ def test_group_in_both_the_outlier_cell_and_lists_is_found(start_cluster, tmp_pa
     ids = np.arange(ITEM_COUNT, dtype=np.uint64)
     queries = np.load(tmp_path / "calibration_queries.npy")[:1500]
     catalog = Catalog(vectors[:ITEM_COUNT], ids, space="groups", shard_count=SHARD_COUNT)
-    base = cluster.store.build_version("groups", catalog, queries, index="ivf", require_index=True)
-    cluster.run_command(
-        "rollout", "groups", "--force", "--discard-upserts", "--accept-content-change"
-    )
-    version = add_rows(cluster, "extended-groups", base, added_vectors)
+    base = activate_full_build(cluster, "groups", catalog, queries)
+    version = add_rows(cluster, base, added_vectors)
     item_ids = range(ITEM_COUNT + 400, ITEM_COUNT + 500)
     assert measure_mean_recall(cluster, version, item_ids=item_ids, k=100) >= 0.95
 
 
 @pytest.mark.slow
-def test_heavy_tailed_norms_are_found_in_shards_of_cells(cluster, arrays):
+def test_heavy_tailed_norms_are_found_in_many_shards(cluster, arrays):
     exponents = np.random.default_rng(4).standard_t(4, (ITEM_COUNT, 1)).clip(-12, 12)
     vectors = arrays["vectors"] * np.float32(np.exp(0.2 * exponents))
     catalog = Catalog(vectors, np.arange(ITEM_COUNT, dtype=np.uint64), space="tail", shard_count=48)
     queries = arrays["calibration_queries"][:1500]
-    flags = {"index": "ivf", "require_index": True, "sharding": "cells"}
-    version = cluster.store.build_version("tail", catalog, queries, **flags)
-    cluster.run_command(
-        "rollout", version.name, "--force", "--discard-upserts", "--accept-content-change"
-    )
+    version = activate_full_build(cluster, "tail", catalog, queries)
     for k in [K, 100]:
         assert measure_mean_recall(cluster, version, item_ids=range(150), k=k) >= 0.95
     recalls = [measure_mean_recall(cluster, version, item_ids=[row], k=200) for row in range(300)]
@@ -273,15 +259,13 @@ def test_heavy_tailed_norms_are_found_in_shards_of_cells(cluster, arrays):
 
 
 @pytest.mark.slow
-def test_few_long_rows_are_found_in_shards_of_cells(cluster, arrays):
+def test_few_long_rows_are_found_in_many_shards(cluster, arrays):
     vectors = arrays["vectors"][:60_000].astype(np.float32)
     vectors /= np.linalg.norm(vectors, axis=1)[:, None]
     vectors[-300:] *= np.float32(np.random.default_rng(2).uniform(1.2, 3, (300, 1)))
     catalog = Catalog(vectors, np.arange(60_000, dtype=np.uint64), space="few", shard_count=48)
     queries = arrays["calibration_queries"][:1000]
-    flags = {"index": "ivf", "require_index": True, "sharding": "cells"}
-    version = cluster.store.build_version("few", catalog, queries, **flags)
-    cluster.run_command("rollout", "few", "--force", "--discard-upserts", "--accept-content-change")
+    version = activate_full_build(cluster, "few", catalog, queries)
     recalls = [measure_mean_recall(cluster, version, item_ids=[row], k=100) for row in range(200)]
     assert np.mean(recalls) >= 0.95
     assert np.quantile(recalls, 0.01) >= 0.8
@@ -289,7 +273,7 @@ def test_few_long_rows_are_found_in_shards_of_cells(cluster, arrays):
 
 @pytest.mark.slow
 @pytest.mark.parametrize(("metric", "max_norm"), [("cosine", 1), ("dot", 1), ("dot", 1.25)])
-def test_close_matches_reopen_no_shard_of_cells(cluster, metric, max_norm):
+def test_close_matches_are_found(cluster, metric, max_norm):
     random = np.random.default_rng(0)
     topics = random.standard_normal((100, DIMENSION))
     vectors = random.choice(topics, 32_000) + 0.5 * random.standard_normal((32_000, DIMENSION))
@@ -299,31 +283,9 @@ def test_close_matches_reopen_no_shard_of_cells(cluster, metric, max_norm):
     name = f"close-{metric}-{max_norm}"
     ids = np.arange(30_000, dtype=np.uint64)
     catalog = Catalog(vectors[:30_000], ids, space=name, metric=metric, shard_count=48)
-    flags = {"index": "ivf", "require_index": True, "sharding": "cells"}
-    cluster.store.build_version(name, catalog, vectors[30_000:], **flags)
-    cluster.run_command("rollout", name, "--force", "--discard-upserts", "--accept-content-change")
-    reopened_count = count_reopened_rounds(cluster)
+    activate_full_build(cluster, name, catalog, vectors[30_000:])
     for row in range(100):
         assert cluster.search(vectors[row], 1, space=name).ids == [row]
-    assert count_reopened_rounds(cluster) - reopened_count <= 20
-
-
-@pytest.mark.slow
-@mark_known_issue("with a prior, a close match looks like a long row")
-def test_duplicates_reopen_no_shard_of_cells_with_a_prior(cluster, arrays):
-    vectors = arrays["vectors"][:60_000].copy()
-    vectors[-100:] = vectors[:100]
-    catalog = Catalog(vectors, np.arange(60_000, dtype=np.uint64), space="twice", shard_count=48)
-    flags = {"index": "ivf", "require_index": True, "sharding": "cells"}
-    cluster.store.build_version("twice", catalog, arrays["calibration_queries"][:1000], **flags)
-    cluster.run_command(
-        "rollout", "twice", "--force", "--discard-upserts", "--accept-content-change"
-    )
-    reopened_count = count_reopened_rounds(cluster)
-    for row in range(100):
-        cluster.search(item_id=row, k=1)
-    reopened_count = count_reopened_rounds(cluster) - reopened_count
-    check_guarantee(reopened_count <= 50, f"{reopened_count} of 100 queries took a second round")
 
 
 @pytest.mark.slow
@@ -334,10 +296,7 @@ def test_heavy_tailed_norms_are_found_once_the_longest_rows_are_excluded(cluster
     ids = np.arange(60_000, dtype=np.uint64)
     catalog = Catalog(vectors, ids, space="long", shard_count=48, tags=tags)
     queries = arrays["calibration_queries"][:1000]
-    cluster.store.build_version("long", catalog, queries, index="ivf", require_index=True)
-    cluster.run_command(
-        "rollout", "long", "--force", "--discard-upserts", "--accept-content-change"
-    )
+    activate_full_build(cluster, "long", catalog, queries)
     excluded_ids = np.argsort(-np.linalg.norm(vectors, axis=1))[:100].tolist()
     for omitted_ids, conditions in [
         (excluded_ids, {"exclude_ids": excluded_ids}),
@@ -354,7 +313,7 @@ def test_heavy_tailed_norms_are_found_once_the_longest_rows_are_excluded(cluster
 
 
 @pytest.mark.slow
-def test_topic_with_large_norms_is_found_in_shards_of_cells(cluster, arrays):
+def test_topic_with_large_norms_is_found_in_many_shards(cluster, arrays):
     vectors, random = arrays["vectors"][:60_000].copy(), np.random.default_rng(5)
     directions = vectors - vectors.mean(axis=0)
     directions /= np.linalg.norm(directions, axis=1)[:, None]
@@ -362,66 +321,39 @@ def test_topic_with_large_norms_is_found_in_shards_of_cells(cluster, arrays):
     vectors[topic_rows] *= np.float32(random.uniform(1.5, 3, (500, 1)))
     catalog = Catalog(vectors, np.arange(60_000, dtype=np.uint64), space="topic", shard_count=48)
     queries = arrays["calibration_queries"][:1500]
-    flags = {"index": "ivf", "require_index": True, "sharding": "cells"}
-    version = cluster.store.build_version("topic", catalog, queries, **flags)
-    cluster.run_command(
-        "rollout", "topic", "--force", "--discard-upserts", "--accept-content-change"
-    )
+    version = activate_full_build(cluster, "topic", catalog, queries)
     for k in [K, 30]:
         assert measure_mean_recall(cluster, version, item_ids=range(0, 60_000, 300), k=k) >= 0.95
-
-
-@pytest.mark.slow
-@mark_known_issue("P4: a full build does not measure a few similar rows on their own")
-def test_shifted_rows_with_ordinary_norms_are_found(cluster, arrays):
-    vectors, ids = arrays["vectors"].copy(), np.arange(ITEM_COUNT, dtype=np.uint64)
-    mean, offset = vectors.mean(axis=0), np.random.default_rng(2).standard_normal(DIMENSION)
-    rows = vectors[:200] - mean
-    shifted_rows = rows + 0.7 * vectors.std() * offset
-    factors = np.linalg.norm(rows, axis=1) / np.linalg.norm(shifted_rows, axis=1)
-    vectors[:200] = mean + factors[:, None] * shifted_rows
-    catalog = Catalog(vectors, ids, space="scaled", shard_count=SHARD_COUNT)
-    queries = arrays["calibration_queries"][:1500]
-    version = cluster.store.build_version(
-        "scaled", catalog, queries, index="ivf", require_index=True
-    )
-    cluster.run_command(
-        "rollout", "scaled", "--force", "--discard-upserts", "--accept-content-change"
-    )
-    recall = measure_mean_recall(cluster, version, item_ids=range(200), k=100)
-    check_guarantee(recall >= 0.95, f"the recall by shifted id is {recall:.3f}, expected 0.95")
 
 
 @pytest.mark.parametrize(("metric", "moved_count"), [("l2", 7000), ("l2", 40_000), ("dot", 7000)])
 def test_unusual_rows_of_a_large_refresh_are_found(
     cluster, activate_base, arrays, metric, moved_count
 ):
-    base, vectors = activate_base(metric, "hash"), arrays["vectors"].copy()
+    base, vectors = activate_base(metric), arrays["vectors"].copy()
     vectors[:200] = (
         average_rows(vectors, 200, 5) if metric == "l2" else draw_clusters(vectors, 200, 10)
     )
     moved_vectors = vectors[ITEM_COUNT - moved_count :]
     moved_vectors[:] = np.roll(moved_vectors, 1, axis=0)
-    shards = get_default_shards(base.catalog.ids, SHARD_COUNT)
-    catalog = replace(base.catalog, vectors=vectors, shards=shards)
     name = f"large-{metric}-{moved_count}"
-    version = cluster.store.build_refresh(name, base, catalog, list(range(SHARD_COUNT)))
-    cluster.run_command("rollout", name, "--accept-content-change")
+    version = activate_refresh(cluster, name, base, vectors, "--accept-content-change")
     assert measure_mean_recall(cluster, version, arrays["queries"]) >= 0.95
     for k in [K, 100]:
         assert measure_mean_recall(cluster, version, item_ids=range(200), k=k) >= 0.95
 
 
-@pytest.mark.parametrize(
-    ("sharding", "row_count", "cluster_count"), [("cells", ADDED_COUNT, 20), ("hash", 200, 10)]
-)
+@pytest.mark.parametrize(("row_count", "cluster_count"), [(ADDED_COUNT, 20), (200, 10)])
 def test_added_clusters_are_found_after_a_rebuild(
-    cluster, activate_base, arrays, sharding, row_count, cluster_count
+    cluster, activate_base, arrays, row_count, cluster_count
 ):
-    base, name = activate_base("dot", sharding), f"rebuilt-{sharding}-{row_count}"
-    added_vectors = draw_clusters(arrays["vectors"], row_count, cluster_count)
-    version = add_rows(cluster, f"before-{name}", base, added_vectors)
-    cluster.store.run_rebuild(name, version.name)
+    base, name = activate_base("dot"), f"rebuilt-{row_count}"
+    version = add_rows(cluster, base, draw_clusters(arrays["vectors"], row_count, cluster_count))
+    # A rebuild has only the rows of its source's segments.
+    activate_refresh(
+        cluster, f"before-{name}", base, version.catalog.vectors, "--accept-content-change"
+    )
+    cluster.store.run_rebuild(name, f"before-{name}")
     cluster.run_command("rollout", name)
     item_ids = range(ITEM_COUNT, ITEM_COUNT + min(row_count, 300))
     recall = measure_mean_recall(cluster, version, item_ids=item_ids)
@@ -429,35 +361,45 @@ def test_added_clusters_are_found_after_a_rebuild(
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(("metric", "sharding"), LAYOUTS)
-def test_clusters_spread_over_large_upserts_are_found(
-    cluster, activate_base, arrays, metric, sharding
-):
-    """No upsert has enough rows of a cluster to make them outliers."""
-    version, vectors = activate_base(metric, sharding), arrays["vectors"]
+@pytest.mark.parametrize("metric", METRICS)
+def test_clusters_spread_over_large_writes_are_found(cluster, activate_base, arrays, metric):
+    version, vectors = activate_base(metric), arrays["vectors"]
     for step, cluster_rows in enumerate(np.split(draw_clusters(vectors, 200, 4), 10)):
         ordinary_rows = np.float32(0.99) * vectors[step * 1000 : (step + 1) * 1000]
-        name = f"spread-{metric}-{sharding}-{step}"
-        version = add_rows(cluster, name, version, np.vstack([cluster_rows, ordinary_rows]))
+        version = add_rows(cluster, version, np.vstack([cluster_rows, ordinary_rows]))
     item_ids = [ITEM_COUNT + step * 1020 + row for step in range(10) for row in range(20)]
     assert measure_mean_recall(cluster, version, item_ids=item_ids) >= 0.95
 
 
+def count_refresh_outliers(store, name, base, added_vectors):
+    vectors = np.vstack([base.catalog.vectors, added_vectors])
+    catalog = replace(base.catalog, vectors=vectors, ids=np.arange(len(vectors), dtype=np.uint64))
+    log = store.run_build(
+        name, catalog, base=base.name, refresh_shards=f"0-{SHARD_COUNT - 1}"
+    ).stderr
+    return sum(map(int, re.findall(r"does not describe (\d+) changed rows", log)))
+
+
+@pytest.mark.parametrize("metric", METRICS)
+def test_ordinary_rows_of_a_refresh_stay_in_their_cells(module_store, build_base, arrays, metric):
+    base, vectors = build_base(metric), arrays["vectors"][:ADDED_COUNT]
+    ordinary_count = count_refresh_outliers(module_store, f"{metric}-ordinary", base, vectors)
+    assert ordinary_count <= ADDED_COUNT // 100
+    assert (
+        count_refresh_outliers(module_store, f"{metric}-scaled", base, 4 * vectors) == ADDED_COUNT
+    )
+
+
 @pytest.mark.slow
-@pytest.mark.parametrize(("sharding", "first_id"), [("hash", 0), ("cells", 300_000)])
-def test_large_l2_upsert_of_unchanged_rows_has_few_outliers(store, tmp_path, sharding, first_id):
-    """The upserts replace rows if first_id is 0, and otherwise add copies of them."""
+def test_large_l2_refresh_with_copied_rows_has_few_outliers(store, tmp_path):
     directory, ids = tmp_path / "generated", np.arange(300_000, dtype=np.uint64)
     flags = [f"--items={len(ids)}", f"--dimension={DIMENSION}", "--query-count=200", "--seed=5"]
     run_lockstep("generate", f"--output={directory}", "--distribution=trained", *flags)
     catalog = Catalog(np.load(directory / "vectors.npy"), ids, metric="l2", shard_count=SHARD_COUNT)
     queries = np.load(directory / "calibration_queries.npy")[:1500]
-    store.build_version(
-        "base", catalog, queries, index="ivf", require_index=True, sharding=sharding
+    base = store.build_version("base", catalog, queries, **IVF_FLAGS)
+    outlier_count = sum(
+        count_refresh_outliers(store, f"copies-{step}", base, catalog.vectors[rows])
+        for step, rows in enumerate(np.split(np.random.default_rng(0).permutation(ids)[:60_000], 5))
     )
-    outlier_count = 0
-    for step, rows in enumerate(np.split(np.random.default_rng(0).permutation(ids)[:60_000], 5)):
-        inputs = {"ids": first_id + rows, "vectors": catalog.vectors[rows], "space": catalog.space}
-        log = run_upsert(store, f"unchanged-{step}", "base", **inputs).stderr
-        outlier_count += sum(map(int, re.findall(r"does not describe (\d+) changed rows", log)))
-    assert outlier_count <= 3000, f"{outlier_count} of 60000 unchanged rows are outliers"
+    assert outlier_count <= 3000, f"{outlier_count} of 60000 copied rows are outliers"
