@@ -40,7 +40,7 @@ bool IsValid(const SegmentCells& segment, const IvfModel& model, uint32_t shard_
 absl::StatusOr<std::unique_ptr<HitPredictor>> HitPredictor::Create(
     const std::shared_ptr<const Quantizer>& quantizer, uint32_t shard_count,
     std::span<const SegmentCells> segments) {
-  if (quantizer == nullptr || !quantizer->HasCells()) {
+  if (quantizer == nullptr) {
     return absl::DataLossError("shards of cells need an ivf quantizer of format 2 or later");
   }
   auto predictor = std::make_unique<HitPredictor>(quantizer);
