@@ -3,6 +3,7 @@
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
 #include "cli/filter_flags.h"
+#include "cli/write_input.h"
 #include "common/process.h"
 #include "tools/bench/load_generator.h"
 #include "tools/bench/report.h"
@@ -14,6 +15,7 @@ struct BenchFlags {
   ClusterFlags cluster;
   std::vector<std::string> spaces;
   std::vector<std::string> query_files;
+  std::vector<std::string> probe_files;
   bench::PopularityOptions popularity;
   bench::FilterOptions filter;
   bench::LoadOptions load;
@@ -63,6 +65,16 @@ absl::Status RunBench(const BenchFlags& flags) {
   options.client.automatic_min_epoch = !flags.disable_min_epoch;
   options.on_progress = [](const std::string& line) { fmt::print(stderr, "{}\n", line); };
   LOCKSTEP_ASSIGN_OR_RETURN(const bench::QuerySet queries, ReadQueries(flags));
+  if (!flags.probe_files.empty() && flags.probe_files.size() != flags.spaces.size()) {
+    return absl::InvalidArgumentError("--probes needs one file for each --space");
+  }
+  for (size_t index = 0; index < flags.probe_files.size(); ++index) {
+    v1::Probes& probes = options.stream.probes.emplace_back();
+    probes.set_space(flags.spaces[index]);
+    LOCKSTEP_RETURN_IF_ERROR(ReadProbeFiles({flags.probe_files[index]},
+                                            queries.ListSpaces()[index].dimension,
+                                            *probes.mutable_values()));
+  }
   bench::CatalogsByVersion catalogs;
   if (!flags.catalogs_file.empty()) {
     LOCKSTEP_ASSIGN_OR_RETURN(catalogs, bench::ReadCatalogs(flags.catalogs_file));
@@ -116,11 +128,25 @@ void AddQueryFilterFlags(CLI::App& command, bench::FilterOptions& filter) {
       ->check(CLI::Range(0.0, 1.0));
 }
 
+void AddStreamFlags(CLI::App& command, BenchFlags& flags) {
+  bench::StreamOptions& stream = flags.load.stream;
+  command
+      .add_option("--changes-per-second", stream.changes_per_second,
+                  "Also add, change and delete items of --catalogs; only for a test cluster")
+      ->check(CLI::Range(0.0, 1e7));
+  command.add_option("--producers", stream.producer_count, "The concurrent writers of the changes")
+      ->check(CLI::Range(1, 1024));
+  command.add_option("--price-attribute", stream.price_attribute,
+                     "The numeric attribute that most changes set");
+  command.add_option("--probes", flags.probe_files, "For the changes: the probes of each --space");
+}
+
 CommandRunner ConfigureBench(CLI::App& command) {
   const auto flags = std::make_shared<BenchFlags>();
   AddClusterFlags(command, flags->cluster);
   AddWorkloadFlags(command, *flags);
   AddQueryFilterFlags(command, flags->filter);
+  AddStreamFlags(command, *flags);
   AddDurationFlag(command, "--window", flags->load.window, "The length of a latency window");
   AddDurationFlag(command, "--late-threshold", flags->load.late_threshold,
                   "A slower query counts in late_fraction");

@@ -191,6 +191,7 @@ class Scanner {
                      &transposed_queries_[first * dimension_], thresholds.data(), candidates_);
       for (const uint32_t candidate : candidates_) {
         const size_t query = first + candidate % kTileQueryCount;
+        if (!IsVisible(query, candidate / kTileQueryCount)) continue;
         OfferItem(ScoreRow(query, candidate / kTileQueryCount), k_,
                   request_.group_limit().max_count(), answers_[query].top_items);
       }
@@ -221,7 +222,10 @@ class Scanner {
         if (part.included_shards[shard] && PassesFilter(part, row, request_.filter()) &&
             !catalog_.blocked_ids.contains(id)) {
           items_.push_back(
-              {.id = id, .shard = shard, .group = groups ? groups->values.GetValue(row) : ""});
+              {.id = id,
+               .shard = shard,
+               .group = groups ? groups->values.GetValue(row) : "",
+               .positions = part.get_positions ? part.get_positions(row, id) : PositionRange()});
           ++run_length;
           continue;
         }
@@ -232,6 +236,10 @@ class Scanner {
       run_length = 0;
     }
     return absl::OkStatus();
+  }
+
+  bool IsVisible(size_t query, size_t row) const {
+    return items_[row].positions.ContainsPosition(queries_[query].log_position);
   }
 
   ReferenceItem ScoreRow(size_t query, size_t row) {
@@ -245,7 +253,8 @@ class Scanner {
       const auto entry = queries_by_id_.find(items_[row].id);
       if (entry == queries_by_id_.end()) continue;
       for (const uint32_t query : entry->second) {
-        answers_[query].returned_items[items_[row].id] = ScoreRow(query, row);
+        if (IsVisible(query, row))
+          answers_[query].returned_items[items_[row].id] = ScoreRow(query, row);
       }
     }
   }

@@ -15,6 +15,7 @@ struct ReferenceQuery {
   std::vector<float> vector;
   // The ids whose true scores are needed, whatever their rank.
   std::vector<uint64_t> returned_ids;
+  uint64_t log_position = 0;
 };
 
 struct ReferenceItem {
@@ -26,6 +27,7 @@ struct ReferenceItem {
   double score = 0;
   // A bound on the rounding error of a float32 computation of `score`.
   double tolerance = 0;
+  PositionRange positions;
 };
 
 struct ReferenceAnswer {

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <limits>
 #include <map>
 #include <memory>
 #include <optional>
@@ -20,7 +21,15 @@ namespace lockstep::bench {
 // Returns whether a row has a tag. Thread-safe.
 using TagPredicate = std::function<bool(uint64_t row, std::string_view tag)>;
 
-// The input of one `lockstep build`.
+// The log positions from `start` to before `end`.
+struct PositionRange {
+  uint64_t start = 0;
+  uint64_t end = std::numeric_limits<uint64_t>::max();
+
+  bool ContainsPosition(uint64_t position) const { return start <= position && position < end; }
+};
+
+// The input of one `lockstep build`, or the vectors of a stream of changes.
 struct CatalogPart {
   std::shared_ptr<const builder::RowSource> vectors;
   // Null for row numbers.
@@ -31,6 +40,8 @@ struct CatalogPart {
   std::shared_ptr<const index::Columns> columns = std::make_shared<const index::Columns>();
   // Per shard: whether the version takes that shard's rows from this part.
   std::vector<bool> included_shards;
+  // Returns where a row is its item's vector. Null for all positions. Thread-safe.
+  std::function<PositionRange(uint64_t row, uint64_t id)> get_positions;
 };
 
 struct Catalog {

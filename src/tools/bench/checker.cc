@@ -15,7 +15,8 @@ constexpr double kMissingShardProbability = 1e-9;
 template <typename... Arguments>
 Finding MakeFinding(Violation violation, const v1::SearchResponse& response,
                     fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-  return {violation, fmt::format("version {}, epoch {}: {}", response.version(), response.epoch(),
+  return {violation, fmt::format("version {}, epoch {}, log position {}: {}", response.version(),
+                                 response.epoch(), response.log_position(),
                                  fmt::format(format, std::forward<Arguments>(arguments)...))};
 }
 
@@ -75,12 +76,15 @@ RecallResult MeasureRecall(const ReferenceAnswer& reference, uint32_t shard_coun
   }
   double found_count = 0;
   for (const ReferenceItem& item : reference.top_items) {
+    const bool is_written = item.positions.start > 0;
+    recall.expected_written_count += is_written;
     ++recall.expected_counts[item.shard];
     if (!reference.returned_items.contains(item.id)) {
       if (substitute_count == 0 || !ties_with_last(item)) continue;
       --substitute_count;
     }
     ++recall.found_counts[item.shard];
+    recall.found_written_count += is_written;
     ++found_count;
   }
   const size_t expected_count = reference.top_items.size();
@@ -128,7 +132,9 @@ absl::Status CheckVersionSamples(std::span<const SampledAnswer* const> samples,
   std::vector<ReferenceQuery> reference_queries;
   for (const SampledAnswer* sample : samples) {
     const auto& ids = sample->response.ids();
-    reference_queries.push_back({queries.GetVector(sample->query), {ids.begin(), ids.end()}});
+    reference_queries.push_back({queries.GetVector(sample->query),
+                                 {ids.begin(), ids.end()},
+                                 sample->response.log_position()});
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const auto references,
                             SearchCatalog(catalog, reference_queries, request, k));

@@ -174,8 +174,20 @@ absl::StatusOr<RunResult> RunLoad(const LoadOptions& options, const QuerySet& qu
                               RequestLog::Create(options.request_log_path, queries,
                                                  options.client.router_addresses, options.k));
   }
+  const SpaceSources sources = ListSpaceSources(catalogs);
+  if (options.stream.changes_per_second > 0 &&
+      (sources.empty() || std::ranges::any_of(sources, [&](const auto& source) {
+         return source.second.vectors->GetRowCount() < options.stream.producer_count;
+       }))) {
+    return absl::InvalidArgumentError(
+        "a stream of changes needs --catalogs with an item per producer");
+  }
+  std::optional<ChangeStream> stream;
   std::optional<OutcomeCollector> collector;
-  const auto record_outcome = [&](const QueryOutcome& outcome) {
+  const auto record_outcome = [&](QueryOutcome outcome) {
+    if (stream && outcome.response != nullptr) {
+      outcome.staleness = stream->GetStaleness(outcome.response->log_position(), outcome.end_time);
+    }
     collector->AddOutcome(outcome);
     if (request_log) request_log->WriteOutcome(outcome);
   };
@@ -191,6 +203,12 @@ absl::StatusOr<RunResult> RunLoad(const LoadOptions& options, const QuerySet& qu
   const TimePoint start_time = Clock::now() + FromSeconds(start_unix_time - now);
   const Duration start_cpu_time = GetProcessCpuTime();
   collector.emplace(options, queries, start_time);
+  if (options.stream.changes_per_second > 0) {
+    stream.emplace(
+        options.stream,
+        client::WriteClientOptions{options.client.router_addresses, options.client.security},
+        sources, options.seed, start_time, options.duration, stop_token);
+  }
   const Duration duration = RunSenders(options, senders, *collector, start_time, stop_token);
   senders.clear();
 
@@ -200,9 +218,21 @@ absl::StatusOr<RunResult> RunLoad(const LoadOptions& options, const QuerySet& qu
   result.offered_qps = options.qps;
   result.cpu_seconds = ToSeconds(GetProcessCpuTime() - start_cpu_time);
   if (request_log) LOCKSTEP_RETURN_IF_ERROR(request_log->FlushFile());
+  std::vector<SampledAnswer> samples = collector->ListSamples();
+  CatalogsByVersion changed_catalogs = catalogs;
+  if (stream) {
+    result.stream = stream->FinishStream();
+    if (!result.stream.first_error.empty()) {
+      result.checks.AddMessage("a write failed: " + result.stream.first_error);
+    }
+    ApplyEvents(stream->ListEvents(), sources, changed_catalogs);
+    std::erase_if(samples, [&](const SampledAnswer& sample) {
+      return !stream->IsKnownPosition(sample.response.log_position());
+    });
+  }
   if (!catalogs.empty()) {
     LOCKSTEP_ASSIGN_OR_RETURN(const CheckResult checks,
-                              CheckSamples(collector->ListSamples(), queries, catalogs, options.k));
+                              CheckSamples(samples, queries, changed_catalogs, options.k));
     result.checks.MergeFrom(checks);
   }
   return result;

@@ -8,6 +8,7 @@
 
 #include "client/search_client.h"
 #include "tools/bench/catalog.h"
+#include "tools/bench/change_stream.h"
 #include "tools/bench/run_result.h"
 #include "tools/bench/workload.h"
 
@@ -20,6 +21,8 @@ struct LoadOptions {
   // Seconds since the Unix epoch. Unset starts at once.
   std::optional<double> start_time;
   BurstOptions bursts;
+  // Needs catalogs, which must describe the cluster before the run.
+  StreamOptions stream;
   uint64_t seed = 1;
   uint32_t k = 300;
   Duration timeout = std::chrono::seconds(1);

@@ -51,7 +51,10 @@ void OutcomeCollector::AddOutcome(const QueryOutcome& outcome) {
     ++counts->answers_by_version[outcome.response->version()];
     counts->max_epoch = std::max(counts->max_epoch, outcome.response->epoch());
   }
+  if (outcome.staleness) interval.staleness.AddLatency(*outcome.staleness);
   if (finding) return result_.checks.AddViolation(finding->violation, finding->message);
+  // The catalogs do not follow the tags and prices of a stream.
+  if (outcome.staleness && outcome.query.is_filtered) return;
   consistency_checker_.AddAnswer(*outcome.response, outcome.query.is_filtered, result_.checks);
   sampler_.OfferAnswer(outcome.query, *outcome.response, outcome.end_time);
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "client/call_dispatcher.h"
 #include "lockstep/v1/search.pb.h"
 #include "tools/bench/workload.h"
@@ -16,6 +18,8 @@ struct QueryOutcome {
   absl::Status status;
   // Null unless `status` is OK. Valid only while the outcome is being recorded.
   const v1::SearchResponse* response = nullptr;
+  // Set for an answer beside a stream of changes.
+  std::optional<Duration> staleness;
 };
 
 }  // namespace lockstep::bench

@@ -34,6 +34,7 @@ Json SummarizeIntervals(std::span<const IntervalResult> intervals, double durati
       {"hedge_count", total.hedge_count},
       {"retry_count", total.retry_count},
       {"send_lag_p99_ms", total.send_lag.GetQuantileMs(0.99)},
+      {"staleness_p99_ms", total.staleness.GetQuantileMs(0.99)},
       {"max_epoch", total.max_epoch},
       {"answers_by_version", total.answers_by_version},
   };
@@ -71,6 +72,11 @@ Json SummarizeRecall(RecallResult recall) {
           {"mean", mean},
           {"first_percentile", first_percentile},
           {"worst_shard", worst_shard},
+          {"written_item_count", recall.expected_written_count},
+          {"written_items", recall.expected_written_count == 0
+                                ? Json()
+                                : Json(static_cast<double>(recall.found_written_count) /
+                                       recall.expected_written_count)},
           {"at_recall", mean >= kMinMeanRecall && first_percentile >= kMinFirstPercentileRecall &&
                             worst_shard >= kMinShardRecall}};
 }
@@ -81,11 +87,16 @@ Json SummarizeRun(const RunResult& result) {
                   {"offered_qps", result.offered_qps}};
   summary.update(SummarizeIntervals(result.intervals, result.duration_seconds));
   Json windows = SummarizeWindows(result);
-  double worst_window_p99_ms = 0;
-  for (const Json& window : windows) {
-    worst_window_p99_ms = std::max(worst_window_p99_ms, window["p99_ms"].get<double>());
+  for (const std::string name : {"p99_ms", "staleness_p99_ms"}) {
+    double worst_ms = 0;
+    for (const Json& window : windows) worst_ms = std::max(worst_ms, window[name].get<double>());
+    summary["worst_window_" + name] = worst_ms;
   }
-  summary["worst_window_p99_ms"] = worst_window_p99_ms;
+  const StreamResult& stream = result.stream;
+  summary["acknowledged_change_count"] = stream.acknowledged_change_count;
+  summary["failed_change_count"] = stream.failed_change_count;
+  summary["acknowledgement_p99_ms"] = stream.acknowledgement_latency.GetQuantileMs(0.99);
+  summary["acknowledgement_max_ms"] = stream.acknowledgement_latency.GetQuantileMs(1);
   summary["generator_cpu_seconds"] = result.cpu_seconds;
   summary["mixed_count"] = result.checks.mixed_count;
   summary["incomplete_count"] = result.checks.incomplete_count;
@@ -134,6 +145,14 @@ std::string FormatTextReport(const RunResult& result) {
       get_number("send_lag_p99_ms"), get_number("completed_count"),
       FormatCounts(summary["answers_by_version"]), get_number("error_count"),
       result.checks.mixed_count, result.checks.incomplete_count, result.checks.wrong_count);
+  if (result.stream.acknowledged_change_count + result.stream.failed_change_count > 0) {
+    text += fmt::format(
+        "changes     {} acknowledged, with a p99 of {:.0f} ms; {} failed\n"
+        "staleness   p99 {:.0f} ms, worst window p99 {:.0f} ms\n",
+        result.stream.acknowledged_change_count, get_number("acknowledgement_p99_ms"),
+        result.stream.failed_change_count, get_number("staleness_p99_ms"),
+        get_number("worst_window_staleness_p99_ms"));
+  }
   for (const auto& [label, field] :
        {std::pair("recall", "recall"), {"  filtered", "filtered_recall"}}) {
     const Json& recall = summary[field];
@@ -143,6 +162,10 @@ std::string FormatTextReport(const RunResult& result) {
         "recomputed)\n",
         label, recall["mean"].get<double>(), recall["first_percentile"].get<double>(),
         recall["worst_shard"].get<double>(), recall["sample_count"].get<uint64_t>());
+    if (recall["written_items"].is_null()) continue;
+    text += fmt::format("  written   {:.3f} of {} expected hits\n",
+                        recall["written_items"].get<double>(),
+                        recall["written_item_count"].get<uint64_t>());
   }
   for (const std::string& message : result.checks.messages) text += message + "\n";
   return text;

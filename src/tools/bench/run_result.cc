@@ -23,6 +23,7 @@ void AddCounts(const std::vector<uint64_t>& source, std::vector<uint64_t>& total
 void IntervalResult::MergeFrom(const IntervalResult& other) {
   latency.MergeFrom(other.latency);
   send_lag.MergeFrom(other.send_lag);
+  staleness.MergeFrom(other.staleness);
   late_count += other.late_count;
   hedge_count += other.hedge_count;
   retry_count += other.retry_count;
@@ -41,6 +42,15 @@ void RecallResult::MergeFrom(const RecallResult& other) {
   query_recalls.insert(query_recalls.end(), other.query_recalls.begin(), other.query_recalls.end());
   AddCounts(other.expected_counts, expected_counts);
   AddCounts(other.found_counts, found_counts);
+  expected_written_count += other.expected_written_count;
+  found_written_count += other.found_written_count;
+}
+
+void StreamResult::MergeFrom(const StreamResult& other) {
+  acknowledged_change_count += other.acknowledged_change_count;
+  failed_change_count += other.failed_change_count;
+  acknowledgement_latency.MergeFrom(other.acknowledgement_latency);
+  if (first_error.empty()) first_error = other.first_error;
 }
 
 void CheckResult::AddViolation(Violation violation, const std::string& message,
@@ -95,6 +105,7 @@ absl::Status RunResult::MergeFrom(const RunResult& other) {
     intervals[index].MergeFrom(other.intervals[index]);
   }
   checks.MergeFrom(other.checks);
+  stream.MergeFrom(other.stream);
   return absl::OkStatus();
 }
 

@@ -20,6 +20,8 @@ struct IntervalResult {
   LatencyHistogram latency;
   // From the scheduled to the actual send time: the load generator's share of `latency`.
   LatencyHistogram send_lag;
+  // With a stream of changes: the age of the oldest acknowledged one that an answer lacks.
+  LatencyHistogram staleness;
   uint64_t late_count = 0;
   uint64_t hedge_count = 0;
   uint64_t retry_count = 0;
@@ -30,8 +32,9 @@ struct IntervalResult {
   void MergeFrom(const IntervalResult& other);
   uint64_t GetErrorCount() const;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(IntervalResult, latency, send_lag, late_count, hedge_count,
-                                   retry_count, errors_by_code, answers_by_version, max_epoch)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(IntervalResult, latency, send_lag, staleness, late_count,
+                                   hedge_count, retry_count, errors_by_code, answers_by_version,
+                                   max_epoch)
 
 enum class Violation {
   // An id or a score is not that of the version that the answer names.
@@ -48,10 +51,14 @@ struct RecallResult {
   // Per shard: its items in the true top k of the samples, and those of them that were returned.
   std::vector<uint64_t> expected_counts;
   std::vector<uint64_t> found_counts;
+  // The same for the vectors that a stream of changes wrote.
+  uint64_t expected_written_count = 0;
+  uint64_t found_written_count = 0;
 
   void MergeFrom(const RecallResult& other);
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecallResult, query_recalls, expected_counts, found_counts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecallResult, query_recalls, expected_counts, found_counts,
+                                   expected_written_count, found_written_count)
 
 struct CheckResult {
   uint64_t mixed_count = 0;
@@ -73,6 +80,18 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CheckResult, mixed_count, incomp
                                                 wrong_count, messages, recall_by_version,
                                                 filtered_recall)
 
+struct StreamResult {
+  uint64_t acknowledged_change_count = 0;
+  uint64_t failed_change_count = 0;
+  // Per request.
+  LatencyHistogram acknowledgement_latency;
+  std::string first_error;
+
+  void MergeFrom(const StreamResult& other);
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamResult, acknowledged_change_count, failed_change_count,
+                                   acknowledgement_latency, first_error)
+
 struct RunResult {
   // Seconds since the Unix epoch.
   double start_time = 0;
@@ -84,13 +103,14 @@ struct RunResult {
   double cpu_seconds = 0;
   std::vector<IntervalResult> intervals;
   CheckResult checks;
+  StreamResult stream;
 
   // Fails unless both runs have the same start time and windows.
   absl::Status MergeFrom(const RunResult& other);
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunResult, start_time, duration_seconds, interval_seconds,
                                    intervals_per_window, offered_qps, cpu_seconds, intervals,
-                                   checks)
+                                   checks, stream)
 
 absl::Status WriteRunResult(const std::string& path, const RunResult& result);
 absl::StatusOr<RunResult> ReadRunResult(const std::string& path);
