@@ -90,6 +90,27 @@ def test_bench_checks_answers_and_logs_requests(cluster, query_flags, tmp_path):
     assert json.loads(result.stdout)["mixed_count"] > 0
 
 
+def test_bench_checks_answers_at_their_log_position(store, start_cluster, query_flags, tmp_path):
+    np.save(tmp_path / "prices.npy", np.ones(len(CATALOG.ids), np.float32))
+    np.save(tmp_path / "probes.npy", QUERIES[:8])
+    probe_flag = f"--probes={tmp_path}/probes.npy"
+    store.build_version(
+        "v1", CATALOG, attribute=f"price={tmp_path}/prices.npy", probes=tmp_path / "probes.npy"
+    )
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1")
+    flags = [*query_flags, "--qps=100", "--duration=2s", "--timeout=10s", "--json", probe_flag]
+    flags += ["--catalogs", write_catalogs(tmp_path, CATALOG), "--changes-per-second=2000"]
+    report = json.loads(cluster.run_command("bench", *flags, "--producers=4").stdout)
+    assert (report["acknowledged_change_count"], report["failed_change_count"]) == (4000, 0)
+    assert report["recall"]["written_item_count"] > 100
+    assert (report["recall"]["mean"], report["recall"]["written_items"]) == (1, 1)
+
+    # The catalogs lack the changes of the first run.
+    result = cluster.run_command("bench", *flags, "--seed=2", expected_status=1)
+    assert json.loads(result.stdout)["mixed_count"] > 0
+
+
 def test_progress_lines_count_the_queries_that_time_out(cluster, query_flags):
     for router in cluster.routers:
         router.pause()
@@ -137,6 +158,7 @@ def test_interrupted_demo_cleans_up(tmp_path):
 def test_demo_has_no_failed_or_wrong_answer(tmp_path):
     output = run_lockstep("demo", environment={"TMPDIR": str(tmp_path)}, timeout_s=600).stdout
     assert "v2: " in output
+    assert re.findall(r"== (v\d) has item", output) == ["v2", "v1"]
     for counter in ("failed", "mixed", "incomplete", "wrong"):
         assert f"\n{counter:12}0\n" in output
     assert not list(tmp_path.iterdir())

@@ -48,8 +48,7 @@ class StoreLogWriter final : public LogWriter {
       : options_(std::move(options)),
         scheduler_(options_.scheduler),
         store_(scheduler_, options_.store, options_.cluster_name),
-        tail_(scheduler_, store_.MakeSource(),
-              [this] { return !IsFinal(GetHealth()) && options_.is_elected(); }) {}
+        tail_(scheduler_, store_.MakeSource(), std::bind_front(&StoreLogWriter::KnowsEnd, this)) {}
 
   absl::Status Start() {
     LOCKSTEP_ASSIGN_OR_RETURN(StoredLog log, store_.LoadLog());
@@ -158,6 +157,12 @@ class StoreLogWriter final : public LogWriter {
 
  private:
   using AppendPointer = std::shared_ptr<PendingAppend>;
+
+  // Until the writer has appended, its predecessor may have added entries that it has not read.
+  bool KnowsEnd() const {
+    return GetState()->history().end().term() == term_ && !IsFinal(GetHealth()) &&
+           options_.is_elected();
+  }
 
   absl::Status MakeAppendError() const ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
     if (absl::IsDataLoss(health_)) return absl::UnavailableError(health_.message());

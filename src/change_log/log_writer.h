@@ -20,7 +20,8 @@ struct LogWriterOptions {
   TaskScheduler& scheduler;
   store::Store& store;
   std::string cluster_name;
-  // While this is false, the writer tells no follower that its last entry is the end of the log.
+  // While this is false, and before its first append, the writer tells no follower that its last
+  // entry is the end of the log.
   std::function<bool()> is_elected = [] { return true; };
   // Entries start at least this far apart.
   Duration commit_interval = std::chrono::milliseconds(20);
