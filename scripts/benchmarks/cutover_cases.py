@@ -166,7 +166,8 @@ def run_rollback(cutover: Cutover) -> None:
     cutover.start_rollout(retain_seconds=120)
     cutover.wait_until(is_activated)
     time.sleep(3 * SETTLING_SECONDS)
-    cutover.cluster.run_command("rollback")
+    active_version = cutover.cluster.get_status()["active"]["version"]
+    cutover.cluster.run_command("rollback", f"--from={active_version}")
     time.sleep(SETTLING_SECONDS)
     cutover.cluster.run_command("retire")
 

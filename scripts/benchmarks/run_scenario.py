@@ -12,10 +12,9 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from scenario import barrier, config, probe, report, row_shards, servers, versions
+from scenario import barrier, config, probe, report, servers, versions
 from scenario.context import Context
 from scenario.timeline import Timeline
-from scenario.upserts import UpsertTimeline, summarize_upserts
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 # Lets the load generators write their queries and connect.
@@ -29,7 +28,6 @@ SETUP_STEPS: dict[str, Step] = {
     "train": versions.train_versions,
     "build": versions.build_shards,
     "publish": versions.publish_versions,
-    "read-shards": row_shards.write_assignments,
     "start-cluster": servers.start_cluster,
     "activate": servers.activate_initial_version,
 }
@@ -38,7 +36,6 @@ TIMED_STEPS: dict[str, Callable[[float, Context], None]] = {
     "control": probe.run_control,
     "fan-out-control": probe.run_fan_out_control,
     "run": lambda start_time, context: Timeline(context, start_time).run_tasks(),
-    "upsert": lambda start_time, context: UpsertTimeline(context, start_time).run_tasks(),
 }
 TEARDOWN_STEPS: dict[str, Step] = {
     "stop-cluster": servers.stop_cluster,
@@ -120,12 +117,7 @@ def run_locally(arguments: argparse.Namespace, settings: config.Settings) -> Non
     try:
         for step in SETUP_STEPS.values():
             run_on_all_hosts(step)
-        run_on_all_hosts(
-            functools.partial(
-                TIMED_STEPS["upsert" if "upserts" in settings else "run"],
-                time.time() + START_DELAY_SECONDS,
-            )
-        )
+        run_on_all_hosts(functools.partial(TIMED_STEPS["run"], time.time() + START_DELAY_SECONDS))
     finally:
         for step in TEARDOWN_STEPS.values():
             run_on_all_hosts(step)
@@ -137,8 +129,6 @@ def write_report(arguments: argparse.Namespace, settings: config.Settings) -> bo
     (arguments.output_directory / "report.json").write_text(json.dumps(result))
     (arguments.output_directory / "windows.csv").write_text(report.format_window_table(result))
     print(report.format_report(result))
-    if "upserts" in settings:
-        print(summarize_upserts(settings, arguments.output_directory))
     if arguments.chart:
         from scenario.chart import draw_chart  # The hosts need not have Matplotlib.
 

@@ -47,11 +47,11 @@ def time_commands(cluster: LocalCluster, round_count: int) -> dict[str, list[flo
 
     for _ in range(round_count):
         cluster.run_command("rollout", VERSIONS[1], "--hold")
-        time_command("activate", admin.activate_rollout)
-        time_command("rollback", admin.roll_back)
+        time_command("activate", lambda: admin.activate_rollout(VERSIONS[1]))
+        time_command("rollback", lambda: admin.roll_back(from_version=VERSIONS[1]))
         cluster.run_command("retire")
         time_command("whole rollout", lambda: admin.roll_out(VERSIONS[1]))
-        cluster.run_command("rollback")
+        cluster.run_command("rollback", f"--from={VERSIONS[1]}")
         cluster.run_command("retire")
     return seconds
 

@@ -16,6 +16,8 @@ MAIN_PORT, HTTP_PORT, INTERNAL_PORT, PROBE_PORT = range(4)
 PORTS_PER_ROLE = 4
 PORTS_PER_HOST = 24
 WINDOW_SECONDS = 5
+# The default of `generate`.
+DIMENSION = 128
 
 
 @dataclass(frozen=True)
@@ -29,11 +31,6 @@ class Version:
 INITIAL = Version("initial", "model-a", space_seed=1)
 REFRESH = Version("refresh", "model-a", space_seed=1, change_seed=1)
 NEW_SPACE = Version("new-space", "model-b", space_seed=2)
-
-
-def get_upsert_name(number: int) -> str:
-    """Number 0 is the base of the first upsert."""
-    return f"upsert-{number}" if number > 0 else INITIAL.name
 
 
 def read_settings(paths: list[Path], overrides: list[str]) -> Settings:

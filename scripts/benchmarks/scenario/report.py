@@ -2,7 +2,6 @@
 
 import itertools
 import json
-import math
 import statistics
 import subprocess
 from pathlib import Path
@@ -23,22 +22,17 @@ def merge_load_results(settings: Settings, lockstep_binary: Path, directory: Pat
     return dict(json.loads(subprocess.run(list(map(str, command)), stdout=subprocess.PIPE).stdout))
 
 
-def measure_busy_cores(
-    records: list[Report], start_time: float = -math.inf, end_time: float = math.inf
-) -> dict[str, float]:
+def measure_busy_cores(records: list[Report]) -> dict[str, float]:
     """Returns the mean busy cores of each role's processes, and of the provisioned hosts."""
     busy_cores = dict.fromkeys((*PROVISIONED_ROLES, "host", "steal"), 0.0)
     for record in records:
         if not set(record["roles"]) & set(PROVISIONED_ROLES):
             continue
-        samples = [
-            sample for sample in record["cpu_seconds"] if start_time <= sample["time"] <= end_time
-        ]
         for name in busy_cores:
             rates = [
                 # A restarted process counts from 0 again.
                 max(0, end.get(name, 0) - start.get(name, 0)) / (end["time"] - start["time"])
-                for start, end in itertools.pairwise(samples)
+                for start, end in itertools.pairwise(record["cpu_seconds"])
             ]
             busy_cores[name] += statistics.fmean(rates)
     return busy_cores
@@ -70,6 +64,8 @@ def judge_criteria(settings: Settings, report: Report) -> dict[str, bool]:
         "window_p99": load["worst_window_p99_ms"] <= criteria["max_window_p99_ms"],
         "p999": load["p999_ms"] <= criteria["max_p999_ms"],
         "no_failed_query": load["error_count"] == 0,
+        "no_failed_change": load["failed_change_count"] == 0,
+        "staleness": load["worst_window_staleness_p99_ms"] <= criteria["max_staleness_p99_ms"],
         "no_wrong_answer": load["mixed_count"] + load["incomplete_count"] + load["wrong_count"]
         == 0,
         "recall": bool(load["recall"])
@@ -92,10 +88,7 @@ def create_report(settings: Settings, lockstep_binary: Path, directory: Path) ->
         "control_by_server": probe.merge_results(directory, "control", "server"),
         "load": merge_load_results(settings, lockstep_binary, directory),
     }
-    criteria = judge_criteria(settings, report)
-    if "upserts" in settings and settings["load"]["samples"] == 0:
-        del criteria["recall"]  # The step `run` measures it afterwards.
-    return report | {"criteria": criteria}
+    return report | {"criteria": judge_criteria(settings, report)}
 
 
 def format_windows(name: str, windows: list[Report]) -> str:
@@ -136,6 +129,9 @@ def format_report(report: Report) -> str:
         f"{load['completed_count']} answers: {load['mixed_count']} mixed, "
         f"{load['incomplete_count']} incomplete, {load['wrong_count']} wrong; "
         f"{load['error_count']} failed; {load['hedge_count']} client hedges",
+        f"{load['acknowledged_change_count']} changes, {load['failed_change_count']} failed: "
+        f"acknowledgement p99 {load['acknowledgement_p99_ms']:.0f} ms, "
+        f"worst window's staleness p99 {load['worst_window_staleness_p99_ms']:.0f} ms",
         f"peak index memory {peak_bytes / status[0]['index_bytes']:.2f} x steady",
         *(
             f"recall of {version}: mean {recall['mean']:.3f}, first percentile "

@@ -11,10 +11,12 @@ import urllib.request
 from pathlib import Path
 
 from scenario.config import (
+    DIMENSION,
     HTTP_PORT,
     INITIAL,
     INTERNAL_PORT,
     MAIN_PORT,
+    NEW_SPACE,
     NODE_ROLES,
     PROVISIONED_ROLES,
     ROUTER_ROLES,
@@ -136,6 +138,7 @@ def make_lockstep_command(context: Context, role: str) -> list[str]:
         f"--name={role}-{rank}",
         f"--data-directory={context.data_directory / role}",
         f"--store={context.get_store_uri()}",
+        f"--cluster-name={cluster['name']}",
         f"--etcd-endpoints={context.join_addresses('etcd')}",
         f"--listen-host={socket.gethostbyname(host.name)}",
         f"--advertise-host={socket.gethostbyname(host.name)}",
@@ -191,6 +194,10 @@ def activate_initial_version(context: Context) -> None:
 
     wait_until(is_cluster_complete, "all nodes and routers", 120)
     context.run_admin_command("rollout", INITIAL.name, "--wait-for=complete")
+    for version in (INITIAL, NEW_SPACE):
+        context.run_admin_command(
+            "space", "create", version.space, f"--dimension={DIMENSION}", "--unverified"
+        )
 
 
 def stop_cluster(context: Context) -> None:

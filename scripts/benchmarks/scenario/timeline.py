@@ -75,6 +75,10 @@ class Timeline:
         addresses = context.join_addresses("router") or context.join_addresses("server")
         if "router" in context.host.roles:
             addresses = context.host.get_address("router")
+        # Only the sender of the changes knows what an answer at a log position must hold.
+        change_rate = load["changes_per_second"] if context.get_rank("load") == 0 else 0
+        knows_catalog = change_rate == load["changes_per_second"]
+        sample_count = load["samples"] * (len(context.list_hosts("load")) if change_rate else 1)
         command = [
             str(context.lockstep_binary),
             "bench",
@@ -82,7 +86,8 @@ class Timeline:
             f"--qps={load['qps'] / len(context.list_hosts('load'))}",
             f"--duration={self.duration_seconds}s",
             f"--k={load['k']}",
-            f"--samples={load['samples']}",
+            f"--samples={sample_count if knows_catalog else 0}",
+            f"--changes-per-second={change_rate}",
             f"--seed={context.host.index + 1}",
             f"--start-time={self.start_time}",
             f"--result-file={context.get_output_path('load.json')}",
@@ -104,9 +109,6 @@ class Timeline:
         retain_flag = f"--retain={self.schedule['retain_seconds']}s"
         self.context.run_admin_command("rollout", version.name, retain_flag)
         self.record_event(f"{version.name} active")
-
-    def has_rollouts(self) -> bool:
-        return bool(self.schedule["enabled"])
 
     def roll_out_versions(self) -> None:
         self.roll_out_version(REFRESH, self.schedule["refresh_at_seconds"])
@@ -180,7 +182,7 @@ class Timeline:
             tasks.append(self.send_load)
         if context.get_rank("operator") == 0:
             tasks.append(self.sample_status)
-        if self.has_rollouts() and context.get_rank("operator") == 0:
+        if self.schedule["enabled"] and context.get_rank("operator") == 0:
             tasks.append(self.roll_out_versions)
         with ThreadPoolExecutor(len(tasks)) as executor:
             futures = [executor.submit(task) for task in tasks]

@@ -1,14 +1,14 @@
 """Builds the scenario's three versions with the split build. No host holds a whole catalog."""
 
+import array
 import contextlib
 import json
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-from scenario.config import INITIAL, NEW_SPACE, REFRESH, Version, get_upsert_name
+from scenario.config import INITIAL, NEW_SPACE, REFRESH, Version
 from scenario.context import Context
-from scenario.row_shards import get_assignment_path
 
 WHOLE_VERSIONS = (INITIAL, NEW_SPACE)
 
@@ -33,6 +33,16 @@ def generate_input(context: Context, version: Version, *flags: str) -> Iterator[
         yield Path(directory)
 
 
+def write_prices(directory: Path) -> Path:
+    """Writes a price from 1 to 1,000 for each row of the directory's ids.npy."""
+    with (directory / "ids.npy").open("rb") as file:
+        file.readline()  # The header.
+        ids = array.array("Q", file.read())
+    path = directory / "prices.txt"
+    path.write_text("".join(f"{item_id * 7919 % 1000 + 1}\n" for item_id in ids))
+    return path
+
+
 def run_build(context: Context, version: Version, directory: Path | None, *flags: str) -> None:
     command = ["build", f"--store={context.get_store_uri()}", f"--version={version.name}", *flags]
     if directory is not None:
@@ -40,11 +50,13 @@ def run_build(context: Context, version: Version, directory: Path | None, *flags
         catalog = context.settings["catalog"]
         command += [f"--vector-type={catalog['vector_type']}"]
         command += [f"--tags={directory / 'tags.txt'}"] * catalog["tags"]
+        if context.settings["load"]["changes_per_second"] > 0:
+            command += [f"--attribute=price:float32={write_prices(directory)}"]
     print(context.run_lockstep(*command), end="")
 
 
 def list_built_versions(context: Context) -> tuple[Version, ...]:
-    has_rollouts = context.settings["timeline"]["enabled"] and "upserts" not in context.settings
+    has_rollouts = context.settings["timeline"]["enabled"]
     return WHOLE_VERSIONS if has_rollouts else (INITIAL,)
 
 
@@ -53,11 +65,6 @@ def list_own_versions(context: Context) -> list[Version]:
     rank = context.get_rank("build")
     host_count = len(context.list_hosts("build"))
     return [] if rank is None else list(list_built_versions(context)[rank::host_count])
-
-
-def get_sharding(context: Context, version: Version) -> str:
-    is_listed = version.name in context.settings["catalog"]["cell_sharded_versions"]
-    return "cells" if is_listed else "hash"
 
 
 def train_versions(context: Context) -> None:
@@ -69,9 +76,9 @@ def train_versions(context: Context) -> None:
                 version,
                 directory,
                 "--step=prepare",
+                "--log-position=0",
                 f"--space={version.space}",
                 f"--shards={catalog['shards']}",
-                f"--sharding={get_sharding(context, version)}",
                 f"--index={catalog['index']}",
                 f"--recall={catalog['recall']}",
                 f"--total-items={catalog['items']}",
@@ -79,11 +86,9 @@ def train_versions(context: Context) -> None:
             )
 
 
-def select_input(context: Context, version: Version, shards: str) -> list[str]:
+def select_input(context: Context, shards: str) -> list[str]:
     """Returns the flags that generate the rows of shards."""
-    flags = [f"--items={context.settings['catalog']['items']}"]
-    # Only the builder can tell which rows a shard of cells has.
-    return flags + [f"--only-shards={shards}"] * (get_sharding(context, version) == "hash")
+    return [f"--items={context.settings['catalog']['items']}", f"--only-shards={shards}"]
 
 
 def build_shards(context: Context) -> None:
@@ -98,7 +103,7 @@ def build_shards(context: Context) -> None:
             if (index * shard_count + shard) * host_count // (len(versions) * shard_count) == rank
         )
         if shards:
-            with generate_input(context, version, *select_input(context, version, shards)) as files:
+            with generate_input(context, version, *select_input(context, shards)) as files:
                 run_build(context, version, files, "--step=shards", f"--only-shards={shards}")
 
 
@@ -106,11 +111,11 @@ def publish_versions(context: Context) -> None:
     catalog = context.settings["catalog"]
     for version in list_own_versions(context):
         run_build(context, version, None, "--step=publish")
-    has_refresh = catalog["refreshed_shards"] > 0 and "upserts" not in context.settings
+    has_refresh = catalog["refreshed_shards"] > 0
     if INITIAL in list_own_versions(context) and has_refresh:
         shards = f"0-{catalog['refreshed_shards'] - 1}"
-        with generate_input(context, REFRESH, *select_input(context, INITIAL, shards)) as directory:
-            flags = (f"--base={INITIAL.name}", f"--refresh-shards={shards}")
+        with generate_input(context, REFRESH, *select_input(context, shards)) as directory:
+            flags = (f"--base={INITIAL.name}", f"--refresh-shards={shards}", "--log-position=0")
             run_build(context, REFRESH, directory, f"--space={REFRESH.space}", *flags)
 
 
@@ -141,26 +146,7 @@ def write_bench_inputs(context: Context) -> list[str]:
         }
         for version in (INITIAL, REFRESH, NEW_SPACE)
     }
-    # A refresh selects its rows by their shards in the base.
-    for version, source in ((INITIAL, INITIAL), (REFRESH, INITIAL), (NEW_SPACE, NEW_SPACE)):
-        if get_sharding(context, source) == "cells":
-            entries[version]["shard_assignment"] = str(get_assignment_path(context, source))
     refresh_shards = list(range(catalog["refreshed_shards"]))
     entries[REFRESH] |= {"base": INITIAL.name, "refresh_shards": refresh_shards}
-    upsert_entries = []
-    if upserts := context.settings.get("upserts"):
-        initial = entries[INITIAL]
-        changes = {
-            "change_seed": 1,
-            "change_count": upserts["count"],
-            "change_fraction": upserts["fraction"],
-        }
-        upsert_entries.append(
-            initial
-            | {
-                "version": get_upsert_name(upserts["count"]),
-                "generator": initial["generator"] | changes,
-            }
-        )
-    catalogs_path.write_text(json.dumps({"versions": [*entries.values(), *upsert_entries]}))
+    catalogs_path.write_text(json.dumps({"versions": list(entries.values())}))
     return flags
