@@ -1,21 +1,31 @@
 """The state and the operations that AdminClient and AsyncAdminClient share."""
 
 import functools
+import logging
 import math
 import re
 import time
 import uuid
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Literal, TypeVar, get_args
 
 import numpy as np
 from google.protobuf.message import Message
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
-from lockstep._arrays import Ids, convert_ids, convert_to_milliseconds, parse_plain_id
+from lockstep._arrays import (
+    Ids,
+    check_column,
+    convert_ids,
+    convert_to_milliseconds,
+    convert_uint64,
+    parse_plain_id,
+)
 from lockstep._connection import Connection, FilePath
 from lockstep._operation import Call, Invoke, Operation, Wait
+from lockstep._removed_parameters import refuse_removed_parameters
 from lockstep.errors import LockstepError, make_error
+from lockstep.types import MissingVectors
 from lockstep.v1 import admin_pb2
 from lockstep.v1.admin_pb2 import ClusterStatus, CommandResponse, Rollout, RolloutPlan
 
@@ -28,7 +38,7 @@ COMMAND_TIMEOUT_S = 60.0
 # A validation reads much of a version from the store. The first attempt still has the shorter
 # timeout, after which the call leaves a controller that hangs and has been replaced.
 VALIDATION_TIMEOUT_S = 3600.0
-VALIDATING_METHOD_PREFIXES = ("StartRollout", "PlanRollout", "Activate", "Rollback")
+VALIDATING_METHOD_PREFIXES = ("StartRollout", "PlanRollout", "Activate", "Rollback", "Restore")
 RETRY_INTERVAL_S = 0.05
 ROLLOUT_ELECTION_TIMEOUT_S = 600.0
 PROGRESS_INTERVAL_MS = 1000
@@ -43,6 +53,7 @@ PHASES = {
 }
 FAILED_PHASES = {PHASES[name]: name for name in ("rejected", "aborted")}
 
+AttributeType = Literal["string", "int64", "float16", "float32", "float64"]
 ProgressCallback = Callable[[Rollout], object]
 Response = TypeVar("Response", bound=Message)
 
@@ -87,7 +98,7 @@ class AdminSession(Connection):
                 try:
                     # A long timeout is spent only on a controller that has just answered.
                     if timeout_s > READ_TIMEOUT_S:
-                        yield from _check_leader(address)
+                        yield from _call_once(address, "GetStatus", SUMMARY_REQUEST, READ_TIMEOUT_S)
                     has_answered = True
                     payload = yield from _call_once(address, method, request, timeout_s)
                 except LockstepError as error:
@@ -112,22 +123,17 @@ class AdminSession(Connection):
 
     def _make_header_at_current_epoch(self) -> Operation[admin_pb2.CommandHeader]:
         header = _make_header()
-        # At epoch 0, the command may make the leader resume a cluster that etcd has lost.
         if epoch := (yield from get_status(self, omit_replicas=True)).epoch:
             header.expected_epoch = epoch
         return header
 
-    def _send_rollout_command(self, method: str) -> Operation[int]:
-        header = yield from self._make_header_at_current_epoch()
-        return (yield from self._call_leader(method, header, CommandResponse)).rollout_id
-
     def _send_version_command(
-        self, method: str, version: str, discard_upserts: bool = False
-    ) -> Operation[int]:
-        request = admin_pb2.VersionRequest(
-            header=_make_header(), version=version, discard_upserts=discard_upserts
-        )
-        return (yield from self._call_leader(method, request, CommandResponse)).rollout_id
+        self, method: str, version: str, max_missing_vectors: int | None = None
+    ) -> Operation[CommandResponse]:
+        request = admin_pb2.VersionRequest(header=_make_header(), version=version)
+        if max_missing_vectors is not None:
+            request.max_missing_vectors = convert_uint64(max_missing_vectors, "max_missing_vectors")
+        return (yield from self._call_leader(method, request, CommandResponse))
 
     def _send_node_command(self, method: str, node: str) -> Operation[None]:
         request = admin_pb2.NodeRequest(header=_make_header(), node=node)
@@ -182,22 +188,6 @@ def _call_once(address: str, method: str, request: Message, timeout_s: float) ->
     return outcome
 
 
-def _check_leader(address: str) -> Operation[None]:
-    """Raises unless the controller leads and is newer than 0.1.0, which lacks ListQueries."""
-    payload = yield from _call_once(address, "GetStatus", SUMMARY_REQUEST, READ_TIMEOUT_S)
-    if ClusterStatus.FromString(payload).controllers:
-        return
-    try:
-        probe = admin_pb2.ListQueriesRequest(version="/")
-        yield from _call_once(address, "ListQueries", probe, READ_TIMEOUT_S)
-    except LockstepError as error:
-        if error.code == "UNIMPLEMENTED":
-            message = f"controller {address} runs release 0.1.0; upgrade the cluster to 0.2.0 first"
-            raise make_error("FAILED_PRECONDITION", message) from None
-        if error.code in RETRY_CODES:
-            raise
-
-
 def _check_phase(phase: str) -> None:
     if phase not in get_args(Phase):
         raise ValueError(f"the phase is {phase!r}; expected one of {list(get_args(Phase))}")
@@ -209,22 +199,21 @@ def get_status(session: AdminSession, *, omit_replicas: bool = False) -> Operati
     return (yield from session._call_leader("GetStatus", request, ClusterStatus, READ_TIMEOUT_S))
 
 
+@refuse_removed_parameters
 def plan_rollout(
     session: AdminSession,
     version: str,
     *,
     force: bool = False,
     accept_content_change: bool = False,
-    discard_upserts: bool = False,
 ) -> Operation[RolloutPlan]:
     """Returns the waves, peak memory and content checks, or raises the refusal. Changes nothing."""
-    options = admin_pb2.RolloutOptions(
-        force=force, accept_content_change=accept_content_change, discard_upserts=discard_upserts
-    )
+    options = admin_pb2.RolloutOptions(force=force, accept_content_change=accept_content_change)
     request = admin_pb2.StartRolloutRequest(version=version, options=options)
     return (yield from session._call_leader("PlanRollout", request, RolloutPlan))
 
 
+@refuse_removed_parameters
 def roll_out(
     session: AdminSession,
     version: str,
@@ -233,7 +222,7 @@ def roll_out(
     hold: bool = False,
     force: bool = False,
     accept_content_change: bool = False,
-    discard_upserts: bool = False,
+    max_missing_vectors: int = 0,
     retain_s: float | None = None,
     max_retain_s: float | None = None,
     on_progress: ProgressCallback | None = None,
@@ -245,7 +234,7 @@ def roll_out(
         hold=hold,
         force=force,
         accept_content_change=accept_content_change,
-        discard_upserts=discard_upserts,
+        max_missing_vectors=convert_uint64(max_missing_vectors, "max_missing_vectors"),
         retain_ms=None if retain_s is None else convert_to_milliseconds(retain_s, "retain_s"),
         max_retain_ms=(
             None if max_retain_s is None else convert_to_milliseconds(max_retain_s, "max_retain_s")
@@ -285,55 +274,49 @@ def wait_for_rollout(
             yield Invoke(functools.partial(on_progress, rollout))
 
 
+@refuse_removed_parameters
 def activate_rollout(
-    session: AdminSession, version: str | None = None, *, discard_upserts: bool = False
+    session: AdminSession, version: str, *, max_missing_vectors: int | None = None
 ) -> Operation[Rollout]:
-    """Acts like `lockstep activate`. With version, it refuses unless that is the held one."""
-    if version is None and discard_upserts:
-        raise ValueError("discard_upserts needs version")
-    if version is None:
-        rollout_id = yield from session._send_rollout_command("Activate")
-    else:
-        rollout_id = yield from session._send_version_command(
-            "ActivateVersion", version, discard_upserts
-        )
-    return (yield from wait_for_rollout(session, rollout_id))
+    """Acts like `lockstep activate`. max_missing_vectors replaces that of roll_out."""
+    response = yield from session._send_version_command(
+        "ActivateVersion", version, max_missing_vectors
+    )
+    return (yield from wait_for_rollout(session, response.rollout_id))
 
 
-def abort_rollout(session: AdminSession, version: str | None = None) -> Operation[None]:
-    """Ends a rollout that is not yet active."""
-    if version is None:
-        yield from session._send_rollout_command("Abort")
-    else:
-        yield from session._send_version_command("AbortVersion", version)
+def abort_rollout(session: AdminSession, version: str) -> Operation[None]:
+    """Ends the rollout of version, which is not yet active."""
+    yield from session._send_version_command("AbortVersion", version)
 
 
+@refuse_removed_parameters
 def roll_back(
-    session: AdminSession,
-    *,
-    from_version: str | None = None,
-    past_upserts: bool = False,
-    discard_upserts: bool = False,
-) -> Operation[Rollout]:
-    """Acts like `lockstep rollback`. With from_version, it refuses unless that one is active."""
-    if discard_upserts and not past_upserts:
-        raise ValueError("discard_upserts needs past_upserts")
-    if past_upserts:
-        if from_version == "":
-            raise ValueError("from_version is empty; expected the name of the active version")
-        rollout_id = yield from session._send_version_command(
-            "RollbackPastUpserts", from_version or "", discard_upserts
-        )
-    elif from_version is None:
-        rollout_id = yield from session._send_rollout_command("Rollback")
+    session: AdminSession, *, from_version: str | None = None, to_version: str | None = None
+) -> Operation[Rollout | None]:
+    """Acts like `lockstep rollback`, and returns the rollout of the version that it activated.
+
+    If from_version was only staged, or is withdrawn already, it returns None, and tells the logger
+    "lockstep" what happened.
+    """
+    if from_version is not None and to_version is None:
+        response = yield from session._send_version_command("RollbackFromVersion", from_version)
+    elif to_version is not None and from_version is None:
+        response = yield from session._send_version_command("RollbackToVersion", to_version)
     else:
-        rollout_id = yield from session._send_version_command("RollbackFromVersion", from_version)
-    return (yield from wait_for_rollout(session, rollout_id))
+        raise TypeError("roll_back takes either from_version or to_version")
+    if response.message:
+        logging.getLogger("lockstep").warning("%s", response.message)
+    if response.rollout_id == 0:
+        return None
+    return (yield from wait_for_rollout(session, response.rollout_id))
 
 
 def retire_previous_version(session: AdminSession) -> Operation[None]:
     """Frees the previous version now, and waits up to 10 s for complete."""
-    if rollout_id := (yield from session._send_rollout_command("Retire")):
+    header = yield from session._make_header_at_current_epoch()
+    response = yield from session._call_leader("Retire", header, CommandResponse)
+    if rollout_id := response.rollout_id:
         request = admin_pb2.WaitForRolloutRequest(
             rollout_id=rollout_id, phase=PHASES["complete"], timeout_ms=RETIRE_WAIT_MS
         )
@@ -383,3 +366,56 @@ def undrain_node(session: AdminSession, node: str) -> Operation[None]:
 def remove_node(session: AdminSession, node: str) -> Operation[None]:
     """Removes a node that is not live, and rebuilds its replicas without a grace period."""
     yield from session._send_node_command("RemoveNode", node)
+
+
+def get_log_position(session: AdminSession) -> Operation[int]:
+    """Returns the durable end of the log. Read it before an export begins."""
+    request, response_type = admin_pb2.GetLogPositionRequest(), admin_pb2.GetLogPositionResponse
+    return (yield from session._call_leader("GetLogPosition", request, response_type)).log_position
+
+
+def create_space(
+    session: AdminSession,
+    name: str,
+    *,
+    probes: ArrayLike | None = None,
+    dimension: int | None = None,
+    unverified: bool = False,
+) -> Operation[None]:
+    """Records a space with the matrix of its probes, or with dimension and unverified."""
+    if (probes is None) != bool(unverified) or (probes is None and dimension is None):
+        raise TypeError("create_space takes either probes, or dimension and unverified")
+    request = admin_pb2.CreateSpaceRequest(
+        header=_make_header(), name=name, dimension=dimension or 0, unverified=unverified
+    )
+    if probes is not None:
+        matrix = np.asarray(probes, dtype=np.float32)
+        if matrix.ndim != 2 or dimension not in (None, matrix.shape[1]):
+            expected = f"(probe count, {dimension or 'dimension'})"
+            raise ValueError(f"probes has shape {matrix.shape}; expected {expected}")
+        request.dimension = matrix.shape[1]
+        request.probe_values.extend(matrix.ravel().tolist())
+    yield from session._call_leader("CreateSpace", request, CommandResponse)
+
+
+def create_attribute(session: AdminSession, name: str, type: AttributeType) -> Operation[None]:
+    """Lets writes set an attribute that no active or staged version has."""
+    request = admin_pb2.CreateAttributeRequest(header=_make_header(), name=name, type=type)
+    yield from session._call_leader("CreateAttribute", request, CommandResponse)
+
+
+def list_missing_vectors(session: AdminSession, space: str) -> Operation[MissingVectors]:
+    """Returns the items that a resident version of space omits because they have no vector."""
+    request = admin_pb2.ListMissingVectorsRequest(space=space)
+    response_type = admin_pb2.ListMissingVectorsResponse
+    response = yield from session._call_leader("ListMissingVectors", request, response_type)
+    return MissingVectors(response.ids[:], response.log_position)
+
+
+def restore_log(
+    session: AdminSession, *, without: Iterable[str] = ()
+) -> Operation[admin_pb2.RestoreResponse]:
+    """Acts like `lockstep restore`. without names the processes that cannot be reached."""
+    check_column(without, "without", is_ordered=False)
+    request = admin_pb2.RestoreRequest(header=_make_header(), without=without)
+    return (yield from session._call_leader("Restore", request, admin_pb2.RestoreResponse))

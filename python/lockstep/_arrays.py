@@ -105,6 +105,12 @@ def convert_to_milliseconds(seconds: float, parameter: str) -> int:
     return math.ceil(1000 * seconds)
 
 
+def check_timeout(timeout_s: float) -> float:
+    if convert_to_milliseconds(timeout_s, "timeout_s") == 0:
+        raise ValueError("timeout_s is 0; expected a positive number")
+    return timeout_s
+
+
 def convert_uint64(value: int, parameter: str, minimum: int = 0) -> int:
     if not minimum <= (integer := operator.index(value)) < 2**64:
         raise ValueError(f"{parameter} is {integer}; expected at least {minimum} and below 2^64")

@@ -1,26 +1,34 @@
-"""Writes arrays and sequences as the input files of `lockstep build`.
+"""Writes arrays and sequences as the input files of `lockstep build` and `lockstep write`.
 
 A function that is given a path returns it unchanged.
 """
 
 import numbers
 import os
+import re
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 import numpy as np
+from numpy.typing import ArrayLike, NDArray
 
 from lockstep._arrays import (
     Ids,
     RowError,
     check_column,
+    convert_enum_member,
     convert_ids,
     convert_scalar,
     convert_timestamps,
     list_values,
 )
 from lockstep._connection import FilePath
+
+Matrix = NDArray[np.floating[Any]]
+Attributes = Mapping[str, ArrayLike | Iterable[Any] | FilePath]
+# A list has the probes of each worker.
+ProbeFiles = Matrix | FilePath | Sequence[Matrix | FilePath]
 
 
 def save_array(values: Any, path: Path) -> FilePath:
@@ -157,3 +165,60 @@ def save_attribute(name: str, values: Any, path: Path) -> str:
         for value in converted
     ]
     return f"{name}{'' if ':' in name else type_suffix}={_save_lines(texts, path)}"
+
+
+def list_field_names(names: Iterable[str], parameter: str) -> list[str]:
+    check_column(names, parameter, is_ordered=False)
+    return list(names)
+
+
+def _save_probes(probes: ProbeFiles, directory: Path) -> list[FilePath]:
+    is_list_of_matrices = isinstance(probes, list | tuple) and any(
+        np.ndim(element) != 1 for element in probes
+    )
+    matrices: Any = probes if is_list_of_matrices else [probes]
+    return [
+        save_array(matrix, directory / f"probes-{index}.npy")
+        for index, matrix in enumerate(matrices)
+    ]
+
+
+def save_rows(
+    directory: Path,
+    *,
+    vectors: Matrix | FilePath | None,
+    probes: ProbeFiles | None,
+    ids: Ids | FilePath | None,
+    string_ids: Iterable[str] | FilePath | None,
+    tags: Iterable[Sequence[str]] | FilePath | None,
+    tag_separator: str | None,
+    tag_fields: Iterable[str],
+    attributes: Attributes | None,
+) -> dict[str, object]:
+    """Returns the flags that both commands take for these inputs."""
+    flags: dict[str, object] = {"tag-field": list_field_names(tag_fields, "tag_fields")}
+    if attributes is not None and not hasattr(attributes, "items"):
+        raise TypeError(f"attributes is a {type(attributes).__name__}; expected columns by name")
+    if ids is not None and string_ids is not None:
+        raise ValueError("ids and string_ids exclude each other")
+    if ids is not None:
+        path = save_ids(ids, directory / "ids")
+        flags["string-ids" if path == directory / "ids.csv" else "ids"] = path
+    if string_ids is not None:
+        flags["string-ids"] = save_string_ids(string_ids, directory / "string-ids.csv")
+    if tags is not None:
+        flags["tags"] = save_tags(tags, directory / "tags.txt")
+        flags["tag-separator"] = tag_separator if flags["tags"] is tags else ","
+    if vectors is not None:
+        flags["vectors"] = save_array(vectors, directory / "vectors.npy")
+    if probes is not None:
+        flags["probes"] = _save_probes(probes, directory)
+    flags["attribute"] = [
+        save_attribute(
+            convert_enum_member(name),
+            column,
+            directory / ("attribute-" + re.sub(r"\W", "_", name) + f"-{index}"),
+        )
+        for index, (name, column) in enumerate(() if attributes is None else attributes.items())
+    ]
+    return flags

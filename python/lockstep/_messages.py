@@ -18,8 +18,8 @@ Vectors = ArrayLike | Mapping[str, ArrayLike]
 VectorsBySpace = dict[str, NDArray[np.float32]]
 
 
-def _create_packed_classes() -> Mapping[str, Any]:
-    """Returns the messages of search.proto with bytes in place of the long numeric arrays.
+def create_packed_classes(package: str, module: Any) -> Mapping[str, Any]:
+    """Returns the messages of a generated module with bytes in place of the long numeric arrays.
 
     Both have the same wire format, so arrays cross without a Python object per element.
     """
@@ -31,21 +31,24 @@ def _create_packed_classes() -> Mapping[str, Any]:
         field_type.TYPE_DOUBLE,
         field_type.TYPE_SFIXED64,
     )
-    file = descriptor_pb2.FileDescriptorProto.FromString(search_pb2.DESCRIPTOR.serialized_pb)
-    file.name = "lockstep/packed/search.proto"
-    file.package = "lockstep.packed"
-    del file.service[:]
+    file = descriptor_pb2.FileDescriptorProto(
+        name=package.replace(".", "/") + ".proto", package=package, syntax="proto3"
+    )
+    for source in (*module.DESCRIPTOR.dependencies, module.DESCRIPTOR):
+        source_file = descriptor_pb2.FileDescriptorProto.FromString(source.serialized_pb)
+        file.message_type.extend(source_file.message_type)
+        file.enum_type.extend(source_file.enum_type)
     for message in file.message_type:
-        for field in message.field:
+        for field in (field for scope in (message, *message.nested_type) for field in scope.field):
             if field.type_name:
-                field.type_name = field.type_name.replace(".lockstep.v1.", ".lockstep.packed.")
+                field.type_name = field.type_name.replace(".lockstep.v1.", f".{package}.")
             if field.label == field_type.LABEL_REPEATED and field.type in array_types:
                 field.label = field_type.LABEL_OPTIONAL
                 field.type = field_type.TYPE_BYTES
     return message_factory.GetMessages([file])
 
 
-_CLASSES = _create_packed_classes()
+_CLASSES = create_packed_classes("lockstep.packed", search_pb2)
 SearchRequest = _CLASSES["lockstep.packed.SearchRequest"]
 SearchResponse = _CLASSES["lockstep.packed.SearchResponse"]
 BatchSearchRequest = _CLASSES["lockstep.packed.BatchSearchRequest"]
@@ -176,6 +179,8 @@ def convert_response(response: Any) -> Answer:
         tuple(response.missing_shards),
         response.string_ids[:],
         {values.attribute: _convert_attribute(values) for values in response.attributes},
+        response.log_position,
+        response.staleness_ms,
     )
 
 

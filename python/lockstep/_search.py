@@ -10,7 +10,7 @@ from typing import Any, TypeVar, cast
 from numpy.typing import ArrayLike
 
 from lockstep import _messages
-from lockstep._arrays import Ids, convert_id, convert_to_milliseconds, convert_uint64
+from lockstep._arrays import Ids, check_timeout, convert_id, convert_uint64
 from lockstep._connection import Connection, FilePath
 from lockstep._hedging import SILENCE_FRACTION, ReplyFilter, RouterPool, get_outcome
 from lockstep._messages import Vectors
@@ -23,12 +23,6 @@ SERVICE = "/lockstep.v1.SearchService/"
 UNSERVED_SPACE_CODES = frozenset({"FAILED_PRECONDITION", "UNAVAILABLE"})
 
 Query = TypeVar("Query")
-
-
-def _check_timeout(timeout_s: float) -> float:
-    if convert_to_milliseconds(timeout_s, "timeout_s") == 0:
-        raise ValueError("timeout_s is 0; expected a positive number")
-    return timeout_s
 
 
 class SearchSession(Connection):
@@ -49,7 +43,7 @@ class SearchSession(Connection):
         router too.
         """
         super().__init__(router_addresses, token, tls_ca)
-        self._timeout_s = _check_timeout(timeout_s)
+        self._timeout_s = check_timeout(timeout_s)
         self._routers = RouterPool(self._addresses, hedging)
         self._epoch_lock = threading.Lock()
         self._min_epoch = 0
@@ -120,9 +114,11 @@ class SearchSession(Connection):
         return_attributes: Sequence[str],
         version: str | None,
         allow_partial: bool,
+        min_log_position: int,
+        max_staleness_ms: int | None,
         timeout_s: float | None,
     ) -> Any:
-        timeout_s = self._timeout_s if timeout_s is None else _check_timeout(timeout_s)
+        timeout_s = self._timeout_s if timeout_s is None else check_timeout(timeout_s)
         for name, value, expected_type in (
             ("filter", filter, TagFilter),
             ("group_limit", group_limit, GroupLimit),
@@ -135,7 +131,11 @@ class SearchSession(Connection):
             timeout_ms=math.ceil(1000 * timeout_s),
             allow_partial=allow_partial,
             version=version,
+            min_log_position=convert_uint64(min_log_position, "min_log_position"),
         )
+        if max_staleness_ms is not None:
+            # On the wire, 0 is no bound.
+            request.max_staleness_ms = convert_uint64(max_staleness_ms, "max_staleness_ms", 1)
         if exclude_ids is not None:
             _messages.set_exclusions(request, exclude_ids)
         if filter is not None:
@@ -178,11 +178,22 @@ def search(
     return_attributes: Sequence[str] = (),
     version: str | None = None,
     allow_partial: bool = False,
+    min_log_position: int = 0,
+    max_staleness_ms: int | None = None,
     timeout_s: float | None = None,
 ) -> Operation[Answer]:
     """Returns the top k for a vector in space, or for a mapping from space to vector."""
     request = session._make_request(
-        k, filter, exclude_ids, group_limit, return_attributes, version, allow_partial, timeout_s
+        k,
+        filter,
+        exclude_ids,
+        group_limit,
+        return_attributes,
+        version,
+        allow_partial,
+        min_log_position,
+        max_staleness_ms,
+        timeout_s,
     )
     _messages.add_vectors(request, _messages.convert_vectors(vector, space, axis_count=1))
     return (yield from session._send_request(request))
@@ -199,11 +210,22 @@ def search_similar(
     return_attributes: Sequence[str] = (),
     version: str | None = None,
     allow_partial: bool = False,
+    min_log_position: int = 0,
+    max_staleness_ms: int | None = None,
     timeout_s: float | None = None,
 ) -> Operation[Answer]:
     """Returns the top k for the vector of an item in the active version, without that item."""
     request = session._make_request(
-        k, filter, exclude_ids, group_limit, return_attributes, version, allow_partial, timeout_s
+        k,
+        filter,
+        exclude_ids,
+        group_limit,
+        return_attributes,
+        version,
+        allow_partial,
+        min_log_position,
+        max_staleness_ms,
+        timeout_s,
     )
     if isinstance(item_id, str):
         request.string_item_id = item_id
@@ -226,11 +248,22 @@ def search_batch(
     return_attributes: Sequence[str] = (),
     version: str | None = None,
     allow_partial: bool = False,
+    min_log_position: int = 0,
+    max_staleness_ms: int | None = None,
     timeout_s: float | None = None,
 ) -> Operation[list[Answer]]:
     """Returns an answer for each row of a matrix, all under one epoch."""
     template = session._make_request(
-        k, filter, exclude_ids, group_limit, return_attributes, version, allow_partial, timeout_s
+        k,
+        filter,
+        exclude_ids,
+        group_limit,
+        return_attributes,
+        version,
+        allow_partial,
+        min_log_position,
+        max_staleness_ms,
+        timeout_s,
     )
     matrices = _messages.convert_vectors(vectors, space, axis_count=2)
     response = yield from session._routers.call_routers(
@@ -278,6 +311,8 @@ def encode_and_search(
     group_limit: GroupLimit | None = None,
     return_attributes: Sequence[str] = (),
     allow_partial: bool = False,
+    min_log_position: int = 0,
+    max_staleness_ms: int | None = None,
     timeout_s: float | None = None,
 ) -> Operation[Answer]:
     """Encodes query with the encoder of the active space, else of the previous one, and searches.
@@ -290,7 +325,16 @@ def encode_and_search(
     if not isinstance(encoders, Mapping):
         raise TypeError(f"encoders is {encoders!r}; expected a mapping from space to function")
     request = session._make_request(
-        k, filter, exclude_ids, group_limit, return_attributes, None, allow_partial, timeout_s
+        k,
+        filter,
+        exclude_ids,
+        group_limit,
+        return_attributes,
+        None,
+        allow_partial,
+        min_log_position,
+        max_staleness_ms,
+        timeout_s,
     )
     deadline: float = time.monotonic() + request.timeout_ms / 1000
     polled_addresses: set[str] = set()

@@ -26,6 +26,11 @@ class AdminClient(_admin.AdminSession, BlockingConnection):
     drain_node = make_blocking(_admin.drain_node)
     undrain_node = make_blocking(_admin.undrain_node)
     remove_node = make_blocking(_admin.remove_node)
+    get_log_position = make_blocking(_admin.get_log_position)
+    create_space = make_blocking(_admin.create_space)
+    create_attribute = make_blocking(_admin.create_attribute)
+    list_missing_vectors = make_blocking(_admin.list_missing_vectors)
+    restore_log = make_blocking(_admin.restore_log)
 
 
 class AsyncAdminClient(_admin.AdminSession, AsyncConnection):
@@ -46,3 +51,8 @@ class AsyncAdminClient(_admin.AdminSession, AsyncConnection):
     drain_node = make_async(_admin.drain_node)
     undrain_node = make_async(_admin.undrain_node)
     remove_node = make_async(_admin.remove_node)
+    get_log_position = make_async(_admin.get_log_position)
+    create_space = make_async(_admin.create_space)
+    create_attribute = make_async(_admin.create_attribute)
+    list_missing_vectors = make_async(_admin.list_missing_vectors)
+    restore_log = make_async(_admin.restore_log)

@@ -1,35 +1,29 @@
 """Builds versions by running `lockstep build`."""
 
-import functools
 import hashlib
-import logging
 import os
-import re
-import subprocess
 import sys
 import tempfile
-import warnings
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
-from typing import Any, Literal, cast
+from typing import Literal
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import NDArray
 
 from lockstep import _input_files
 from lockstep._arrays import (
     Ids,
     check_column,
-    convert_enum_member,
     convert_id,
     convert_ids,
     convert_uint64,
     parse_plain_id,
 )
+from lockstep._commands import format_flags, run_lockstep
 from lockstep._connection import FilePath
-from lockstep.errors import BuildError, IndexFallbackWarning
-
-Matrix = NDArray[np.floating[Any]]
+from lockstep._input_files import Attributes, Matrix, ProbeFiles
+from lockstep._removed_parameters import refuse_removed_parameters
 
 
 def _hash_string_id(string_id: str) -> int:
@@ -50,55 +44,6 @@ def get_default_shards(ids: Ids, shard_count: int) -> NDArray[np.uint64]:
     return (hashes ^ (hashes >> np.uint64(31))) % np.uint64(shard_count)
 
 
-def _check_release(binary: FilePath) -> None:
-    output = subprocess.run(
-        [binary, "--version"], capture_output=True, text=True, check=False
-    ).stdout
-    release = re.match(r"lockstep (\d+)\.(\d+)\.\d+", output)
-    # Earlier releases take the quotes of a CSV file for part of each id and value.
-    if release and (int(release[1]), int(release[2])) < (0, 3):
-        message = f"{binary} is release {output.split()[1]}; this package needs 0.3.0 or later"
-        raise BuildError("BUILD_FAILED", message)
-
-
-def run_build(
-    binary: FilePath, arguments: Sequence[str], show_message: Callable[[str], object] | None
-) -> str:
-    """Runs `lockstep build` and returns its summary.
-
-    show_message gets each line of its log. Without it, the warnings go to the logger "lockstep".
-    """
-    _check_release(binary)
-    with subprocess.Popen(
-        [binary, "build", *arguments],
-        stdin=subprocess.DEVNULL,
-        stdout=subprocess.PIPE,
-        stderr=subprocess.PIPE,
-        errors="replace",
-    ) as process:
-        assert process.stdout is not None and process.stderr is not None
-        messages = []
-        try:
-            for line in process.stderr:
-                messages.append(line)
-                if show_message:
-                    show_message(line)
-                elif warning := re.match(r"\S+ warning (.*)", line):
-                    logging.getLogger("lockstep").warning("%s", warning[1])
-            summary = process.stdout.read()
-        except BaseException:
-            # Otherwise the builder would publish a version after its caller has failed.
-            process.terminate()
-            raise
-    if process.returncode != 0:
-        cause = "".join(messages[-5:]).strip()
-        raise BuildError("BUILD_FAILED", f"exit status {process.returncode}: {cause}")
-    for line in summary.splitlines():
-        if line.startswith("exact in place of ivf: "):
-            warnings.warn(line, IndexFallbackWarning, stacklevel=3)
-    return summary.strip()
-
-
 def _format_shards(shards: Iterable[int] | None, parameter_name: str) -> str | None:
     if shards is None:
         return None
@@ -106,20 +51,25 @@ def _format_shards(shards: Iterable[int] | None, parameter_name: str) -> str | N
     return ",".join(str(convert_id(shard, parameter_name)) for shard in shards)
 
 
+@refuse_removed_parameters
 def build_version(
     store: FilePath,
     version: str,
     space: str | None = None,
     vectors: Matrix | FilePath | None = None,
     *,
+    log_position: int | None = None,
+    cluster_name: str | None = None,
+    probes: ProbeFiles | None = None,
     ids: Ids | FilePath | None = None,
     string_ids: Iterable[str] | FilePath | None = None,
     shard_assignment: Ids | FilePath | None = None,
     tags: Iterable[Sequence[str]] | FilePath | None = None,
+    tag_separator: str | None = None,
     tag_fields: Iterable[str] = (),
-    attributes: Mapping[str, ArrayLike | Iterable[Any] | FilePath] | None = None,
+    derived_tag_fields: Iterable[str] = (),
+    attributes: Attributes | None = None,
     shard_count: int | None = None,
-    sharding: Literal["hash", "cells"] | None = None,
     metric: Literal["dot", "cosine", "l2"] | None = None,
     index: Literal["exact", "ivf"] | None = None,
     vector_type: Literal["float32", "float16"] | None = None,
@@ -127,9 +77,6 @@ def build_version(
     recall: float | None = None,
     base: str | None = None,
     refresh_shards: Iterable[int] | None = None,
-    upsert: bool = False,
-    delete_ids: Ids | FilePath | None = None,
-    max_merged_shards: int | None = None,
     trust_space: bool = False,
     require_index: bool = False,
     step: Literal["prepare", "shards", "publish"] | None = None,
@@ -144,62 +91,51 @@ def build_version(
 
     The parameters are the flags of `lockstep build`, and None keeps a flag's default. Each input is
     an array, which is copied to a file in TMPDIR, or the path of a file that the builder reads.
-    ids may hold strings too, but a path in it names a .npy file. Only an upsert and the step
-    "publish" may omit vectors, and then space. memory_limit is in bytes or like "4GiB", and
-    retry_period like "5m". binary is the lockstep executable, by default the one on PATH.
+    ids may hold strings too, but a path in it names a .npy file. log_position was read before the
+    export began. probes may be a list, with the probes of each worker. Only the step "publish" may
+    omit vectors, and then space. memory_limit is in bytes or like "4GiB", and retry_period like
+    "5m". binary is the lockstep executable, by default the one on PATH.
     """
-    check_column(tag_fields, "tag_fields", is_ordered=False)
-    if attributes is not None and not hasattr(attributes, "items"):
-        raise TypeError(f"attributes is a {type(attributes).__name__}; expected columns by name")
-    save_id_set = functools.partial(_input_files.save_ids, is_ordered=False)
     flags: dict[str, object] = {
         "store": os.fspath(store),
         "version": version,
         "space": space,
         "shards": shard_count,
-        "sharding": sharding,
+        "log-position": log_position,
+        "cluster-name": cluster_name,
+        "derived-tag-field": _input_files.list_field_names(
+            derived_tag_fields, "derived_tag_fields"
+        ),
         "metric": metric,
         "index": index,
         "vector-type": vector_type,
         "recall": recall,
         "base": base,
         "refresh-shards": _format_shards(refresh_shards, "refresh_shards"),
-        "upsert": "true" if upsert else None,
-        "max-merged-shards": max_merged_shards,
-        "trust-space": "true" if trust_space else None,
-        "require-index": "true" if require_index else None,
+        "trust-space": bool(trust_space),
+        "require-index": bool(require_index),
         "step": step,
         "total-items": total_items,
         "only-shards": _format_shards(only_shards, "only_shards"),
         "memory-limit": memory_limit,
         "retry-period": retry_period,
     }
-    if ids is not None and string_ids is not None:
-        raise ValueError("ids and string_ids exclude each other")
     with tempfile.TemporaryDirectory(prefix="lockstep-build-") as directory:
-        if ids is not None:
-            path = _input_files.save_ids(ids, Path(directory, "ids"))
-            flags["string-ids" if path == Path(directory, "ids.csv") else "ids"] = path
-        for name, values, save, suffix in (
-            ("string-ids", string_ids, _input_files.save_string_ids, ".csv"),
-            ("shard-assignment", shard_assignment, _input_files.save_ids, ".npy"),
-            ("delete-ids", delete_ids, save_id_set, ".npy"),
-            ("tags", tags, _input_files.save_tags, ".txt"),
-            ("vectors", vectors, _input_files.save_array, ".npy"),
-            ("queries", queries, _input_files.save_array, ".npy"),
-        ):
-            if values is not None:
-                flags[name] = save(cast(Any, values), Path(directory, name + suffix))
-        arguments = [
-            f"--{name}={convert_enum_member(value)}"
-            for name, value in flags.items()
-            if value is not None
-        ]
-        arguments += [f"--tag-field={convert_enum_member(field)}" for field in tag_fields]
-        for name, column in (attributes or {}).items():
-            path = Path(directory, "attribute-" + re.sub(r"\W", "_", name) + f"-{len(arguments)}")
-            arguments.append(
-                "--attribute="
-                + _input_files.save_attribute(convert_enum_member(name), column, path)
-            )
-        return run_build(binary, arguments, sys.stderr.write if show_progress else None)
+        flags |= _input_files.save_rows(
+            Path(directory),
+            vectors=vectors,
+            probes=probes,
+            ids=ids,
+            string_ids=string_ids,
+            tags=tags,
+            tag_separator=tag_separator,
+            tag_fields=tag_fields,
+            attributes=attributes,
+        )
+        if shard_assignment is not None:
+            path = Path(directory, "shard-assignment")
+            flags["shard-assignment"] = _input_files.save_ids(shard_assignment, path)
+        if queries is not None:
+            flags["queries"] = _input_files.save_array(queries, Path(directory, "queries.npy"))
+        show_message = sys.stderr.write if show_progress else None
+        return run_lockstep(binary, "build", format_flags(flags), show_message)

@@ -24,11 +24,11 @@ class NotFoundError(LockstepError):
 
 
 class FailedPreconditionError(LockstepError):
-    """No resident version is in the request's spaces, or a rollout was refused or has failed."""
+    """No version is in the request's spaces, its probes differ, or a rollout has failed."""
 
 
 class OverloadedError(LockstepError):
-    """The routers shed the request."""
+    """The routers shed the request, or the cluster has no room for a write."""
 
 
 class UnavailableError(LockstepError):
@@ -42,12 +42,16 @@ class DeadlineExceededError(LockstepError):
 class BusyError(LockstepError):
     """The admin command may succeed later.
 
-    It changed nothing, unless the message says that it awaits the store or a router.
+    It changed nothing, unless the message says that it is saved.
     """
 
 
 class BuildError(LockstepError):
     """`lockstep build` failed and published nothing."""
+
+
+class WriteError(LockstepError):
+    """`lockstep write` failed. It changed nothing, unless the message says that it may have."""
 
 
 class IndexFallbackWarning(UserWarning):

@@ -1,4 +1,4 @@
-"""Builds versions from Parquet files, also as the command lockstep-parquet. Requires pyarrow."""
+"""Builds and writes from Parquet files, also as the command lockstep-parquet. Requires pyarrow."""
 
 import argparse
 import contextlib
@@ -14,12 +14,17 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+
 from lockstep import _parquet_columns as writers
 from lockstep._arrays import convert_enum_member
+from lockstep._commands import Command, format_flags, run_lockstep
 from lockstep._connection import FilePath
 from lockstep._parquet_parts import Part, list_parts, locate_row
-from lockstep.build import build_version, run_build
-from lockstep.errors import BuildError
+from lockstep._removed_parameters import refuse_removed_parameters
+from lockstep.build import build_version
+from lockstep.column_writes import write_columns
+from lockstep.errors import BuildError, WriteError
 
 # Each thread holds one batch, so this bounds the memory.
 _MAX_THREAD_COUNT = 8
@@ -47,6 +52,14 @@ class _Conversion:
         path = self.add_path(suffix, [column])
         self.tasks.append(functools.partial(write, self.parts, column, path))
         return path
+
+    def list_inputs(self) -> dict[str, Any]:
+        """Returns the keyword arguments of build_version or write_columns."""
+        return self.paths | {
+            "attributes": self.attribute_paths,
+            "tag_fields": self.tag_fields,
+            "tag_separator": "," if "tags" in self.paths else None,
+        }
 
     def write_files(self) -> None:
         executor = ThreadPoolExecutor(min(_MAX_THREAD_COUNT, len(os.sched_getaffinity(0))))
@@ -91,19 +104,22 @@ def _convert_columns(
     prefixed_tag_columns: list[str],
     attribute_columns: list[str],
     *,
-    is_upsert: bool,
+    is_write: bool,
 ) -> Iterator[_Conversion]:
     parts = list_parts(source)
-    if not parts and not is_upsert:
+    if not parts and not is_write:
         raise ValueError("the Parquet input has no rows")
     with tempfile.TemporaryDirectory(prefix="lockstep-parquet-") as directory:
         conversion = _Conversion(parts, Path(directory))
         paths = conversion.paths
         if not parts:
-            # The builder needs one input, and this one changes nothing.
+            # These inputs change nothing, and satisfy the flags that need them.
             paths["ids"] = conversion.add_column(writers.write_integers, id_column, ".npy")
             paths["tags"] = conversion.add_path(".txt", [])
             paths["tags"].touch()
+            if vector_column:
+                paths["vectors"] = conversion.add_path(".npy", [vector_column])
+                np.save(paths["vectors"], np.empty((0, 1), np.float32))
             conversion.write_files()
             yield conversion
             return
@@ -127,7 +143,7 @@ def _convert_columns(
             conversion.attribute_paths[name] = conversion.add_column(
                 writers.write_attribute, column, ".csv"
             )
-            # The base has strings if its export had other directory names too.
+            # The catalog has strings if its export had other directory names too.
             if writers.convert_partition_values(parts, column):
                 conversion.attribute_paths[f"{column}:if-string"] = conversion.add_column(
                     writers.write_unconverted_attribute, column, ".csv"
@@ -138,17 +154,18 @@ def _convert_columns(
         conversion.write_files()
         try:
             yield conversion
-        except BuildError as error:
-            raise BuildError(error.code, conversion.translate_message(error.message)) from None
+        except (BuildError, WriteError) as error:
+            raise type(error)(error.code, conversion.translate_message(error.message)) from None
 
 
+@refuse_removed_parameters
 def build_version_from_parquet(
     store: FilePath,
     version: str,
     space: str | None,
     source: FilePath | Sequence[FilePath],
     *,
-    vector_column: str | None = "vector",
+    vector_column: str = "vector",
     id_column: str = "id",
     shard_column: str | None = None,
     tag_column: str | Sequence[str] | None = None,
@@ -159,32 +176,46 @@ def build_version_from_parquet(
     """Publishes a version from a Parquet file, a directory of files, or a list of those.
 
     The values of tag_column are tags, and those of prefixed_tag_columns give the tags COLUMN=VALUE.
-    An upsert keeps the tags of the other columns, and needs no space without vector_column. The
-    columns stream through files in TMPDIR.
-    build_options are the keyword arguments of build_version.
+    The columns stream through files in TMPDIR. build_options are the keyword arguments of
+    build_version.
     """
     name_lists = map(_list_names, (tag_column, prefixed_tag_columns, attribute_columns))
-    is_upsert = build_options.get("upsert", False)
     with _convert_columns(
-        source, vector_column, id_column, shard_column, *name_lists, is_upsert=is_upsert
+        source, vector_column, id_column, shard_column, *name_lists, is_write=False
     ) as files:
-        inputs: dict[str, Any] = files.paths
-        return build_version(
-            store,
-            version,
-            space,
-            **inputs,
-            attributes=files.attribute_paths,
-            tag_fields=files.tag_fields,
-            **build_options,
-        )
+        return build_version(store, version, space, **files.list_inputs(), **build_options)
+
+
+def write_from_parquet(
+    space: str | None,
+    source: FilePath | Sequence[FilePath],
+    *,
+    vector_column: str | None = "vector",
+    id_column: str = "id",
+    tag_column: str | Sequence[str] | None = None,
+    prefixed_tag_columns: Sequence[str] = (),
+    attribute_columns: Sequence[str] = (),
+    **write_options: Any,
+) -> int:
+    """Writes the rows of source as one entry, and returns its log position.
+
+    The columns are those of build_version_from_parquet. An item keeps the values of the other
+    columns, and of a null. space is None without vector_column. write_options are the keyword
+    arguments of write_columns.
+    """
+    name_lists = map(_list_names, (tag_column, prefixed_tag_columns, attribute_columns))
+    with _convert_columns(
+        source, vector_column, id_column, None, *name_lists, is_write=True
+    ) as files:
+        return write_columns(space, **files.list_inputs(), **write_options)
 
 
 def _create_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
         "lockstep-parquet",
-        description="Build a version from Parquet files.",
-        epilog="All other flags, such as --store, --version and --space, go to `lockstep build`.",
+        description="Build a version, or write changes, from Parquet files.",
+        epilog="All other flags, such as --store, --version and --space, go to `lockstep build`, "
+        "or with --write to `lockstep write`.",
         allow_abbrev=False,
     )
     parser.add_argument(
@@ -193,6 +224,9 @@ def _create_parser() -> argparse.ArgumentParser:
         nargs="+",
         action="extend",
         help="Parquet files, or directories of parts; repeatable",
+    )
+    parser.add_argument(
+        "--write", action="store_true", help="Apply the rows to the running cluster as changes"
     )
     parser.add_argument(
         "--vector-column", default="vector", help="Default: vector. Empty for no vectors"
@@ -218,7 +252,12 @@ def _raise_system_exit(signal_number: int, _frame: object) -> None:
 
 def run_command() -> None:
     signal.signal(signal.SIGTERM, _raise_system_exit)
-    flags, build_arguments = _create_parser().parse_known_args()
+    parser = _create_parser()
+    flags, arguments = parser.parse_known_args()
+    if any(argument.partition("=")[0] == "--upsert" for argument in arguments):
+        parser.error("--upsert was removed; change and delete items with --write")
+    if flags.write and flags.shard_column:
+        parser.error("--write takes no --shard-column; an item stays in its shard")
     try:
         with _convert_columns(
             flags.source[0] if len(flags.source) == 1 else flags.source,
@@ -228,19 +267,22 @@ def run_command() -> None:
             flags.tag_column,
             flags.prefixed_tag_column,
             flags.attribute_column,
-            is_upsert=bool({"--upsert", "--upsert=true"} & {*build_arguments}),
+            is_write=flags.write,
         ) as files:
-            for name, path in files.paths.items():
-                build_arguments.append(f"--{name.replace('_', '-')}={path}")
-            build_arguments += [f"--tag-field={field}" for field in files.tag_fields]
-            for name, path in files.attribute_paths.items():
-                build_arguments.append(f"--attribute={name}={path}")
+            file_flags: dict[str, object] = {
+                "tag-field": files.tag_fields,
+                "tag-separator": files.list_inputs()["tag_separator"],
+                "attribute": [f"{name}={path}" for name, path in files.attribute_paths.items()],
+            }
+            file_flags |= {name.replace("_", "-"): path for name, path in files.paths.items()}
+            arguments += format_flags(file_flags)
 
             def show_message(line: str) -> None:
                 sys.stderr.write(files.translate_message(line))
 
-            print(run_build(flags.binary, build_arguments, show_message))
-    except BuildError:
+            command: Command = "write" if flags.write else "build"
+            print(run_lockstep(flags.binary, command, arguments, show_message))
+    except (BuildError, WriteError):
         sys.exit(1)
     except (ValueError, TypeError, OSError) as error:
         sys.exit(f"lockstep-parquet: {error}")

@@ -38,7 +38,7 @@ def _make_reusable(values: Any, parameter: str) -> Any:
 
 @dataclass(frozen=True, slots=True)
 class TagFilter:
-    """Conditions on the tags and attributes given at build time. An item must meet all of them."""
+    """Conditions on the tags and attributes. An item must meet all of them."""
 
     all_of: Sequence[str] = ()
     # Empty is no condition.
@@ -80,6 +80,10 @@ class Answer:
     # Those of return_attributes. Strings come as a list, with None for a missing value. Numbers
     # come as an array, which is a masked array if a value is missing.
     attributes: Mapping[str, Any] = field(default_factory=dict)
+    # The answer includes the writes up to this position.
+    log_position: int = 0
+    # The time since the leader last confirmed log_position as the end of the log.
+    staleness_ms: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -98,3 +102,11 @@ class EpochInfo:
     next: VersionInfo | None
     # Set while the version that was active before is resident.
     previous: VersionInfo | None
+
+
+@dataclass(frozen=True, slots=True)
+class MissingVectors:
+    # Integer ids are in decimal.
+    ids: Sequence[str]
+    # The list is complete up to this position. Pass it as AddVector.if_unchanged_since.
+    log_position: int
