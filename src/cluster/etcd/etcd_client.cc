@@ -266,20 +266,6 @@ absl::StatusOr<internal::RoutingTable> EtcdClient::FetchPeerTable(const std::str
   return cluster::FetchPeerTable(peer_address, security_);
 }
 
-absl::StatusOr<std::string> EtcdClient::FetchPeerBlob(const std::string& peer_address,
-                                                      const internal::BlobReference& blob) {
-  std::string content;
-  const auto consume = [&](std::string_view chunk) {
-    content += chunk;
-    if (content.size() <= blob.size_bytes()) return absl::OkStatus();
-    return absl::DataLossError(
-        fmt::format("blob {} exceeds {} bytes", blob.digest(), blob.size_bytes()));
-  };
-  LOCKSTEP_RETURN_IF_ERROR(
-      PeerBlobReader(security_).ReadBlob(peer_address, blob.digest(), /*range=*/{}, consume));
-  return content;
-}
-
 void EtcdClient::WatchPrefix(const std::string& prefix, const std::stop_token& stop_token,
                              const std::function<void(EtcdListing)>& on_listing,
                              const std::function<void(EtcdEntry)>& on_change) {
