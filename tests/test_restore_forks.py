@@ -97,7 +97,7 @@ def test_merged_takedown_does_not_return_with_a_further_server(cluster):
     cluster.run_command("blocklist", "replace", 3, "--allow-unblock", expected_status=75)
     merge_processes(cluster, [second])
     assert list_blocked_ids(cluster) == [2, 3, 4]
-    cluster.run_command("blocklist", "remove", 4, expected_status=BUSY_EXIT_STATUS)
+    cluster.run_command("blocklist", "remove", 4)
     third.restart()
     cluster.run_command("blocklist", "add", 3)
     assert is_item_returned(cluster, third, 4) and not is_item_returned(cluster, third, 2)

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "manifest/merged_size.h"
-
 namespace lockstep::cluster {
 
 absl::Status CheckClusterName(const internal::RoutingTable& table,
@@ -37,20 +35,6 @@ Duration GetSpreadPeriod(const internal::RoutingTable& table) {
   constexpr Duration kMaxPeriod = std::chrono::seconds(5);
   return std::clamp(kPeriodPerNode * (table.nodes_size() - kSmallNodeCount), Duration(),
                     kMaxPeriod);
-}
-
-uint64_t GetMergedBytes(const internal::VersionEntry& version,
-                        const internal::SegmentEntry& segment, std::optional<int> delta_index) {
-  uint64_t recorded_bytes = segment.merged_size_bytes();
-  const auto& sizes = segment.delta_merged_size_bytes();
-  if (delta_index) recorded_bytes = *delta_index < sizes.size() ? sizes[*delta_index] : 0;
-  return manifest::ConvertMergedSize(version.format_version(), version.dimension(), recorded_bytes);
-}
-
-uint64_t GetIndexBytes(const internal::VersionEntry& version, const internal::SegmentEntry& segment,
-                       std::optional<int> delta_index) {
-  return (delta_index ? segment.deltas(*delta_index).size_bytes() : segment.size_bytes()) +
-         GetMergedBytes(version, segment, delta_index);
 }
 
 int FindNodeIndex(const internal::RoutingTable& table, const std::string& name) {

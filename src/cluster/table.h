@@ -3,7 +3,7 @@
 #pragma once
 
 #include <memory>
-#include <optional>
+#include <string>
 #include <vector>
 
 #include "common/status.h"
@@ -30,13 +30,10 @@ std::vector<const internal::VersionEntry*> ListVersions(const internal::RoutingT
 // all of them and that nothing waits for. It is zero for a small cluster.
 Duration GetSpreadPeriod(const internal::RoutingTable& table);
 
-// The memory that a replica needs for the base segment or for one delta: its share of the merged
-// lists, and that together with its file.
-uint64_t GetMergedBytes(const internal::VersionEntry& version,
-                        const internal::SegmentEntry& segment,
-                        std::optional<int> delta_index = std::nullopt);
-uint64_t GetIndexBytes(const internal::VersionEntry& version, const internal::SegmentEntry& segment,
-                       std::optional<int> delta_index = std::nullopt);
+// The memory that a replica needs: its file, and its share of the merged lists.
+inline uint64_t GetIndexBytes(const internal::SegmentEntry& segment) {
+  return segment.size_bytes() + segment.merged_size_bytes();
+}
 
 // Returns null if the table has no node with `name`.
 const internal::NodeEntry* FindNode(const internal::RoutingTable& table, const std::string& name);

@@ -37,7 +37,7 @@ struct EtcdCondition {
   int64_t revision = 0;
 };
 
-// What the leader, its archive and the members use outside their process, apart from the
+// What the leader and the members use outside their process, apart from the
 // store: etcd, their peers, and a scheduler. EtcdClient implements it for a real cluster.
 //
 // Reads are linearizable. Each call blocks and has a timeout, so after any error a write may or may
@@ -74,11 +74,9 @@ class Coordinator {
                            const std::function<void(EtcdListing)>& on_listing,
                            const std::function<void(EtcdEntry)>& on_change) = 0;
 
-  // These call the PeerService at `peer_address`. The blob is not verified.
+  // Calls the PeerService at `peer_address`.
   virtual absl::StatusOr<internal::RoutingTable> FetchPeerTable(
       const std::string& peer_address) = 0;
-  virtual absl::StatusOr<std::string> FetchPeerBlob(const std::string& peer_address,
-                                                    const internal::BlobReference& blob) = 0;
 
   // The clients of a large cluster fail together when etcd is overloaded, and prompt retries would
   // keep it so. ChooseRetryDelay thus adds a random delay, whose bound doubles with each failure on

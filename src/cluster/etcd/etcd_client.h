@@ -45,8 +45,6 @@ class EtcdClient final : public Coordinator {
                    const std::function<void(EtcdListing)>& on_listing,
                    const std::function<void(EtcdEntry)>& on_change) override;
   absl::StatusOr<internal::RoutingTable> FetchPeerTable(const std::string& peer_address) override;
-  absl::StatusOr<std::string> FetchPeerBlob(const std::string& peer_address,
-                                            const internal::BlobReference& blob) override;
 
   // Fails with NOT_FOUND if `key` is absent.
   absl::StatusOr<EtcdEntry> ReadKey(const std::string& key);

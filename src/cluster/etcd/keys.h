@@ -14,9 +14,5 @@ inline constexpr const char* kTableCopyKey = "/lockstep/leader-table";
 // Followed by a process name: its serialized NodeReport or RouterReport, under its lease.
 inline constexpr const char* kNodeKeyPrefix = "/lockstep/nodes/";
 inline constexpr const char* kRouterKeyPrefix = "/lockstep/routers/";
-// Followed by a process's address and name, under its lease: empty, or a RoutingTable with the
-// cluster's identity, the sequence number and the removal count of the list that the process keeps,
-// and its lost takedowns as the delta. See cluster/blocklist/lost_takedowns.h.
-inline constexpr const char* kLostTakedownsKeyPrefix = "/lockstep/lost-takedowns/";
 
 }  // namespace lockstep::cluster

@@ -64,11 +64,6 @@ absl::StatusOr<internal::RoutingTable> MemoryCoordinator::FetchPeerTable(
   return absl::UnavailableError("no peer has the address " + peer_address);
 }
 
-absl::StatusOr<std::string> MemoryCoordinator::FetchPeerBlob(
-    const std::string& peer_address, const internal::BlobReference& /*blob*/) {
-  return absl::UnavailableError("no peer has the address " + peer_address);
-}
-
 // NOLINTNEXTLINE(performance-unnecessary-value-param): overrides keep `apply`.
 absl::Status MemoryCoordinator::SendRequest(const std::function<void()>& apply, bool /*is_write*/) {
   apply();

@@ -23,8 +23,6 @@ class MemoryCoordinator : public Coordinator {
                    const std::function<void(EtcdListing)>& on_listing,
                    const std::function<void(EtcdEntry)>& on_change) final;
   absl::StatusOr<internal::RoutingTable> FetchPeerTable(const std::string& peer_address) override;
-  absl::StatusOr<std::string> FetchPeerBlob(const std::string& peer_address,
-                                            const internal::BlobReference& blob) override;
 
  protected:
   // Calls `apply` when the request reaches etcd. If `is_write`, that may be after an error.

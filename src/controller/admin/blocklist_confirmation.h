@@ -9,4 +9,8 @@ namespace lockstep::controller {
 // with ABORTED and the names of the nodes after `timeout`.
 absl::Status WaitForTakedown(Leader& leader, uint64_t position, Duration timeout);
 
+// For a change that only unblocks ids. It waits for the nodes that hold a lease, at most `timeout`:
+// a node that applies it late exposes nothing.
+absl::Status WaitForRemoval(Leader& leader, uint64_t position, Duration timeout);
+
 }  // namespace lockstep::controller

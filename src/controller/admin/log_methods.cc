@@ -25,7 +25,10 @@ absl::Status AdminService::UpdateBlocklist(const rpc::BlockingCall&,
   response.set_blocked_id_count(takedowns_.GetBlockedIdCount());
   const bool is_brief = ++waiting_takedown_count_ > kMaxWaitingTakedownCount;
   const absl::Cleanup end_wait = [this] { --waiting_takedown_count_; };
-  return WaitForTakedown(leader_, position, is_brief ? kBriefTakedownTimeout : kTakedownTimeout);
+  const Duration timeout = is_brief ? kBriefTakedownTimeout : kTakedownTimeout;
+  return request.added_ids().empty() && request.added_string_ids().empty()
+             ? WaitForRemoval(leader_, position, timeout)
+             : WaitForTakedown(leader_, position, timeout);
 }
 
 absl::Status AdminService::ListBlocklist(const rpc::BlockingCall&, const v1::ListBlocklistRequest&,

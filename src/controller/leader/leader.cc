@@ -217,8 +217,8 @@ absl::Status Leader::RunStep() {
   if (current.number() == 0 && (step.snapshot.reports.nodes.empty() || !is_log_writable)) {
     decision.table.reset();
   }
-  if (!decision.table && is_log_writable && ShouldLogPlacement(step)) {
-    decision.table.emplace(current).set_number(current.number() + 1);
+  if (is_log_writable && ShouldLogPlacement(step)) {
+    if (!decision.table) decision.table.emplace(current).set_number(current.number() + 1);
     decision.must_be_logged = true;
   }
   if (decision.table && (decision.must_be_logged || current.number() == 0) &&
@@ -305,7 +305,8 @@ absl::StatusOr<EtcdView> Leader::ReadLeaderView() {
                        .leader_revision = view.leader.revision,
                        .start_time = scheduler_.GetTime(),
                        .core = Core(options_.core),
-                       .copy_time = copy_time});
+                       .copy_time = copy_time,
+                       .first_reports = view.reports.nodes});
     PublishState(nullptr, absl::UnavailableError("the leader is reading the change log"));
   }
   term_->table_number = view.table->number();
@@ -403,11 +404,20 @@ bool Leader::AppendTable(const Step& step, internal::LogCommands commands,
   return point.has_value();
 }
 
-// After a loss of etcd, the log's table tells the leader whom to ask, and takedowns whom to await.
 bool Leader::ShouldLogPlacement(const Step& step) const {
-  // Once a leader has appended, `migrate` refuses to run again.
   const internal::RoutingTable& logged_table = term_->logged->table;
-  if (logged_table.number() > 0 && logged_table.leader_address().empty()) return true;
+  if (logged_table.number() == 0) return false;
+  // The first entry of a term excludes earlier writers. It would fork a restored log, so it waits
+  // for a process that could have shown the loss. A backup of etcd has reports too.
+  if (!log_.HasAppended()) {
+    return step.log_term->has_reached_process ||
+           std::ranges::any_of(step.snapshot.reports.nodes, [&](const auto& entry) {
+             const auto first = term_->first_reports.find(entry.first);
+             return first == term_->first_reports.end() || first->second != entry.second;
+           });
+  }
+  // After a loss of etcd, the log's table tells the leader whom to ask, and takedowns whom to
+  // await.
   if (step.snapshot.now < term_->logged_time + kNodeLogInterval) return false;
   std::set<std::pair<std::string_view, std::string_view>> logged_nodes;
   for (const internal::NodeEntry& node : logged_table.nodes()) {

@@ -105,6 +105,8 @@ class Leader {
     int64_t written_revision = 0;
     // Set while the copy of the table is behind: when to write it.
     std::optional<TimePoint> copy_time;
+    // The nodes' reports at the start of the term.
+    decltype(Reports::nodes) first_reports;
     // The log's last table, once etcd's has been compared with it.
     std::optional<LoggedTable> logged;
     TimePoint logged_time;

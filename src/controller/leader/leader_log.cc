@@ -88,6 +88,7 @@ void LeaderLog::ReplaceTerm(bool has_next) {
   if (term_ != nullptr) ended_terms_.push_back(std::move(term_));
   term_ = has_next ? std::make_shared<const LogTerm>(LogTerm{.id = ++term_count_}) : nullptr;
   queued_commands_.reset();
+  has_appended_ = false;
   is_appending_ = false;
   changed_->NotifyAll();
 }
@@ -114,6 +115,11 @@ std::optional<internal::LogPoint> LeaderLog::AppendCommands(const LogTerm& term,
 bool LeaderLog::IsAppending() const {
   const absl::MutexLock lock(&mutex_);
   return is_appending_;
+}
+
+bool LeaderLog::HasAppended() const {
+  const absl::MutexLock lock(&mutex_);
+  return has_appended_;
 }
 
 void LeaderLog::RunLoop(const std::stop_token& stop_token) {
@@ -180,17 +186,18 @@ void LeaderLog::RunAppend(const LogTerm& term, internal::LogCommands commands,
   const absl::MutexLock lock(&mutex_);
   if (term_.get() != &term) return;
   is_appending_ = false;
+  has_appended_ = true;
   if (point.ok()) appended_point_ = *point;
   changed_->NotifyAll();
 }
 
 absl::Status LeaderLog::OpenLog(TimePoint start_time, LogTerm& term) {
   change_log::LogWriterOptions options = writer_options_;
-  // Followers take the writer for the authority, so the checks below must have passed.
+  // An earlier writer can append until this one has. Only then is its end that of the log.
   options.is_elected = [this, id = term.id] {
     {
       const absl::MutexLock lock(&mutex_);
-      if (term_ == nullptr || term_->id != id || term_->writer == nullptr) return false;
+      if (term_ == nullptr || term_->id != id || !has_appended_) return false;
     }
     return is_elected_();
   };
@@ -200,6 +207,8 @@ absl::Status LeaderLog::OpenLog(TimePoint start_time, LogTerm& term) {
   const EtcdView view = mirror_.GetView();
   const Survey survey = SurveyProcesses(view, logged.table, coordinator_, options_.connect);
   term.tables = survey.tables;
+  term.has_reached_process = std::ranges::any_of(
+      survey.processes, [](const auto& entry) { return entry.second.source != nullptr; });
   // A deposed leader may have appended what the processes hold since the first reading.
   const auto proves_loss = [&](const Holding& holding) {
     return ProvesLoss(holding, *term.opened_state, logged.table.number());

@@ -33,6 +33,7 @@ struct LogTerm {
   // The processes' copies of the table, and the highest table number that any has shown.
   std::vector<cluster::TablePointer> tables;
   uint64_t highest_table_number = 0;
+  bool has_reached_process = false;
 };
 using LogTermPointer = std::shared_ptr<const LogTerm>;
 
@@ -58,6 +59,8 @@ class LeaderLog {
                                                    Duration timeout);
   // Returns whether an append of this term may yet take effect.
   bool IsAppending() const;
+  // Until this is true, the writer confirms no end of the log to followers.
+  bool HasAppended() const;
 
   // Implements AdminService.Restore, and begins a new term.
   absl::StatusOr<v1::RestoreResponse> RestoreLog(const v1::RestoreRequest& request);
@@ -93,6 +96,7 @@ class LeaderLog {
   // `task_` destroys their writers, which may block.
   std::vector<LogTermPointer> ended_terms_ ABSL_GUARDED_BY(mutex_);
   std::optional<internal::LogCommands> queued_commands_ ABSL_GUARDED_BY(mutex_);
+  bool has_appended_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_appending_ ABSL_GUARDED_BY(mutex_) = false;
   std::optional<internal::LogPoint> appended_point_ ABSL_GUARDED_BY(mutex_);
 

@@ -1,19 +1,20 @@
 // Runs the real threads of controllers and members on an etcd in memory, also under
 // ThreadSanitizer.
 
+#include <atomic>
 #include <deque>
 #include <thread>
 
 #include "absl/synchronization/notification.h"
-#include "cluster/blocklist/blocklist_follower.h"
+#include "change_log/log_garbage.h"
 #include "cluster/etcd/keys.h"
 #include "cluster/membership/member.h"
 #include "cluster/testing/memory_coordinator.h"
 #include "common/testing/assertions.h"
 #include "controller/admin/blocklist_confirmation.h"
-#include "controller/leader/archive.h"
+#include "controller/core/commands.h"
+#include "controller/leader/takedown_log.h"
 #include "controller/testing/test_versions.h"
-#include "manifest/format_version.h"
 #include "store/testing/test_store.h"
 
 namespace lockstep::controller {
@@ -21,33 +22,23 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A node and a router that report every table as applied at once.
+// A node and a router that report every table, and the store's log, as applied at once.
 class StubServer {
  public:
   StubServer(cluster::MemoryEtcd& etcd, store::Store& store, std::string name)
       : name_(std::move(name)),
-        follower_({GetThreadScheduler(), store,
-                   [&](const auto& blob, const auto&) { return store::ReadBlob(store, blob); },
-                   [](const auto&) { return absl::UnavailableError("no peer"); }},
-                  [this](cluster::BlocklistPointer blocklist, bool /*is_verified*/) {
-                    const absl::MutexLock lock(&mutex_);
-                    blocklist_ = std::move(blocklist);
-                  }),
+        store_(store),
         member_(cluster::Member::StartOn(
             std::make_shared<cluster::MemoryCoordinator>(etcd, GetThreadScheduler()),
             {.load_table = [] { return absl::NotFoundError("no disk"); },
              .save_table = [](const auto&) { return absl::OkStatus(); }},
-            {.server = {.name = name_},
-             .on_table = [this](const auto& table) { follower_.FollowTable(table); }})),
+            {.server = {.name = name_}, .on_table = [](const auto& /*table*/) {}})),
         reporter_([this](const std::stop_token& stop_token) {
           while (GetThreadScheduler().SleepFor(5ms, stop_token))
             PublishReports(*member_->GetTable());
         }) {}
 
-  std::shared_ptr<const cluster::Blocklist> GetBlocklist() const {
-    const absl::MutexLock lock(&mutex_);
-    return blocklist_;
-  }
+  uint64_t GetTakedownPosition() const { return takedown_position_; }
 
  private:
   void PublishReports(const internal::RoutingTable& table) {
@@ -56,11 +47,16 @@ class StubServer {
     node.set_zone(name_);
     node.set_index_memory_limit_bytes(uint64_t{1} << 40);
     node.set_table_number(table.number());
-    node.set_max_format_version(manifest::kMaxFormatVersion);
+    const absl::StatusOr<internal::LogState> log = change_log::ReadLogState(store_, "default");
+    if (!log.ok()) return;
+    takedown_position_ = log->history().takedown_position();
+    *node.mutable_log()->mutable_end() = log->history().end();
+    node.mutable_log()->set_takedown_position(takedown_position_);
+    node.mutable_log()->set_is_caught_up(true);
+    node.set_cluster_id(table.cluster_id());
     router.set_table_number(table.number());
     router.set_drained_table_number(table.number());
-    router.set_max_format_version(manifest::kMaxFormatVersion);
-    router.set_blocklist_digest(GetBlocklist()->GetDigest());
+    *router.mutable_log() = node.log();
     for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
       node.add_manifests()->set_manifest_digest(version->manifest().digest());
       router.add_prepared_manifest_digests(version->manifest().digest());
@@ -77,24 +73,34 @@ class StubServer {
   }
 
   const std::string name_;
-  mutable absl::Mutex mutex_;
-  std::shared_ptr<const cluster::Blocklist> blocklist_ ABSL_GUARDED_BY(mutex_) =
-      std::make_shared<cluster::Blocklist>();
-  cluster::BlocklistFollower follower_;
+  store::Store& store_;
+  std::atomic<uint64_t> takedown_position_ = 0;
   const std::unique_ptr<cluster::Member> member_;
   std::jthread reporter_;
 };
 
+class UnreachableSource final : public change_log::LogSource {
+ public:
+  absl::StatusOr<internal::ReadLogResponse> ReadLog(
+      const internal::ReadLogRequest& /*request*/, const std::stop_token& /*stop_token*/) override {
+    return absl::UnavailableError("no peer");
+  }
+};
+
 struct TestController {
   TestController(cluster::MemoryEtcd& etcd, store::Store& store, const std::string& name,
-                 Duration step_timeout = Leader::kStepTimeout)
+                 Duration step_timeout = LeaderOptions().step_timeout)
       : coordinator(etcd, GetThreadScheduler()),
-        leader(coordinator, name, {}, step_timeout),
-        archive(leader, store, {.max_inline_blocklist_bytes = 40}) {}
+        leader(
+            coordinator, store,
+            {.name = name,
+             .log_address = name,
+             .log = {.connect = [](const auto&) { return std::make_shared<UnreachableSource>(); }},
+             .step_timeout = step_timeout}) {}
 
   cluster::MemoryCoordinator coordinator;
   Leader leader;
-  Archive archive;
+  TakedownLog takedowns{leader};
 };
 
 class LeaderThreadsTest : public ::testing::Test {
@@ -145,13 +151,13 @@ class LeaderThreadsTest : public ::testing::Test {
     v1::UpdateBlocklistRequest request;
     request.mutable_header()->set_request_id(std::to_string(id));
     request.add_added_ids(id);
+    uint64_t position = 0;
     EXPECT_OK(CallLeader([&](TestController& controller) {
-      LOCKSTEP_RETURN_IF_ERROR(controller.archive.UpdateBlocklist(request));
-      return WaitForBlocklistConfirmation(controller.leader, request).status();
+      LOCKSTEP_ASSIGN_OR_RETURN(position, controller.takedowns.UpdateBlocklist(request));
+      return WaitForTakedown(controller.leader, position, 15s);
     }));
-    for (const StubServer& server : servers_) {
-      EXPECT_THAT(server.GetBlocklist()->GetIds(), testing::Contains(id));
-    }
+    EXPECT_GT(position, 0U);
+    for (const StubServer& server : servers_) EXPECT_GE(server.GetTakedownPosition(), position);
   }
 
   cluster::MemoryEtcd etcd_;
@@ -172,21 +178,19 @@ TEST_F(LeaderThreadsTest, ConcurrentCommandsSurviveChangesOfLeader) {
     {
       std::vector<std::jthread> clients;
       clients.emplace_back([&] { RollOutVersion(fmt::format("v{}", round)); });
-      clients.emplace_back([&] {
-        EXPECT_OK(CallLeader([](TestController& controller) {
-          return controller.archive.ListReferences().status();
-        }));
-        etcd_.BreakStreams();
-      });
+      clients.emplace_back([&] { etcd_.BreakStreams(); });
       for (uint64_t index = 0; index < kIdsPerRound; ++index) {
         clients.emplace_back([&, index] { BlockId((round * kIdsPerRound) + index); });
       }
     }
     controllers_.pop_front();
   }
-  EXPECT_OK(WaitForState([&](const Snapshot& snapshot) {
-    return snapshot.table->epoch() == kRoundCount &&
-           cluster::CountBlockedItems(*snapshot.table) == kRoundCount * kIdsPerRound;
+  EXPECT_OK(WaitForState(
+      [&](const Snapshot& snapshot) { return snapshot.table->epoch() == kRoundCount; }));
+  EXPECT_OK(CallLeader([&](TestController& controller) -> absl::Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto blocklist, controller.takedowns.ReadBlocklist());
+    EXPECT_EQ(blocklist->CountEntries(), kRoundCount * kIdsPerRound);
+    return absl::OkStatus();
   }));
 }
 
@@ -207,10 +211,10 @@ TEST_F(LeaderThreadsTest, CommandThatReachesARestoredEtcdIsNotAcknowledged) {
   header.set_request_id("during the restore");
   bool has_restored = false;
   absl::Status status;
-  const auto command = [&](TableUpdate&) -> absl::StatusOr<uint64_t> {
+  const auto command = [&](TableUpdate&) -> CommandResult {
     has_restored = true;
     restore_at_revision(1'000'000);
-    return 0;
+    return MakeResponse(0);
   };
   EXPECT_OK(CallLeader([&](TestController& controller) {
     status = controller.leader.RunCommand(header, command).status();

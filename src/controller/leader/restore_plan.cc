@@ -97,8 +97,6 @@ absl::StatusOr<internal::RoutingTable> MakeRestoredTable(const Survey& survey,
   if (highest_epoch > 0) table.set_epoch(highest_epoch + 1);
   RenumberTable(highest_number, table);
   table.mutable_controller()->set_activation_table_number(table.number());
-  // No other table supplies the placement of this one.
-  table.clear_log_point();
   return table;
 }
 

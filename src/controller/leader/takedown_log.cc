@@ -1,11 +1,27 @@
 #include "controller/leader/takedown_log.h"
 
+#include <algorithm>
+
 namespace lockstep::controller {
 
 TakedownLog::TakedownLog(Leader& leader) : leader_(leader), mutex_(leader.GetScheduler()) {}
 
 absl::StatusOr<uint64_t> TakedownLog::UpdateBlocklist(const v1::UpdateBlocklistRequest& request) {
+  Update update{request};
+  queue_mutex_.Lock();
+  queue_.push_back(&update);
+  queue_mutex_.Unlock();
   const TaskMutexLock lock(&mutex_);
+  if (update.result) return *update.result;
+  queue_mutex_.Lock();
+  const std::vector<Update*> updates = std::exchange(queue_, {});
+  queue_mutex_.Unlock();
+  const absl::StatusOr<uint64_t> position = AppendUpdates(updates);
+  for (Update* queued : updates) queued->result = queued->result.value_or(position);
+  return update.result.value_or(position);
+}
+
+absl::StatusOr<uint64_t> TakedownLog::AppendUpdates(std::span<Update* const> updates) {
   LOCKSTEP_ASSIGN_OR_RETURN(const WriterPointer writer, leader_.GetWriter());
   LOCKSTEP_RETURN_IF_ERROR(MapAppendError(writer->GetHealth()));
   // The outcome of a failed append is known once a later one is durable.
@@ -14,18 +30,33 @@ absl::StatusOr<uint64_t> TakedownLog::UpdateBlocklist(const v1::UpdateBlocklistR
     has_pending_append_ = false;
   }
   LOCKSTEP_RETURN_IF_ERROR(LoadBlocklist(writer));
-  const internal::CommandReceipt receipt = MakeReceipt(request.header());
-  if (writer->FindReceipt(receipt.request_hash())) return blocklist_->GetPosition();
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
-  LOCKSTEP_RETURN_IF_ERROR(CheckCommandHeader(*state->snapshot.table, request.header()));
-  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Takedown takedown, blocklist_->MakeTakedown(request));
+  cluster::BlocklistPointer blocklist = blocklist_;
   internal::LogCommands commands;
-  *commands.add_takedowns() = takedown;
-  *commands.add_receipts() = receipt;
+  for (Update* update : updates) {
+    const internal::CommandReceipt receipt = MakeReceipt(update->request.header());
+    if (writer->FindReceipt(receipt.request_hash()) ||
+        std::ranges::count(commands.receipts(), receipt.request_hash(),
+                           &internal::CommandReceipt::request_hash) > 0) {
+      continue;
+    }
+    const absl::Status status =
+        CheckCommandHeader(*state->snapshot.table, update->request.header());
+    absl::StatusOr<internal::Takedown> takedown =
+        status.ok() ? blocklist->MakeTakedown(update->request) : status;
+    if (!takedown.ok()) {
+      update->result = takedown.status();
+      continue;
+    }
+    blocklist = blocklist->ApplyTakedown(*takedown, blocklist->GetPosition());
+    *commands.add_takedowns() = *std::move(takedown);
+    *commands.add_receipts() = receipt;
+  }
+  if (commands.takedowns().empty()) return blocklist_->GetPosition();
   const absl::StatusOr<internal::LogPoint> point = writer->AppendCommands(std::move(commands));
   has_pending_append_ = !point.ok();
   LOCKSTEP_RETURN_IF_ERROR(MapAppendError(point.status()));
-  SetBlocklist(blocklist_->ApplyTakedown(takedown, point->position()));
+  SetBlocklist(blocklist->ApplyTakedown({}, point->position()));
   return point->position();
 }
 
