@@ -190,7 +190,8 @@ def test_router_that_was_paused_through_a_restore_returns_no_blocked_item(
     def search_late_router():
         request = {"vectors": [{"space": CATALOG.space, "values": CATALOG.vectors[3].tolist()}]}
         response = late.request_http("POST", "/v1/search", json=request | {"k": 10})
-        assert f'"{ids[3]}"' not in response.text
+        body = response.json()
+        assert ids[3] not in body.get("ids", []) + body.get("string_ids", [])
         return response.ok
 
     for _ in range(5):

@@ -100,8 +100,7 @@ class MockS3(contextlib.ExitStack):
             if "prefix" in request.query:
                 return 200, self._list_objects(request.query["prefix"])
             if request.method == "GET":
-                exists = key in self.objects
-                return (200, self.objects[key][0]) if exists else make_error(404, "NoSuchKey")
+                return self._read_object(key, request.headers.get("Range"))
             if request.method == "DELETE":
                 self.objects.pop(key, None)
             elif "If-None-Match" in request.headers and key in self.objects:
@@ -109,6 +108,19 @@ class MockS3(contextlib.ExitStack):
             else:
                 self.put_object(key, request.body)
             return 200, b""
+
+    def _read_object(self, key, byte_range):
+        if key not in self.objects:
+            return make_error(404, "NoSuchKey")
+        content = self.objects[key][0]
+        if byte_range is None:
+            return 200, content
+        first, _, last = byte_range.removeprefix("bytes=").partition("-")
+        part = content[int(first) : int(last) + 1 if last else None]
+        if not part:
+            return make_error(416, "InvalidRange")
+        content_range = f"bytes {first}-{int(first) + len(part) - 1}/{len(content)}"
+        return 206, part, {"Content_Range": content_range}
 
     def _list_objects(self, prefix):
         entries = "".join(

@@ -303,8 +303,8 @@ absl::Status AdminService::WaitForAbort() {
 absl::Status AdminService::AdmitRollout(const rpc::BlockingCall& call,
                                         const v1::StartRolloutRequest& request,
                                         v1::CommandResponse& response) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto writer, leader_.WaitForWriter());
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto writer, leader_.GetWriter());
   if (IsDecided(*state->snapshot.table, {request}) ||
       writer->FindReceipt(MakeReceipt(request.header()).request_hash())) {
     const auto fail = [](TableUpdate&) { return absl::UnavailableError("the leader has changed"); };
@@ -341,7 +341,7 @@ absl::Status AdminService::AdmitRollout(const rpc::BlockingCall& call,
 }
 
 absl::StatusOr<ValidatedVersion> AdminService::ReadCandidate(const std::string& version) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto writer, leader_.GetWriter());
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto writer, leader_.WaitForWriter());
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
   // Each call has its own thread, so the next validation may use another arena than this one.
   const absl::Cleanup release_buffers = [] { ReleaseFreeMemory(); };

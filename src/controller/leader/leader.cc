@@ -25,6 +25,8 @@ constexpr Duration kMaxAppendStall = 1s;
 constexpr Duration kMaxOpenStall = 8s;
 // How long a command waits for the store.
 constexpr Duration kCommandTimeout = 10s;
+// Longer than the interval at which the leader retries the store.
+constexpr Duration kStoreReturnTimeout = 3s;
 constexpr Duration kTermPollInterval = 20ms;
 // Between the tables that are appended only because nodes have joined.
 constexpr Duration kNodeLogInterval = 5s;
@@ -114,6 +116,18 @@ absl::StatusOr<std::shared_ptr<change_log::LogWriter>> Leader::GetWriter() const
   }
   LOCKSTEP_RETURN_IF_ERROR(CheckClusterExists(*state->snapshot.table));
   return log_term->writer;
+}
+
+absl::StatusOr<std::shared_ptr<change_log::LogWriter>> Leader::WaitForWriter() const {
+  const TimePoint deadline = scheduler_.GetTime() + kStoreReturnTimeout;
+  while (true) {
+    auto writer = GetWriter();
+    const absl::Status status =
+        writer.ok() ? MapAppendError((*writer)->GetHealth()) : writer.status();
+    if (status.ok()) return writer;
+    if (!absl::IsAborted(status) || scheduler_.GetTime() >= deadline) return status;
+    scheduler_.SleepFor(kTermPollInterval, {});
+  }
 }
 
 absl::StatusOr<v1::CommandResponse> Leader::RunCommand(const v1::CommandHeader& header,
@@ -236,7 +250,7 @@ absl::Status Leader::MakeStandbyError() const {
   if (const absl::Status status =
           cluster::CheckClusterName(*mirror_.GetView().table, options_.log.cluster_name);
       !status.ok()) {
-    return status;
+    return absl::UnavailableError(status.message());
   }
   // Without a quorum, the mirror keeps the last leader although that may be dead.
   if (!election_.HasLease()) {
@@ -271,6 +285,7 @@ absl::StatusOr<Leader::Step> Leader::BeginStep() {
     }
     LOCKSTEP_ASSIGN_OR_RETURN(const bool has_refilled, RefillEtcd(step));
     if (has_refilled) return BeginStep();
+    snapshot.log_health = MapStoreError(snapshot.log_health);
     if (is_appending) snapshot.log_health.Update(absl::UnavailableError("an append is pending"));
     if (snapshot.log->table_position() == 0) {
       snapshot.table = std::make_shared<const internal::RoutingTable>(term_->logged->table);

@@ -76,6 +76,8 @@ class Leader {
   // Fails with ABORTED if the store has been unavailable since the start of the term, and with
   // FAILED_PRECONDITION until a restore. The writer's errors need MapAppendError.
   absl::StatusOr<std::shared_ptr<change_log::LogWriter>> GetWriter() const;
+  // Also fails with ABORTED during an outage, after it has waited briefly for the store to return.
+  absl::StatusOr<std::shared_ptr<change_log::LogWriter>> WaitForWriter() const;
 
   // Returns once the command is in the log and in etcd. Fails with ABORTED during a store outage.
   absl::StatusOr<v1::CommandResponse> RunCommand(const v1::CommandHeader& header,

@@ -22,8 +22,7 @@ absl::StatusOr<uint64_t> TakedownLog::UpdateBlocklist(const v1::UpdateBlocklistR
 }
 
 absl::StatusOr<uint64_t> TakedownLog::AppendUpdates(std::span<Update* const> updates) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const WriterPointer writer, leader_.GetWriter());
-  LOCKSTEP_RETURN_IF_ERROR(MapAppendError(writer->GetHealth()));
+  LOCKSTEP_ASSIGN_OR_RETURN(const WriterPointer writer, leader_.WaitForWriter());
   // The outcome of a failed append is known once a later one is durable.
   if (has_pending_append_) {
     LOCKSTEP_RETURN_IF_ERROR(MapAppendError(writer->AppendCommands({}).status()));
