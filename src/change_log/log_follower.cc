@@ -191,9 +191,6 @@ class TreeLogFollower final : public LogFollower {
     const TimePoint send_time = scheduler_.GetTime();
     absl::StatusOr<internal::ReadLogResponse> response = source->ReadLog(request, stop_token);
     if (!response.ok() || stop_token.stop_requested()) return false;
-    // The process may have been paused since the response arrived.
-    const TimePoint response_time =
-        std::min(scheduler_.GetTime(), send_time + request.wait_ms() * 1ms);
     std::vector<EntryPointer> entries;
     for (std::string& bytes : *response->mutable_entries()) {
       absl::StatusOr<EntryPointer> entry = DecodeEntry(std::move(bytes));
@@ -208,9 +205,10 @@ class TreeLogFollower final : public LogFollower {
       if (!JoinLog(reader, response->is_leader()).ok()) return false;
     }
     if (!response->has_confirmed_position()) return !entries.empty();
-    const Duration age = response->confirmed_age_microseconds() * 1us;
-    log_.ConfirmEnd({response->confirmed_position(), response_time - age}, response->is_leader());
-    return !GetStatus()->is_diverged && (!entries.empty() || age < kMaxConfirmationAge);
+    const TimePoint time = send_time + response->confirmation_offset_microseconds() * 1us;
+    log_.ConfirmEnd({response->confirmed_position(), time}, response->is_leader());
+    return !GetStatus()->is_diverged &&
+           (!entries.empty() || scheduler_.GetTime() < time + kMaxConfirmationAge);
   }
 
   // On success the follower has at least the reader's log.

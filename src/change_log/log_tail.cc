@@ -159,7 +159,8 @@ absl::StatusOr<internal::ReadLogResponse> LogTail::ReadLog(
       response.is_leader() ? Confirmation{end_position, now} : confirmation_;
   if (confirmation && sent_position == end_position) {
     response.set_confirmed_position(confirmation->position);
-    response.set_confirmed_age_microseconds(std::max(now - confirmation->time, Duration()) / 1us);
+    response.set_confirmation_offset_microseconds(
+        std::chrono::floor<std::chrono::microseconds>(confirmation->time - start_time).count());
   }
   return response;
 }
