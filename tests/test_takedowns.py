@@ -105,7 +105,7 @@ def test_large_list_of_strings_makes_no_takedown_costly(store, start_cluster, tm
         ids = router.request_http("POST", "/v1/search", json=body).json()["string_ids"]
         assert sorted(ids) == [format_id(number) for number in range(10, 3000)]
         status = Path(f"/proc/{router.pid}/status").read_text()
-        assert int(status.split("VmHWM:")[1].split()[0]) < 200 << 10
+        assert int(status.split("VmHWM:")[1].split()[0]) < 200 << 10, restarts
 
 
 def test_replacement_unblocks_items_only_on_request(cluster):
