@@ -54,3 +54,9 @@ The list itself was rebuilt for each takedown. It is now a hash set of 4,096 sha
 those that it touches. The Bloom filter in front of the integer ids is shared by successive lists: ids are only added
 to it, which can only cause false positives, and it is rebuilt when it has grown by half. A base with a delta that is
 merged from time to time would have doubled the memory at each merge.
+
+The first leaves were hash sets of `std::string`. A takedown of 110,000 strings touches every leaf, and the router
+aborted under a limit of 256 MiB before the list reached 990,000. With the strings of a leaf packed into one buffer, the
+router peaks at 169 to 173 MiB over four runs of `test_large_list_of_strings_makes_no_takedown_costly`, and a takedown
+of one id costs it 1 to 5 ms of CPU, where it cost 1 s. A router that starts with that list still peaked at 273 and
+361 MiB in two runs, while the log's reader holds the entries, their union and a `Takedown` of it, all parsed.

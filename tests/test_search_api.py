@@ -53,6 +53,7 @@ def test_json_form(cluster):
     request |= {"min_epoch": "1", "timeout_ms": 10_000, "allow_partial": False}
     body = cluster.routers[0].request_http("POST", "/v1/search", json=request).json()
     expected = cluster.search(QUERY, 1)
+    assert isinstance(body.pop("staleness_ms"), int)
     assert body == {
         "ids": [str(expected.ids[0])],
         "scores": [pytest.approx(expected.scores[0], rel=1e-7)],
@@ -61,10 +62,12 @@ def test_json_form(cluster):
         "version_epoch": "1",
         "space": DEFAULT_SPACE,
         "missing_shards": [],
+        "log_position": str(expected.log_position),
     }
     batch = {"requests": [request, request]}
-    response = cluster.routers[0].request_http("POST", "/v1/batch_search", json=batch)
-    assert response.json() == {"responses": [body, body]}
+    response = cluster.routers[0].request_http("POST", "/v1/batch_search", json=batch).json()
+    assert all(isinstance(item.pop("staleness_ms"), int) for item in response["responses"])
+    assert response == {"responses": [body, body]}
     active = {"version": "v1", "space": DEFAULT_SPACE, "dimension": DEFAULT_DIMENSION}
     assert cluster.get_epoch() == {"epoch": "1", "active": active, "next": None, "previous": None}
 

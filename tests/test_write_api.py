@@ -110,7 +110,7 @@ def test_invalid_change_fails_alone_with_its_index(cluster, transport):
         (make_update(1, serial=1.5), "serial"),
         (make_put("sku-1", QUERY.tolist()), "sku-1"),
         (make_put(5000, [1.0, 2.0]), "dimension"),
-        (make_put(5000, ["NaN" if transport == "http" else np.nan] * DEFAULT_DIMENSION), ""),
+        (make_put(5000, ["NaN"] * DEFAULT_DIMENSION), ""),
         ({"put": {"id": 5000}}, "vector"),
         ({"delete": {"id": ""}}, "id"),
     ]
@@ -126,7 +126,7 @@ def test_invalid_change_fails_alone_with_its_index(cluster, transport):
     for index, (change, _) in enumerate(invalid_changes):
         changes += [make_update(100 + index, brand=transport), change]
     router = cluster.routers[0]
-    with pytest.raises(SearchError, match=r"INVALID_ARGUMENT.*changes\[\d+\]"):
+    with pytest.raises(SearchError, match=r"INVALID_ARGUMENT.*change \d+: "):
         send_write(router, {"changes": changes, "all_or_nothing": True}, transport)
     position = int(cluster.run_command("log-position").stdout)
     assert transport not in read_attribute(router, "brand", min_log_position=position)[0].values()

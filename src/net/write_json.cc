@@ -94,8 +94,8 @@ absl::StatusOr<UnreadableChanges> ParseWriteJson(std::string_view text, v1::Writ
   LOCKSTEP_RETURN_IF_ERROR(reader.ReadText(text, "WriteRequest"));
   UnreadableChanges changes = reader.TakeUnreadableChanges();
   if (!changes.empty() && (request.all_or_nothing() || request.has_part())) {
-    return absl::InvalidArgumentError(
-        fmt::format("changes[{}]: {}", changes.begin()->first, changes.begin()->second));
+    return absl::InvalidArgumentError(fmt::format("change {}: {}; nothing was written",
+                                                  changes.begin()->first, changes.begin()->second));
   }
   return changes;
 }

@@ -72,7 +72,7 @@ TEST(WriteJsonTest, ChangeThatDoesNotFitTheSchemaIsEmptyAndLeavesTheOthers) {
 
     request.Clear();
     EXPECT_THAT(ParseWriteJson("{" + changes + R"(, "all_or_nothing": true})", request),
-                HasError(absl::StatusCode::kInvalidArgument, "changes[1]: "));
+                HasError(absl::StatusCode::kInvalidArgument, "change 1: "));
   }
 }
 

@@ -24,7 +24,7 @@ def convert_request(body):
         {name: convert_operation(fields) for name, fields in change.items()}
         for change in body.get("changes", [])
     ]
-    return write_pb2.WriteRequest(**body | {"changes": changes})
+    return json_format.ParseDict(body | {"changes": changes}, write_pb2.WriteRequest())
 
 
 def send_write(router, body, transport="http", token=None, timeout_s=60):

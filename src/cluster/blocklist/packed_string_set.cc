@@ -18,6 +18,13 @@ void ReserveTightly(std::vector<Element>& elements, size_t added_count) {
 
 }  // namespace
 
+PackedStringSet::PackedStringSet(const PackedStringSet& other) {
+  ReserveTightly(entries_, other.entries_.size());
+  ReserveTightly(bytes_, other.bytes_.size());
+  entries_ = other.entries_;
+  bytes_ = other.bytes_;
+}
+
 std::vector<PackedStringSet::Entry>::const_iterator PackedStringSet::FindEntry(
     std::string_view text) const {
   const uint32_t hash = HashString(text);

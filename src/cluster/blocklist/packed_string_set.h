@@ -11,6 +11,11 @@ namespace lockstep::cluster {
 // Thread-compatible.
 class PackedStringSet {
  public:
+  PackedStringSet() = default;
+  // A copy is made for a change, and so has spare capacity.
+  PackedStringSet(const PackedStringSet& other);
+  PackedStringSet& operator=(const PackedStringSet&) = delete;
+
   bool ContainsElement(std::string_view text) const { return FindEntry(text) != entries_.end(); }
   // Requires that the set lacks `text`.
   void InsertElement(std::string_view text);

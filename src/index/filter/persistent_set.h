@@ -75,7 +75,8 @@ class PersistentSet {
 
   template <typename Node>
   static Node& MakeUnshared(std::shared_ptr<Node>& node) {
-    if (node.use_count() != 1) node = std::make_shared<Node>(node != nullptr ? *node : Node());
+    if (node == nullptr) node = std::make_shared<Node>();
+    if (node.use_count() > 1) node = std::make_shared<Node>(*node);
     return *node;
   }
 
