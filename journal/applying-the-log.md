@@ -46,8 +46,10 @@ from their own end and keep answering there. The positions in between have no st
 A router names older positions that it still needs in each frame. Restarting a long call at a new position was the
 alternative, and never ends if one round takes longer than the retention.
 
-**Memory.** Changes count towards the limit and are never dropped. They delay the loads of a staged version, but not a
-repair: a node whose changes passed the limit before its restart would otherwise never load its last replica.
+**Memory.** Changes count towards the limit, are never dropped, and stop writes near it. At first they also delayed the
+loads of a staged version. With a limit of 1.4 times the segments, a rollout beside 1,100 changes then never ended: the
+controller had planned a wave without them, and waited for loads that waited for memory. Even a planner that knows
+the changes cannot prevent that, because they grow after the plan. So a node starts every load that fits without them.
 
 ## What remains
 

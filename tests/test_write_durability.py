@@ -305,7 +305,9 @@ def test_string_ids_with_one_hash_are_different_items(
     model = make_item_model(has_string_ids=True)
     puts = [make_put(item_id, 10**6 + row) for row, item_id in enumerate(COLLIDING_IDS)]
     model.apply_changes(puts[:stored_count])
-    assignment = {key: (shard + 1) % SHARD_COUNT for key, shard in model.get_hash_shards().items()}
+    assignment = {
+        key: (int(shard) + 1) % SHARD_COUNT for key, shard in model.get_hash_shards().items()
+    }
     options = {"assignment": assignment if is_assigned else None}
     cluster = start_with_model(store, start_cluster, model, **options)
     model.build_export(store, "stale", **options)

@@ -18,9 +18,8 @@ constexpr size_t kMaxReorderedCount = 48;
 constexpr double kMinLimitGrowth = 1.05;
 // A shard with this many serving replicas survives the loss of one.
 constexpr size_t kRedundantReplicaCount = 2;
-// Writes are refused unless this much is free, for those that are on their way when the leader
-// learns of it, and for compaction, which copies a part of the changes.
-constexpr uint64_t kLimitBytesPerReservedByte = 100;
+// Writes are refused unless this share of the live bytes is free: for those that are on their way
+// when the leader learns of it, and for compaction, which copies a part of the changes.
 constexpr uint64_t kLiveBytesPerReservedByte = 4;
 
 }  // namespace
@@ -112,23 +111,21 @@ std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidate
     const uint64_t size_bytes = candidate.GetIndexBytes();
     const uint64_t merged_bytes = candidate.segment.merged_size_bytes();
     replica.state = internal::REPLICA_STATE_FETCHING;
-    // Changes may have exceeded the limit before a restart, which must not cost a replica.
-    const uint64_t limit_bytes = limit_bytes_ + (candidate.repair ? live_bytes_ : 0);
-    if (CountIndexBytes(size_bytes, merged_bytes, 0) > limit_bytes) {
-      is_blocked_by_merged_lists_ |= reserved_bytes_ + live_bytes_ + size_bytes <= limit_bytes;
+    if (CountIndexBytes(size_bytes, merged_bytes, 0) > limit_bytes_) {
+      is_blocked_by_merged_lists_ |= reserved_bytes_ + size_bytes <= limit_bytes_;
       replica.error = fmt::format("waiting for {} bytes under the index memory limit of {} bytes",
                                   size_bytes, limit_bytes_);
       continue;
     }
     if (!replica.backoff) replica.error.clear();
-    if (CountIndexBytes(size_bytes, merged_bytes, deferred_bytes) > limit_bytes) continue;
+    if (CountIndexBytes(size_bytes, merged_bytes, deferred_bytes) > limit_bytes_) continue;
     if (is_retry) replica.failed_manifest_digests.clear();
     replica.manifest_digest = candidate.manifest.digest();
     replica.reserved_bytes = size_bytes;
     replica.merged_share_bytes = merged_bytes;
     reserved_bytes_ += size_bytes;
     merged_share_bytes_ += merged_bytes;
-    peak_index_bytes_ = std::max(peak_index_bytes_, CountIndexBytes());
+    peak_index_bytes_ = std::max(peak_index_bytes_, CountIndexBytes() + live_bytes_);
     ++fetch_count;
     loads.push_back(std::move(candidate));
   }
@@ -186,23 +183,23 @@ void Reconciler::SetMemoryHeadroom(uint64_t headroom_bytes, TimePoint now) {
 uint64_t Reconciler::CountIndexBytes(uint64_t added_bytes, uint64_t added_share_bytes,
                                      uint64_t added_merged_bytes) const {
   const uint64_t share_bytes = merged_share_bytes_ + added_share_bytes;
-  return reserved_bytes_ + live_bytes_ + added_bytes +
-         std::max(merged_bytes_ + added_merged_bytes, share_bytes) - share_bytes;
+  return reserved_bytes_ + added_bytes + std::max(merged_bytes_ + added_merged_bytes, share_bytes) -
+         share_bytes;
 }
 
 bool Reconciler::ReserveMergedBytes(uint64_t size_bytes) {
-  if (CountIndexBytes(0, 0, size_bytes) > std::max(limit_bytes_, reserved_bytes_ + live_bytes_)) {
+  if (CountIndexBytes(0, 0, size_bytes) > std::max(limit_bytes_, reserved_bytes_)) {
     if (IsUnloading()) deferred_merged_bytes_ = std::max(deferred_merged_bytes_, size_bytes);
     return false;
   }
   merged_bytes_ += size_bytes;
-  peak_index_bytes_ = std::max(peak_index_bytes_, CountIndexBytes());
+  peak_index_bytes_ = std::max(peak_index_bytes_, CountIndexBytes() + live_bytes_);
   return true;
 }
 
 void Reconciler::SetLiveBytes(uint64_t size_bytes) {
   live_bytes_ = size_bytes;
-  peak_index_bytes_ = std::max(peak_index_bytes_, CountIndexBytes());
+  peak_index_bytes_ = std::max(peak_index_bytes_, CountIndexBytes() + live_bytes_);
 }
 
 bool Reconciler::IsUnloading() const {
@@ -254,12 +251,11 @@ bool Reconciler::IsLoadingVersionInUse(const internal::RoutingTable& table) cons
 void Reconciler::FillReport(internal::NodeReport& report) const {
   report.set_cluster_id(cluster_id_);
   report.set_table_number(table_number_);
-  report.set_index_memory_limit_bytes(std::max(limit_bytes_, CountIndexBytes() - live_bytes_));
-  report.set_index_bytes(CountIndexBytes());
+  report.set_index_memory_limit_bytes(std::max(limit_bytes_, CountIndexBytes()));
+  report.set_index_bytes(CountIndexBytes() + live_bytes_);
   report.set_live_bytes(live_bytes_);
-  report.set_is_memory_full(CountIndexBytes() + limit_bytes_ / kLimitBytesPerReservedByte +
-                                live_bytes_ / kLiveBytesPerReservedByte >
-                            limit_bytes_);
+  report.set_is_memory_full(report.index_bytes() + live_bytes_ / kLiveBytesPerReservedByte >
+                            report.index_memory_limit_bytes());
   report.set_peak_index_bytes(peak_index_bytes_);
   report.clear_replicas();
   for (const auto& [digest, replica] : replicas_) {

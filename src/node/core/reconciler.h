@@ -63,7 +63,8 @@ class Reconciler {
   // Returns whether a load waits only because merged lists exceed the shares.
   bool IsBlockedByMergedLists() const { return is_blocked_by_merged_lists_; }
 
-  // The memory of the log's changes. It is never refused, and leaves less for loads and merges.
+  // The memory of the log's changes. Near the limit it stops writes, but no load: the controller
+  // waits for each load that it has planned, and only a newer version frees this memory.
   void SetLiveBytes(uint64_t size_bytes);
 
   bool IsUnloading() const;
@@ -98,7 +99,7 @@ class Reconciler {
     std::set<std::string> failed_manifest_digests;
   };
 
-  // Returns the bytes that count against the limit, after these additions to the three sums.
+  // Returns the bytes of replicas and merged lists, after these additions to the three sums.
   uint64_t CountIndexBytes(uint64_t added_bytes = 0, uint64_t added_share_bytes = 0,
                            uint64_t added_merged_bytes = 0) const;
   std::vector<std::string> UnloadUnassigned(const internal::NodeEntry& entry);

@@ -67,14 +67,13 @@ TEST_F(ReconcilerTest, LoadWaitsUntilUnloadedBytesAreFree) {
   EXPECT_EQ(GetReport().peak_index_bytes(), 300);
 }
 
-TEST_F(ReconcilerTest, ChangesDelayAStagedReplicaButNoRepair) {
+TEST_F(ReconcilerTest, ChangesDelayNoLoad) {
   LoadAll({"a0"});
   reconciler_.SetLiveBytes(110);
   EXPECT_FALSE(GetReport().is_memory_full());
   AssignSegments(table_, {"a0", "b0"});
-  EXPECT_THAT(StartLoads(), IsEmpty());
-  AssignSegments(table_, {"a0", "a1"}).mutable_assignments(1)->set_routable(true);
-  EXPECT_THAT(StartLoads(), ElementsAre("a1"));
+  EXPECT_THAT(StartLoads(), ElementsAre("b0"));
+  EXPECT_TRUE(GetReport().is_memory_full());
   EXPECT_EQ(GetReport().index_bytes(), 310);
   EXPECT_EQ(GetReport().index_memory_limit_bytes(), 300);
 }
