@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "builder/export_position.h"
 #include "builder/input/vector_file.h"
 #include "builder/outlier_ids.h"
 #include "builder/probe_files.h"
@@ -29,6 +30,8 @@ absl::StatusOr<ManifestBuilder> BuildAllShards(store::Store& store, const Versio
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
                             CreateManifestBuilder(version, input, input.ids.size()));
   if (input.tags.has_value()) AddFoundTagFields(input.tags->names, builder.manifest);
+  LOCKSTEP_RETURN_IF_ERROR(
+      RecordExportLog(store, version.cluster_name, builder.log_position, builder.manifest));
   LOCKSTEP_RETURN_IF_ERROR(
       BuildShards(store, input, ListAllShards(version.shard_count), memory_limit_bytes, builder));
   return builder;
@@ -150,6 +153,8 @@ absl::StatusOr<manifest::StoredManifest> BuildRefresh(store::Store& store,
                                                       bool trust_space) {
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
                             DeriveManifestBuilder(store, options.version, base));
+  LOCKSTEP_RETURN_IF_ERROR(
+      RecordExportLog(store, options.version.cluster_name, builder.log_position, builder.manifest));
   LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadBuildInput(options.files, base.manifest));
   LOCKSTEP_ASSIGN_OR_RETURN(
       const bool has_same_probes,

@@ -15,6 +15,41 @@ using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 using namespace std::chrono_literals;
 
+// Requests a stop at each deletion.
+class InterruptingStore final : public store::Store {
+ public:
+  InterruptingStore(store::Store& store, std::stop_source stop_source)
+      : store_(store), stop_source_(std::move(stop_source)) {}
+
+  const std::string& GetUri() const override { return store_.GetUri(); }
+  absl::Status CreateIfAbsent() override { return store_.CreateIfAbsent(); }
+  absl::Status ReadObject(const std::string& key, store::ByteRange range,
+                          const store::ChunkConsumer& consumer) override {
+    return store_.ReadObject(key, range, consumer);
+  }
+  absl::Status PutObject(const std::string& key, std::string_view bytes,
+                         store::PutMode mode) override {
+    return store_.PutObject(key, bytes, mode);
+  }
+  absl::StatusOr<store::ObjectInfo> GetObjectInfo(const std::string& key) override {
+    return store_.GetObjectInfo(key);
+  }
+  absl::StatusOr<std::vector<store::ObjectInfo>> ListObjects(const std::string& prefix) override {
+    return store_.ListObjects(prefix);
+  }
+  absl::Status DeleteObject(const std::string& key) override {
+    stop_source_.request_stop();
+    return store_.DeleteObject(key);
+  }
+  absl::Status DeleteAbandonedWrites(std::chrono::system_clock::time_point time) override {
+    return store_.DeleteAbandonedWrites(time);
+  }
+
+ private:
+  store::Store& store_;
+  std::stop_source stop_source_;
+};
+
 class GarbageCollectorTest : public ::testing::Test {
  protected:
   GarbageCollectorTest() {
@@ -44,7 +79,7 @@ class GarbageCollectorTest : public ::testing::Test {
   }
 
   store::TestStore store_;
-  ClusterReferences references_{.cluster_id = "own", .versions = {"active"}};
+  ClusterReferences references_{.versions = {"active"}};
   CollectionOptions options_;
 };
 
@@ -75,30 +110,43 @@ TEST_F(GarbageCollectorTest, DeletesNothingIfAVersionInUseHasNoName) {
   EXPECT_EQ(store_->ListObjects("objects/")->size(), blob_count);
 }
 
-TEST_F(GarbageCollectorTest, KeepsTheBlocklistRecentBlobsAndForeignObjects) {
-  const auto blocklist = store::PutBlob(*store_, "blocklist").value();
+TEST_F(GarbageCollectorTest, KeepsRecentBlobsAndForeignObjects) {
   const auto orphan = store::PutBlob(*store_, "orphan").value();
-  ASSERT_OK(store_->PutObject("control/own/state", "", store::PutMode::kReplace));
+  const std::string legacy_key = "blobs/" + orphan.digest();
+  ASSERT_OK(store_->PutObject(legacy_key, "orphan", store::PutMode::kReplace));
   store_.AgeObjects("", 48h);
-  const auto recent = store::PutBlob(*store_, "the next blocklist").value();
-  references_.blob_digests.insert(blocklist.digest());
+  const auto recent = store::PutBlob(*store_, "of a failed build").value();
   options_.min_age = 0s;
   ASSERT_OK(RunCollector());
-  EXPECT_OK(store::ReadBlob(*store_, blocklist));
   EXPECT_OK(store::ReadBlob(*store_, recent));
-  EXPECT_OK(store_->GetObjectInfo("control/own/state"));
+  EXPECT_OK(store_->GetObjectInfo(legacy_key));
   EXPECT_THAT(store::ReadBlob(*store_, orphan), HasError(StatusCode::kDataLoss, "missing"));
 }
 
-TEST_F(GarbageCollectorTest, KeepsABlobThatIsWrittenAgainDuringTheCollection) {
-  const auto blocklist = store::PutBlob(*store_, "blocklist").value();
+TEST_F(GarbageCollectorTest, KeepsTheBlobsOfAReferencedManifestWithoutAName) {
+  const manifest::StoredManifest old = manifest::ReadManifest(*store_, "old").value();
+  references_.blob_digests.insert(old.blob.digest());
+  ASSERT_OK(store_->DeleteObject(manifest::GetVersionKey("old")));
+  EXPECT_THAT(RunCollector()->blobs, IsEmpty());
+}
+
+TEST_F(GarbageCollectorTest, InterruptionRenewsTheAgeOfNoVersion) {
+  BuildTestVersion(*store_, {.name = "older", .values = MakeGaussianValues(160, 3)});
   store_.AgeObjects("", 48h);
-  int call_count = 0;
-  ASSERT_OK(RunCollector([&] {
-    if (++call_count == 2) EXPECT_OK(store::PutBlob(*store_, "blocklist"));
-    return references_;
-  }));
-  EXPECT_OK(store::ReadBlob(*store_, blocklist));
+  {
+    const std::stop_source stop_source;
+    // Interrupts the collector between the deletions of the two names.
+    InterruptingStore store(*store_, stop_source);
+    const auto locked = store::LockStore(store, store::LockRole::kCollector,
+                                         store::kDefaultLockTimeout, stop_source.get_token())
+                            .value();
+    EXPECT_THAT(CollectGarbage(
+                    *locked, [&] { return references_; }, options_),
+                HasError(StatusCode::kCancelled, "interrupted"));
+  }
+  EXPECT_THAT(RunCollector()->versions, ElementsAre("older"));
+  EXPECT_EQ(store_->ListObjects("objects/")->size(),
+            manifest::ListBlobs(manifest::ReadManifest(*store_, "active")->manifest).size() + 1);
 }
 
 TEST_F(GarbageCollectorTest, RestoresVersionsIfARolloutStartsOrTheClusterDisappears) {
@@ -125,13 +173,6 @@ TEST_F(GarbageCollectorTest, DeletesOnlyOldUnfinishedWrites) {
   ASSERT_OK(RunCollector());
   EXPECT_FALSE(std::filesystem::exists(old_path));
   EXPECT_OK(running_write.CommitReplacing());
-}
-
-TEST_F(GarbageCollectorTest, NeedsPermissionIfAnotherClusterHasUsedTheStore) {
-  ASSERT_OK(store_->PutObject("control/other/blocklist/1", "", store::PutMode::kReplace));
-  EXPECT_THAT(RunCollector(), HasError(StatusCode::kFailedPrecondition, "control/other/"));
-  options_.ignore_other_clusters = true;
-  EXPECT_THAT(RunCollector()->versions, ElementsAre("old"));
 }
 
 TEST_F(GarbageCollectorTest, DeletesNothingIfAManifestIsUnreadable) {

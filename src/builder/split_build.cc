@@ -9,6 +9,7 @@
 #include <set>
 
 #include "absl/random/random.h"
+#include "builder/export_position.h"
 #include "builder/probe_files.h"
 #include "builder/row_metadata.h"
 #include "builder/shard_builder.h"
@@ -328,8 +329,7 @@ absl::Status AddParts(store::Store& store, const VersionOptions& options, Loaded
     inputs[shard] = part->input();
     has_assigned_shards |= part->input().has_shard_assignment();
     shard_positions.emplace_back();
-    if (manifest.has_log_position() || part->segment().log_position() > 0)
-      shard_positions.back() = part->segment().log_position();
+    if (part->has_log_position()) shard_positions.back() = part->segment().log_position();
     if (part->has_tags()) {
       manifest.set_has_tags(true);
     } else {
@@ -365,6 +365,12 @@ absl::Status AddParts(store::Store& store, const VersionOptions& options, Loaded
   if (has_assigned_shards) LOCKSTEP_RETURN_IF_ERROR(CheckCollidingIdsShareShard(store, manifest));
   LOCKSTEP_RETURN_IF_ERROR(AddStoredTagFields(store, manifest));
   LOCKSTEP_RETURN_IF_ERROR(SetShardPositions(options.log_position, shard_positions, manifest));
+  if (manifest.log_cluster_id().empty()) {
+    const auto newest =
+        std::ranges::max(manifest.segments(), {}, &internal::SegmentReference::log_position);
+    LOCKSTEP_RETURN_IF_ERROR(
+        RecordExportLog(store, options.cluster_name, newest.log_position(), manifest));
+  }
   return manifest::SetIdOverrides(store, has_assigned_shards, manifest);
 }
 
@@ -420,6 +426,8 @@ absl::Status PrepareSplitBuild(store::Store& store, const BuildOptions& options,
   if (is_sample) LOCKSTEP_RETURN_IF_ERROR(CheckSampledAttributes(input));
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
                             CreateManifestBuilder(options.version, input, plan.total_row_count()));
+  LOCKSTEP_RETURN_IF_ERROR(
+      RecordExportLog(store, options.version.cluster_name, builder.log_position, builder.manifest));
   LOCKSTEP_RETURN_IF_ERROR(PutSharedBlobs(store, builder));
   for (internal::SegmentReference& segment : *builder.manifest.mutable_segments()) {
     segment.set_log_position(builder.log_position);
@@ -471,6 +479,9 @@ absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
   LOCKSTEP_ASSIGN_OR_RETURN(
       const internal::StepInput description,
       DescribeInput(store, options, input, metric, SampleInputRows(input, kInputSampleRowCount)));
+  LOCKSTEP_RETURN_IF_ERROR(RecordExportLog(store, options.version.cluster_name,
+                                           options.version.log_position.value_or(0),
+                                           plan.builder.manifest));
   plan.builder.log_position = options.version.log_position.value_or(plan.builder.log_position);
   DeclareTagFields(options.version.tag_fields, {}, plan.builder.manifest, plan.builder.samples);
   const std::vector fields(plan.builder.samples.tag_fields().begin(),
@@ -492,6 +503,7 @@ absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
     part.set_plan_digest(plan.digest);
     *part.mutable_segment() = manifest.segments(shards[index]);
     *part.mutable_answers() = plan.builder.samples.segment_answers(shards[index]);
+    part.set_has_log_position(manifest.has_log_position() || options.version.log_position);
     part.set_has_tags(input.tags.has_value());
     *part.mutable_input() = description;
     return store.PutObject(GetPartKey(options.version.name, shards[index]), FormatJson(part),

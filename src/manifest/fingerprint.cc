@@ -104,7 +104,7 @@ absl::StatusOr<internal::Fingerprint> ResampleShard(store::Store& store,
   for (const uint32_t index : SelectSample(ids, kFingerprintRowCount))
     sampled_ids.push_back(ids[index]);
   StoredShard stored(store, manifest.segments(shard));
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto found, stored.FindRows(std::move(sampled_ids)));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto found, stored.FindRows(sampled_ids));
   internal::Fingerprint fingerprint;
   for (const uint32_t row : found.rows) AddRow(*found.segment, row, fingerprint);
   return fingerprint;

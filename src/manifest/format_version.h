@@ -6,7 +6,5 @@ namespace lockstep::manifest {
 
 // The only format that this program writes and serves. `migrate` converts the earlier ones.
 inline constexpr uint32_t kFormatVersion = 4;
-inline constexpr uint32_t kMinWrittenFormatVersion = kFormatVersion;
-inline constexpr uint32_t kMaxFormatVersion = kFormatVersion;
 
 }  // namespace lockstep::manifest

@@ -12,6 +12,24 @@
 #include "manifest/id_hash.h"
 
 namespace lockstep::manifest {
+namespace {
+
+// Reads a blob of `id_count` little-endian uint64 values.
+absl::StatusOr<std::vector<uint64_t>> ReadIds(store::Store& store,
+                                              const internal::BlobReference& blob,
+                                              uint64_t id_count) {
+  if (blob.size_bytes() % sizeof(uint64_t) != 0 ||
+      blob.size_bytes() / sizeof(uint64_t) != id_count) {
+    return absl::DataLossError(fmt::format("blob {} has {} ids, expected {}", blob.digest(),
+                                           blob.size_bytes() / sizeof(uint64_t), id_count));
+  }
+  std::vector<uint64_t> ids(id_count);
+  LOCKSTEP_RETURN_IF_ERROR(
+      store::ReadBlobInto(store, blob, std::as_writable_bytes(std::span(ids))));
+  return ids;
+}
+
+}  // namespace
 
 std::vector<IdPosition> SortIds(std::span<const uint64_t> ids) {
   std::vector<IdPosition> sorted(ids.size());
@@ -32,47 +50,9 @@ std::vector<uint32_t> SelectSample(std::span<const uint64_t> ids, size_t count) 
   return {positions.begin(), sample_end};
 }
 
-absl::StatusOr<std::vector<uint64_t>> ReadIds(store::Store& store,
-                                              const internal::BlobReference& blob,
-                                              uint64_t id_count) {
-  if (blob.size_bytes() % sizeof(uint64_t) != 0 ||
-      blob.size_bytes() / sizeof(uint64_t) != id_count) {
-    return absl::DataLossError(fmt::format("blob {} has {} ids, expected {}", blob.digest(),
-                                           blob.size_bytes() / sizeof(uint64_t), id_count));
-  }
-  std::vector<uint64_t> ids(id_count);
-  LOCKSTEP_RETURN_IF_ERROR(
-      store::ReadBlobInto(store, blob, std::as_writable_bytes(std::span(ids))));
-  return ids;
-}
-
 absl::StatusOr<std::vector<uint64_t>> ReadSegmentIds(store::Store& store,
                                                      const internal::SegmentReference& segment) {
   return ReadIds(store, segment.ids(), segment.row_count());
-}
-
-absl::Status VisitLiveIds(store::Store& store, const internal::Manifest& manifest, uint32_t shard,
-                          absl::FunctionRef<bool(uint64_t)> select,
-                          absl::FunctionRef<absl::Status(uint64_t, RowLocation)> visit) {
-  const internal::SegmentReference& segment = manifest.segments(static_cast<int>(shard));
-  absl::flat_hash_set<uint64_t> later_ids;
-  const auto visit_layer = [&](int layer, const auto& reference, uint64_t deleted_id_count) {
-    const auto ids = ReadIds(store, reference.ids(), reference.row_count() + deleted_id_count);
-    absl::Status status = ids.status();
-    for (uint32_t rank = 0; status.ok() && rank < ids->size(); ++rank) {
-      const uint64_t id = (*ids)[rank];
-      if (!select(id) || later_ids.contains(id)) continue;
-      if (layer > 0) later_ids.insert(id);
-      if (rank >= reference.row_count()) continue;
-      status = visit(id, {static_cast<uint16_t>(shard), static_cast<uint16_t>(layer), rank});
-    }
-    return status;
-  };
-  for (int layer = segment.changes().deltas_size(); layer > 0; --layer) {
-    const internal::DeltaReference& delta = segment.changes().deltas(layer - 1);
-    LOCKSTEP_RETURN_IF_ERROR(visit_layer(layer, delta, delta.deleted_id_count()));
-  }
-  return visit_layer(0, segment, 0);
 }
 
 absl::StatusOr<std::vector<StoredId>> FindStoredIds(store::Store& store,
@@ -80,50 +60,36 @@ absl::StatusOr<std::vector<StoredId>> FindStoredIds(store::Store& store,
                                                     uint32_t shard,
                                                     const absl::flat_hash_set<uint64_t>& hashes) {
   const internal::SegmentReference& segment = manifest.segments(static_cast<int>(shard));
-  std::vector<std::vector<uint64_t>> layer_checks(1 + segment.changes().deltas_size());
-  const auto read_checks = [&](const auto& layer) {
-    return ReadIds(store, layer.id_checks(), layer.row_count());
-  };
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, ReadSegmentIds(store, segment));
+  std::vector<uint64_t> checks;
   std::vector<StoredId> found;
-  LOCKSTEP_RETURN_IF_ERROR(VisitLiveIds(
-      store, manifest, shard,
-      [&](uint64_t id) { return hashes.contains(index::GetStringHash(id)); },
-      [&](uint64_t id, RowLocation location) -> absl::Status {
-        if (manifest.columns().id_type() != v1::ID_TYPE_STRING || !index::IsHashedId(id)) {
-          found.push_back({id, 0, location});
-          return absl::OkStatus();
-        }
-        std::vector<uint64_t>& checks = layer_checks[location.layer];
-        if (checks.empty()) {
-          LOCKSTEP_ASSIGN_OR_RETURN(
-              checks, location.layer == 0
-                          ? read_checks(segment)
-                          : read_checks(segment.changes().deltas(location.layer - 1)));
-        }
-        found.push_back({id, checks[location.id_rank], location});
-        return absl::OkStatus();
-      }));
+  for (size_t rank = 0; rank < ids.size(); ++rank) {
+    if (!hashes.contains(index::GetStringHash(ids[rank]))) continue;
+    const bool has_check = segment.has_id_checks() && index::IsHashedId(ids[rank]);
+    if (has_check && checks.empty()) {
+      LOCKSTEP_ASSIGN_OR_RETURN(checks, ReadIds(store, segment.id_checks(), ids.size()));
+    }
+    found.push_back(
+        {ids[rank], has_check ? checks[rank] : 0, RowLocation{static_cast<uint16_t>(shard)}});
+  }
   return found;
 }
 
 absl::StatusOr<RowLocations> LocateRows(store::Store& store, const internal::Manifest& manifest,
-                                        std::span<const uint64_t> ids,
-                                        const std::optional<std::vector<uint32_t>>& shards) {
+                                        std::span<const uint64_t> ids) {
   absl::flat_hash_map<uint64_t, uint32_t> indexes(ids.size());
   for (uint32_t index = 0; index < ids.size(); ++index) indexes[ids[index]] = index;
   RowLocations locations(ids.size());
-  const auto search_shard = [&](size_t index) {
-    return VisitLiveIds(
-        store, manifest, shards ? (*shards)[index] : index,
-        [&](uint64_t id) { return indexes.contains(id); },
-        [&](uint64_t id, RowLocation location) {
-          locations[indexes.at(id)] = location;
-          return absl::OkStatus();
-        });
+  const auto search_shard = [&](size_t shard) -> absl::Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint64_t> shard_ids,
+                              ReadSegmentIds(store, manifest.segments(static_cast<int>(shard))));
+    for (const uint64_t id : shard_ids) {
+      if (const auto found = indexes.find(id); found != indexes.end())
+        locations[found->second] = RowLocation{static_cast<uint16_t>(shard)};
+    }
+    return absl::OkStatus();
   };
-  if (ids.empty()) return locations;
-  LOCKSTEP_RETURN_IF_ERROR(
-      RunInParallel(shards ? shards->size() : manifest.segments_size(), search_shard));
+  if (!ids.empty()) LOCKSTEP_RETURN_IF_ERROR(RunInParallel(manifest.segments_size(), search_shard));
   return locations;
 }
 

@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "absl/container/flat_hash_set.h"
-#include "absl/functional/function_ref.h"
 #include "common/status.h"
 #include "store/store.h"
 
@@ -28,29 +27,15 @@ std::vector<IdPosition> SortIds(std::span<const uint64_t> ids);
 // lists with many common ids have similar samples, whatever their order.
 std::vector<uint32_t> SelectSample(std::span<const uint64_t> ids, size_t count);
 
-// Reads a blob of `id_count` little-endian uint64 values.
-absl::StatusOr<std::vector<uint64_t>> ReadIds(store::Store& store,
-                                              const internal::BlobReference& blob,
-                                              uint64_t id_count);
-
-// Returns the ids of a shard's base segment, ascending.
+// Returns the ids of a shard's segment, ascending.
 absl::StatusOr<std::vector<uint64_t>> ReadSegmentIds(store::Store& store,
                                                      const internal::SegmentReference& segment);
 
-// Where an id is live.
 struct RowLocation {
   uint16_t shard = 0;
-  // 0 for the base segment, and from 1 on a delta.
-  uint16_t layer = 0;
-  // The index of the id in the ascending ids of that layer.
-  uint32_t id_rank = 0;
 };
-using RowLocations = std::vector<std::optional<RowLocation>>;
 
-// Calls `visit` for each live id of `shard` for which `select` is true.
-absl::Status VisitLiveIds(store::Store& store, const internal::Manifest& manifest, uint32_t shard,
-                          absl::FunctionRef<bool(uint64_t)> select,
-                          absl::FunctionRef<absl::Status(uint64_t, RowLocation)> visit);
+using RowLocations = std::vector<std::optional<RowLocation>>;
 
 struct StoredId {
   uint64_t id = 0;
@@ -61,15 +46,14 @@ struct StoredId {
   bool operator<(const StoredId& other) const { return id < other.id; }
 };
 
-// Returns the live ids of `shard` whose index::GetStringHash is one of `hashes`.
+// Returns the ids of `shard` whose index::GetStringHash is one of `hashes`.
 absl::StatusOr<std::vector<StoredId>> FindStoredIds(store::Store& store,
                                                     const internal::Manifest& manifest,
                                                     uint32_t shard,
                                                     const absl::flat_hash_set<uint64_t>& hashes);
 
-// Returns the location of each of the unique `ids`. Searches `shards`, or all shards.
+// Returns the location of each of the unique `ids`.
 absl::StatusOr<RowLocations> LocateRows(store::Store& store, const internal::Manifest& manifest,
-                                        std::span<const uint64_t> ids,
-                                        const std::optional<std::vector<uint32_t>>& shards = {});
+                                        std::span<const uint64_t> ids);
 
 }  // namespace lockstep::manifest

@@ -24,29 +24,13 @@ absl::Status ValidateRange(std::string_view field, uint64_t value, uint64_t maxi
       fmt::format("{} is {}, expected 1 to {}", field, value, maximum));
 }
 
-struct NamedBlob {
-  // Relative to the SegmentReference.
-  std::string field;
-  const internal::BlobReference* blob = nullptr;
-  // The blob of the base segment or the delta that `blob` is or describes.
-  const internal::BlobReference* layer_blob = nullptr;
-};
-
-std::vector<NamedBlob> ListNamedBlobs(const internal::SegmentReference& segment) {
-  std::vector<NamedBlob> blobs;
-  const auto add_layer = [&](const std::string& prefix, const auto& layer) {
-    blobs.push_back({prefix + "blob", &layer.blob(), &layer.blob()});
-    blobs.push_back({prefix + "ids", &layer.ids(), &layer.blob()});
-    blobs.push_back({prefix + "fingerprint", &layer.fingerprint(), &layer.blob()});
-    if (layer.has_id_checks())
-      blobs.push_back({prefix + "id_checks", &layer.id_checks(), &layer.blob()});
-  };
-  add_layer("", segment);
-  if (segment.has_id_overrides())
-    blobs.push_back({"id_overrides", &segment.id_overrides(), &segment.id_overrides()});
-  for (int index = 0; index < segment.changes().deltas_size(); ++index) {
-    add_layer(fmt::format("changes.deltas[{}].", index), segment.changes().deltas(index));
-  }
+// Returns each blob of `segment` with the name of its field.
+std::vector<std::pair<std::string_view, const internal::BlobReference*>> ListNamedBlobs(
+    const internal::SegmentReference& segment) {
+  std::vector<std::pair<std::string_view, const internal::BlobReference*>> blobs = {
+      {"blob", &segment.blob()}, {"ids", &segment.ids()}, {"fingerprint", &segment.fingerprint()}};
+  if (segment.has_id_checks()) blobs.emplace_back("id_checks", &segment.id_checks());
+  if (segment.has_id_overrides()) blobs.emplace_back("id_overrides", &segment.id_overrides());
   return blobs;
 }
 
@@ -54,13 +38,9 @@ absl::Status ValidateManifest(const internal::Manifest& manifest) {
   LOCKSTEP_RETURN_IF_ERROR(ValidateManifestHeader(manifest));
   std::vector<std::string_view> digests;
   for (const internal::SegmentReference& segment : manifest.segments()) {
-    const std::string field = fmt::format("segments[{}]", digests.size());
-    if (segment.has_changes()) {
-      LOCKSTEP_RETURN_IF_ERROR(ValidateRange("the size of " + field + ".changes.deltas",
-                                             segment.changes().deltas_size(), kMaxDeltaCount));
-    }
-    for (const NamedBlob& named : ListNamedBlobs(segment)) {
-      LOCKSTEP_RETURN_IF_ERROR(ValidateBlob(field + "." + named.field, *named.blob));
+    for (const auto& [field, blob] : ListNamedBlobs(segment)) {
+      LOCKSTEP_RETURN_IF_ERROR(
+          ValidateBlob(fmt::format("segments[{}].{}", digests.size(), field), *blob));
     }
     digests.emplace_back(segment.blob().digest());
   }
@@ -71,16 +51,12 @@ absl::Status ValidateManifest(const internal::Manifest& manifest) {
   if (!manifest.probes().empty())
     LOCKSTEP_RETURN_IF_ERROR(ValidateProbes(GetProbeValues(manifest), manifest.dimension()));
   LOCKSTEP_RETURN_IF_ERROR(ValidateBlob("samples", manifest.samples()));
-  if (const auto& history = manifest.upsert_history(); history.has_sample()) {
-    LOCKSTEP_RETURN_IF_ERROR(ValidateBlob("upsert_history.sample", history.sample()));
-  }
   if (GetSchema(manifest).type == index::IndexType::kIvf) {
     LOCKSTEP_RETURN_IF_ERROR(ValidateBlob("quantizer", manifest.quantizer()));
   } else if (manifest.has_quantizer()) {
     return absl::InvalidArgumentError("an exact index has a quantizer");
   }
-  if (!manifest.has_upsert() && manifest.base_name().empty() &&
-      manifest.base_manifest_digest().empty()) {
+  if (manifest.base_name().empty() && manifest.base_manifest_digest().empty()) {
     return absl::OkStatus();
   }
   if (!IsDigest(manifest.base_manifest_digest())) {
@@ -135,13 +111,9 @@ index::Schema GetSchema(const internal::Manifest& manifest) {
           .dimension = manifest.dimension()};
 }
 
-uint64_t GetLiveRowCount(const internal::SegmentReference& segment) {
-  return segment.has_changes() ? segment.changes().live_row_count() : segment.row_count();
-}
-
 uint64_t GetRowCount(const internal::Manifest& manifest) {
   uint64_t row_count = 0;
-  for (const auto& segment : manifest.segments()) row_count += GetLiveRowCount(segment);
+  for (const auto& segment : manifest.segments()) row_count += segment.row_count();
   return row_count;
 }
 
@@ -154,32 +126,24 @@ uint64_t GetExportPosition(const internal::Manifest& manifest) {
 
 std::vector<uint32_t> ListUnsharedShards(const internal::Manifest& manifest,
                                          const internal::Manifest& other) {
-  const auto join_digests = [](const internal::SegmentReference& segment) {
-    std::string digests;
-    for (const NamedBlob& named : ListNamedBlobs(segment)) {
-      if (named.blob != &segment.id_overrides()) digests += named.blob->digest();
-    }
-    return digests;
-  };
-  std::set<std::string> other_shards;
-  for (const auto& segment : other.segments()) other_shards.insert(join_digests(segment));
+  std::set<std::string_view> other_digests;
+  for (const auto& segment : other.segments()) other_digests.insert(segment.blob().digest());
   std::vector<uint32_t> shards;
   for (int shard = 0; shard < manifest.segments_size(); ++shard) {
-    if (!other_shards.contains(join_digests(manifest.segments(shard)))) shards.push_back(shard);
+    if (!other_digests.contains(manifest.segments(shard).blob().digest())) shards.push_back(shard);
   }
   return shards;
 }
 
 std::vector<internal::BlobReference> ListBlobs(const internal::SegmentReference& segment) {
   std::vector<internal::BlobReference> blobs;
-  for (const NamedBlob& named : ListNamedBlobs(segment)) blobs.push_back(*named.blob);
+  for (const auto& [field, blob] : ListNamedBlobs(segment)) blobs.push_back(*blob);
   return blobs;
 }
 
 std::vector<internal::BlobReference> ListBlobs(const internal::Manifest& manifest) {
   std::vector<internal::BlobReference> blobs = {manifest.samples()};
   if (manifest.has_quantizer()) blobs.push_back(manifest.quantizer());
-  if (manifest.upsert_history().has_sample()) blobs.push_back(manifest.upsert_history().sample());
   for (const internal::SegmentReference& segment : manifest.segments()) {
     std::ranges::copy(ListBlobs(segment), std::back_inserter(blobs));
   }
@@ -232,11 +196,11 @@ absl::StatusOr<internal::SampleSet> ReadSamples(store::Store& store,
 
 absl::Status VerifyRefreshBlobs(store::Store& store, const internal::SegmentReference& segment,
                                 const std::set<std::string>& verified_digests) {
-  for (const NamedBlob& named : ListNamedBlobs(segment)) {
-    if (named.blob == named.layer_blob || verified_digests.contains(named.layer_blob->digest()))
-      continue;
+  if (verified_digests.contains(segment.blob().digest())) return absl::OkStatus();
+  for (const auto& [field, blob] : ListNamedBlobs(segment)) {
+    if (blob == &segment.blob() || blob == &segment.id_overrides()) continue;
     LOCKSTEP_RETURN_IF_ERROR(
-        store::StreamBlob(store, *named.blob, [](std::string_view) { return absl::OkStatus(); }));
+        store::StreamBlob(store, *blob, [](std::string_view) { return absl::OkStatus(); }));
   }
   return absl::OkStatus();
 }

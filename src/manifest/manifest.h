@@ -17,8 +17,6 @@
 namespace lockstep::manifest {
 
 inline constexpr uint32_t kMaxShardCount = 4096;
-// Of one shard.
-inline constexpr int kMaxDeltaCount = 8;
 inline constexpr uint64_t kMaxManifestBytes = 16 << 20;
 inline constexpr std::string_view kVersionPrefix = "manifests/";
 
@@ -39,15 +37,11 @@ absl::Status ValidateManifestHeader(const internal::Manifest& manifest);
 
 // Requires a manifest from ParseManifest.
 index::Schema GetSchema(const internal::Manifest& manifest);
-inline bool IsRefresh(const internal::Manifest& manifest) {
-  return !manifest.base_name().empty() && !manifest.has_upsert();
-}
-// Both count the rows that a search can return.
-uint64_t GetLiveRowCount(const internal::SegmentReference& segment);
+inline bool IsRefresh(const internal::Manifest& manifest) { return !manifest.base_name().empty(); }
 uint64_t GetRowCount(const internal::Manifest& manifest);
 // Returns the lowest export position of the shards. The version needs the change log after it.
 uint64_t GetExportPosition(const internal::Manifest& manifest);
-// Returns the shards of `manifest` whose base segment and deltas `other` does not have.
+// Returns the shards of `manifest` whose segments `other` does not have.
 std::vector<uint32_t> ListUnsharedShards(const internal::Manifest& manifest,
                                          const internal::Manifest& other);
 // Both return every blob that their argument refers to.
@@ -66,7 +60,7 @@ absl::StatusOr<internal::SampleSet> ReadSamples(store::Store& store,
                                                 const internal::Manifest& manifest);
 
 // Reads the blobs of `segment` that only later builds need, and that no node therefore verifies.
-// Skips those of the segments and deltas in `verified_digests`. Fails with DATA_LOSS if one is
+// Skips those of the segments in `verified_digests`. Fails with DATA_LOSS if one is
 // missing or corrupt.
 absl::Status VerifyRefreshBlobs(store::Store& store, const internal::SegmentReference& segment,
                                 const std::set<std::string>& verified_digests = {});

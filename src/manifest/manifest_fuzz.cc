@@ -9,7 +9,7 @@ namespace {
 
 std::string MakeValidManifest() {
   internal::Manifest manifest;
-  manifest.set_format_version(kMinWrittenFormatVersion);
+  manifest.set_format_version(kFormatVersion);
   manifest.set_name("v1");
   manifest.set_space("model-a");
   manifest.set_metric("dot");
@@ -18,7 +18,7 @@ std::string MakeValidManifest() {
   internal::SegmentReference& segment = *manifest.add_segments();
   for (internal::BlobReference* blob :
        {manifest.mutable_samples(), manifest.mutable_quantizer(), segment.mutable_blob(),
-        segment.mutable_ids(), segment.mutable_fingerprint(), segment.mutable_evidence()}) {
+        segment.mutable_ids(), segment.mutable_fingerprint(), segment.mutable_id_overrides()}) {
     *blob = store::MakeBlobReference("bytes");
   }
   return SerializeManifest(manifest);

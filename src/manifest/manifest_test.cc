@@ -39,16 +39,10 @@ TEST_F(ManifestTest, ReadReturnsTheDigestOfThePublishedBlob) {
 TEST_F(ManifestTest, ManifestThatIsTooLargeToReadIsNotPublished) {
   Manifest manifest = published_.manifest;
   manifest.set_name("v2");
-  manifest.mutable_segments(0)->set_cells(std::string(kMaxManifestBytes, 'x'));
+  manifest.set_calibration(std::string(kMaxManifestBytes, 'x'));
   EXPECT_THAT(PublishManifest(*store_, manifest),
               HasError(StatusCode::kResourceExhausted, "the limit is"));
   EXPECT_THAT(ReadManifest(*store_, "v2"), HasError(StatusCode::kNotFound, "does not exist"));
-}
-
-TEST_F(ManifestTest, AManifestDerivedFromFormat1IsWrittenInALaterFormat) {
-  Manifest manifest = published_.manifest;
-  manifest.set_format_version(1);
-  EXPECT_EQ(ParseManifest(SerializeManifest(manifest))->format_version(), kMinWrittenFormatVersion);
 }
 
 TEST_F(ManifestTest, EditedOrCopiedManifestIsDataLoss) {
@@ -70,7 +64,9 @@ TEST_F(ManifestTest, ParseNamesTheInvalidField) {
     change(manifest);
     EXPECT_THAT(ParseManifest(SerializeManifest(manifest)), HasError(StatusCode::kDataLoss, text));
   };
-  expect_error("format_version is 4", [](Manifest& manifest) { manifest.set_format_version(4); });
+  expect_error("format_version is 3", [](Manifest& manifest) { manifest.set_format_version(3); });
+  expect_error("format_version is 5", [](Manifest& manifest) { manifest.set_format_version(5); });
+  expect_error("probes", [](Manifest& manifest) { manifest.set_probes("12345678"); });
   expect_error("dimension is 0", [](Manifest& manifest) { manifest.set_dimension(0); });
   expect_error("hamming", [](Manifest& manifest) { manifest.set_metric("hamming"); });
   expect_error("quantizer", [](Manifest& manifest) { manifest.set_index_type("ivf"); });

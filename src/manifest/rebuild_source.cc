@@ -31,14 +31,6 @@ absl::StatusOr<bool> IsRebuild(store::Store& store, const internal::Manifest& ve
   return source.has_value();
 }
 
-absl::StatusOr<uint64_t> CheckRebuildSource(store::Store& store,
-                                            const internal::Manifest& candidate,
-                                            const std::string& active_name,
-                                            const internal::BlobReference& active_blob) {
-  LOCKSTEP_RETURN_IF_ERROR(CheckRebuildOfActive(store, candidate, active_name, active_blob));
-  return 0;
-}
-
 absl::Status CheckRebuildOfActive(store::Store& store, const internal::Manifest& candidate,
                                   const std::string& active_name,
                                   const internal::BlobReference& active_blob) {

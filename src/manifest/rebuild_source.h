@@ -20,9 +20,5 @@ absl::StatusOr<bool> IsRebuild(store::Store& store, const internal::Manifest& ve
 absl::Status CheckRebuildOfActive(store::Store& store, const internal::Manifest& candidate,
                                   const std::string& active_name,
                                   const internal::BlobReference& active_blob);
-absl::StatusOr<uint64_t> CheckRebuildSource(store::Store& store,
-                                            const internal::Manifest& candidate,
-                                            const std::string& active_name,
-                                            const internal::BlobReference& active_blob);
 
 }  // namespace lockstep::manifest

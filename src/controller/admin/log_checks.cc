@@ -22,6 +22,12 @@ std::set<uint64_t> ListExportPositions(const internal::Manifest& manifest) {
 absl::Status CheckExportPositions(const internal::Manifest& manifest,
                                   const internal::LogState& log) {
   const internal::LogHistory& history = log.history();
+  if (!manifest.log_cluster_id().empty() && manifest.log_cluster_id() != history.cluster_id()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "version {} has a --log-position of cluster {}, and this is cluster {}; build it with the "
+        "--cluster-name and the `lockstep log-position` of this one",
+        manifest.name(), manifest.log_cluster_id(), history.cluster_id()));
+  }
   for (const uint64_t position : ListExportPositions(manifest)) {
     if (position > history.end().position()) {
       return absl::FailedPreconditionError(fmt::format(

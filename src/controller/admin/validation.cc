@@ -166,9 +166,8 @@ absl::StatusOr<ValidatedVersion> ValidateVersion(store::Store& store, change_log
     candidate.content_gate.Update(uncompared_space);
   }
   if (content_check.ok() && table.has_active()) {
-    candidate.source_check = manifest::CheckRebuildSource(store, manifest, table.active().name(),
-                                                          table.active().manifest())
-                                 .status();
+    candidate.source_check = manifest::CheckRebuildOfActive(store, manifest, table.active().name(),
+                                                            table.active().manifest());
     LOCKSTEP_RETURN_IF_ERROR(GetTransientError(candidate.source_check));
   }
   return ValidatedVersion{std::move(candidate), *std::move(stored), checked_position};

@@ -192,10 +192,22 @@ TEST_F(S3StoreTest, FollowsPagesIncludingEmptyOnes) {
 TEST_F(S3StoreTest, ConditionalPutIsRepeatedAfterAConflict) {
   Store& store = StartServer({FormatError(412, "PreconditionFailed"),
                               FormatError(409, "ConditionalRequestConflict"),
-                              FormatError(412, "PreconditionFailed")});
+                              FormatError(412, "PreconditionFailed"), FormatResponse(200, "xyz")});
   EXPECT_THAT(store.PutObject("key", "abc", PutMode::kIfAbsent),
               HasError(StatusCode::kAlreadyExists, "412"));
   EXPECT_EQ(StopServer()[2]["If-None-Match"], "*");
+}
+
+TEST_F(S3StoreTest, ConditionalPutWhoseResponseWasLostReportsItsOutcome) {
+  const std::string exists = FormatError(412, "PreconditionFailed");
+  const std::string lost = FormatError(504, "GatewayTimeout");
+  Store& store = StartServer({exists, lost, exists, FormatResponse(200, "abc"), lost, exists,
+                              FormatResponse(200, "abcd"), exists, FormatError(404, "NoSuchKey")});
+  EXPECT_OK(store.PutObject("key", "abc", PutMode::kIfAbsent));
+  EXPECT_THAT(store.PutObject("key", "abc", PutMode::kIfAbsent),
+              HasError(StatusCode::kAlreadyExists, "412"));
+  EXPECT_THAT(store.PutObject("key", "abc", PutMode::kIfAbsent),
+              HasError(StatusCode::kUnavailable, "cannot tell"));
 }
 
 TEST_F(S3StoreTest, RestartsAnUploadWhoseCompletionFailsInsideAnOkResponse) {

@@ -12,7 +12,6 @@
 #include "index/merged_lists.h"
 #include "index/quantizer.h"
 #include "manifest/manifest.h"
-#include "manifest/merged_size.h"
 #include "node/replicas/search_timer.h"
 #include "router/core/queries/hit_selector.h"
 
@@ -175,9 +174,7 @@ class CostMeter {
 uint64_t CountIndexBytes(const internal::Manifest& manifest) {
   uint64_t size_bytes = 0;
   for (const auto& segment : manifest.segments()) {
-    size_bytes += segment.blob().size_bytes() +
-                  manifest::ConvertMergedSize(manifest.format_version(), manifest.dimension(),
-                                              segment.merged_size_bytes());
+    size_bytes += segment.blob().size_bytes() + segment.merged_size_bytes();
   }
   return size_bytes;
 }

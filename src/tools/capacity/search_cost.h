@@ -42,7 +42,7 @@ struct VersionCost {
 // The index bytes of one replica of each shard.
 uint64_t CountIndexBytes(const internal::Manifest& manifest);
 
-// Loads every shard of the version, without the delta segments of upserts.
+// Loads every shard of the version.
 absl::StatusOr<VersionCost> MeasureCost(store::Store& store, const internal::Manifest& manifest,
                                         index::MatrixView queries, const CostOptions& options);
 
