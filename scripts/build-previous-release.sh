@@ -3,7 +3,7 @@
 # Run it as `scripts/test.sh cluster`, which installs its dependencies.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-commit=461bbe26345469ae5a0585c94afaa3b7c0fa77db
+commit=da1723b922e7073b6dbaa14118ba3679ef69f23b
 directory=build/previous_release
 
 if [[ ! -f $directory/$commit ]]; then

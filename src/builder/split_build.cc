@@ -1,42 +1,29 @@
 #include "builder/split_build.h"
 
 #include <fmt/ranges.h>
-#include <oneapi/tbb/parallel_sort.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <map>
-#include <set>
 
 #include "absl/random/random.h"
 #include "builder/export_position.h"
-#include "builder/probe_files.h"
-#include "builder/row_metadata.h"
 #include "builder/shard_builder.h"
 #include "builder/shard_list.h"
+#include "builder/split_inputs.h"
 #include "builder/string_id_resolver.h"
 #include "builder/tag_field_spelling.h"
 #include "builder/tag_fields.h"
 #include "builder/version_calibration.h"
 #include "common/digest.h"
 #include "common/parallel.h"
-#include "manifest/fingerprint.h"
-#include "manifest/id_list.h"
 #include "manifest/id_overrides.h"
 #include "net/json.h"
-#include "validation/displacement.h"
 
 namespace lockstep::builder {
 namespace {
 
 constexpr std::string_view kPlanFileName = "plan.json";
 constexpr uint64_t kMaxRecordBytes = 16 << 20;
-// For the comparison of workers with one another.
-constexpr size_t kInputSampleRowCount = 1024;
-// The size of the vectors that --step prepare keeps for the comparison with the workers.
-constexpr size_t kPlanSampleBytes = 32 << 20;
-// For a worker whose input is one small shard.
-constexpr size_t kShardSampleRowCount = 16;
 
 struct LoadedPlan {
   std::string digest;
@@ -87,207 +74,6 @@ absl::StatusOr<LoadedPlan> LoadPlan(store::Store& store, const std::string& name
   builder.log_position = manifest::GetExportPosition(plan.manifest());
   return LoadedPlan{ComputeDigest(plan.SerializeAsString()), plan.total_row_count(),
                     std::move(builder), plan.input()};
-}
-
-// Returns a sample of `row_count` rows of `input` and one of each shard.
-std::set<uint32_t> SampleInputRows(const BuildInput& input, size_t row_count) {
-  const std::vector<uint32_t> sample = manifest::SelectSample(input.ids, row_count);
-  std::set rows(sample.begin(), sample.end());
-  for (const std::vector<uint32_t>& shard_rows : input.shard_rows) {
-    std::vector<uint64_t> ids(shard_rows.size());
-    std::ranges::transform(shard_rows, ids.begin(), [&](uint32_t row) { return input.ids[row]; });
-    for (const uint32_t index : manifest::SelectSample(ids, kShardSampleRowCount))
-      rows.insert(shard_rows[index]);
-  }
-  return rows;
-}
-
-// Stores the vectors of `sampled_rows` by id.
-absl::StatusOr<internal::StepInput> DescribeInput(store::Store& store, const BuildOptions& options,
-                                                  const BuildInput& input, index::Metric metric,
-                                                  const std::set<uint32_t>& sampled_rows) {
-  internal::StepInput description;
-  description.set_has_ids(!input.files.ids.empty());
-  description.set_has_tags(input.tags.has_value());
-  description.set_has_shard_assignment(!input.files.shard_assignment.empty());
-  const std::set tag_fields(options.version.tag_fields.begin(), options.version.tag_fields.end());
-  description.mutable_tag_fields()->Assign(tag_fields.begin(), tag_fields.end());
-  if (sampled_rows.empty()) return description;
-  internal::Fingerprint sample;
-  const std::vector rows(sampled_rows.begin(), sampled_rows.end());
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> values, ReadVectors(input, metric, rows));
-  for (const uint32_t row : rows) sample.add_ids(input.ids[row]);
-  sample.mutable_values()->Assign(values.begin(), values.end());
-  LOCKSTEP_ASSIGN_OR_RETURN(*description.mutable_sample(),
-                            store::PutBlob(store, sample.SerializeAsString()));
-  return description;
-}
-
-absl::StatusOr<validation::VectorsById> ReadInputSample(store::Store& store,
-                                                        const internal::StepInput& input,
-                                                        uint32_t dimension) {
-  validation::VectorsById vectors;
-  if (!input.has_sample()) return vectors;
-  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Fingerprint sample,
-                            manifest::ReadFingerprintBlob(store, input.sample(), dimension));
-  validation::AddVectors(sample, dimension, vectors);
-  return vectors;
-}
-
-// `shard_pairs` is as in validation::CheckVectorPairs.
-absl::StatusOr<bool> AreInDifferentSpaces(
-    store::Store& store, const internal::Manifest& manifest,
-    std::vector<std::vector<validation::VectorPair>> shard_pairs) {
-  const absl::Status status = validation::CheckVectorPairs(
-      store, manifest, manifest, std::move(shard_pairs), /*min_pooled_count=*/1);
-  if (absl::IsFailedPrecondition(status)) return true;
-  LOCKSTEP_RETURN_IF_ERROR(status);
-  return false;
-}
-
-absl::Status CheckStepProbes(const BuildOptions& options, const internal::Manifest& prepared) {
-  const std::string source = fmt::format("--step prepare of version \"{}\"", prepared.name());
-  if (!prepared.probes().empty())
-    return CheckProbeFiles(options.version.probe_files, prepared, source);
-  if (options.version.probe_files.empty()) return absl::OkStatus();
-  return absl::FailedPreconditionError(fmt::format(
-      "--probes cannot be compared, because {} had none; repeat that step with --probes", source));
-}
-
-absl::Status CheckWorkerInput(store::Store& store, const LoadedPlan& plan, const BuildInput& input,
-                              bool trust_space) {
-  const internal::Manifest& manifest = plan.builder.manifest;
-  for (const auto& [flag, is_omitted] :
-       {std::pair("--ids", plan.input.has_ids() && input.files.ids.empty()),
-        std::pair("--tags", plan.input.has_tags() && !input.tags.has_value()),
-        std::pair("--shard-assignment",
-                  plan.input.has_shard_assignment() && input.files.shard_assignment.empty())}) {
-    if (!is_omitted) continue;
-    return absl::InvalidArgumentError(
-        fmt::format("the build of version \"{0}\" was prepared with {1}, so {1} is required",
-                    manifest.name(), flag));
-  }
-  LOCKSTEP_RETURN_IF_ERROR(CheckAllAttributesGiven(input, manifest));
-  LOCKSTEP_ASSIGN_OR_RETURN(validation::VectorsById prepared_vectors,
-                            ReadInputSample(store, plan.input, manifest.dimension()));
-  // Row numbers are not comparable with ids.
-  if (plan.input.has_ids() == input.files.ids.empty()) prepared_vectors.clear();
-  std::vector<uint32_t> rows;
-  std::vector<uint32_t> row_shards;
-  for (uint32_t shard = 0; shard < input.shard_rows.size(); ++shard) {
-    for (const uint32_t row : input.shard_rows[shard]) {
-      if (prepared_vectors.contains(input.ids[row])) rows.push_back(row);
-    }
-    row_shards.resize(rows.size(), shard);
-  }
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> values,
-                            ReadVectors(input, manifest::GetSchema(manifest).metric, rows));
-  std::vector<std::vector<validation::VectorPair>> shard_pairs(input.shard_rows.size());
-  for (size_t index = 0; index < rows.size(); ++index) {
-    const auto vector = index::MatrixView{values, manifest.dimension()}.GetRow(index);
-    const uint64_t id = input.ids[rows[index]];
-    shard_pairs[row_shards[index]].push_back(
-        {std::move(prepared_vectors[id]), {vector.begin(), vector.end()}, id});
-  }
-  LOCKSTEP_ASSIGN_OR_RETURN(const bool is_other_space,
-                            AreInDifferentSpaces(store, manifest, shard_pairs));
-  if (is_other_space) {
-    return absl::FailedPreconditionError(
-        fmt::format("{} is in another space than the input of --step prepare of version \"{}\": "
-                    "common ids have unrelated vectors",
-                    input.files.vectors, manifest.name()));
-  }
-  // PublishSplitBuild compares a whole catalog with every other worker.
-  if (trust_space || !manifest.probes().empty() || !rows.empty() || input.ids.empty() ||
-      input.ids.size() >= plan.total_row_count) {
-    return absl::OkStatus();
-  }
-  if (prepared_vectors.empty()) {
-    spdlog::warn("the space of {} is not verified: --step prepare had neither --probes nor --ids",
-                 input.files.vectors);
-    return absl::OkStatus();
-  }
-  return absl::FailedPreconditionError(fmt::format(
-      "{} may be in another space than the input of --step prepare of version \"{}\": it has none "
-      "of the {} ids that prepare sampled; give every step --probes, or pass --trust-space if the "
-      "vectors come from the same model",
-      input.files.vectors, manifest.name(), prepared_vectors.size()));
-}
-
-// Whether a worker has kOtherTagsField depends on its rows.
-std::vector<std::string> ListNamedTagFields(const internal::StepInput& input) {
-  std::vector fields(input.tag_fields().begin(), input.tag_fields().end());
-  std::erase(fields, kOtherTagsField);
-  return fields;
-}
-
-// By shard: its ids, ascending.
-using ShardIds = std::vector<std::vector<uint64_t>>;
-
-absl::StatusOr<ShardIds> ReadShardIds(store::Store& store, const internal::Manifest& manifest) {
-  ShardIds shard_ids(manifest.segments_size());
-  LOCKSTEP_RETURN_IF_ERROR(RunInParallel(shard_ids.size(), [&](size_t shard) -> absl::Status {
-    LOCKSTEP_ASSIGN_OR_RETURN(shard_ids[shard],
-                              manifest::ReadSegmentIds(store, manifest.segments(shard)));
-    return absl::OkStatus();
-  }));
-  return shard_ids;
-}
-
-// Returns the number of shards if none has `id`.
-size_t FindShard(const ShardIds& shard_ids, uint64_t id) {
-  const auto has_id = [&](const auto& ids) { return std::ranges::binary_search(ids, id); };
-  return std::ranges::find_if(shard_ids, has_id) - shard_ids.begin();
-}
-
-absl::Status CheckUniqueIds(const internal::Manifest& manifest, const ShardIds& shard_ids) {
-  std::vector<uint64_t> all_ids;
-  all_ids.reserve(manifest::GetRowCount(manifest));
-  for (const auto& ids : shard_ids) all_ids.insert(all_ids.end(), ids.begin(), ids.end());
-  tbb::parallel_sort(all_ids);
-  const auto duplicate = std::ranges::adjacent_find(all_ids);
-  if (duplicate == all_ids.end()) return absl::OkStatus();
-  std::vector<uint32_t> shards = ListAllShards(shard_ids.size());
-  std::erase_if(shards, [&](uint32_t shard) {
-    return !std::ranges::binary_search(shard_ids[shard], *duplicate);
-  });
-  return absl::InvalidArgumentError(
-      fmt::format("duplicate id {} is in shards {}", *duplicate, fmt::join(shards, " and ")));
-}
-
-// `inputs` are those of the workers, by shard.
-absl::Status CompareWorkerInputs(store::Store& store, const internal::Manifest& manifest,
-                                 const std::map<uint32_t, internal::StepInput>& inputs,
-                                 const ShardIds& shard_ids) {
-  std::set<std::string> sample_digests;
-  validation::VectorsById earlier_vectors;
-  for (const auto& [shard, input] : inputs) {
-    const auto& [first_shard, first_input] = *inputs.begin();
-    const bool has_same_fields = ListNamedTagFields(input) == ListNamedTagFields(first_input);
-    if (input.has_ids() != first_input.has_ids() || !has_same_fields) {
-      return absl::FailedPreconditionError(
-          fmt::format("shards {} and {} were built with {}", first_shard, shard,
-                      has_same_fields ? "and without --ids" : "different values of --tag-field"));
-    }
-    if (!sample_digests.insert(input.sample().digest()).second) continue;
-    LOCKSTEP_ASSIGN_OR_RETURN(const validation::VectorsById vectors,
-                              ReadInputSample(store, input, manifest.dimension()));
-    std::vector<std::vector<validation::VectorPair>> shard_pairs(shard_ids.size() + 1);
-    for (const auto& [id, vector] : vectors) {
-      const auto [earlier, is_new] = earlier_vectors.try_emplace(id, vector);
-      if (is_new) continue;
-      shard_pairs[FindShard(shard_ids, id)].push_back({earlier->second, vector, id});
-    }
-    LOCKSTEP_ASSIGN_OR_RETURN(const bool is_other_space,
-                              AreInDifferentSpaces(store, manifest, shard_pairs));
-    if (is_other_space) {
-      return absl::FailedPreconditionError(fmt::format(
-          "the --vectors of shard {} are in another space than those of lower shards; build the "
-          "shards of the wrong input again",
-          shard));
-    }
-  }
-  return absl::OkStatus();
 }
 
 // `shard_positions` has the export position of each shard, from any step.
@@ -346,17 +132,16 @@ absl::Status AddParts(store::Store& store, const VersionOptions& options, Loaded
         fmt::format("shards {} were built without --tags, and the others with it",
                     fmt::join(untagged_shards, ",")));
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const ShardIds shard_ids, ReadShardIds(store, manifest));
-  LOCKSTEP_RETURN_IF_ERROR(CompareWorkerInputs(store, manifest, inputs, shard_ids));
+  LOCKSTEP_RETURN_IF_ERROR(CheckWorkersAgree(store, manifest, inputs));
   for (const auto& [shard, input] : inputs) {
-    DeclareTagFields(ListNamedTagFields(input), {}, manifest, plan.builder.samples);
+    DeclareTagFields(std::vector(input.tag_fields().begin(), input.tag_fields().end()), {},
+                     manifest, plan.builder.samples);
   }
   if (manifest::GetRowCount(manifest) != plan.total_row_count) {
     return absl::FailedPreconditionError(
         fmt::format("the shards have {} rows, but the build was prepared for {} (--total-items)",
                     manifest::GetRowCount(manifest), plan.total_row_count));
   }
-  LOCKSTEP_RETURN_IF_ERROR(CheckUniqueIds(manifest, shard_ids));
   const auto& tag_fields = plan.builder.samples.tag_fields();
   LOCKSTEP_RETURN_IF_ERROR(
       AddContext(CheckStoredTagFieldSpelling(store, manifest,
@@ -434,17 +219,8 @@ absl::Status PrepareSplitBuild(store::Store& store, const BuildOptions& options,
     segment.set_absent_log_position(builder.log_position);
   }
   *plan.mutable_manifest() = builder.manifest;
-  std::set<uint32_t> sampled_rows;
-  if (!input.files.ids.empty()) {
-    sampled_rows =
-        SampleInputRows(input, kPlanSampleBytes / (builder.manifest.dimension() * sizeof(float)));
-  } else if (!is_sample) {
-    // The row numbers of a sample are no ids.
-    sampled_rows = SampleInputRows(input, kInputSampleRowCount);
-  }
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      *plan.mutable_input(),
-      DescribeInput(store, options, input, options.version.metric, sampled_rows));
+  LOCKSTEP_ASSIGN_OR_RETURN(*plan.mutable_input(),
+                            DescribePreparedInput(store, options, input, is_sample));
   LOCKSTEP_RETURN_IF_ERROR(DeleteBuildRecords(store, options.version.name));
   return store.PutObject(GetPlanKey(options.version.name), FormatJson(plan),
                          store::PutMode::kReplace);
@@ -475,10 +251,10 @@ absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
   LOCKSTEP_ASSIGN_OR_RETURN(const BuildInput input, LoadBuildInput(options.files, manifest));
   const index::Metric metric = manifest::GetSchema(manifest).metric;
   LOCKSTEP_RETURN_IF_ERROR(CheckStepProbes(options, manifest));
-  LOCKSTEP_RETURN_IF_ERROR(CheckWorkerInput(store, plan, input, trust_space));
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      const internal::StepInput description,
-      DescribeInput(store, options, input, metric, SampleInputRows(input, kInputSampleRowCount)));
+  LOCKSTEP_RETURN_IF_ERROR(
+      CheckWorkerInput(store, manifest, plan.input, plan.total_row_count, input, trust_space));
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::StepInput description,
+                            DescribeWorkerInput(store, options, input, metric));
   LOCKSTEP_RETURN_IF_ERROR(RecordExportLog(store, options.version.cluster_name,
                                            options.version.log_position.value_or(0),
                                            plan.builder.manifest));

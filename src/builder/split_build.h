@@ -29,8 +29,7 @@ absl::StatusOr<internal::Manifest> ReadSplitBuildManifest(store::Store& store,
 // Builds the shards of `shard_list` (see ParseShardList) from an input that has all of their rows;
 // other rows are ignored. The shards get the log position of this step, or else that of
 // PrepareSplitBuild. Fails if the input lacks a file that PrepareSplitBuild had, or is in another
-// space. Without probes or `trust_space`, a part of the catalog must share an id with the ids that
-// that step sampled.
+// space. See CheckWorkerInput.
 absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
                               const std::vector<std::string>& shard_list, bool trust_space = false);
 

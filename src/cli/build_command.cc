@@ -260,7 +260,7 @@ void AddRefreshFlags(CLI::App& command, BuildFlags& flags) {
                    "Fail instead of building an exact index in place of --index ivf");
   command.add_flag("--trust-space", flags.trust_space,
                    "Without probes: accept a refresh that has under 9 ids in common with its base, "
-                   "or a part of a split build without the ids of --step prepare");
+                   "or a part of a split build without the items of --step prepare");
 }
 
 void AddExportFlags(CLI::App& command, builder::VersionOptions& version) {

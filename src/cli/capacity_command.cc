@@ -37,8 +37,7 @@ void PrintCost(const internal::Manifest& manifest, const capacity::VersionCost& 
              ToMicroseconds(cost.sub_query_time));
 }
 
-void PrintSize(const capacity::Demand& demand, const capacity::ClusterSize& size, bool needs_cells,
-               bool json) {
+void PrintSize(const capacity::Demand& demand, const capacity::ClusterSize& size, bool json) {
   const uint32_t core_count = size.host_count * demand.cores_per_host;
   if (json) {
     const nlohmann::ordered_json report = {
@@ -48,7 +47,7 @@ void PrintSize(const capacity::Demand& demand, const capacity::ClusterSize& size
         {"core_count", core_count},
         {"replica_count", size.replica_count},
         {"hosts_per_query", size.hosts_per_query},
-        {"sharding", needs_cells ? "cells" : "hash"},
+        {"sharding", "hash"},
         {"busy_core_count", size.busy_core_count},
         {"utilization", size.utilization},
         {"index_memory_limit_bytes", size.index_memory_limit_bytes},
@@ -63,10 +62,6 @@ void PrintSize(const capacity::Demand& demand, const capacity::ClusterSize& size
       ToMicroseconds(demand.overhead_per_host), size.host_count, demand.cores_per_host, core_count,
       size.replica_count, 100 * size.utilization, FormatSize(size.memory_bytes),
       FormatSize(size.index_memory_limit_bytes));
-  if (needs_cells) {
-    fmt::print("sharding    build with --sharding cells, or each query waits for {} hosts\n",
-               size.hosts_per_query);
-  }
 }
 
 absl::Status RunCapacity(const CapacityFlags& flags) {
@@ -88,9 +83,7 @@ absl::Status RunCapacity(const CapacityFlags& flags) {
   demand.search_time = cost.batches.back().GetQueryTime();
   demand.sub_query_time = cost.sub_query_time;
   LOCKSTEP_ASSIGN_OR_RETURN(const capacity::ClusterSize size, capacity::ChooseClusterSize(demand));
-  PrintSize(demand, size,
-            manifest.has_quantizer() && size.hosts_per_query > capacity::kMaxHashedHostsPerQuery,
-            flags.json);
+  PrintSize(demand, size, flags.json);
   return absl::OkStatus();
 }
 

@@ -11,8 +11,6 @@ namespace lockstep::capacity {
 
 // The controller's limit.
 inline constexpr uint32_t kMaxReplicaCount = 16;
-// A query that needs more hosts has a long tail, which `--sharding cells` shortens.
-inline constexpr uint32_t kMaxHashedHostsPerQuery = 8;
 
 struct Demand {
   double peak_qps = 0;
