@@ -1,10 +1,10 @@
-"""The memory of calibration, and the size of a manifest."""
+"""The memory of calibration."""
 
 import re
 
 import numpy as np
 from harness.catalog import Catalog
-from harness.upserts import read_manifest, run_upsert
+from harness.upserts import read_manifest
 
 
 def draw_vectors(row_count, dimension, seed):
@@ -31,21 +31,3 @@ def test_memory_limit_bounds_calibration_and_the_build_can_be_repeated_with_anot
     assert read_manifest(store, "v1") == manifest
     result = store.run_build("v1", catalog, queries, expected_status=1, recall=0.9, **flags)
     assert "already exists" in result.stderr
-
-
-def test_outliers_of_deltas_do_not_outgrow_the_manifest(store):
-    catalog, queries = make_clustered_catalog(150_000, 128, 48), draw_vectors(600, 128, seed=2)
-    store.build_version("v0", catalog, queries, index="ivf", sharding="cells")
-    for step in range(1, 5):
-        ids = np.arange(48 * 128) + step * 10**6
-        run_upsert(
-            store,
-            f"v{step}",
-            f"v{step - 1}",
-            space=catalog.space,
-            ids=ids,
-            vectors=4 * draw_vectors(len(ids), 128, seed=10 + step),
-            shard_assignment=ids % 48,
-            max_merged_shards=0,
-        )
-        assert (store.path / f"manifests/v{step}.json").stat().st_size < 16 << 20

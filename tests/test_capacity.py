@@ -21,7 +21,7 @@ def capacity_flags(request, tmp_path):
     return ["capacity", *version_flags, "--duration=20ms", "--host-cores=2", "--qps=10"]
 
 
-def test_capacity_sizes_a_cluster_from_the_measured_cost(capacity_flags, tmp_path, request):
+def test_capacity_sizes_a_cluster_from_the_measured_cost(capacity_flags, tmp_path):
     flags = [*capacity_flags, "--queries", tmp_path / "queries.npy", "--all-of=random-10"]
     assert "cost" in run_lockstep(*flags, "--range=cost=1:2", expected_status=1).stderr
     flags += ["--range=price=20:50", "--group-limit=price=3"]
@@ -33,10 +33,6 @@ def test_capacity_sizes_a_cluster_from_the_measured_cost(capacity_flags, tmp_pat
     assert report["index_memory_limit_bytes"] == 2 * report["version_size_bytes"]
     assert "3 of 2 cores" in run_lockstep(*flags).stdout
     assert report["sharding"] == "hash"
-    # Beside the 2 GiB for the rest of a host, two of the 24 shards fit, with room for a rollout.
-    flags.append(f"--host-memory={(2 << 30) + report['version_size_bytes'] // 7}")
-    is_ivf = request.node.callspec.id == "ivf"
-    assert ("--sharding cells" in run_lockstep(*flags).stdout) == is_ivf
 
     run_lockstep("generate", "--output", tmp_path / "other", "--items=1", "--dimension=8")
     flags = [*capacity_flags, "--queries", tmp_path / "other/queries.npy"]

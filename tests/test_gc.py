@@ -1,14 +1,18 @@
 """`lockstep gc` against a running cluster."""
 
+import hashlib
 import os
 import shutil
 import signal
 import time
 
+import pytest
+
 from harness import Store, check_answer, make_catalog, make_queries, wait_until
 from harness.blocked_reads import BlockedFile
 from harness.files import get_file_sizes
-from harness.upserts import build_upsert, read_manifest
+from harness.item_model import QUERY, make_delete, make_item_model, make_put, make_update
+from harness.write_calls import send_write
 
 
 def run_gc(cluster, *flags, store=None, expected_status=0):
@@ -21,7 +25,8 @@ def list_versions(store):
 
 
 def list_files(store):
-    return sorted(get_file_sizes(store.path))
+    """The log is left out, because the cluster appends to it."""
+    return sorted(path for path in get_file_sizes(store.path) if "/clusters/" not in str(path))
 
 
 def make_files_old(store):
@@ -50,11 +55,11 @@ def test_gc_keeps_everything_that_the_cluster_can_need(store, start_cluster):
 
     run_gc(cluster)
     assert list_versions(store) == ["recent", "v2", "v3", "v4"]
-    # The named manifest and its copy, the samples, and shard 0's segment, digests and fingerprint.
-    assert len(files) - len(list_files(store)) == 6
+    # The named manifest and its copy, the samples, and shard 0's segment and fingerprint.
+    assert len(files) - len(list_files(store)) == 5
     assert cluster.run_command("blocklist", "list").stdout.split() == ["999999"]
-    cluster.run_command("abort")
-    cluster.run_command("rollback")
+    cluster.run_command("abort", "v4")
+    cluster.run_command("rollback", "--to", "v2")
     query = make_queries(1)[0]
     check_answer(cluster.search(query, k=10), versions[1], query, k=10)
 
@@ -99,17 +104,21 @@ def test_gc_deletes_nothing_when_it_cannot_be_sure(store, start_cluster, tmp_pat
     assert list_versions(store) == list_versions(other_store) == ["v1", "v2"]
 
 
-def test_interrupted_gc_releases_its_lock(store, start_cluster):
-    base = store.build_version("v1", make_catalog())
-    build_upsert(store, "unused", base, base.catalog.select_rows([]), [1])
+def test_gc_stops_no_write_and_releases_its_lock_when_interrupted(store, start_cluster):
+    store.build_version("v1", make_catalog())
+    store.build_version("unused", make_catalog(seed=1))
     cluster = start_cluster(nodes=1, replicas=1, routers=1)
     cluster.run_command("rollout", "v1")
-    log_digest = read_manifest(store, "unused")["upsert_history"]["sample"]["digest"]
+    digest = hashlib.sha256((store.path / "manifests/unused.json").read_bytes()).hexdigest()
     for signal_number in (signal.SIGINT, signal.SIGTERM):
-        with BlockedFile(store.path / "objects" / log_digest):
-            collector = cluster.start_command("gc", f"--store={store.uri}")
+        with BlockedFile(store.path / "objects" / digest):
+            collector = cluster.start_command("gc", f"--store={store.uri}", "--keep=unused")
             wait_until(lambda: list(store.path.glob("locks/gc-" + "?" * 16)), "the lock")
             assert "in use by locks/gc-" in run_gc(cluster, expected_status=75).stderr
+            # Commands and writes go through the log, which needs no lock.
+            cluster.run_command("blocklist", "add", int(signal_number))
+            body = {"changes": [make_delete(100)], "wait_until_visible": True}
+            assert not send_write(cluster.routers[0], body, timeout_s=5).errors
             collector.send_signal(signal_number)
         collector.communicate(timeout=120)
         assert not list(store.path.glob("locks/*"))
@@ -128,15 +137,75 @@ def test_gc_keeps_a_version_that_was_built_again(store, start_cluster):
     assert list_versions(store) == ["rebuilt", "v1"]
 
 
-def test_gc_refuses_the_store_of_a_cluster_that_holds_its_first_version(store, start_cluster):
-    for seed, name in enumerate(["v1", "v2"]):
+def test_gc_keeps_what_a_cluster_of_another_name_uses(store, start_cluster):
+    for seed, name in enumerate(["v1", "v2", "unused"]):
         store.build_version(name, make_catalog(seed=seed, space=name))
     make_files_old(store)
-    first, second = (start_cluster(servers=1, replicas=1) for _ in range(2))
+    first, second = (start_cluster(servers=1, replicas=1, cluster_name=name) for name in "ab")
     first.run_command("rollout", "v1")
     second.run_command("rollout", "v2", "--hold")
-    assert "another cluster" in run_gc(first, expected_status=1).stderr
+    second.stop()
+    run_gc(first)
     assert list_versions(store) == ["v1", "v2"]
+    run_gc(first, "--ignore-other-clusters")
+    assert list_versions(store) == ["v1"]
+
+
+def test_log_reaches_back_to_each_kept_version_and_recent_export(store, start_cluster):
+    model = make_item_model(300)
+    model.build_export(store, "v1")
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1")
+    model.write_changes(cluster, make_delete(1))
+    early_export = model.copy()
+    model.write_changes(cluster, make_put(1000, 1000))
+    model.build_export(store, "kept")
+    kept_position = model.log_position
+    model.write_changes(cluster, make_update(2, price=7.5))
+    # `rollback --from v4` and `--from v3` no longer lead to v1.
+    for name in ("v2", "v3", "v4"):
+        model.build_export(store, name)
+        cluster.run_command("rollout", name, "--retain=0s", "--wait-for=complete")
+    for path in (store.path / "manifests").iterdir():
+        os.utime(path, (1, 1))
+
+    # An export that began within --min-age may have any position of this log.
+    assert "kept the changes after position 0" in run_gc(cluster, "--keep=kept").stdout
+    assert "v1" not in list_versions(store)
+    output = run_gc(cluster, "--keep=kept", "--min-age=0s").stdout
+    assert f"kept the changes after position {kept_position}" in output
+    early_export.build_export(store, "early")
+    result = cluster.run_command("rollout", "early", expected_status=1)
+    assert f"reaches back only to {kept_position}" in result.stderr
+    cluster.run_command("rollout", "kept")
+    model.check_cluster(cluster, "kept")
+
+
+@pytest.mark.slow
+def test_cluster_restarts_from_the_checkpoint_whose_entries_gc_has_deleted(store, start_cluster):
+    model = make_item_model(300)
+    model.build_export(store, "v1")
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1")
+    log_directory = store.path / "clusters/default"
+    while not list(log_directory.glob("checkpoints/[0-9]*")):
+        change = make_update(model.log_position % 300, price=model.log_position + 0.5)
+        model.write_changes(cluster, change, wait_until_visible=False)
+    first_entry = min(log_directory.glob("log/[0-9]*"))
+    run_gc(cluster)
+    run_gc(cluster, "--min-age=0s", "--dry-run")
+    assert first_entry.exists()
+    wait_until(
+        lambda: run_gc(cluster, "--min-age=0s") and not first_entry.exists(),
+        "the leader to announce the checkpoint",
+    )
+    model.write_changes(cluster, make_delete(5))
+    cluster.stop()
+    for process in cluster.processes.values():
+        shutil.rmtree(process.data_directory, ignore_errors=True)
+    cluster.start()
+    wait_until(lambda: cluster.try_search(QUERY), "an answer")
+    model.check_cluster(cluster, "v1")
 
 
 def test_controller_restores_the_name_that_a_killed_gc_has_deleted(store, start_cluster):

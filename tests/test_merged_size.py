@@ -6,10 +6,9 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from harness import make_catalog, wait_until
-from harness.binary import skip_outside_ci
-from harness.upserts import read_manifest, run_upsert
+from harness.migration import run_migrate, use_previous_binary
+from harness.upserts import read_manifest
 from lockstep import get_default_shards
-from test_upgrade import PREVIOUS_BINARY, use_previous_binary
 
 
 def draw_low_rank_vectors(row_count, dimension):
@@ -33,16 +32,13 @@ def check_index_bytes(cluster, name):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("name", ["stored", "upsert"])
-def test_index_bytes_cover_the_lists_of_format_2_segments(store, start_cluster, name):
-    if not PREVIOUS_BINARY.exists():
-        skip_outside_ci(f"{PREVIOUS_BINARY} is missing; run scripts/build-previous-release.sh")
+def test_index_bytes_cover_the_lists_of_migrated_segments(store, start_cluster):
     vectors, queries = np.split(draw_low_rank_vectors(12_300, 512), [12_000])
     catalog = replace(make_catalog(len(vectors), 1, shard_count=2), vectors=vectors)
     with use_previous_binary():
         store.build_version("stored", catalog, queries, index="ivf", require_index=True)
-    run_upsert(store, "upsert", "stored", delete_ids=catalog.ids[:1])
-    check_index_bytes(start_cluster(nodes=1, replicas=1, routers=1), name)
+    run_migrate(store)
+    check_index_bytes(start_cluster(nodes=1, replicas=1, routers=1), "stored")
 
 
 def test_index_bytes_cover_the_lists_with_tags_that_only_one_shard_has(store, start_cluster):

@@ -5,7 +5,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from harness import make_catalog, make_queries
-from harness.upserts import build_upsert, draw_changes, read_manifest, run_upsert
+from harness.item_model import make_delete, make_item_model
+from harness.upserts import read_manifest
 
 DIMENSION = 8
 QUERIES = make_queries(300, DIMENSION)
@@ -14,9 +15,10 @@ REBUILD_SOURCE_TAG = b"\x8a\x07"
 
 
 def check_equal_content(store, rebuilt_name, expected_name):
-    """The versions may differ in their names, and in the source that ends the rebuild's samples."""
+    """The versions may differ in their names, build ids and the source that ends the samples."""
     manifests = [
-        read_manifest(store, name) | {"name": ""} for name in (rebuilt_name, expected_name)
+        read_manifest(store, name) | {"name": "", "build_id": ""}
+        for name in (rebuilt_name, expected_name)
     ]
     rebuilt_samples, expected_samples = (
         (store.path / "objects" / manifest.pop("samples")["digest"]).read_bytes()
@@ -32,17 +34,16 @@ def check_equal_content(store, rebuilt_name, expected_name):
     [
         {"index": "exact"},
         {"index": "ivf", "recall": 0.9, "vector_type": "float16"},
-        {"index": "ivf", "sharding": "cells"},
     ],
-    ids=["exact", "ivf_float16", "ivf_cells"],
+    ids=["exact", "ivf_float16"],
 )
-def test_rebuild_of_upserts_equals_a_build_of_their_rows(store, tmp_path, flags):
+def test_rebuild_of_refreshes_equals_a_build_of_their_rows(store, tmp_path, flags):
     tags = [[f"category:{row % 7}"] if row % 5 else [] for row in range(12_000)]
-    catalog = replace(make_catalog(len(tags), DIMENSION, shard_count=3, tags=tags), shards=None)
+    catalog = make_catalog(len(tags), DIMENSION, shard_count=3, tags=tags)
     version = store.build_version("v0", catalog, QUERIES, **flags)
     for number in (1, 2):
-        changes = draw_changes(version.catalog, number, 50, 50, 50)
-        version = build_upsert(store, f"v{number}", version, *changes)
+        changed = version.catalog.perturb_shards([number], seed=number)
+        version = store.build_refresh(f"v{number}", version, changed, [number])
     stored_type = flags.get("vector_type", "float32")
     stored_rows = replace(version.catalog, vectors=version.catalog.vectors.astype(stored_type))
     store.build_version("expected", stored_rows, QUERIES[::-1], **flags)
@@ -76,14 +77,14 @@ def test_rebuild_keeps_the_fallback_reason(store):
     check_equal_content(store, "v2", "v1")
 
 
-def test_rebuild_keeps_ivf_where_a_build_falls_back_to_exact(store):
+def test_rebuild_keeps_ivf_where_a_build_falls_back_to_exact(store, tmp_path):
     catalog, queries = make_catalog(12_000, 64, shard_count=3), make_queries(300, 64)
     store.build_version("fallback", catalog, queries, index="ivf")
     assert read_manifest(store, "fallback")["index_type"] == "exact"
-    low_rank = replace(catalog, vectors=catalog.vectors * (np.arange(64) < 4))
-    base = store.build_version("v1", low_rank, queries, index="ivf", require_index=True)
-    build_upsert(store, "v2", base, catalog)
-    store.run_rebuild("rebuilt", "v2")
+    low_rank_queries = queries * (np.arange(64) < 4)
+    store.build_version("v1", catalog, low_rank_queries, index="ivf", require_index=True)
+    np.save(tmp_path / "queries.npy", queries)
+    store.run_rebuild("rebuilt", "v1", queries=tmp_path / "queries.npy")
     assert read_manifest(store, "rebuilt")["index_type"] == "ivf"
     assert read_manifest(store, "rebuilt")["recall"]["mean"] >= 0.95
 
@@ -96,58 +97,50 @@ def test_rebuild_of_ivf_with_too_few_queries_fails(store, tmp_path):
     assert not (store.path / "manifests/v2.json").exists()
 
 
-@pytest.mark.parametrize(
-    "flags", [{}, {"index": "ivf", "sharding": "cells"}], ids=["exact", "ivf_cells"]
-)
-def test_rebuild_does_not_undo_a_later_refresh(store, start_cluster, flags):
+@pytest.mark.parametrize("index", ["exact", "ivf"])
+def test_rebuild_does_not_undo_a_later_refresh(store, start_cluster, index):
     catalog = replace(make_catalog(12_000, DIMENSION, shard_count=3), shards=None)
-    store.build_version("v1", catalog, QUERIES, **flags)
+    store.build_version("v1", catalog, QUERIES, index=index)
     store.run_rebuild("rebuilt", "v1")
     store.run_rebuild("rebuilt_again", "rebuilt")
     refreshed = catalog.select_rows(np.arange(100, 12_000))
     store.run_build("refresh", refreshed, base="v1", refresh_shards="0-2")
-    run_upsert(store, "upsert", "refresh", delete_ids=refreshed.ids[:1])
     cluster = start_cluster(nodes=1, replicas=1, routers=1)
-    cluster.run_command("rollout", "v1")
-
-    for active_name in ("refresh", "upsert"):
-        cluster.run_command("rollout", active_name)
-        for arguments in (
-            ["rebuilt"],
-            ["rebuilt", "--dry-run"],
-            ["rebuilt", "--hold"],
-            ["rebuilt_again", "--discard-upserts", "--accept-content-change"],
-        ):
-            result = cluster.run_command("rollout", *arguments, expected_status=1)
-            assert (
-                f"rebuild of v1, which is not the active version ({active_name})" in result.stderr
-            )
-        assert cluster.get_status()["active"]["version"] == active_name
-
-    cluster.run_command("rollout", "rebuilt", "--force", "--discard-upserts")
-
-
-def test_rebuild_of_the_active_items_needs_no_override(store, start_cluster):
-    catalog = make_catalog(300, DIMENSION)
-    store.build_version("v1", catalog)
-    cluster = start_cluster(nodes=1, replicas=1, routers=1)
-    cluster.run_command("rollout", "v1")
-    for name, source_name in [("r1", "v1"), ("r2", "v1"), ("u0", "r2")]:
-        store.run_rebuild(name, source_name)
+    for name in ("v1", "refresh"):
         cluster.run_command("rollout", name)
 
-    # Upserts continue during a rebuild, and a catch-up adds them.
-    for number in range(1, 4):
-        run_upsert(store, f"u{number}", f"u{number - 1}", delete_ids=catalog.ids[[number]])
-        cluster.run_command("rollout", f"u{number}")
-    store.run_rebuild("rebuilt", "u1")
-    assert (
-        "--discard-upserts" in cluster.run_command("rollout", "rebuilt", expected_status=1).stderr
-    )
-    cluster.run_command("rollout", "rebuilt", "--hold")
-    run_upsert(store, "complete", "rebuilt", delete_ids=catalog.ids[2:4])
-    cluster.run_command("rollout", "complete", "--hold")
-    cluster.run_command("activate", "complete")
+    for arguments in (
+        ["rebuilt"],
+        ["rebuilt", "--dry-run"],
+        ["rebuilt", "--hold"],
+        ["rebuilt_again", "--accept-content-change"],
+    ):
+        result = cluster.run_command("rollout", *arguments, expected_status=1)
+        assert "rebuild of v1, which is not the active version (refresh)" in result.stderr
+    assert cluster.get_status()["active"]["version"] == "refresh"
+    cluster.run_command("rollout", "rebuilt", "--force")
+
+
+def test_rebuild_of_the_active_items_needs_no_override_and_loses_no_write(store, start_cluster):
+    model = make_item_model(300)
+    model.build_export(store, "v1")
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1")
+    for number, (name, source_name) in enumerate([("r1", "v1"), ("r2", "v1"), ("r3", "r2")]):
+        model.write_changes(cluster, make_delete(3 * number))
+        store.run_rebuild(name, source_name)
+        model.write_changes(cluster, make_delete(3 * number + 1))
+        cluster.run_command("rollout", name, "--hold")
+        model.write_changes(cluster, make_delete(3 * number + 2))
+        cluster.run_command("activate", name)
+        model.check_cluster(cluster, name)
+
+    # The held version is resident as the previous one.
+    cluster.run_command("rollout", "r2", "--retain=1h")
+    cluster.run_command("rollout", "r3", "--hold")
+    model.write_changes(cluster, make_delete(20))
+    cluster.run_command("activate", "r3")
+    model.check_cluster(cluster, "r3")
 
 
 def test_failed_rebuild_names_the_cause_and_publishes_nothing(store, tmp_path):
@@ -165,42 +158,14 @@ def test_failed_rebuild_names_the_cause_and_publishes_nothing(store, tmp_path):
     assert not (store.path / "manifests/v2.json").exists()
 
 
-@pytest.mark.parametrize("held_name", ["rebuilt", "catch-up"])
-def test_staged_rebuild_does_not_undo_the_rollback_of_its_source(store, start_cluster, held_name):
-    catalog = store.build_version("u0", make_catalog(300, DIMENSION)).catalog
+def test_staged_rebuild_does_not_undo_the_rollback_of_its_source(store, start_cluster):
+    base = store.build_version("v1", make_catalog(300, DIMENSION))
+    store.build_refresh("v2", base, base.catalog.perturb_shards([0]), [0])
     cluster = start_cluster(nodes=1, replicas=1, routers=1)
-    cluster.run_command("rollout", "u0")
-    for number in (1, 2):
-        run_upsert(store, f"u{number}", f"u{number - 1}", delete_ids=catalog.ids[[number]])
-        cluster.run_command("rollout", f"u{number}")
-    store.run_rebuild("rebuilt", "u2")
-    run_upsert(store, "catch-up", "rebuilt", delete_ids=catalog.ids[[3]])
-    for name in ("rebuilt", held_name):
-        cluster.run_command("rollout", name, "--hold")
-    cluster.run_command("rollback", "--from", "u2")
-    cluster.run_command("activate", held_name, expected_status=1)
-    assert cluster.get_status()["active"]["version"] == "u1"
-
-    # The rollback of a later upsert leaves the source active.
-    store.run_rebuild("earlier", "u1")
-    cluster.run_command("rollout", "earlier", "--hold")
-    cluster.run_command("rollout", "u2")
-    cluster.run_command("rollback", "--from", "u2")
-    cluster.run_command("activate", "earlier")
-
-
-def test_upsert_does_not_reject_a_held_resident_rebuild(store, start_cluster):
-    catalog = store.build_version("u0", make_catalog(300, DIMENSION)).catalog
-    for number in (1, 2):
-        run_upsert(store, f"u{number}", f"u{number - 1}", delete_ids=catalog.ids[[number]])
-    store.run_rebuild("first", "u2")
-    store.run_rebuild("second", "first")
-    run_upsert(store, "later", "second", delete_ids=catalog.ids[[3]])
-    cluster = start_cluster(nodes=1, replicas=1, routers=1)
-    for name in ("u0", "u1", "u2", "first"):
+    for name in ("v1", "v2"):
         cluster.run_command("rollout", name)
-    cluster.run_command("rollout", "second", "--retain=1h")
-    cluster.run_command("rollout", "first", "--hold")
-    assert cluster.get_status()["previous"]["version"] == "first"
-    cluster.run_command("rollout", "later")
-    assert cluster.get_status()["rollout"]["phase"] == "staged"
+    store.run_rebuild("rebuilt", "v2")
+    cluster.run_command("rollout", "rebuilt", "--hold")
+    cluster.run_command("rollback", "--from", "v2")
+    cluster.run_command("activate", "rebuilt", expected_status=1)
+    assert cluster.get_status()["active"]["version"] == "v1"

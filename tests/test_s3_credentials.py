@@ -23,6 +23,8 @@ class Issuer:
         self.expiration_times = {}
         self.refused_count = 0
         self.session_names = []
+        # The next responses.
+        self.errors = []
 
     def issue_credentials(self):
         key = f"issued-{len(self.expiration_times)}"
@@ -35,6 +37,8 @@ class Issuer:
         }
 
     def handle_request(self, request):
+        if self.errors:
+            return self.errors.pop()
         has_session = request.headers["X-aws-ec2-metadata-token"] == "session"
         form = parse_qs(request.body.decode())
         if form.get("WebIdentityToken") == ["identity+/="] and form["RoleArn"] == [ROLE_ARN]:
@@ -80,6 +84,8 @@ def issuer(mock_s3, tmp_path):
             "[profile process]\ncredential_process = curl -s --noproxy '*' "
             f"-H 'Authorization: identity+/=' {url}/container\n"
             f"[profile assumed]\nrole_arn = {ROLE_ARN}\nsource_profile = process\n"
+            "[profile login]\nlogin_session = arn:aws:iam::000000000000:user/admin\n"
+            "[profile reader]\nrole_arn = arn:aws:iam::000000000000:role/reader\n"
         )
         profile = {"AWS_CONFIG_FILE": str(config_path)}
         issuer.variables = {
@@ -121,13 +127,31 @@ def test_keys_and_token_come_from_one_file(mock_s3, tmp_path):
     assert signers == {("permanent", None)}
 
 
+@pytest.mark.parametrize(
+    ("source", "code"), [("web identity", "InvalidIdentityToken"), ("container", "NotReady")]
+)
+def test_build_outlasts_a_temporary_error_of_the_issuer(mock_s3, issuer, source, code):
+    body = f"<ErrorResponse><Error><Code>{code}</Code></Error></ErrorResponse>"
+    issuer.errors.append((400, body.encode()))
+    mock_s3.make_store(**issuer.variables[source]).build_version("v1", make_catalog(100))
+    assert not issuer.errors
+
+
 def test_errors_name_their_cause(mock_s3, issuer):
+    profile = issuer.variables["process profile"]
+    # The mock's own address, in a form that is not among the permitted ones.
+    container_url = issuer.variables["container"]["AWS_CONTAINER_CREDENTIALS_FULL_URI"]
+    unlisted_url = container_url.replace("//", "//user@")
     for source, changes, message in [
         ("instance", {"AWS_EC2_METADATA_DISABLED": "true"}, "requires AWS_ACCESS_KEY_ID"),
         ("web identity", {"AWS_ROLE_ARN": "other"}, "HTTP 403 AccessDenied"),
         ("web identity", {"AWS_WEB_IDENTITY_TOKEN_FILE": "/absent"}, "/absent"),
         ("process profile", {"AWS_PROFILE": "misspelt"}, "no such profile"),
         ("process profile", {"AWS_PROFILE": "assumed"}, "role_arn, which is not supported"),
+        ("container", profile | {"AWS_PROFILE": "login"}, "login_session, which is not supported"),
+        ("web identity", profile | {"AWS_PROFILE": "reader"}, "role/reader, but AWS_ROLE_ARN"),
+        ("web identity", {"AWS_ROLE_ARN": ""}, "requires AWS_ROLE_ARN"),
+        ("container", {"AWS_CONTAINER_CREDENTIALS_FULL_URI": unlisted_url}, "expected https://"),
     ]:
         store = mock_s3.make_store(**issuer.variables[source] | changes)
         assert message in store.run_build("v1", make_catalog(100), expected_status=1).stderr

@@ -6,7 +6,6 @@ import hashlib
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from datetime import UTC, datetime, timedelta
 
 import pytest
 from harness import make_catalog
@@ -22,7 +21,14 @@ def refuse_precondition(request):
 
 
 @pytest.mark.parametrize("deviation", [ignore_precondition, refuse_precondition])
-def test_one_of_two_builds_publishes_a_name_without_preconditions(mock_s3, deviation):
+def test_server_without_preconditions_is_refused_before_any_upload(mock_s3, deviation):
+    mock_s3.intercept_request = deviation
+    result = mock_s3.make_store().run_build("v1", make_catalog(100), expected_status=1)
+    assert "does not honour If-None-Match" in result.stderr
+    assert set(mock_s3.objects) <= {"precondition-probe"}
+
+
+def test_one_of_two_builds_publishes_a_name(mock_s3):
     # Holds each write of the name until the other build writes it too, or has had time to.
     barrier = threading.Barrier(2, timeout=2)
 
@@ -30,7 +36,6 @@ def test_one_of_two_builds_publishes_a_name_without_preconditions(mock_s3, devia
         if request.method == "PUT" and request.path.startswith("/bucket/manifests/"):
             with contextlib.suppress(threading.BrokenBarrierError):
                 barrier.wait()
-        return deviation(request)
 
     def run_build(seed):
         return store.run_build("v1", make_catalog(100, seed=seed), expected_status=None)
@@ -43,17 +48,21 @@ def test_one_of_two_builds_publishes_a_name_without_preconditions(mock_s3, devia
     assert "already exists" in results[0].stderr + results[1].stderr
     # The stored content is that of the build that succeeded.
     assert [run_build(seed).returncode for seed in (0, 1)] == [item.returncode for item in results]
-    assert not [key for key in mock_s3.objects if key.startswith("claims/")]
 
 
-def test_claim_of_a_killed_build_blocks_a_name_until_it_expires(mock_s3):
-    mock_s3.intercept_request = ignore_precondition
-    store, claim_key = mock_s3.make_store(), "claims/manifests/v1.json/0"
-    mock_s3.put_object(claim_key, b"")
-    result = store.run_build("v1", make_catalog(100), retry_period="200ms", expected_status=1)
-    assert f"another writer holds {claim_key}" in result.stderr
-    mock_s3.objects[claim_key] = (b"", datetime.now(UTC) - timedelta(minutes=2))
-    store.run_build("v1", make_catalog(100))
+def test_conditional_put_whose_response_was_lost_succeeds(mock_s3):
+    def lose_response(request):
+        key = request.path.removeprefix("/bucket/")
+        if request.method != "PUT" or not key.startswith("manifests/") or key in mock_s3.objects:
+            return None
+        mock_s3.put_object(key, request.body)
+        return make_error(504, "GatewayTimeout")
+
+    mock_s3.intercept_request = lose_response
+    store = mock_s3.make_store()
+    assert "retrying" in store.run_build("v1", make_catalog(100)).stderr
+    result = store.run_build("v1", make_catalog(100, seed=1), expected_status=1)
+    assert "already exists" in result.stderr
 
 
 @pytest.mark.parametrize("code", ["ThrottlingException", "KMS.ThrottlingException", "BadDigest"])
@@ -83,7 +92,7 @@ def test_uploads_carry_the_checksum_that_object_lock_requires(mock_s3):
 
 
 def test_gc_ignores_directory_markers_and_outlasts_throttling(mock_s3, start_cluster):
-    for prefix in ["objects/", "builds/", "control/", "control/other/", "locks/", "manifests/"]:
+    for prefix in ["objects/", "builds/", "clusters/", "clusters/other/", "locks/", "manifests/"]:
         mock_s3.put_object(prefix, b"")
     store = mock_s3.make_store()
     for seed, name in enumerate(["unused", "v1"]):

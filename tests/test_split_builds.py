@@ -2,15 +2,13 @@
 
 import json
 import os
-import shutil
-import tarfile
 from dataclasses import replace
-from pathlib import Path
 
 import numpy as np
 import pytest
 from harness import make_catalog, make_queries, run_lockstep
 from harness.binary import format_flags
+from harness.write_calls import send_write
 from harness.upserts import read_manifest
 
 CATALOG = make_catalog(6000, ids=np.arange(6000) + 10**6, tags=[["shoes"]] * 6000)
@@ -108,15 +106,10 @@ def select_shards(catalog, shards):
 
 @pytest.mark.parametrize("metric", ["dot", "cosine", "l2"])
 @pytest.mark.parametrize("sample", [SAMPLE, CATALOG], ids=["sample", "whole"])
-@pytest.mark.parametrize("other_shards", [[3, 4, 5], [4]], ids=["all_shards", "one_shard"])
-def test_split_build_with_disjoint_rows_of_two_models_is_not_activated(
-    store, metric, sample, other_shards
-):
+def test_split_build_with_disjoint_rows_of_two_models_is_not_activated(store, metric, sample):
     run_prepare(store, replace(sample, ids=None, shards=None), metric=metric)
     run_worker(store, select_shards(CATALOG, [0, 1, 2]), "0-2")
-    is_other = np.isin(CATALOG.shards, other_shards)[:, None]
-    vectors = np.where(is_other, CATALOG.vectors @ ROTATION, CATALOG.vectors)
-    rows = select_shards(replace(CATALOG, vectors=vectors), [3, 4, 5])
+    rows = select_shards(replace(CATALOG, vectors=CATALOG.vectors @ ROTATION), [3, 4, 5])
     assert "another space" in run_worker(store, rows, "3-5", expected_status=1).stderr
     assert "shards 3,4,5 of" in run_publish(store, 1).stderr
     run_worker(store, select_shards(CATALOG, [3, 4, 5]), "3-5")
@@ -143,11 +136,12 @@ def test_sample_from_an_older_run_of_the_model_needs_ids_or_trust_space(store, h
     ids = SAMPLE.ids if has_ids else None
     run_prepare(store, replace(SAMPLE, vectors=vectors.astype(np.float32), ids=ids, shards=None))
     flags = {} if has_ids else {"trust_space": True}
+    if not has_ids:
+        result = run_worker(store, select_shards(CATALOG, [0]), 0, expected_status=1)
+        assert "--trust-space" in result.stderr
     for shard in range(6):
         run_worker(store, select_shards(CATALOG, [shard]), shard, **flags)
-    if not has_ids:
-        assert "--trust-space" in run_publish(store, 1).stderr
-    run_publish(store, **flags)
+    run_publish(store)
 
 
 @pytest.mark.parametrize("has_ids", [False, True])
@@ -161,19 +155,76 @@ def test_worker_without_items_of_the_sample_needs_trust_space(store, has_ids):
     run_publish(store)
 
 
-@pytest.mark.parametrize("has_ids", [False, True])
-@pytest.mark.parametrize("layout", ["assigned", "hashed", "cells"])
-def test_whole_file_with_some_rows_of_another_model_is_refused(store, layout, has_ids):
+@pytest.mark.parametrize("has_ids", [False, True], ids=["sample_without_ids", "sample_with_ids"])
+@pytest.mark.parametrize("layout", ["assigned", "hashed"])
+@pytest.mark.parametrize(
+    "is_other",
+    [CATALOG.shards == 5, (CATALOG.shards == 5) & (np.arange(6000) < 4000), np.arange(6000) == 7],
+    ids=["one_shard", "part_of_a_shard", "one_row"],
+)
+def test_file_with_some_rows_of_another_model_is_refused_by_its_probes(
+    store, tmp_path, is_other, layout, has_ids
+):
+    probes = make_queries(8)
+    paths = [tmp_path / "probes.npy", tmp_path / "other-probes.npy"]
+    np.save(paths[0], probes)
+    np.save(paths[1], probes @ ROTATION)
     catalog = CATALOG if layout == "assigned" else replace(CATALOG, shards=None)
-    other_vectors = OTHER_MODEL.vectors if layout == "assigned" else CATALOG.vectors @ ROTATION
-    vectors = np.where((CATALOG.shards == 5)[:, None], other_vectors, CATALOG.vectors)
+    vectors = np.where(is_other[:, None], CATALOG.vectors @ ROTATION, CATALOG.vectors)
     mixed = replace(catalog, vectors=vectors)
-    flags = {"index": "ivf", "sharding": "cells", "query_count": 200} if layout == "cells" else {}
-    sample = CATALOG if layout == "cells" else SAMPLE
-    run_prepare(store, replace(sample, ids=sample.ids if has_ids else None, shards=None), **flags)
-    run_worker(store, catalog, "0-2")
-    result = run_worker(store, mixed, "3-5", expected_status=int(has_ids))
-    assert "in another space" in (result if has_ids else run_publish(store, 1)).stderr
+    sample = replace(SAMPLE, ids=SAMPLE.ids if has_ids else None, shards=None)
+    run_prepare(store, sample, probes=paths[0])
+    run_worker(store, catalog, "0-2", probes=paths[0])
+    for flags, message in [({"probes": paths}, "another encoder"), ({}, "--probes is required")]:
+        result = run_worker(store, mixed, "3-5", expected_status=1, trust_space=True, **flags)
+        assert message in result.stderr
+    assert "shards 3,4,5 of" in run_publish(store, 1).stderr
+    run_worker(store, catalog, "3-5", probes=paths[0])
+    run_publish(store)
+    store.build_version("v1", catalog, make_queries(50), probes=paths[0])
+
+
+def test_probes_verify_a_worker_without_items_of_the_sample(store, tmp_path):
+    path = tmp_path / "probes.npy"
+    np.save(path, make_queries(8))
+    sample, rows = select_shards(SAMPLE, [0, 1, 2]), select_shards(CATALOG, [5])
+    run_prepare(store, sample)
+    assert "had none" in run_worker(store, rows, "5", probes=path, expected_status=1).stderr
+    run_prepare(store, sample, probes=path)
+    run_worker(store, rows, "5", probes=path)
+
+
+def test_each_shard_has_the_log_position_of_its_step(store, start_cluster):
+    store.build_version("v0", CATALOG)
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v0")
+    first, second = (
+        send_write(cluster.routers[0], {"changes": [{"delete": {"id": str(item_id)}}]}).log_position
+        for item_id in CATALOG.ids[:2]
+    )
+    run_prepare(store, log_position=first)
+    run_worker(store, CATALOG, "0-2")
+    assert "ends at" in run_worker(store, CATALOG, "3", log_position=999, expected_status=1).stderr
+    run_worker(store, CATALOG, "3-5", log_position=second)
+    assert f"shard 3 was built with {second}" in run_publish(store, 1, log_position=first).stderr
+    run_publish(store)
+    segments = read_manifest(store, "v1")["segments"]
+    assert [int(segment["log_position"]) for segment in segments] == [first] * 3 + [second] * 3
+    assert {int(segment["absent_log_position"]) for segment in segments} == {first}
+    # The export has the first item after its deletion, and the second one before it.
+    cluster.run_command("rollout", "v1")
+    assert set(CATALOG.ids.tolist()) - set(cluster.search(make_queries(1)[0], 6000).ids) == {
+        CATALOG.ids[1]
+    }
+
+
+@pytest.mark.parametrize("last_position", [None, 0])
+def test_version_has_a_log_position_only_if_every_shard_has_one(store, last_position):
+    run_prepare(store)
+    run_worker(store, CATALOG, "0-2", log_position=0)
+    run_worker(store, CATALOG, "3-5", log_position=last_position)
+    run_publish(store)
+    assert read_manifest(store, "v1")["has_log_position"] == (last_position == 0)
 
 
 @pytest.mark.parametrize("has_ids", [False, True])
@@ -182,23 +233,14 @@ def test_workers_may_read_exports_in_which_some_items_changed(store, has_ids):
     run_prepare(store, replace(SAMPLE, ids=SAMPLE.ids if has_ids else None, shards=None))
     run_worker(store, CATALOG, "0-2")
     run_worker(store, replace(CATALOG, vectors=vectors), "3-5")
-    if not has_ids:
-        assert "had no --ids" in run_publish(store, 1).stderr
-    run_publish(store, **({} if has_ids else {"trust_space": True}))
+    run_publish(store)
 
 
-def test_trust_space_of_publish_accepts_what_that_of_a_worker_does(store):
-    is_other = (CATALOG.ids % 5 == 0)[:, None]
-    mixed = replace(
-        CATALOG, vectors=np.where(is_other, CATALOG.vectors @ ROTATION, CATALOG.vectors)
-    )
+def test_trust_space_does_not_accept_workers_whose_common_ids_disagree(store):
     run_prepare(store, replace(SAMPLE, ids=None, shards=None))
     run_worker(store, CATALOG, "0-2")
-    run_worker(store, OTHER_MODEL, "3-5")
-    assert "--trust-space" not in run_publish(store, 1, trust_space=True).stderr
-    run_worker(store, mixed, "3-5")
-    assert "--trust-space" in run_publish(store, 1).stderr
-    run_publish(store, trust_space=True)
+    run_worker(store, OTHER_MODEL, "3-5", trust_space=True)
+    assert "in another space" in run_publish(store, 1, trust_space=True).stderr
 
 
 @pytest.mark.parametrize("has_ids", [False, True])
@@ -210,59 +252,6 @@ def test_workers_of_small_shards_are_compared_with_a_sample_without_shards(store
         other_rows = select_shards(replace(catalog, vectors=OTHER_MODEL.vectors), [shard])
         assert "another space" in run_worker(store, other_rows, shard, expected_status=1).stderr
         run_worker(store, select_shards(catalog, [shard]), shard)
-    run_publish(store)
-
-
-def test_common_ids_of_one_shard_do_not_verify_another_shard(store):
-    run_prepare(store, select_shards(SAMPLE, [0, 1, 2]))
-    vectors = np.where((CATALOG.shards == 3)[:, None], OTHER_MODEL.vectors, CATALOG.vectors)
-    rows = select_shards(replace(CATALOG, vectors=vectors), [2, 3])
-    assert "--trust-space" in run_worker(store, rows, "2-3", expected_status=1).stderr
-    run_worker(store, select_shards(CATALOG, [2, 3]), "2-3", trust_space=True)
-
-
-@pytest.mark.parametrize("metric", ["dot", "cosine"])
-@pytest.mark.parametrize("worker_shards", [range(6), [5]], ids=["whole", "part"])
-def test_only_file_of_a_shard_with_some_rows_of_another_model_is_refused(
-    store, worker_shards, metric
-):
-    is_other = (CATALOG.shards == 5) & (np.arange(6000) < 4000)
-    vectors = np.where(is_other[:, None], CATALOG.vectors @ ROTATION, CATALOG.vectors)
-    run_prepare(store, replace(SAMPLE, ids=None, shards=None), metric=metric)
-    run_worker(store, select_shards(CATALOG, range(5)), "0-4")
-    rows = select_shards(replace(CATALOG, vectors=vectors), worker_shards)
-    run_worker(store, rows, ",".join(map(str, worker_shards)))
-    assert f"{is_other[::7].sum()} of its 858 sampled vectors" in run_publish(store, 1).stderr
-    run_worker(store, select_shards(CATALOG, worker_shards), ",".join(map(str, worker_shards)))
-    run_publish(store)
-
-
-@pytest.mark.parametrize(("layout", "has_ids"), [("hash", False), ("hash", True), ("cells", True)])
-def test_one_sampled_row_of_another_model_is_refused(store, layout, has_ids):
-    catalog = replace(CATALOG, ids=CATALOG.ids if has_ids else None, shards=None)
-    vectors = CATALOG.vectors.copy()
-    vectors[7] = OTHER_MODEL.vectors[7]
-    flags = {"index": "ivf", "sharding": "cells", "query_count": 200} if layout == "cells" else {}
-    sample = CATALOG if layout == "cells" else CATALOG.select_rows(np.arange(1000))
-    run_prepare(store, replace(sample, ids=None, shards=None), **flags)
-    run_worker(store, replace(catalog, vectors=vectors), "0-5")
-    assert "1 of its" in run_publish(store, 1).stderr
-    # The right file counts only for the shards that are built from it, and row 7 is not in shard 0.
-    run_worker(store, catalog, "0")
-    assert "such as row 7;" in run_publish(store, 1).stderr
-    run_worker(store, catalog, "1-5")
-    result = run_publish(store, int(layout == "cells"))
-    assert layout == "hash" or "ivf cannot beat exact" in result.stderr
-
-
-def test_whole_catalog_without_any_ids_is_compared_with_its_sample(store):
-    catalog = replace(CATALOG, ids=None, shards=None)
-    vectors = CATALOG.vectors.copy()
-    vectors[-3:] = OTHER_MODEL.vectors[-3:]
-    run_prepare(store, catalog)
-    run_worker(store, replace(catalog, vectors=vectors), "0-5")
-    assert "3 of its 6000 sampled vectors" in run_publish(store, 1).stderr
-    run_worker(store, catalog, "0-5")
     run_publish(store)
 
 
@@ -284,7 +273,6 @@ def test_flag_that_contradicts_prepare_is_refused(store):
     for flag, value in [
         ("metric", "dot"),
         ("index", "ivf"),
-        ("sharding", "cells"),
         ("vector_type", "float16"),
     ]:
         for result in [
@@ -307,14 +295,13 @@ def test_attribute_without_values_in_the_sample_needs_a_type(store, tmp_path):
     run_prepare(store, SAMPLE, attribute=f"price:float32={path}")
 
 
-def test_ivf_plan_of_an_earlier_format_is_refused_before_any_shard(store, tmp_path):
-    with tarfile.open(Path(__file__).parent / "compatibility/0.2.0.tar.xz") as archive:
-        archive.extractall(tmp_path / "fixture")
-    shutil.copytree(tmp_path / "fixture/store", store.path)
-    plan = {"manifest": read_manifest(store, "ivf") | {"name": "v1"}, "total_row_count": 6000}
-    (store.path / "builds/v1").mkdir(parents=True)
-    (store.path / "builds/v1/plan.json").write_text(json.dumps(plan))
-    result = run_worker(store, make_catalog(6000, 8, shards=None), "0", expected_status=1)
+def test_plan_of_an_earlier_format_is_refused_before_any_shard(store):
+    run_prepare(store)
+    path = store.path / "builds/v1/plan.json"
+    plan = json.loads(path.read_text())
+    plan["manifest"] |= {"format_version": 3, "refreshes_by_hash": False}
+    path.write_text(json.dumps(plan))
+    result = run_worker(store, CATALOG, "0", expected_status=1)
     assert "repeat it from --step prepare" in result.stderr
 
 

@@ -50,7 +50,10 @@ absl::StatusOr<Record> ReadRecord(store::Store& store, const std::string& key) {
                             store::ReadWholeObject(store, key, kMaxRecordBytes));
   Record record;
   if (const absl::Status status = ParseJson(bytes, record); !status.ok()) {
-    return absl::DataLossError(fmt::format("{} is corrupt: {}", key, status));
+    return absl::DataLossError(
+        fmt::format("{} is corrupt or of an earlier release ({}); delete that build, or repeat it "
+                    "from --step prepare",
+                    key, status));
   }
   return record;
 }

@@ -1,17 +1,20 @@
-"""Opens the store, the data directories and the etcd state that each release has written."""
+"""Migrates the store that each release has written, and serves it."""
 
+import json
+import os
 import shutil
+import signal
 import tarfile
 from pathlib import Path
 
 import lockstep
 import numpy as np
 import pytest
-from harness import check_answer, measure_recall, wait_until
-from harness.backups import SKIPPED_EPOCH_COUNT
+from harness import Store, check_answer, make_catalog, measure_recall, wait_until
+from harness.binary import start_lockstep
 from harness.catalog import DEFAULT_SPACE
-from harness.etcd import restore_etcd_member
-from harness.upserts import list_deltas, read_manifest
+from harness.migration import read_files, run_migrate
+from harness.upserts import read_manifest
 
 from compatibility.fixture import BLOCKED_IDS, load_versions
 from compatibility.shop_fixture import ADDED_BLOCKED_IDS, INITIAL_BLOCKED_IDS, make_shop_versions
@@ -30,21 +33,19 @@ def fixture_directory(request, tmp_path):
 def copy_versions(directory, store):
     ignored = shutil.ignore_patterns("control")
     shutil.copytree(directory / "store", store.path, ignore=ignored, dirs_exist_ok=True)
+    run_migrate(store)
 
 
 def rebuild_under_the_same_name(store, name):
-    """Replaces a version by its rebuild, which must have the same schema and no delta."""
+    """Replaces a version by its rebuild, which must have the same schema."""
     source = read_manifest(store, name)
     store.run_rebuild("copy", name)
-    (store.path / f"versions/{name}.json").unlink()
+    (store.path / f"manifests/{name}.json").unlink()
     store.run_rebuild(name, "copy")
-    (store.path / "versions/copy.json").unlink()
+    (store.path / "manifests/copy.json").unlink()
     rebuilt = read_manifest(store, name)
     for key in ["space", "metric", "index_type", "has_tags", "columns"]:
         assert rebuilt.get(key) == source.get(key), key
-    assert bool(rebuilt.get("cell_shards")) == bool(source.get("cell_shards"))
-    assert not any(list_deltas(rebuilt))
-    assert source["index_type"] == "exact" or rebuilt["format_version"] >= 2
 
 
 def check_version(cluster, directory, name, blocked_ids):
@@ -94,27 +95,6 @@ def check_shop_version(cluster, directory, name):
     assert found_count >= 0.95 * 100 * len(queries)
 
 
-def restore_cluster(cluster, directory, source):
-    """Replaces all state with one source of it: "data_directories", "etcd" or "store"."""
-    for process in cluster.processes.values():
-        process.erase_data()
-    shutil.rmtree(cluster.store.path)
-    if source == "data_directories":
-        # Routers wait for a store that is unreachable, but not for one that is empty.
-        (cluster.store.path / "blobs").mkdir(parents=True)
-        for process in cluster.nodes + cluster.routers:
-            shutil.copytree(directory / process.name, process.data_directory)
-    else:
-        shutil.copytree(directory / "store", cluster.store.path)
-    if source == "etcd":
-        restore_etcd_member(cluster.etcd_members[0], directory / "etcd.snapshot")
-    elif source == "store":
-        (control_directory,) = (cluster.store.path / "control").iterdir()
-        cluster.controllers[0].argv.append(f"--recover-cluster-id={control_directory.name}")
-    for process in cluster.etcd_members + cluster.controllers + cluster.nodes + cluster.routers:
-        process.restart()
-
-
 def test_versions_roll_out_and_serve_as_a_base(fixture_directory, store, start_cluster):
     copy_versions(fixture_directory, store)
     cluster = start_cluster(**CLUSTER_FLAGS)
@@ -153,24 +133,20 @@ def test_rebuilt_upsert_has_the_same_string_ids_and_attributes(
     check_shop_version(cluster, fixture_directory, "upsert")
 
 
-def test_data_directories_serve_with_an_empty_etcd_and_store(fixture_directory, start_cluster):
+def test_cluster_continues_the_epoch_the_blocklist_and_the_rollback_target(
+    fixture_directory, store, start_cluster
+):
+    shutil.copytree(fixture_directory / "store", store.path)
+    run_migrate(store)
     cluster = start_cluster(**CLUSTER_FLAGS)
-    restore_cluster(cluster, fixture_directory, "data_directories")
+    # The previous version has another space, whose clients it still answers.
     for name in ("ivf", "exact"):
         check_version(cluster, fixture_directory, name, BLOCKED_IDS)
-
-
-@pytest.mark.parametrize("source", ["etcd", "store"])
-def test_control_plane_state_resumes(fixture_directory, start_cluster, source):
-    cluster = start_cluster(**CLUSTER_FLAGS)
-    restore_cluster(cluster, fixture_directory, source)
-    # No process has kept its disk, so etcd may be a backup.
-    epoch = 2 + SKIPPED_EPOCH_COUNT
-    cluster.wait_for_status(lambda status: status["epoch"] == epoch)
+    assert cluster.get_status()["epoch"] == 2
     assert cluster.run_command("blocklist", "list").stdout.split() == list(map(str, BLOCKED_IDS))
-    check_version(cluster, fixture_directory, "ivf", BLOCKED_IDS)
-    cluster.run_command("rollback")
-    assert cluster.get_status()["epoch"] == epoch + 1
+    cluster.run_command("rollback", "--from", "ivf")
+    status = cluster.get_status()
+    assert (status["epoch"], status["active"]["version"]) == (3, "exact")
     check_version(cluster, fixture_directory, "exact", BLOCKED_IDS)
 
 
@@ -178,13 +154,70 @@ def test_control_plane_state_resumes(fixture_directory, start_cluster, source):
 @pytest.mark.parametrize(
     "fixture_directory", ARCHIVES[1:], ids=lambda path: path.name, indirect=True
 )
-@pytest.mark.parametrize("source", ["data_directories", "etcd", "store"])
-def test_string_ids_attributes_and_deltas_resume(fixture_directory, start_cluster, source):
+def test_string_ids_attributes_and_deltas_resume(fixture_directory, store, start_cluster):
+    shutil.copytree(fixture_directory / "shop/store", store.path)
+    run_migrate(store)
     cluster = start_cluster(**CLUSTER_FLAGS)
-    restore_cluster(cluster, fixture_directory / "shop", source)
     check_shop_version(cluster, fixture_directory, "upsert")
-    if source != "data_directories":
-        listed_ids = cluster.run_command("blocklist", "list").stdout.splitlines()
-        assert sorted(listed_ids) == sorted(INITIAL_BLOCKED_IDS + ADDED_BLOCKED_IDS)
-        cluster.run_command("rollback")
-        check_shop_version(cluster, fixture_directory, "base")
+    listed_ids = cluster.run_command("blocklist", "list").stdout.splitlines()
+    assert sorted(listed_ids) == sorted(INITIAL_BLOCKED_IDS + ADDED_BLOCKED_IDS)
+    cluster.run_command("rollback", "--from", "upsert")
+    check_shop_version(cluster, fixture_directory, "base")
+
+
+@pytest.mark.parametrize("fixture_directory", ARCHIVES[2:3], indirect=True, ids=["0.3.0"])
+def test_store_is_refused_until_it_is_migrated(fixture_directory, store, start_cluster):
+    shutil.copytree(fixture_directory / "store", store.path)
+    result = store.run_build("new", make_catalog(100), expected_status=1)
+    assert "`lockstep migrate" in result.stderr
+    assert "`lockstep migrate" in store.run_rebuild("new", "ivf", expected_status=1).stderr
+    cluster = start_cluster(**CLUSTER_FLAGS)
+    assert "`lockstep migrate" in cluster.run_command("rollout", "ivf", expected_status=1).stderr
+    assert not list(store.path.glob("clusters/*/log/*"))
+    run_migrate(store)
+    check_version(cluster, fixture_directory, "ivf", BLOCKED_IDS)
+
+
+def test_interrupted_and_repeated_migration_changes_no_old_file(fixture_directory, store):
+    old_files = read_files(fixture_directory / "store")
+    shutil.copytree(fixture_directory / "store", store.path)
+    # The conversion of the refresh blocks when it compares its manifest with this file.
+    fifo_path = store.path / "manifests/refresh.json"
+    fifo_path.parent.mkdir()
+    os.mkfifo(fifo_path)
+    with start_lockstep("migrate", f"--store={store.uri}") as process:
+        wait_until((store.path / "manifests/ivf.json").exists, "the base of the refresh")
+        process.kill()
+    assert process.returncode == -signal.SIGKILL
+    fifo_path.unlink()
+    assert "`lockstep migrate" in store.run_rebuild("new", "ivf", expected_status=1).stderr
+    run_migrate(store)
+    files = read_files(store.path)
+    assert "no version is left" in run_migrate(store).stdout
+    assert read_files(store.path) == files
+    assert old_files.items() <= files.items()
+
+    # An interruption before any record leaves the same versions.
+    shutil.rmtree(store.path / "migrations")
+    run_migrate(store)
+    run_migrate(Store(fixture_directory / "store"))
+    expected_manifests = read_files(fixture_directory / "store/manifests")
+    assert read_files(store.path / "manifests") == expected_manifests
+
+
+@pytest.mark.parametrize("fixture_directory", ARCHIVES[2:3], indirect=True, ids=["0.3.0"])
+@pytest.mark.parametrize("damaged", ["segment", "blocklist", "table"])
+def test_damaged_store_is_not_migrated(fixture_directory, damaged):
+    store = Store(fixture_directory / "shop/store")
+    segment = json.loads((store.path / "versions/upsert.json").read_text())["segments"][0]
+    path = {
+        "segment": store.path / "blobs" / segment["changes"]["deltas"][0]["blob"]["digest"],
+        "blocklist": max(store.path.glob("control/*/blocklist/*")),
+        "table": max(store.path.glob("control/*/tables/*")),
+    }[damaged]
+    content = path.read_bytes()
+    path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
+    assert path.name in run_migrate(store, 1).stderr
+    assert not (store.path / "clusters").exists()
+    path.write_bytes(content)
+    run_migrate(store)
