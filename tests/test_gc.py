@@ -7,7 +7,6 @@ import signal
 import time
 
 import pytest
-
 from harness import Store, check_answer, make_catalog, make_queries, wait_until
 from harness.blocked_reads import BlockedFile
 from harness.files import get_file_sizes
