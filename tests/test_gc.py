@@ -38,7 +38,7 @@ def test_gc_keeps_everything_that_the_cluster_can_need(store, start_cluster):
     versions = [store.build_version("v1", make_catalog())]
     for number in (2, 3, 4):
         catalog = versions[-1].catalog.perturb_shards([0], seed=number)
-        versions.append(store.build_refresh(f"v{number}", versions[-1], catalog, [0]))
+        versions.append(store.build_version(f"v{number}", catalog))
     cluster = start_cluster()
     for name in ("v1", "v2", "v3"):
         cluster.run_command("rollout", name, "--retain=0s", "--wait-for=complete")
@@ -58,7 +58,7 @@ def test_gc_keeps_everything_that_the_cluster_can_need(store, start_cluster):
     assert len(files) - len(list_files(store)) == 5
     assert cluster.run_command("blocklist", "list").stdout.split() == ["999999"]
     cluster.run_command("abort", "v4")
-    cluster.run_command("rollback", "--to", "v2")
+    cluster.run_command("rollback", "--from", "v3")
     query = make_queries(1)[0]
     check_answer(cluster.search(query, k=10), versions[1], query, k=10)
 

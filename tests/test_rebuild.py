@@ -166,6 +166,8 @@ def test_staged_rebuild_does_not_undo_the_rollback_of_its_source(store, start_cl
         cluster.run_command("rollout", name)
     store.run_rebuild("rebuilt", "v2")
     cluster.run_command("rollout", "rebuilt", "--hold")
+    cluster.run_command("rollback", "--from", "v2", expected_status=75)
+    cluster.run_command("abort", "rebuilt")
     cluster.run_command("rollback", "--from", "v2")
-    cluster.run_command("activate", "rebuilt", expected_status=1)
+    assert "rebuild of v2" in cluster.run_command("rollout", "rebuilt", expected_status=1).stderr
     assert cluster.get_status()["active"]["version"] == "v1"

@@ -281,6 +281,7 @@ def test_filter_matches_tags_that_were_stored_without_their_selectors(
     run_migrate(store)
     store.run_rebuild("rebuilt", "upsert")
     cluster = start_cluster(**SMALL_CLUSTER)
+    cluster.run_command("rollout", "exact")
     hearts = ["\u2764\ufe0f"]
     for name in ("upsert", "rebuilt"):
         cluster.run_command("rollout", name)

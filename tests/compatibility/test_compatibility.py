@@ -171,11 +171,11 @@ def test_store_is_refused_until_it_is_migrated(fixture_directory, store, start_c
     result = store.run_build("new", make_catalog(100), expected_status=1)
     assert "`lockstep migrate" in result.stderr
     assert "`lockstep migrate" in store.run_rebuild("new", "ivf", expected_status=1).stderr
-    cluster = start_cluster(**CLUSTER_FLAGS)
-    assert "`lockstep migrate" in cluster.run_command("rollout", "ivf", expected_status=1).stderr
+    with pytest.raises(AssertionError, match="`lockstep migrate"):
+        start_cluster(**CLUSTER_FLAGS)
     assert not list(store.path.glob("clusters/*/log/*"))
     run_migrate(store)
-    check_version(cluster, fixture_directory, "ivf", BLOCKED_IDS)
+    check_version(start_cluster(**CLUSTER_FLAGS), fixture_directory, "ivf", BLOCKED_IDS)
 
 
 def test_interrupted_and_repeated_migration_changes_no_old_file(fixture_directory, store):
