@@ -20,8 +20,6 @@ namespace lockstep::store {
 
 inline constexpr size_t kMaxChunkBytes = 1 << 20;
 inline constexpr std::string_view kBlobPrefix = "objects/";
-// Each cluster keeps its recovery state below control/<cluster id>/.
-inline constexpr std::string_view kControlPrefix = "control/";
 // Short, because servers have other sources and their own retry loops.
 inline constexpr Duration kDefaultRetryPeriod = std::chrono::seconds(2);
 // For `build` and `gc`, which have minutes of work to lose.

@@ -85,13 +85,9 @@ absl::Status AdmitSpace(const internal::Manifest& manifest, bool was_accepted,
 
 }  // namespace
 
-uint64_t GetLowestExportPosition(const internal::Manifest& manifest) {
-  return *ListExportPositions(manifest).begin();
-}
-
 absl::Status CheckLogReachesBack(const internal::Manifest& manifest,
                                  const internal::LogState& log) {
-  const uint64_t position = GetLowestExportPosition(manifest);
+  const uint64_t position = manifest::GetExportPosition(manifest);
   if (position >= log.history().truncated_position()) return absl::OkStatus();
   return absl::FailedPreconditionError(fmt::format(
       "version {} has --log-position {}, but the change log reaches back only to {}; build it from "

@@ -142,8 +142,9 @@ absl::StatusOr<ValidatedVersion> ValidateVersion(store::Store& store, change_log
   const internal::Manifest& manifest = stored->manifest;
   internal::LogCommands commands;
   LOCKSTEP_RETURN_IF_ERROR(AdmitVersion(*stored, *writer.GetState(), commands));
-  LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t checked_position,
-                            CheckChangesFit(writer, manifest, GetLowestExportPosition(manifest)));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const uint64_t checked_position,
+      CheckChangesFit(writer, manifest, manifest::GetExportPosition(manifest)));
   const validation::LogReplayer replay_log =
       std::bind_front(&change_log::LogWriter::ReplayChanges, &writer);
   absl::Status content_check = VerifyChangedSegments(store, table, manifest);
