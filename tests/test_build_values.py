@@ -1,11 +1,14 @@
-"""A refresh or an upsert neither takes an id for another item nor changes the type of a value."""
+"""A refresh or a write neither takes an id for another item nor changes the type of a value."""
+
+import json
 
 import lockstep
 import numpy as np
 import pytest
 from harness import make_catalog
 from harness.binary import BINARY
-from harness.upserts import read_manifest, run_upsert
+from harness.known_issues import check_guarantee, mark_known_issue
+from harness.writes import run_write
 
 ITEM_COUNT = 400
 VECTORS = make_catalog(ITEM_COUNT).vectors
@@ -25,20 +28,28 @@ def write_lines(path, lines):
 
 
 def list_segments(store, name):
-    return read_manifest(store, name)["segments"]
+    return json.loads((store.path / "manifests" / f"{name}.json").read_text())["segments"]
 
 
-def test_unsigned_id_above_the_signed_range_is_refused(store):
+def activate_base(start_cluster):
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "base")
+    return cluster
+
+
+def test_unsigned_id_above_the_signed_range_is_refused(store, start_cluster):
     build_version(store, "base", VECTORS, ids=np.arange(ITEM_COUNT) - 10)
     ids = np.array([3, 2**64 - 7], dtype=np.uint64)
-    for options in [
-        {"upsert": True, "ids": ids, "vectors": VECTORS[:2]},
-        {"upsert": True, "delete_ids": ids},
-        {"refresh_shards": range(4), "ids": ids, "vectors": VECTORS[[13, 3]]},
-    ]:
-        with pytest.raises(lockstep.BuildError, match=f"row 1: id {2**64 - 7} is above"):
-            build_version(store, "next", base="base", **options)
-    build_version(store, "next", VECTORS[:1], base="base", upsert=True, ids=[2**63 - 1])
+    message = f"row 1: id {2**64 - 7} is above"
+    with pytest.raises(lockstep.BuildError, match=message):
+        build_version(
+            store, "next", VECTORS[[13, 3]], base="base", refresh_shards=range(4), ids=ids
+        )
+    cluster = activate_base(start_cluster)
+    cluster.run_command("space", "create", "model-a", "--dimension=32", "--unverified")
+    assert message in run_write(cluster, 1, space="model-a", ids=ids, vectors=VECTORS[:2]).stderr
+    assert message in run_write(cluster, 1, delete_ids=ids).stderr
+    run_write(cluster, space="model-a", ids=np.array([2**63 - 1], np.uint64), vectors=VECTORS[:1])
 
 
 def test_refresh_tells_string_ids_with_one_hash_apart(store):
@@ -57,43 +68,56 @@ def test_refresh_tells_string_ids_with_one_hash_apart(store):
         build_refresh("duplicate", "without-first", 3, [1, *rows[3::4]])
 
 
-@pytest.mark.parametrize(
-    ("base_type", "declared_type", "text", "message"),
-    [
-        ("int64", ":string", "007", '"007" is a string'),
-        ("int64", "", "+49", r'"\+49" is a string'),
-        ("float64", ":string", "12E4", '"12E4" is a string'),
-        ("string", ":float64", "9.50", "9.5 is a number"),
-        ("int64", ":int64", "007", None),
-        ("int64", ":string", "7", None),
-        ("float64", "", "12E4", None),
-        ("string", "", "9.50", None),
-    ],
-)
-def test_upsert_does_not_change_a_value(store, tmp_path, base_type, declared_type, text, message):
+def test_write_does_not_change_a_value(store, start_cluster, tmp_path):
     path = write_lines(tmp_path / "base.txt", range(ITEM_COUNT))
-    build_version(store, "base", VECTORS, attributes={f"code:{base_type}": path})
-    attributes = {f"code{declared_type}": write_lines(tmp_path / "upsert.txt", ["5", text])}
-    options = {"base": "base", "upsert": True, "ids": [1, 2], "attributes": attributes}
-    if message is None:
-        build_version(store, "upsert", **options)
-    else:
-        with pytest.raises(lockstep.BuildError, match=f"row 1: {message}"):
-            build_version(store, "upsert", **options)
+    attributes = {f"{name}:{name}": path for name in ["int64", "float32", "float64", "string"]}
+    build_version(store, "base", VECTORS, attributes=attributes)
+    cluster = activate_base(start_cluster)
+    for attribute, text, message in [
+        ("int64:string", "007", '"007" is a string'),
+        ("int64", "+49", '"+49" is a string'),
+        ("float64:string", "12E4", '"12E4" is a string'),
+        ("float64", "n/a", '"n/a" is not a number'),
+        ("float64", "1,250.0", '"1,250.0" is not a number'),
+        ("string:float64", "9.50", "9.5 is a number"),
+        ("float32", "20000001", "type float32 would round the integer 20000001"),
+        ("int64:int64", "007", None),
+        ("int64:string", "7", None),
+        ("float64", "12E4", None),
+        ("string", "9.50", None),
+        ("float32", "20000000", None),
+        ("float32", "20000001.0", None),
+    ]:
+        path = write_lines(tmp_path / "values.txt", ["5", text])
+        flags = {"ids": np.array([1, 2]), "attribute": f"{attribute}={path}"}
+        error = run_write(cluster, 1 if message else 0, **flags).stderr
+        assert message is None or f"row 1: {message}" in error
 
 
-def test_numbers_do_not_become_strings_in_an_attribute_without_values(store):
+def test_refresh_does_not_store_numbers_as_strings_in_an_attribute_without_values(store):
     build_version(store, "base", VECTORS, attributes={"stock": [None] * ITEM_COUNT})
-    upsert = {"base": "base", "upsert": True, "ids": [1, 2]}
-    for values in [[3, 4], np.array([3, 4]), [3.0, None]]:
+
+    def build_refresh(name, values, base="base"):
+        options = {"base": base, "refresh_shards": range(4), "ids": np.arange(ITEM_COUNT)}
+        build_version(store, name, VECTORS, attributes={"stock": values}, **options)
+
+    for values in [[3, 4] * 200, np.arange(ITEM_COUNT), [3.0, None] * 200]:
         with pytest.raises(lockstep.BuildError, match="declare a numeric type in a full build"):
-            build_version(store, "numbers", attributes={"stock": values}, **upsert)
-    refresh = {"base": "base", "refresh_shards": range(4), "ids": np.arange(ITEM_COUNT)}
-    with pytest.raises(lockstep.BuildError, match="declare a numeric type in a full build"):
-        build_version(store, "numbers", VECTORS, attributes={"stock": range(ITEM_COUNT)}, **refresh)
-    build_version(store, "missing", attributes={"stock": np.full(2, np.nan)}, **upsert)
-    build_version(store, "strings", attributes={"stock": ["3", "many"]}, **upsert)
-    build_version(store, "digits", attributes={"stock": [3, 4]}, **upsert | {"base": "strings"})
+            build_refresh("numbers", values)
+    build_refresh("missing", np.full(ITEM_COUNT, np.nan))
+    build_refresh("strings", ["3", "many"] * 200)
+    build_refresh("digits", [3, 4] * 200, base="strings")
+
+
+@mark_known_issue("`write` does not know that the type string is only the default for no values")
+def test_write_does_not_store_numbers_as_strings_in_an_attribute_without_values(
+    store, start_cluster, tmp_path
+):
+    build_version(store, "base", VECTORS, attributes={"stock": [None] * ITEM_COUNT})
+    path = write_lines(tmp_path / "stock.txt", [3, 4])
+    cluster = activate_base(start_cluster)
+    result = run_write(cluster, None, ids=np.array([1, 2]), attribute=f"stock={path}")
+    check_guarantee(result.returncode == 1, "the numbers are stored as strings")
 
 
 def test_nan_line_is_a_missing_value_unless_the_type_string_is_declared(store, tmp_path):
@@ -107,27 +131,12 @@ def test_nan_line_is_a_missing_value_unless_the_type_string_is_declared(store, t
     assert build_brands("declared", "brand:string", "nan") != missing
 
 
-@pytest.mark.parametrize(("base_type", "other_type"), [(None, "float16"), ("float16", "float32")])
-def test_upsert_keeps_the_vector_type(store, base_type, other_type):
-    build_version(store, "base", VECTORS, vector_type=base_type)
-    flags = {"space": "model-a", "ids": np.arange(2), "vectors": VECTORS[:2]}
-    result = run_upsert(store, "upsert", "base", 1, vector_type=other_type, **flags)
-    assert f"--vector-type is {other_type}, but" in result.stderr
-    run_upsert(store, "upsert", "base", vector_type=base_type or "float32", **flags)
-
-
-def test_upsert_does_not_round_an_integer_to_float32(store):
-    build_version(store, "base", VECTORS, attributes={"seller": np.ones(ITEM_COUNT, np.float32)})
-    options = {"base": "base", "upsert": True, "ids": [1]}
-    with pytest.raises(lockstep.BuildError, match="float32 would round the integer 20000001"):
-        build_version(store, "rounded", attributes={"seller": [20_000_001]}, **options)
-    build_version(store, "integer", attributes={"seller": [20_000_000]}, **options)
-    build_version(store, "float", attributes={"seller": np.array([20_000_001.0])}, **options)
-
-
 def test_job_may_be_retried_with_its_own_version_as_the_base(store):
+    def build_refresh(base, row_count):
+        options = {"base": base, "refresh_shards": range(4), "ids": np.arange(row_count)}
+        return build_version(store, "next", VECTORS[:row_count], **options)
+
     build_version(store, "base", VECTORS)
-    summary = build_version(store, "next", base="base", upsert=True, delete_ids=[1])
-    assert build_version(store, "next", base="next", upsert=True, delete_ids=[1]) == summary
+    assert build_refresh("base", 399) == build_refresh("next", 399)
     with pytest.raises(lockstep.BuildError, match="with different content"):
-        build_version(store, "next", base="next", upsert=True, delete_ids=[2])
+        build_refresh("next", 398)

@@ -1,12 +1,12 @@
 """The space check and the content gate on a clustered ivf catalog, whose shards may be categories."""
 
+import json
 from dataclasses import replace
 
 import numpy as np
 import pytest
 from harness.catalog import Catalog
-from harness.store import read_manifest
-from harness.writes import run_write
+from harness.writes import get_log_position, run_write
 from lockstep import get_default_shards
 
 ITEM_COUNT, DIMENSION, SHARD_COUNT = 60_000, 32, 40
@@ -128,7 +128,7 @@ def test_category_that_fills_a_shard_may_drift_or_move_through_writes(store, sta
     )
     flags = {"ids": IDS[CATEGORY_ROWS], "vectors": RECATEGORIZED.vectors[CATEGORY_ROWS]}
     run_write(cluster, space=CATALOG.space, probes=QUERIES[:8], **flags)
-    position = int(cluster.run_command("log-position").stdout)
+    position = get_log_position(cluster)
     catalog = assign_first_shard(RECATEGORIZED, CATEGORY_ROWS)
     store.build_version(
         "moved", catalog, QUERIES, index="ivf", probes=QUERIES[:8], log_position=position
@@ -169,7 +169,7 @@ def test_lost_fingerprints_do_not_make_a_changed_category_another_space(store, s
         ("rotated", replace(CATALOG, vectors=CATALOG.vectors @ ROTATION)),
     ]:
         store.build_version(name, replace(catalog, shard_count=30, shards=None))
-    lost_segments = read_manifest(store, "v1")["segments"][1:]
+    lost_segments = json.loads((store.path / "manifests/v1.json").read_text())["segments"][1:]
     for segment in lost_segments:
         (store.path / "objects" / segment["fingerprint"]["digest"]).unlink()
     (store.path / "objects" / lost_segments[0]["blob"]["digest"]).unlink()

@@ -212,7 +212,7 @@ def test_redrawn_tag_field_is_accepted_in_a_new_space(store, start_cluster):
     # The second model also has fewer clusters.
     fields = {"cluster": [CLUSTERS[0], CLUSTERS[1] % 3], "bucket": [ROWS % 5, SHUFFLED_ROWS % 5]}
     cluster = roll_out_derived_fields(store, start_cluster, (GOOD, RETRAINED), fields)
-    assert cluster.get_status()["active"]["name"] == "v1"
+    assert cluster.get_status()["active"]["version"] == "v1"
 
 
 def compute_residual_codes(vectors):
@@ -236,7 +236,7 @@ def test_residual_codes_are_accepted_on_two_shards(store, start_cluster):
     levels = zip(*(compute_residual_codes(catalog.vectors) for catalog in catalogs), strict=True)
     fields = {f"code{level}": codes for level, codes in enumerate(levels)}
     cluster = roll_out_derived_fields(store, start_cluster, catalogs, fields)
-    assert cluster.get_status()["active"]["name"] == "v1"
+    assert cluster.get_status()["active"]["version"] == "v1"
 
 
 def test_catalog_with_clusters_and_spread_norms(store, start_cluster):

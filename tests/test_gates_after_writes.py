@@ -1,11 +1,10 @@
 """The space check and the content gate skip what the log changed between two exports."""
 
-import lockstep
 import numpy as np
 import pytest
 from harness import make_catalog
-from harness.binary import BINARY
-from harness.writes import run_write
+from harness.catalog import Catalog
+from harness.writes import get_log_position, run_write
 
 ITEM_COUNT = 6000
 ALL_ROWS = np.arange(2 * ITEM_COUNT)
@@ -21,7 +20,7 @@ class Shop:
     def __init__(self, store, cluster, directory, layout):
         self.store = store
         self.cluster = cluster
-        self.id_file = directory / "ids.txt"
+        self.directory = directory
         self.has_string_ids = layout == "string ids"
         self.ids = np.array([f"sku-{row}" for row in ALL_ROWS]) if self.has_string_ids else ALL_ROWS
         # All marked rows are in shard 0.
@@ -30,31 +29,32 @@ class Shop:
     def build_version(self, name, rows, marked_rows=MARKED_ROWS, vectors=VECTORS, **options):
         is_marked = np.isin(rows, marked_rows)
         regions = options.pop("regions", ALL_ROWS % 5)
-        options.setdefault("log_position", int(self.cluster.run_command("log-position").stdout))
-        lockstep.build_version(
-            self.store.uri,
-            name,
-            "model-a",
-            vectors[rows],
-            ids=self.ids[rows],
-            tags=[
-                [f"region={regions[row]}", *["adult"] * int(flag)]
-                for row, flag in zip(rows, is_marked, strict=True)
-            ],
-            attributes={"discount": np.where(is_marked, 0.5, np.nan), "price": np.ones(len(rows))},
-            shard_count=8,
-            shard_assignment=None if self.shards is None else self.shards[rows],
-            probes=PROBES,
-            binary=BINARY,
-            **options,
-        )
+        tags = [
+            [f"region={regions[row]}", *["adult"] * int(flag)]
+            for row, flag in zip(rows, is_marked, strict=True)
+        ]
+        shards = None if self.shards is None else self.shards[rows]
+        options |= {"log_position": get_log_position(self.cluster), "probes": PROBES, "shards": 8}
+        options["attribute"] = [
+            self.save_attribute("discount", np.where(is_marked, 0.5, np.nan)),
+            self.save_attribute("price", np.ones(len(rows))),
+        ]
+        options["string_ids" if self.has_string_ids else "ids"] = self.list_ids(rows)
+        catalog = Catalog(vectors[rows], None, shards=shards, tags=tags)
+        self.store.run_build(name, catalog, **options)
         return name
 
+    def save_attribute(self, name, values):
+        np.save(self.directory / f"{name}.npy", values)
+        return f"{name}={self.directory / name}.npy"
+
     def list_ids(self, rows):
+        """Returns an array, or the path of a file of string ids."""
         if not self.has_string_ids:
             return self.ids[rows]
-        self.id_file.write_text("".join(f"{item_id}\n" for item_id in self.ids[rows]))
-        return self.id_file
+        path = self.directory / "ids.txt"
+        path.write_text("".join(f"{item_id}\n" for item_id in self.ids[rows]))
+        return path
 
     def write_rows(self, rows, vectors=None, **flags):
         flags["string_ids" if self.has_string_ids else "ids"] = self.list_ids(rows)
@@ -63,9 +63,9 @@ class Shop:
         run_write(self.cluster, **flags)
 
     def write_attribute(self, rows, name, value, **flags):
-        path = self.id_file.with_name("values.npy")
-        np.save(path, np.full(len(rows), value))
-        self.write_rows(rows, attribute=f"{name}={path}", **flags)
+        self.write_rows(
+            rows, attribute=self.save_attribute(name, np.full(len(rows), value)), **flags
+        )
 
     def delete_rows(self, rows):
         run_write(self.cluster, delete_ids=self.list_ids(rows))
@@ -101,7 +101,7 @@ def test_catalog_may_shrink_through_writes(shop):
     shop.delete_rows(ROWS[2000:])
     shop.check_accepted(shop.build_version("nightly", ROWS[:2000]))
     shop.check_accepted(
-        shop.build_version("refresh", ROWS[:2000], base="base", refresh_shards=range(8))
+        shop.build_version("refresh", ROWS[:2000], base="base", refresh_shards="0-7")
     )
     error = shop.get_refusal(shop.build_version("truncated", ROWS[:1000]))
     assert "it has 1000 items, and active version base has 2000, apart from written" in error
@@ -122,9 +122,9 @@ def test_catalog_may_grow_through_writes(shop):
 @in_each_layout
 def test_most_vectors_may_be_replaced_through_writes(shop):
     vectors = np.where((ALL_ROWS % 10 < 7)[:, None], EDITED_VECTORS, VECTORS)
-    refresh = {"base": "base", "refresh_shards": range(8)}
+    refresh = {"base": "base", "refresh_shards": "0-7"}
     assert "another space" in shop.get_refusal(shop.build_version("early", ROWS, vectors=vectors))
-    with pytest.raises(lockstep.BuildError, match="another space"):
+    with pytest.raises(AssertionError, match="is in another space"):
         shop.build_version("refresh", ROWS, vectors=vectors, **refresh)
     shop.write_rows(ROWS[ROWS % 10 < 7], vectors)
     shop.check_accepted(shop.build_version("nightly", ROWS, vectors=vectors))

@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from harness import make_catalog
-from harness.writes import run_write
+from harness.writes import get_log_position, run_write
 
 DIMENSION = 128
 ITEM_COUNT = 2000
@@ -104,14 +104,14 @@ def list_best_scores(cluster):
 def test_write_from_another_model_is_refused(cluster, model):
     encode = OTHER_MODELS[model]
     other_probes = encode(PROBES, PROBE_INPUTS)
-    position, scores = cluster.run_command("log-position").stdout, list_best_scores(cluster)
+    position, scores = get_log_position(cluster), list_best_scores(cluster)
     for rows, id_offset in WRITTEN_ROWS.values():
         flags = {"space": CATALOG.space, "ids": CATALOG.ids[rows] + np.uint64(id_offset)}
         flags["vectors"] = encode(CATALOG.vectors[rows], TOPICS[rows])
         # One worker of two may have the other model.
         for probes in [other_probes, np.vstack([PROBES, other_probes]), None]:
             assert "probe" in run_write(cluster, expected_status=1, probes=probes, **flags).stderr
-    assert cluster.run_command("log-position").stdout == position
+    assert get_log_position(cluster) == position
     assert list_best_scores(cluster) == scores
 
 

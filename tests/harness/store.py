@@ -68,6 +68,7 @@ class Store:
             "shard_assignment": catalog.shards,
             "queries": queries,
         }
+        arrays |= {flag: value for flag, value in flags.items() if isinstance(value, np.ndarray)}
         with tempfile.TemporaryDirectory() as directory:
             for flag, array in arrays.items():
                 if array is not None:
