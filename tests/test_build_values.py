@@ -55,17 +55,19 @@ def test_unsigned_id_above_the_signed_range_is_refused(store, start_cluster):
 def test_refresh_tells_string_ids_with_one_hash_apart(store):
     ids = np.array([*COLLIDING_IDS, *(f"item-{row}" for row in range(2, ITEM_COUNT))])
     rows = np.arange(ITEM_COUNT)
-    build_version(store, "base", VECTORS, ids=ids, shard_assignment=rows % 4)
+    with pytest.raises(lockstep.BuildError, match="must give them one shard"):
+        build_version(store, "base", VECTORS, ids=ids, shard_assignment=rows % 4)
+    build_version(store, "base", VECTORS, ids=ids, shard_assignment=rows // 100)
 
     def build_refresh(name, base, shard, rows):
         options = {"base": base, "refresh_shards": [shard], "shard_assignment": [shard] * len(rows)}
         build_version(store, name, VECTORS[rows], ids=ids[rows], **options)
 
-    build_refresh("unchanged", "base", 1, rows[1::4])
+    build_refresh("unchanged", "base", 0, rows[:100])
     assert list_segments(store, "unchanged") == list_segments(store, "base")
-    build_refresh("without-first", "base", 0, rows[4::4])
+    build_refresh("without-first", "base", 0, rows[1:100])
     with pytest.raises(lockstep.BuildError, match=f'duplicate id "{COLLIDING_IDS[1]}"'):
-        build_refresh("duplicate", "without-first", 3, [1, *rows[3::4]])
+        build_refresh("duplicate", "without-first", 3, [1, *rows[300:]])
 
 
 def test_write_does_not_change_a_value(store, start_cluster, tmp_path):

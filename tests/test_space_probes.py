@@ -131,12 +131,15 @@ def test_edit_is_accepted_however_it_moves_the_items(cluster, edit):
 
 
 @pytest.mark.parametrize("model", OTHER_MODELS)
-def test_build_with_a_fifth_from_another_model_is_refused(store, model):
+def test_build_with_a_fifth_from_another_model_is_refused(store, tmp_path, model):
     base = store.build_version("base", CATALOG, probes=PROBES)
     encode = OTHER_MODELS[model]
     vectors = np.where((ROWS % 5 == 0)[:, None], encode(CATALOG.vectors, TOPICS), CATALOG.vectors)
     mixed = replace(CATALOG, vectors=vectors)
-    both_probes = np.vstack([PROBES, encode(PROBES, PROBE_INPUTS)])
+    # One file per worker of the encoder.
+    both_probes = [tmp_path / "first.npy", tmp_path / "second.npy"]
+    np.save(both_probes[0], PROBES)
+    np.save(both_probes[1], encode(PROBES, PROBE_INPUTS))
     for probes in [both_probes, None]:
         result = store.run_build(
             "refresh",

@@ -15,7 +15,7 @@ MARKED = replace(CATALOG, tags=[[*CATALOG.tags[0], "adult"], *CATALOG.tags[1:]])
 
 def activate_version(start_cluster, name):
     cluster = start_cluster(nodes=1, replicas=1, routers=1)
-    cluster.run_command("rollout", name)
+    cluster.run_command("rollout", name, "--force")
     return cluster
 
 
