@@ -1,4 +1,4 @@
-"""The space check and the content gate on a clustered ivf catalog, whose shards may be categories."""
+"""The space check and the content gate on a clustered catalog, whose shards may be categories."""
 
 import json
 from dataclasses import replace
