@@ -52,7 +52,7 @@ absl::StatusOr<v1::EpochInfo> RoutesSource::GetEpochInfo() const {
   const Snapshot snapshot = GetSnapshot();
   const RoutesPointer& routes = snapshot.routes;
   if (routes == nullptr) return absl::UnavailableError("the router has no routing table yet");
-  if (routes->table->epoch() > 0) LOCKSTEP_RETURN_IF_ERROR(snapshot.log_health);
+  LOCKSTEP_RETURN_IF_ERROR(snapshot.log_health);
   if (routes->active && !snapshot.has_started) return MakeLoadingError(*routes->active);
   return DescribeEpoch(*routes->table);
 }

@@ -39,8 +39,8 @@ class RoutesSource {
   void FollowEmptyTable();
 
   Snapshot GetSnapshot() const;
-  // Fails with UNAVAILABLE before the first table, and while there is an epoch but the log is not
-  // healthy or no version has been loaded yet.
+  // Fails with UNAVAILABLE before the first table, while the log is not healthy, and while no
+  // version has been loaded yet.
   absl::StatusOr<v1::EpochInfo> GetEpochInfo() const;
   // Fails as GetEpochInfo does, and while the active or the previous version is not loaded.
   absl::Status CheckReadiness() const;

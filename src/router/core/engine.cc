@@ -140,6 +140,9 @@ void Engine::RouteCall(PinnedCall& pinned, TimePoint now) {
   if (routes_ == nullptr) {
     status = absl::UnavailableError("the router has no routing table yet");
     wait = Wait::kForLoading;
+  } else if (routes_->blocklist == nullptr) {
+    status = absl::UnavailableError("the router has not caught up with the change log");
+    wait = Wait::kForLoading;
   } else if (tracker_.MayBeStale(now) &&
              (tracker_.IsBehind() || pinned.restart_count < kMaxRestartCount)) {
     if (tracker_.IsBehind()) {
