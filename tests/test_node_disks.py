@@ -56,10 +56,25 @@ def check_node_alone(cluster, node, version_name):
 def test_restart_needs_neither_etcd_nor_the_store(cluster):
     node = cluster.nodes[0]
     node.terminate()
-    for process in cluster.controllers + cluster.etcd_members + cluster.nodes:
+    for process in cluster.controllers + cluster.etcd_members + cluster.nodes[2:]:
         process.kill()
     shutil.rmtree(cluster.store.path)
     node.restart()
+    check_node_alone(cluster, node, "v1")
+    assert count_segment_reads(node, "disk_cache") == SHARD_COUNT
+
+
+def test_restart_of_every_node_waits_for_the_end_of_the_log(cluster):
+    """Any disk may lack a takedown, and so may a router, which no takedown waits for."""
+    node = cluster.nodes[0]
+    for process in cluster.controllers + cluster.etcd_members + cluster.nodes:
+        process.kill()
+    unmounted_path = cluster.store.path.rename(cluster.store.path.with_name("unmounted"))
+    node.restart(wait_until_ready=False)
+    wait_until(lambda: node.read_log().count("is warm after") == 2 * SHARD_COUNT, "the loads")
+    assert cluster.try_search(QUERIES[0], timeout_ms=1000) is None
+    assert "change log" in node.request_http("GET", "/readyz").text
+    unmounted_path.rename(cluster.store.path)
     check_node_alone(cluster, node, "v1")
     assert count_segment_reads(node, "disk_cache") == SHARD_COUNT
 
@@ -164,7 +179,7 @@ def test_segment_cache_leaves_room_on_a_small_disk(cluster):
     node.argv = [*prefix, node.data_directory, *node.argv]
     node.restart()
     cluster.store.build_version("v2", make_catalog(100_000, shard_count=96))
-    cluster.run_command("rollout", "v2", "--wait-for=complete", "--accept-content-change")
+    cluster.run_command("rollout", "v2", "--accept-content-change")
     assert node.get_metric("lockstep_failed_cache_writes_total") > 0
     free_bytes = shutil.disk_usage(f"/proc/{node.pid}/root{node.data_directory}").free
     assert 0.05 * disk_bytes < free_bytes < 0.5 * disk_bytes

@@ -35,6 +35,7 @@ class ServerTest : public testing::Test {
     *table_.mutable_active() = version_.PublishTo(*store);
     table_.mutable_active()->set_space("a");
     table_.mutable_active()->set_dimension(version_.manifest.dimension());
+    table_.set_cluster_name(ServerOptions().cluster_name);
     table_.set_number(1);
     table_.set_epoch(1);
   }

@@ -202,26 +202,18 @@ absl::StatusOr<File> BlobCache::OpenCachedBlob(const std::string& digest) const 
   return File::Open(directory_ / digest, O_RDONLY);
 }
 
-void BlobCache::SetPinnedDigests(std::set<std::string> digests) {
-  const absl::MutexLock lock(&mutex_);
-  pinned_digests_ = std::move(digests);
-}
-
 void BlobCache::TrimCache(const std::set<std::string>& kept_digests, uint64_t spare_bytes) {
   struct SpareFile {
     fs::file_time_type load_time;
     uint64_t size_bytes;
     fs::path path;
   };
-  absl::ReleasableMutexLock lock(&mutex_);
-  const std::set<std::string> pinned_digests = pinned_digests_;
-  lock.Release();
   std::vector<SpareFile> files;
   // Errors are ignored: the directory may not exist yet, and a load may discard a file meanwhile.
   std::error_code error;
   for (const fs::directory_entry& entry : fs::directory_iterator(directory_, error)) {
     const std::string name = entry.path().filename();
-    if (!IsDigest(name) || kept_digests.contains(name) || pinned_digests.contains(name)) continue;
+    if (!IsDigest(name) || kept_digests.contains(name)) continue;
     SpareFile file{entry.last_write_time(error), entry.file_size(error), entry.path()};
     if (!error) files.push_back(std::move(file));
   }

@@ -87,8 +87,6 @@ class BlobCache {
   // Deletes the least recently loaded files that are not in `kept_digests`, until the others take
   // at most `spare_bytes`.
   void TrimCache(const std::set<std::string>& kept_digests, uint64_t spare_bytes);
-  // Replaces the digests whose files every TrimCache keeps.
-  void SetPinnedDigests(std::set<std::string> digests);
 
   store::Store& GetStore() const { return store_; }
   // The parsed blobs that are in use, which versions, and the roles of a server, share. By digest.
@@ -113,7 +111,6 @@ class BlobCache {
   std::atomic<TimePoint> store_pause_end_;
   mutable absl::Mutex mutex_;
   std::map<std::string, std::weak_ptr<const ResidentBlob>> resident_blobs_ ABSL_GUARDED_BY(mutex_);
-  std::set<std::string> pinned_digests_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace lockstep::cluster
