@@ -83,7 +83,7 @@ def test_new_leader_repairs_replicas_without_the_store(store, start_cluster):
     with BackgroundLoad(cluster, {CATALOG.space: make_queries(20)}) as load, unmount_store(store):
         cluster.controllers[0].restart()
         wait_for_problem(cluster, "store_error")
-        with pytest.raises(SearchError, match="UNAVAILABLE.*store"):
+        with pytest.raises(SearchError, match=r"UNAVAILABLE.*store"):
             delete_item(cluster.routers[0], 5)
         kill_node_and_wait_for_repair(cluster)
     assert load.list_errors() == []

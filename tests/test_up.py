@@ -219,6 +219,9 @@ def test_resumes_without_the_blobs_of_the_previous_version(store, start_cluster)
     store.build_version("v1", make_catalog())
     paths = list((store.path / "objects").iterdir())
     store.build_version("v2", make_catalog(3000, seed=1, space="model-b"))
+    # The two versions assign their ids to the same shards, and so share those blobs.
+    manifest = (store.path / "manifests/v2.json").read_text()
+    paths = [path for path in paths if path.name not in manifest]
     cluster = start_cluster()
     cluster.run_command("rollout", "v1")
     cluster.run_command("rollout", "v2", "--retain=1h", "--accept-content-change")

@@ -1,5 +1,7 @@
 // The methods of AdminService that concern the change log.
 
+#include <algorithm>
+
 #include "absl/cleanup/cleanup.h"
 #include "controller/admin/admin_service.h"
 #include "controller/admin/blocklist_confirmation.h"
@@ -12,9 +14,11 @@ using namespace std::chrono_literals;
 
 // Outlasts the restart of a process.
 constexpr Duration kTakedownTimeout = 15s;
-// Each waiting call occupies a thread of the admin server, so further ones wait only briefly.
+// Each waiting call occupies a thread of the admin server, so further ones do not wait for a node
+// that has lost its lease.
 constexpr int kMaxWaitingTakedownCount = 64;
-constexpr Duration kBriefTakedownTimeout = 500ms;
+
+bool IsMissing(const internal::NodeEntry& node) { return node.suspect() && !node.has_stopped(); }
 
 }  // namespace
 
@@ -23,9 +27,12 @@ absl::Status AdminService::UpdateBlocklist(const rpc::BlockingCall&,
                                            v1::UpdateBlocklistResponse& response) {
   LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t position, takedowns_.UpdateBlocklist(request));
   response.set_blocked_id_count(takedowns_.GetBlockedIdCount());
-  const bool is_brief = ++waiting_takedown_count_ > kMaxWaitingTakedownCount;
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
+  const bool is_excess = ++waiting_takedown_count_ > kMaxWaitingTakedownCount;
   const absl::Cleanup end_wait = [this] { --waiting_takedown_count_; };
-  const Duration timeout = is_brief ? kBriefTakedownTimeout : kTakedownTimeout;
+  const bool skips_wait =
+      is_excess && std::ranges::any_of(state->snapshot.table->nodes(), IsMissing);
+  const Duration timeout = skips_wait ? Duration::zero() : kTakedownTimeout;
   return request.added_ids().empty() && request.added_string_ids().empty()
              ? WaitForRemoval(leader_, position, timeout)
              : WaitForTakedown(leader_, position, timeout);

@@ -122,8 +122,7 @@ absl::StatusOr<std::shared_ptr<change_log::LogWriter>> Leader::WaitForWriter() c
   const TimePoint deadline = scheduler_.GetTime() + kStoreReturnTimeout;
   while (true) {
     auto writer = GetWriter();
-    const absl::Status status =
-        writer.ok() ? MapAppendError((*writer)->GetHealth()) : writer.status();
+    absl::Status status = writer.ok() ? MapAppendError((*writer)->GetHealth()) : writer.status();
     if (status.ok()) return writer;
     if (!absl::IsAborted(status) || scheduler_.GetTime() >= deadline) return status;
     scheduler_.SleepFor(kTermPollInterval, {});
