@@ -96,7 +96,7 @@ absl::StatusOr<internal::Takedown> ReadBlocklist(store::Store& store,
 absl::StatusOr<PageBuffer> ReadLegacyBlob(store::Store& store,
                                           const internal::BlobReference& blob) {
   const std::string key = fmt::format("{}{}", store::kLegacyBlobPrefix, blob.digest());
-  const absl::Status loss =
+  absl::Status loss =
       absl::DataLossError(fmt::format("{} in store {} is missing or corrupt", key, store.GetUri()));
   if (!IsDigest(blob.digest())) return loss;
   const absl::StatusOr<store::ObjectInfo> object = store.GetObjectInfo(key);

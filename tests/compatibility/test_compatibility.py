@@ -1,4 +1,4 @@
-"""Migrates the store that each release has written, and serves it."""
+"""Migrates the store that each release up to 0.3.0 has written, and serves it."""
 
 import json
 import os
@@ -176,6 +176,15 @@ def test_store_is_refused_until_it_is_migrated(fixture_directory, store, start_c
     assert not list(store.path.glob("clusters/*/log/*"))
     run_migrate(store)
     check_version(start_cluster(**CLUSTER_FLAGS), fixture_directory, "ivf", BLOCKED_IDS)
+
+
+@pytest.mark.parametrize("fixture_directory", ARCHIVES[2:3], indirect=True, ids=["0.3.0"])
+def test_store_on_s3_is_migrated(fixture_directory, mock_s3, start_cluster):
+    for key, content in read_files(fixture_directory / "shop/store").items():
+        mock_s3.put_object(key, content)
+    store = mock_s3.make_store()
+    run_migrate(store)
+    check_shop_version(start_cluster(store=store, **CLUSTER_FLAGS), fixture_directory, "upsert")
 
 
 def test_interrupted_and_repeated_migration_changes_no_old_file(fixture_directory, store):

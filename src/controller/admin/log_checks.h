@@ -12,7 +12,6 @@
 
 namespace lockstep::controller {
 
-// Returns the lowest position after which the changes of the log apply to some item of `manifest`.
 // Fails with FAILED_PRECONDITION if the log no longer has the changes that `manifest` needs.
 absl::Status CheckLogReachesBack(const internal::Manifest& manifest, const internal::LogState& log);
 
