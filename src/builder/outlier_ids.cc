@@ -1,5 +1,7 @@
 #include "builder/outlier_ids.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <bit>
 #include <string_view>
@@ -70,6 +72,10 @@ absl::StatusOr<std::vector<uint64_t>> DetectOutlierIds(store::Store& store,
                                                .sample_queries = builder.GetQueries(),
                                                .row_count = input_rows.size(),
                                                .read_vectors = read_vectors}));
+  if (!outlier_rows.empty()) {
+    spdlog::info("the quantizer does not describe {} changed rows, so every search scans them",
+                 outlier_rows.size());
+  }
   std::vector<uint64_t> ids(outlier_rows.size());
   std::ranges::transform(outlier_rows, ids.begin(),
                          [&](uint32_t row) { return input.ids[input_rows[row]]; });

@@ -9,7 +9,7 @@ namespace lockstep::cli {
 // does not list it.
 inline void AddRemovedFlag(CLI::App& command, const std::string& name,
                            const std::string& replacement) {
-  const std::string message = "this flag was removed; " + replacement;
+  std::string message = "this flag was removed; " + replacement;
   // CLI11 validates only a value that is not empty, and calls the callback after all validators.
   command
       .add_option(name,
