@@ -11,7 +11,6 @@ from harness import Catalog, make_catalog, make_queries, wait_until
 from harness.catalog import DEFAULT_SPACE
 from harness.etcd import restore_etcd_member, run_etcdctl
 from harness.files import get_file_sizes
-from harness.known_issues import check_guarantee, mark_known_issue
 
 QUERY = make_queries(1)[0]
 # Twice what docs/deployment.md allows for a router without a blocklist.
@@ -122,14 +121,12 @@ def test_large_list_of_strings_makes_no_takedown_costly(large_list_cluster):
     assert read_peak_memory_bytes(router) < MAX_ROUTER_BYTES
 
 
-@mark_known_issue("a process that starts holds several parsed copies of the whole blocklist")
 def test_router_starts_with_a_large_list_of_strings_in_little_memory(large_list_cluster):
     (router,) = large_list_cluster.routers
     update_list(large_list_cluster, "add", [format_string_id(0)])
     router.restart()
     assert list_served_string_ids(router) == list(map(format_string_id, range(1, 3000)))
-    peak_bytes = read_peak_memory_bytes(router)
-    check_guarantee(peak_bytes < MAX_ROUTER_BYTES, f"the router used {peak_bytes >> 20} MiB")
+    assert read_peak_memory_bytes(router) < MAX_ROUTER_BYTES
 
 
 def test_replacement_unblocks_items_only_on_request(cluster):

@@ -10,6 +10,7 @@ namespace lockstep::change_log {
 namespace {
 
 constexpr size_t kPartBytes = 4 << 20;
+constexpr int kPartIdCount = 100'000;
 // A run is merged into a newer one that has at least 1 / kRunSizeRatio of its size.
 constexpr uint64_t kRunSizeRatio = 2;
 
@@ -101,6 +102,25 @@ absl::StatusOr<internal::CheckpointRun> MergeRuns(std::span<RunCursor> cursors,
   }
 }
 
+absl::Status WriteBlocklist(const LogReader& reader, const LogStore& store,
+                            internal::LogCheckpoint& checkpoint) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const BlockedIds blocked, reader.ReadBlockedIds());
+  auto id = blocked.ids.begin();
+  auto string_id = blocked.string_ids.begin();
+  while (id != blocked.ids.end() || string_id != blocked.string_ids.end()) {
+    internal::Takedown part;
+    while (id != blocked.ids.end() && part.added_ids_size() < kPartIdCount)
+      part.add_added_ids(*id++);
+    while (string_id != blocked.string_ids.end() && part.added_string_ids_size() < kPartIdCount) {
+      part.add_added_string_ids(*string_id++);
+    }
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        *checkpoint.add_blocklist_parts(),
+        PutPart(store, reader.GetHistory().takedown_position(), part.SerializeAsString()));
+  }
+  return absl::OkStatus();
+}
+
 uint64_t GetRunBytes(const internal::CheckpointRun& run) {
   uint64_t size_bytes = 0;
   for (const internal::BlobReference& part : run.parts()) size_bytes += part.size_bytes();
@@ -131,13 +151,9 @@ absl::StatusOr<internal::LogCheckpoint> WriteCheckpoint(internal::LogCheckpoint 
   if (!run.parts().empty()) *runs.Add() = std::move(run);
 
   if (history.takedown_position() > reader.GetCheckpointPosition()) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const BlockedIds blocked, reader.ReadBlockedIds());
-    if (const std::string bytes = blocked.MakeTakedown().SerializeAsString(); !bytes.empty()) {
-      LOCKSTEP_ASSIGN_OR_RETURN(*checkpoint.mutable_blocklist(),
-                                PutPart(store, history.takedown_position(), bytes));
-    }
-  } else if (previous.has_blocklist()) {
-    *checkpoint.mutable_blocklist() = previous.blocklist();
+    LOCKSTEP_RETURN_IF_ERROR(WriteBlocklist(reader, store, checkpoint));
+  } else {
+    *checkpoint.mutable_blocklist_parts() = previous.blocklist_parts();
   }
   // A store that was restored meanwhile may lack the parts of `previous`.
   LOCKSTEP_RETURN_IF_ERROR(store.CheckEnd(history));

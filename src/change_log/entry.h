@@ -32,6 +32,8 @@ EntryPointer EncodeEntry(internal::LogEntry message);
 // Fails with DATA_LOSS.
 absl::StatusOr<EntryPointer> DecodeEntry(std::string bytes);
 
+using TakedownVisitor = std::function<void(const internal::Takedown&)>;
+
 // Receives a change with the position and the time of its entry. An error ends the replay.
 using ChangeVisitor =
     std::function<absl::Status(uint64_t position, int64_t time_ms, const v1::Change& change)>;

@@ -37,19 +37,20 @@ FollowerStatusPointer FollowedLog::GetStatus() const {
 
 absl::Status FollowedLog::ResetLog(const LogReader& reader,
                                    const internal::LogPoint& expected_end) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const BlockedIds blocked, reader.ReadBlockedIds());
   const TaskMutexLock lock(&subscriber_mutex_);
   const internal::LogPoint end = tail_.GetHistory().end();
   if (end.position() != expected_end.position() || end.term() != expected_end.term()) {
     return absl::AbortedError("another source has delivered entries meanwhile");
   }
+  LOCKSTEP_RETURN_IF_ERROR(subscriber_.LoadBlocklist(
+      reader.GetHistory(), std::bind_front(&LogReader::ReadTakedowns, &reader, 0)));
   if (!ContainsPoint(reader.GetHistory(), end)) {
     spdlog::warn("the log up to position {} was merged by a restore; continuing at position {}",
                  end.position(), reader.GetHistory().end().position());
     next_status_ = {};
   }
   tail_.ResetHistory(reader.GetHistory());
-  subscriber_.ResetLog(reader.GetHistory(), blocked.MakeTakedown());
+  subscriber_.ResetLog(reader.GetHistory());
   PublishStatus();
   return absl::OkStatus();
 }

@@ -146,8 +146,8 @@ internal::Takedown BlockedIds::MakeTakedown() const {
 
 std::vector<PartReference> ListParts(const internal::LogCheckpoint& checkpoint) {
   std::vector<PartReference> parts;
-  if (checkpoint.has_blocklist()) {
-    parts.push_back({checkpoint.state().history().takedown_position(), checkpoint.blocklist()});
+  for (const internal::BlobReference& blob : checkpoint.blocklist_parts()) {
+    parts.push_back({checkpoint.state().history().takedown_position(), blob});
   }
   for (const internal::CheckpointRun& run : checkpoint.runs()) {
     for (const internal::BlobReference& blob : run.parts()) {

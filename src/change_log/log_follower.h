@@ -41,7 +41,9 @@ struct FollowerStatus {
 };
 using FollowerStatusPointer = std::shared_ptr<const FollowerStatus>;
 
-// The follower calls these on its own task, one at a time, and starts with ResetLog.
+using TakedownReader = std::function<absl::Status(const TakedownVisitor&)>;
+
+// The follower calls these on its own tasks, one at a time, and starts with a reset.
 class LogSubscriber {
  public:
   virtual ~LogSubscriber() = default;
@@ -49,9 +51,13 @@ class LogSubscriber {
   // The next entry follows `history.end`, and not the previous call: the follower has started, has
   // skipped to a checkpoint, or has dropped a merged fork. Item state that was built from earlier
   // calls is valid only if `history` contains its position; ReplayChanges supplies the rest.
-  // `blocklist` adds the whole list.
-  virtual void ResetLog(const internal::LogHistory& /*history*/,
-                        const internal::Takedown& /*blocklist*/) {}
+  virtual void ResetLog(const internal::LogHistory& /*history*/) {}
+  // Precedes ResetLog with the takedowns that build its blocklist from an empty one. Returning an
+  // error of `read_takedowns` cancels the reset.
+  virtual absl::Status LoadBlocklist(const internal::LogHistory& /*history*/,
+                                     const TakedownReader& /*read_takedowns*/) {
+    return absl::OkStatus();
+  }
   virtual void ApplyEntry(const EntryPointer& /*entry*/) {}
   // Follows each group of the calls above, and each confirmation: several times a second.
   virtual void UpdateLogStatus(const FollowerStatusPointer& /*status*/) {}

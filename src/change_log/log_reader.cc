@@ -37,24 +37,50 @@ absl::StatusOr<internal::LogCheckpoint> DecodeCheckpoint(std::string_view bytes)
 }
 
 absl::Status ReadEntriesConcurrently(
-    TaskScheduler& scheduler, uint64_t first_position, uint64_t last_position,
-    const std::function<absl::StatusOr<EntryPointer>(uint64_t)>& read_entry,
-    const EntryVisitor& visitor) {
+    TaskScheduler& scheduler, const ObjectSource& source, uint64_t first_position,
+    uint64_t last_position,
+    const std::function<absl::Status(uint64_t position, absl::StatusOr<EntryPointer>)>& visitor) {
   for (uint64_t start = first_position; start <= last_position; start += kConcurrentReadCount) {
-    std::vector<absl::StatusOr<EntryPointer>> entries(
+    std::vector<absl::StatusOr<std::string>> objects(
         std::min(kConcurrentReadCount, last_position - start + 1));
     std::vector<std::unique_ptr<Task>> tasks;
-    for (size_t i = 1; i < entries.size(); ++i) {
-      tasks.push_back(scheduler.StartTask(
-          "log-read", [&, i](const std::stop_token&) { entries[i] = read_entry(start + i); }));
+    for (size_t i = 1; i < objects.size(); ++i) {
+      tasks.push_back(scheduler.StartTask("log-read", [&, i](const std::stop_token&) {
+        objects[i] = source(GetEntryKey(start + i));
+      }));
     }
-    entries[0] = read_entry(start);
+    objects[0] = source(GetEntryKey(start));
     tasks.clear();
-    for (const absl::StatusOr<EntryPointer>& entry : entries) {
-      LOCKSTEP_RETURN_IF_ERROR(entry.ok() ? visitor(*entry) : entry.status());
+    for (size_t i = 0; i < objects.size(); ++i) {
+      LOCKSTEP_RETURN_IF_ERROR(visitor(
+          start + i, objects[i].ok() ? DecodeEntry(*std::move(objects[i])) : objects[i].status()));
     }
   }
   return absl::OkStatus();
+}
+
+bool LogReader::IsEntryOfLog(const Entry& entry, uint64_t position) const {
+  return entry.GetPosition() == position && ContainsPoint(history_, entry.message.point());
+}
+
+absl::Status LogReader::ReadEntryRange(uint64_t first_position, uint64_t last_position,
+                                       const EntryVisitor& visitor) const {
+  const auto read_any_copy = [this](const std::string& key) -> absl::StatusOr<std::string> {
+    std::string content;
+    LOCKSTEP_RETURN_IF_ERROR(ReadObject(key, [&](std::string bytes) {
+      content = std::move(bytes);
+      return absl::OkStatus();
+    }));
+    return content;
+  };
+  return ReadEntriesConcurrently(
+      scheduler_, read_any_copy, first_position, last_position,
+      [&](uint64_t position, absl::StatusOr<EntryPointer> entry) {
+        if (entry.ok() ? !IsEntryOfLog(**entry, position) : absl::IsDataLoss(entry.status())) {
+          entry = ReadEntry(position);
+        }
+        return entry.ok() ? visitor(*entry) : entry.status();
+      });
 }
 
 absl::Status LogReader::ReadObject(const std::string& key,
@@ -74,16 +100,14 @@ absl::StatusOr<EntryPointer> LogReader::ReadEntry(uint64_t position) const {
   EntryPointer entry;
   LOCKSTEP_RETURN_IF_ERROR(ReadObject(GetEntryKey(position), [&](std::string bytes) {
     LOCKSTEP_ASSIGN_OR_RETURN(entry, DecodeEntry(std::move(bytes)));
-    return entry->GetPosition() == position && ContainsPoint(history_, entry->message.point())
-               ? absl::OkStatus()
-               : absl::DataLossError("another entry has its position");
+    return IsEntryOfLog(*entry, position) ? absl::OkStatus()
+                                          : absl::DataLossError("another entry has its position");
   }));
   return entry;
 }
 
 absl::Status LogReader::ReadEntries(uint64_t position, const EntryVisitor& visitor) const {
-  return ReadEntriesConcurrently(scheduler_, position + 1, history_.end().position(),
-                                 std::bind_front(&LogReader::ReadEntry, this), visitor);
+  return ReadEntryRange(position + 1, history_.end().position(), visitor);
 }
 
 absl::StatusOr<internal::LogCheckpoint> LogReader::ReadCheckpoint() const {
@@ -148,32 +172,33 @@ absl::StatusOr<ReplayResult> LogReader::ReplayChanges(uint64_t position,
   return ReplayResult{history_.end(), std::min(position, history_.end().position())};
 }
 
-absl::StatusOr<BlockedIds> LogReader::ReadBlockedIds(uint64_t position) const {
-  BlockedIds blocked;
+absl::Status LogReader::ReadTakedowns(uint64_t position, const TakedownVisitor& visitor) const {
   const uint64_t last_position = history_.takedown_position();
-  if (last_position <= position) return blocked;
+  if (last_position <= position) return absl::OkStatus();
   if (position < checkpoint_position_) {
     LOCKSTEP_ASSIGN_OR_RETURN(const internal::LogCheckpoint checkpoint, ReadCheckpoint());
     const uint64_t takedown_position = checkpoint.state().history().takedown_position();
-    if (checkpoint.has_blocklist() && takedown_position > position) {
-      LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes,
-                                ReadPart({takedown_position, checkpoint.blocklist()}));
+    for (const internal::BlobReference& blob : checkpoint.blocklist_parts()) {
+      if (takedown_position <= position) break;
+      LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes, ReadPart({takedown_position, blob}));
       internal::Takedown takedown;
       if (!takedown.ParseFromString(bytes)) {
         return absl::DataLossError("the checkpoint's blocklist cannot be parsed");
       }
-      blocked.ApplyTakedown(takedown);
+      visitor(takedown);
     }
     position = checkpoint_position_;
   }
-  LOCKSTEP_RETURN_IF_ERROR(ReadEntriesConcurrently(
-      scheduler_, position + 1, last_position, std::bind_front(&LogReader::ReadEntry, this),
-      [&](const EntryPointer& entry) {
-        for (const internal::Takedown& takedown : entry->message.commands().takedowns()) {
-          blocked.ApplyTakedown(takedown);
-        }
-        return absl::OkStatus();
-      }));
+  return ReadEntryRange(position + 1, last_position, [&](const EntryPointer& entry) {
+    for (const auto& takedown : entry->message.commands().takedowns()) visitor(takedown);
+    return absl::OkStatus();
+  });
+}
+
+absl::StatusOr<BlockedIds> LogReader::ReadBlockedIds(uint64_t position) const {
+  BlockedIds blocked;
+  LOCKSTEP_RETURN_IF_ERROR(
+      ReadTakedowns(position, std::bind_front(&BlockedIds::ApplyTakedown, &blocked)));
   return blocked;
 }
 

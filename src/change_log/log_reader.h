@@ -49,12 +49,17 @@ class LogReader {
 
   // Fails with FAILED_PRECONDITION if `position` has been truncated.
   absl::StatusOr<ReplayResult> ReplayChanges(uint64_t position, const ChangeVisitor& visitor) const;
-  // Returns the blocked ids that were added after `position`. If that precedes the checkpoint, the
-  // result may include earlier ones.
+  // Visits the takedowns after `position` in order. If that precedes the checkpoint, the first ones
+  // add its whole list.
+  absl::Status ReadTakedowns(uint64_t position, const TakedownVisitor& visitor) const;
+  // Returns the ids that ReadTakedowns leaves blocked.
   absl::StatusOr<BlockedIds> ReadBlockedIds(uint64_t position = 0) const;
   absl::StatusOr<LogFold> ReadFold() const;
 
  private:
+  bool IsEntryOfLog(const Entry& entry, uint64_t position) const;
+  absl::Status ReadEntryRange(uint64_t first_position, uint64_t last_position,
+                              const EntryVisitor& visitor) const;
   absl::Status ReadObject(const std::string& key,
                           const std::function<absl::Status(std::string)>& accept) const;
 
@@ -64,11 +69,11 @@ class LogReader {
   const uint64_t checkpoint_position_;
 };
 
-// Calls `read_entry` for the positions from `first_position` to `last_position`, several at once,
-// and `visitor` in order. Returns the first error of either.
+// Reads the entries from `first_position` to `last_position`, several at once, and calls `visitor`
+// in order until it fails. It decodes one at a time, since a message is much larger than its bytes.
 absl::Status ReadEntriesConcurrently(
-    TaskScheduler& scheduler, uint64_t first_position, uint64_t last_position,
-    const std::function<absl::StatusOr<EntryPointer>(uint64_t)>& read_entry,
-    const EntryVisitor& visitor);
+    TaskScheduler& scheduler, const ObjectSource& source, uint64_t first_position,
+    uint64_t last_position,
+    const std::function<absl::Status(uint64_t position, absl::StatusOr<EntryPointer>)>& visitor);
 
 }  // namespace lockstep::change_log

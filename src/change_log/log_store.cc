@@ -46,12 +46,7 @@ absl::StatusOr<std::vector<uint64_t>> LogStore::ListPositions(std::string_view p
   return positions;
 }
 
-absl::StatusOr<EntryPointer> LogStore::ReadEntry(uint64_t position) const {
-  LOCKSTEP_ASSIGN_OR_RETURN(std::string bytes, ReadObject(GetEntryKey(position)));
-  return DecodeEntry(std::move(bytes));
-}
-
-absl::StatusOr<StoredLog> LogStore::LoadLog(const EntryVisitor& visitor) const {
+absl::StatusOr<StoredLog> LogStore::LoadLog() const {
   StoredLog log;
   const auto record_damage = [&](const std::string& key, const absl::Status& status) {
     if (!absl::IsNotFound(status) && !absl::IsDataLoss(status)) return status;
@@ -73,10 +68,10 @@ absl::StatusOr<StoredLog> LogStore::LoadLog(const EntryVisitor& visitor) const {
   // A listing can cover days of entries, but only it shows those beyond a gap.
   LOCKSTEP_ASSIGN_OR_RETURN(const auto positions, ListPositions(kEntryPrefix));
   const absl::Status status = ReadEntriesConcurrently(
-      scheduler_, log.fold.GetPosition() + 1, positions.empty() ? 0 : positions.back(),
-      std::bind_front(&LogStore::ReadEntry, this), [&](const EntryPointer& entry) {
-        LOCKSTEP_RETURN_IF_ERROR(log.fold.ApplyEntry(*entry));
-        return visitor ? visitor(entry) : absl::OkStatus();
+      scheduler_, MakeSource(), log.fold.GetPosition() + 1,
+      positions.empty() ? 0 : positions.back(),
+      [&](uint64_t /*position*/, const absl::StatusOr<EntryPointer>& entry) {
+        return entry.ok() ? log.fold.ApplyEntry(**entry) : entry.status();
       });
   LOCKSTEP_RETURN_IF_ERROR(record_damage(GetEntryKey(log.fold.GetPosition() + 1), status));
   return log;

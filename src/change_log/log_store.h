@@ -38,10 +38,7 @@ class LogStore {
   // Returns the positions below kEntryPrefix or kCheckpointPrefix, ascending.
   absl::StatusOr<std::vector<uint64_t>> ListPositions(std::string_view prefix) const;
 
-  // Fails with NOT_FOUND, or with DATA_LOSS for a corrupt entry.
-  absl::StatusOr<EntryPointer> ReadEntry(uint64_t position) const;
-  // `visitor`, if set, gets the entries after the checkpoint.
-  absl::StatusOr<StoredLog> LoadLog(const EntryVisitor& visitor = nullptr) const;
+  absl::StatusOr<StoredLog> LoadLog() const;
   LogReader MakeReader(const StoredLog& log) const {
     return {scheduler_, {MakeSource()}, log.fold.GetHistory(), log.GetCheckpointPosition()};
   }

@@ -2,11 +2,19 @@
 
 namespace lockstep::cluster {
 
-void LogDispatcher::ResetLog(const internal::LogHistory& history,
-                             const internal::Takedown& blocklist) {
-  blocklist_ = Blocklist().ApplyTakedown(blocklist, history.takedown_position());
+absl::Status LogDispatcher::LoadBlocklist(const internal::LogHistory& history,
+                                          const change_log::TakedownReader& read_takedowns) {
+  BlocklistPointer blocklist = std::make_shared<Blocklist>();
+  LOCKSTEP_RETURN_IF_ERROR(read_takedowns([&](const internal::Takedown& takedown) {
+    blocklist = blocklist->ApplyTakedown(takedown, history.takedown_position());
+  }));
+  blocklist_ = std::move(blocklist);
+  return absl::OkStatus();
+}
+
+void LogDispatcher::ResetLog(const internal::LogHistory& history) {
   for (LogConsumer* consumer : consumers_) consumer->AdoptBlocklist(blocklist_);
-  for (LogConsumer* consumer : consumers_) consumer->ResetLog(history, blocklist);
+  for (LogConsumer* consumer : consumers_) consumer->ResetLog(history);
 }
 
 void LogDispatcher::ApplyEntry(const change_log::EntryPointer& entry) {

@@ -19,7 +19,9 @@ class LogDispatcher : public change_log::LogSubscriber {
  public:
   explicit LogDispatcher(std::vector<LogConsumer*> consumers) : consumers_(std::move(consumers)) {}
 
-  void ResetLog(const internal::LogHistory& history, const internal::Takedown& blocklist) override;
+  absl::Status LoadBlocklist(const internal::LogHistory& history,
+                             const change_log::TakedownReader& read_takedowns) override;
+  void ResetLog(const internal::LogHistory& history) override;
   void ApplyEntry(const change_log::EntryPointer& entry) override;
   void UpdateLogStatus(const change_log::FollowerStatusPointer& status) override;
 

@@ -78,8 +78,7 @@ class NodeRole final : public Node {
   void AdoptBlocklist(const cluster::BlocklistPointer& blocklist) override {
     manager_.GetLiveManager().SetBlocklist(blocklist);
   }
-  void ResetLog(const internal::LogHistory& history,
-                const internal::Takedown& /*blocklist*/) override {
+  void ResetLog(const internal::LogHistory& history) override {
     manager_.GetLiveManager().ResetLog(history);
   }
   void ApplyEntry(const change_log::EntryPointer& entry) override {

@@ -49,8 +49,7 @@ class SimulatedMember::Consumer final : public cluster::LogConsumer {
     member_.blocklist_ = blocklist;
     member_.ApplyTable();
   }
-  void ResetLog(const internal::LogHistory& /*history*/,
-                const internal::Takedown& /*blocklist*/) override {
+  void ResetLog(const internal::LogHistory& /*history*/) override {
     if (incarnation_.IsAlive()) member_.ResetLog();
   }
   void ApplyEntry(const change_log::EntryPointer& entry) override {

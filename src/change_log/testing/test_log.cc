@@ -51,12 +51,14 @@ absl::StatusOr<std::vector<store::ObjectInfo>> FaultyStore::ListObjects(const st
   return store_.ListObjects(prefix);
 }
 
-void TestSubscriber::ResetLog(const internal::LogHistory& history,
-                              const internal::Takedown& blocklist) {
+absl::Status TestSubscriber::LoadBlocklist(const internal::LogHistory& history,
+                                           const TakedownReader& read_takedowns) {
+  BlockedIds blocked;
+  LOCKSTEP_RETURN_IF_ERROR(read_takedowns(std::bind_front(&BlockedIds::ApplyTakedown, &blocked)));
   const absl::MutexLock lock(&mutex_);
   position_ = history.end().position();
-  blocked_ = {};
-  blocked_.ApplyTakedown(blocklist);
+  blocked_ = std::move(blocked);
+  return absl::OkStatus();
 }
 
 void TestSubscriber::ApplyEntry(const EntryPointer& entry) {

@@ -52,7 +52,8 @@ class FaultyStore final : public store::Store {
 // Keeps the blocklist, and checks that entries are consecutive. Thread-safe.
 class TestSubscriber final : public LogSubscriber {
  public:
-  void ResetLog(const internal::LogHistory& history, const internal::Takedown& blocklist) override;
+  absl::Status LoadBlocklist(const internal::LogHistory& history,
+                             const TakedownReader& read_takedowns) override;
   void ApplyEntry(const EntryPointer& entry) override;
 
   bool IsBlocked(uint64_t id) const;
