@@ -13,8 +13,9 @@ using VectorAction = ItemChange::VectorAction;
 
 uint64_t ItemTable::Item::GetMemoryBytes() const {
   uint64_t size_bytes = sizeof(Item) + string_id.size();
-  for (const std::string& tag : fields.tags) size_bytes += sizeof(tag) + tag.size();
-  for (const std::string& value : fields.attributes) size_bytes += sizeof(value) + value.size();
+  for (const std::string& tag : fields.tags) size_bytes += sizeof(std::string) + tag.size();
+  for (const std::string& value : fields.attributes)
+    size_bytes += sizeof(std::string) + value.size();
   return size_bytes;
 }
 

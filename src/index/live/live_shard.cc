@@ -73,8 +73,8 @@ class LiveShard::State {
     std::shared_ptr<const ShardSnapshot> snapshot;
   };
 
-  State(const std::shared_ptr<const Segment>& base, LiveShardOptions options)
-      : base(base),
+  State(std::shared_ptr<const Segment> segment, LiveShardOptions options)
+      : base(std::move(segment)),
         context(MakeContext(std::move(options))),
         items(context, base),
         history{{0, std::make_shared<BaseSnapshot>(base)}} {}
@@ -160,10 +160,9 @@ void LiveShard::Commit(uint64_t position) {
 
 std::shared_ptr<const ShardSnapshot> LiveShard::GetSnapshot(uint64_t position) const {
   const absl::ReaderMutexLock lock(&state_->history_mutex);
-  const auto& history = state_->history;
   const auto next =
-      std::ranges::upper_bound(history, position, {}, &State::CommittedSnapshot::position);
-  return next == history.begin() ? nullptr : std::prev(next)->snapshot;
+      std::ranges::upper_bound(state_->history, position, {}, &State::CommittedSnapshot::position);
+  return next == state_->history.begin() ? nullptr : std::prev(next)->snapshot;
 }
 
 void LiveShard::ReleaseBefore(uint64_t position) {

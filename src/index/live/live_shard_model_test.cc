@@ -194,10 +194,10 @@ TEST_P(LiveShardModelTest, ReadersRunBesideTheWriterAndCompaction) {
     RandomItems random(seed, kDimension, 100, false);
     Searcher searcher;
     for (; !token.stop_requested(); ++search_count) {
-      absl::ReleasableMutexLock lock(&mutex);
-      const std::shared_ptr<const ModelState> items = latest_items;
-      const uint64_t position = latest_position;
-      lock.Release();
+      const auto [items, position] = [&] {
+        const absl::MutexLock lock(&mutex);
+        return std::pair(latest_items, latest_position);
+      }();
       const auto snapshot = shard_->GetSnapshot(position);
       if (snapshot == nullptr) continue;
       const RecordedState state = {*items, snapshot};

@@ -129,7 +129,8 @@ std::vector<std::string> MutableSegment::ReadRowTags(uint32_t row) {
     stored_tags_ = newest_state_.GetTags().DecodeTags();
     size_t size_bytes = std::span(stored_tags_.offsets).size_bytes() +
                         std::span(stored_tags_.name_indexes).size_bytes();
-    for (const std::string& name : stored_tags_.names) size_bytes += sizeof(name) + name.size();
+    for (const std::string& name : stored_tags_.names)
+      size_bytes += sizeof(std::string) + name.size();
     AddOwnedBytes(static_cast<int64_t>(size_bytes));
   }
   return ReadTags(newest_state_, stored_tags_, row);
