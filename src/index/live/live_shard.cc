@@ -159,7 +159,7 @@ void LiveShard::Commit(uint64_t position) {
 }
 
 std::shared_ptr<const ShardSnapshot> LiveShard::GetSnapshot(uint64_t position) const {
-  const absl::ReaderMutexLock lock(&state_->history_mutex);
+  const absl::MutexLock lock(&state_->history_mutex);
   const auto next =
       std::ranges::upper_bound(state_->history, position, {}, &State::CommittedSnapshot::position);
   return next == state_->history.begin() ? nullptr : std::prev(next)->snapshot;

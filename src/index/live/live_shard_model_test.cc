@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <oneapi/tbb/task_arena.h>
 
 #include <algorithm>
 #include <atomic>
@@ -34,7 +35,12 @@ struct RecordedState {
 
 class LiveShardModelTest : public ::testing::TestWithParam<std::tuple<IndexType, Metric>> {
  protected:
+  // One thread, since ThreadSanitizer does not see the synchronization of oneTBB.
   LiveShardModelTest() {
+    tbb::task_arena(1).execute([this] { BuildShard(); });
+  }
+
+  void BuildShard() {
     if (schema_.type == IndexType::kIvf) {
       version_ = BuildTestIvfVersion(schema_.metric, MakeClusteredItems(3000, kDimension, 1),
                                      MakeClusteredItems(200, kDimension, 2), 1);
