@@ -196,7 +196,8 @@ absl::StatusOr<v1::RestoreResponse> Leader::RestoreLog(const v1::RestoreRequest&
     scheduler_.SleepFor(kTermPollInterval, {});
     status = GetWriter().status();
   }
-  LOCKSTEP_RETURN_IF_ERROR(status);
+  // The restore is durable, even if a slow store delays the new term.
+  if (absl::IsFailedPrecondition(status)) return status;
   return response;
 }
 
@@ -411,6 +412,7 @@ bool Leader::AppendTable(const Step& step, internal::LogCommands commands,
   if (identify_versions(table) != identify_versions(*step.snapshot.table)) {
     table.set_rollout_position(step.snapshot.log->history().end().position() + 1);
   }
+  table.set_base_number(step.snapshot.table->number());
   commands.set_table(table.SerializeAsString());
   const std::optional<internal::LogPoint> point =
       log_.AppendCommands(*step.log_term, std::move(commands), kMaxAppendStall);

@@ -95,6 +95,8 @@ absl::StatusOr<internal::RoutingTable> MakeRestoredTable(const Survey& survey,
   const uint64_t highest_epoch =
       std::max(logged.table.epoch(), highest_number / kTableNumbersPerEpoch);
   if (highest_epoch > 0) table.set_epoch(highest_epoch + 1);
+  // Only the tables that are written from now on have a later placement.
+  table.set_base_number(highest_number);
   RenumberTable(highest_number, table);
   table.mutable_controller()->set_activation_table_number(table.number());
   return table;

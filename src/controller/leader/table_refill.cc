@@ -20,7 +20,7 @@ bool HasLogPoint(const internal::RoutingTable& table, const internal::LogPoint& 
 // was pending.
 bool MayHaveLaterPlacement(const internal::RoutingTable& copy, const LoggedTable& logged) {
   return copy.cluster_id() == logged.table.cluster_id() && HasLogPoint(copy, logged.base_point) &&
-         (copy.number() >= logged.table.number() || copy.epoch() < logged.table.epoch());
+         copy.number() > logged.table.base_number();
 }
 
 void CopyPlacement(const internal::RoutingTable& source, internal::RoutingTable& table) {

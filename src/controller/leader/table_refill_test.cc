@@ -21,6 +21,7 @@ class TableRefillTest : public testing::Test {
  protected:
   // Entry 5 has table 20, which drains the node and follows entry 3.
   TableRefillTest() : logged_{MakeTable(20, 5, "logged")} {
+    logged_.table.set_base_number(19);
     logged_.base_point.set_position(3);
     logged_.table.mutable_nodes(0)->set_draining(true);
     logged_.table.mutable_controller()->set_abort_table_number(20);
@@ -54,7 +55,8 @@ TEST_F(TableRefillTest, KeepsTheRepairsThatWereMadeDuringAPendingAppend) {
 }
 
 TEST_F(TableRefillTest, IgnoresOlderCopiesAndThoseOfOtherClusters) {
-  internal::RoutingTable foreign = MakeTable(900'000, 5, "foreign");
+  logged_.table.set_epoch(1);
+  internal::RoutingTable foreign = MakeTable(9'000'000'000, 5, "foreign");
   foreign.set_cluster_id("other");
   const internal::RoutingTable table = RefillFrom({MakeTable(18, 3, "backup"), foreign});
   EXPECT_EQ(table.nodes(0).assignments(0).segment_digest(), "logged");
