@@ -57,9 +57,10 @@ def test_removed_flag_names_its_replacement(command_line):
 
 @pytest.mark.parametrize("index", ["exact", "ivf"])
 def test_rollback_withdraws_a_refreshed_build_after_gc(store, cluster, index):
-    store.build_version("monday", CATALOG, log_position=0, index=index)
+    flags = {"log_position": 0, "index": index, "queries": make_queries(300)}
+    store.build_version("monday", CATALOG, **flags)
     catalog = replace(CATALOG, space="model-b")
-    version = store.build_version("tuesday", catalog, log_position=0, index=index)
+    version = store.build_version("tuesday", catalog, **flags)
     run_commands(cluster, "rollout monday", "rollout tuesday", "retire")
     for hour in range(3):
         catalog = catalog.perturb_shards([hour])
@@ -122,7 +123,7 @@ def test_batch_keeps_a_retired_version_with_a_change_in_a_shared_segment(store, 
         wait_until(lambda: router.get_metric("lockstep_router_sub_queries_total"), "the batch")
         cluster.run_command("rollback", "--from", "r1")
         cluster.run_command("rollout", "r2", "--force", "--hold")
-        assert not batch.done()
+        assert not batch.done(), batch.exception()
         for node in cluster.nodes:
             node.inject_faults()
         versions = {answer.version for answer in batch.result()}
