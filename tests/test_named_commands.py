@@ -122,12 +122,16 @@ def test_batch_keeps_a_retired_version_with_a_change_in_a_shared_segment(store, 
         batch = executor.submit(cluster.search_batch, make_queries(10_000), timeout_ms=300_000)
         wait_until(lambda: router.get_metric("lockstep_router_sub_queries_total"), "the batch")
         cluster.run_command("rollback", "--from", "r1")
-        cluster.run_command("rollout", "r2", "--force", "--hold")
+        # It retires r1, and then waits for the memory of that version's own segment.
+        rollout = cluster.start_command("rollout", "r2", "--force", "--hold")
+        assert any("replicas to drain" in line for line in rollout.stderr)
+        assert cluster.get_status()["previous"] is None
         assert not batch.done(), batch.exception()
         for node in cluster.nodes:
             node.inject_faults()
         versions = {answer.version for answer in batch.result()}
     assert versions == {"r1"}
+    assert rollout.wait(timeout=60) == 0
 
 
 def test_rollback_from_an_empty_name_withdraws_nothing(store, cluster):

@@ -130,9 +130,11 @@ absl::StatusOr<Outcome> RunSimulation(const Scenario& scenario) {
 
   faults.HealCluster();
   writes.Stop();
-  LOCKSTEP_RETURN_IF_ERROR(RequireProgress(cluster, "the last write to be visible", [&] {
-    return !faults.IsRestoring() && writes.IsIdle() &&
-           client.GetHighestPosition() >= cluster.writes.GetAcknowledgedPosition();
+  LOCKSTEP_RETURN_IF_ERROR(
+      RequireProgress(cluster, "a restore", [&] { return !faults.IsRestoring(); }));
+  LOCKSTEP_RETURN_IF_ERROR(RequireProgress(cluster, "a write", [&] { return writes.IsIdle(); }));
+  LOCKSTEP_RETURN_IF_ERROR(RequireProgress(cluster, "an answer with the last write", [&] {
+    return client.GetHighestPosition() >= cluster.writes.GetAcknowledgedPosition();
   }));
   LOCKSTEP_RETURN_IF_ERROR(SettleBlocklist(cluster, user, takedowns));
   LOCKSTEP_RETURN_IF_ERROR(ReturnToSteadyState(cluster, user));

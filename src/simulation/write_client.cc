@@ -57,6 +57,8 @@ void WriteClient::SendWrite(const v1::WriteRequest& request) {
   };
   const auto on_response =
       [this, sequence = request.sequence()](const absl::StatusOr<uint64_t>& position) {
+        if (!position.ok())
+          cluster_.scheduler.TraceEvent("write {}: {}", sequence, position.status());
         if (absl::IsInternal(position.status()))
           cluster_.checker.RecordViolation(fmt::format("a write failed: {}", position.status()));
         if (!position.ok() || sequence <= write_count_) return;
