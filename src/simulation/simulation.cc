@@ -132,12 +132,13 @@ absl::StatusOr<Outcome> RunSimulation(const Scenario& scenario) {
   writes.Stop();
   LOCKSTEP_RETURN_IF_ERROR(
       RequireProgress(cluster, "a restore", [&] { return !faults.IsRestoring(); }));
+  LOCKSTEP_RETURN_IF_ERROR(SettleBlocklist(cluster, user, takedowns));
+  LOCKSTEP_RETURN_IF_ERROR(ReturnToSteadyState(cluster, user));
+  // Two versions may have filled the nodes, which refuses writes.
   LOCKSTEP_RETURN_IF_ERROR(RequireProgress(cluster, "a write", [&] { return writes.IsIdle(); }));
   LOCKSTEP_RETURN_IF_ERROR(RequireProgress(cluster, "an answer with the last write", [&] {
     return client.GetHighestPosition() >= cluster.writes.GetAcknowledgedPosition();
   }));
-  LOCKSTEP_RETURN_IF_ERROR(SettleBlocklist(cluster, user, takedowns));
-  LOCKSTEP_RETURN_IF_ERROR(ReturnToSteadyState(cluster, user));
   LOCKSTEP_RETURN_IF_ERROR(CompleteRollout(cluster, user));
   LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t collected_blob_count, user.CollectGarbage());
   LOCKSTEP_RETURN_IF_ERROR(cluster.checker.GetViolation());

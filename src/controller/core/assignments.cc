@@ -16,6 +16,8 @@ namespace {
 
 // Below this rate, a step in a node's load builds no queue.
 constexpr double kMinGradualTrimQps = 1000;
+// Twice the share of its limit that a node needs free to accept writes.
+constexpr uint64_t kLiveReserveDivisor = 50;
 
 // Numbers the segments in the order of their first use.
 struct SegmentList {
@@ -43,7 +45,20 @@ struct SegmentList {
   std::vector<PlacementSegment> segments;
 };
 
+// Waves fill the nodes only while two versions are resident, and repairs have priority over writes.
+bool KeepsLiveReserve(const TableUpdate& update) {
+  const auto needs_replacement = [&](const internal::NodeEntry& node) {
+    return node.draining() ||
+           (node.suspect() && update.observations.GetAbsence(node.name(), update.now) >=
+                                  update.options.repair_grace_period);
+  };
+  return update.GetState().has_live_reserve_bytes() &&
+         (update.table.has_next() || update.table.has_previous()) &&
+         std::ranges::none_of(update.table.nodes(), needs_replacement);
+}
+
 std::vector<PlacementNode> ReadNodes(const TableUpdate& update) {
+  const bool keeps_reserve = KeepsLiveReserve(update);
   std::map<std::string, uint32_t> zones;
   const std::vector<FailureDomain> domains =
       ListFailureDomains(update.table, update.options.placement.min_replicas);
@@ -53,9 +68,14 @@ std::vector<PlacementNode> ReadNodes(const TableUpdate& update) {
     const bool lost = update.observations.GetAbsence(node.name(), update.now) >=
                       update.options.repair_grace_period;
     const NodeHealth missing_health = lost ? NodeHealth::kLost : NodeHealth::kSuspect;
+    uint64_t limit_bytes = node.index_memory_limit_bytes();
+    if (keeps_reserve) {
+      limit_bytes -= std::min(limit_bytes, (limit_bytes / kLiveReserveDivisor) +
+                                               update.GetState().live_reserve_bytes());
+    }
     nodes.push_back({.name = node.name(),
                      .zone = zones.try_emplace(domain.name, zones.size()).first->second,
-                     .limit_bytes = node.index_memory_limit_bytes(),
+                     .limit_bytes = limit_bytes,
                      .health = node.suspect() ? missing_health : NodeHealth::kLive,
                      .draining = node.draining() || domain.is_excluded});
   }

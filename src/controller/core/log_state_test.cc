@@ -166,6 +166,19 @@ TEST_F(LogStateTest, ReportsFullMemoryAndANeededRestore) {
               HasError(StatusCode::kResourceExhausted, "node-2"));
 }
 
+TEST_F(LogStateTest, WavesLeaveMemoryForChangesUnlessTheRolloutNeedsIt) {
+  cluster_.RationMemory(2.05);
+  for (const uint64_t live_bytes : {kTestSegmentBytes, 5 * kTestSegmentBytes}) {
+    for (auto& [name, node] : cluster_.nodes) node.live_bytes = live_bytes;
+    ASSERT_OK(cluster_.CompleteRollout(MakeVersion(std::to_string(live_bytes))));
+    EXPECT_THAT(cluster_.ListHolders(GetTable().active()), Each(SizeIs(3)));
+    for (const auto& [name, node] : cluster_.nodes) {
+      EXPECT_EQ(node.peak_bytes + (2 * live_bytes) <= node.limit_bytes,
+                live_bytes == kTestSegmentBytes);
+    }
+  }
+}
+
 TEST_F(LogStateTest, TakedownWaitsForEveryNodeThatMayRunAndForNoRouter) {
   cluster_.routers.at("router-0").stalled = true;
   cluster_.routers.erase("router-1");

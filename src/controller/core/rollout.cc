@@ -319,6 +319,7 @@ Progress AdvanceRollout(TableUpdate& update, CachingPlanner& planner) {
                   .unloading = IsUnloading(update),
                   .lagging_node = update.observations.FindLaggingNode(update.table, update.now)});
   WritePlacement(placement, update);
+  if (plan.shortfall.replica_count > 0) update.GetMutableState().clear_live_reserve_bytes();
 
   if (v1::Rollout* rollout = FindOpenRollout(update)) {
     CountProgress(placement, progress);

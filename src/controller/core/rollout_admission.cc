@@ -1,6 +1,7 @@
 #include "controller/core/rollout_admission.h"
 
 #include <algorithm>
+#include <set>
 
 #include "common/units.h"
 #include "controller/core/assignments.h"
@@ -102,6 +103,29 @@ absl::StatusOr<v1::RolloutPlan> PredictStaging(const TableUpdate& update) {
   return PredictRollout(placement);
 }
 
+// Leaves memory for changes if the rollout allows that. A newer export is what frees that memory,
+// so no rollout is refused for it.
+absl::StatusOr<v1::RolloutPlan> ChooseLiveReserve(TableUpdate& update) {
+  uint64_t live_bytes = 0;
+  for (const auto& [name, report] : update.reports.nodes)
+    live_bytes = std::max(live_bytes, report->live_bytes());
+  // A node needs a further quarter for compaction, and the staged version may replay as much again.
+  const uint64_t active_bytes = live_bytes + (live_bytes / 4);
+  for (const uint64_t reserve_bytes :
+       std::set<uint64_t, std::greater<>>{2 * active_bytes, active_bytes}) {
+    update.GetMutableState().set_live_reserve_bytes(reserve_bytes);
+    absl::StatusOr<v1::RolloutPlan> plan = PredictStaging(update);
+    if (!plan.ok() || !CheckPeakIsCarried(*plan, CountSearchThreads(update.reports)).ok()) continue;
+    for (int node = 0; node < plan->nodes_size(); ++node) {
+      plan->mutable_nodes(node)->set_index_memory_limit_bytes(
+          update.table.nodes(node).index_memory_limit_bytes());
+    }
+    return plan;
+  }
+  update.GetMutableState().clear_live_reserve_bytes();
+  return PredictStaging(update);
+}
+
 // Makes `version` the one to activate, and predicts its waves. A resident version needs none.
 absl::StatusOr<v1::RolloutPlan> StageVersion(TableUpdate& update,
                                              const internal::VersionEntry& version,
@@ -115,7 +139,7 @@ absl::StatusOr<v1::RolloutPlan> StageVersion(TableUpdate& update,
     // The target of a rollback has that of its earlier activation.
     update.table.mutable_next()->clear_activation_epoch();
     InvalidateFailureReports(update, version);
-    LOCKSTEP_ASSIGN_OR_RETURN(plan, PredictStaging(update));
+    LOCKSTEP_ASSIGN_OR_RETURN(plan, ChooseLiveReserve(update));
     if (!options.force())
       LOCKSTEP_RETURN_IF_ERROR(CheckPeakIsCarried(plan, CountSearchThreads(update.reports)));
   }

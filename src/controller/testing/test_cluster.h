@@ -23,6 +23,7 @@ struct TestNode {
   // The node applies each entry of the log within one step. Otherwise `log` stays as it is.
   bool follows_log = true;
   internal::LogReport log;
+  uint64_t live_bytes = 0;
   bool is_memory_full = false;
   // By version name.
   std::map<std::string, std::vector<internal::MissingVectorCount>> missing_vectors;
