@@ -51,7 +51,7 @@ def read_items(cluster, version, space="a", **options):
         answer = client.search(QUERY, 1000, space=space, return_attributes=["price"], **options)
     assert answer.version == version
     values = zip(answer.scores, answer.attributes["price"].tolist(), strict=True)
-    return dict(zip(map(str, answer.ids), values, strict=True))
+    return dict(zip(answer.string_ids or map(str, answer.ids), values, strict=True))
 
 
 @pytest.mark.parametrize("is_retired", [False, True], ids=["resident", "retired"])

@@ -36,8 +36,7 @@ absl::StatusOr<v1::VersionStatus> FindCandidate(const v1::ClusterStatus& status,
     return absl::FailedPreconditionError(
         "no version is staged; run `rollout VERSION --hold` first");
   }
-  for (const auto* version : {&status.next(), &status.next_upsert(), &status.previous(),
-                              &status.previous_upsert(), &status.active()}) {
+  for (const auto* version : {&status.next(), &status.previous(), &status.active()}) {
     if (version->version() == name) return *version;
   }
   return absl::FailedPreconditionError(fmt::format("version {:?} is not resident", name));

@@ -29,8 +29,6 @@ class _RolloutPhaseEnumTypeWrapper(google.protobuf.internal.enum_type_wrapper._E
 
     ROLLOUT_PHASE_REJECTED: _RolloutPhase.ValueType  # 6
     ROLLOUT_PHASE_ABORTED: _RolloutPhase.ValueType  # 7
-    """By a command, or because an upsert of the held version replaced it."""
-
 class RolloutPhase(_RolloutPhase, metaclass=_RolloutPhaseEnumTypeWrapper):
     pass
 
@@ -46,8 +44,6 @@ ROLLOUT_PHASE_COMPLETE: RolloutPhase.ValueType  # 5
 
 ROLLOUT_PHASE_REJECTED: RolloutPhase.ValueType  # 6
 ROLLOUT_PHASE_ABORTED: RolloutPhase.ValueType  # 7
-"""By a command, or because an upsert of the held version replaced it."""
-
 global___RolloutPhase = RolloutPhase
 
 
@@ -104,8 +100,8 @@ class CommandHeader(google.protobuf.message.Message):
     """Required: up to 128 bytes, unique to this command and the same in each retry."""
 
     expected_epoch: builtins.int
-    """If set, the command fails with ABORTED in another epoch. A full rollout tolerates upserts, unless
-    it has discard_upserts. A rollout of the active version tolerates any earlier epoch.
+    """If set, the command fails with ABORTED in another epoch. A rollout of the active version
+    tolerates any earlier epoch.
     """
 
     def __init__(self,
@@ -122,14 +118,10 @@ class VersionRequest(google.protobuf.message.Message):
     DESCRIPTOR: google.protobuf.descriptor.Descriptor
     HEADER_FIELD_NUMBER: builtins.int
     VERSION_FIELD_NUMBER: builtins.int
-    DISCARD_UPSERTS_FIELD_NUMBER: builtins.int
     MAX_MISSING_VECTORS_FIELD_NUMBER: builtins.int
     @property
     def header(self) -> global___CommandHeader: ...
     version: typing.Text
-    discard_upserts: builtins.bool
-    """As in RolloutOptions, for ActivateVersion and RollbackPastUpserts."""
-
     max_missing_vectors: builtins.int
     """For ActivateVersion; replaces that of RolloutOptions."""
 
@@ -137,11 +129,10 @@ class VersionRequest(google.protobuf.message.Message):
         *,
         header: typing.Optional[global___CommandHeader] = ...,
         version: typing.Text = ...,
-        discard_upserts: builtins.bool = ...,
         max_missing_vectors: typing.Optional[builtins.int] = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["_max_missing_vectors",b"_max_missing_vectors","header",b"header","max_missing_vectors",b"max_missing_vectors"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["_max_missing_vectors",b"_max_missing_vectors","discard_upserts",b"discard_upserts","header",b"header","max_missing_vectors",b"max_missing_vectors","version",b"version"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["_max_missing_vectors",b"_max_missing_vectors","header",b"header","max_missing_vectors",b"max_missing_vectors","version",b"version"]) -> None: ...
     def WhichOneof(self, oneof_group: typing_extensions.Literal["_max_missing_vectors",b"_max_missing_vectors"]) -> typing.Optional[typing_extensions.Literal["max_missing_vectors"]]: ...
 global___VersionRequest = VersionRequest
 
@@ -170,7 +161,6 @@ class RolloutOptions(google.protobuf.message.Message):
     RETAIN_MS_FIELD_NUMBER: builtins.int
     MAX_RETAIN_MS_FIELD_NUMBER: builtins.int
     ACCEPT_CONTENT_CHANGE_FIELD_NUMBER: builtins.int
-    DISCARD_UPSERTS_FIELD_NUMBER: builtins.int
     MAX_MISSING_VECTORS_FIELD_NUMBER: builtins.int
     hold: builtins.bool
     """Stop at STAGED until Activate."""
@@ -189,11 +179,6 @@ class RolloutOptions(google.protobuf.message.Message):
     accept_content_change: builtins.bool
     """Overrides the content gate, which rejects a version if a ContentCheck exceeds its limit."""
 
-    discard_upserts: builtins.bool
-    """Activates the version although it lacks changes that upserts made to the active version. With
-    `hold`, it covers only the upserts that are active at the time of the command.
-    """
-
     max_missing_vectors: builtins.int
     """The version is not activated while more items than this have lacked a vector in its space for
     over a minute.
@@ -206,11 +191,10 @@ class RolloutOptions(google.protobuf.message.Message):
         retain_ms: typing.Optional[builtins.int] = ...,
         max_retain_ms: typing.Optional[builtins.int] = ...,
         accept_content_change: builtins.bool = ...,
-        discard_upserts: builtins.bool = ...,
         max_missing_vectors: builtins.int = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["_max_retain_ms",b"_max_retain_ms","_retain_ms",b"_retain_ms","max_retain_ms",b"max_retain_ms","retain_ms",b"retain_ms"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["_max_retain_ms",b"_max_retain_ms","_retain_ms",b"_retain_ms","accept_content_change",b"accept_content_change","discard_upserts",b"discard_upserts","force",b"force","hold",b"hold","max_missing_vectors",b"max_missing_vectors","max_retain_ms",b"max_retain_ms","retain_ms",b"retain_ms"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["_max_retain_ms",b"_max_retain_ms","_retain_ms",b"_retain_ms","accept_content_change",b"accept_content_change","force",b"force","hold",b"hold","max_missing_vectors",b"max_missing_vectors","max_retain_ms",b"max_retain_ms","retain_ms",b"retain_ms"]) -> None: ...
     @typing.overload
     def WhichOneof(self, oneof_group: typing_extensions.Literal["_max_retain_ms",b"_max_retain_ms"]) -> typing.Optional[typing_extensions.Literal["max_retain_ms"]]: ...
     @typing.overload
@@ -377,8 +361,6 @@ class Rollout(google.protobuf.message.Message):
     START_TIME_MS_FIELD_NUMBER: builtins.int
     WARM_REPLICA_COUNT_FIELD_NUMBER: builtins.int
     PLANNED_REPLICA_COUNT_FIELD_NUMBER: builtins.int
-    UPSERT_FIELD_NUMBER: builtins.int
-    WITHDRAWN_UPSERTS_FIELD_NUMBER: builtins.int
     id: builtins.int
     version: typing.Text
     phase: global___RolloutPhase.ValueType
@@ -399,12 +381,6 @@ class Rollout(google.protobuf.message.Message):
     """Progress towards STAGED before activation, and towards COMPLETE after it."""
 
     planned_replica_count: builtins.int
-    upsert: builtins.bool
-    """An upsert of the active version, or the rollback of one. It runs beside any other rollout."""
-
-    withdrawn_upserts: typing.Text
-    """For a rollback: the upserts that it withdraws, with their row counts. Empty for none."""
-
     def __init__(self,
         *,
         id: builtins.int = ...,
@@ -418,11 +394,9 @@ class Rollout(google.protobuf.message.Message):
         start_time_ms: builtins.int = ...,
         warm_replica_count: builtins.int = ...,
         planned_replica_count: builtins.int = ...,
-        upsert: builtins.bool = ...,
-        withdrawn_upserts: typing.Text = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["options",b"options"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["epoch",b"epoch","id",b"id","options",b"options","phase",b"phase","planned_replica_count",b"planned_replica_count","reason",b"reason","rollback",b"rollback","start_time_ms",b"start_time_ms","upsert",b"upsert","version",b"version","waiting_for",b"waiting_for","warm_replica_count",b"warm_replica_count","withdrawn_upserts",b"withdrawn_upserts"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["epoch",b"epoch","id",b"id","options",b"options","phase",b"phase","planned_replica_count",b"planned_replica_count","reason",b"reason","rollback",b"rollback","start_time_ms",b"start_time_ms","version",b"version","waiting_for",b"waiting_for","warm_replica_count",b"warm_replica_count"]) -> None: ...
 global___Rollout = Rollout
 
 class WaitForRolloutRequest(google.protobuf.message.Message):
@@ -584,11 +558,13 @@ class ListReferencesResponse(google.protobuf.message.Message):
         pass
     @property
     def blob_digests(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]:
-        """Their manifests, and the blocklist."""
+        """Their manifests."""
         pass
     @property
     def validating_versions(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]:
-        """The names in StartRollout calls in progress, which may be repeated or name no version."""
+        """The other targets of rollbacks, and the names in StartRollout calls in progress. They may be
+        repeated or name no version.
+        """
         pass
     def __init__(self,
         *,
@@ -682,7 +658,6 @@ class VersionStatus(google.protobuf.message.Message):
     ATTRIBUTES_FIELD_NUMBER: builtins.int
     CPU_SECONDS_PER_QUERY_FIELD_NUMBER: builtins.int
     FALLBACK_REASON_FIELD_NUMBER: builtins.int
-    DELTA_BYTES_FIELD_NUMBER: builtins.int
     MISSING_VECTOR_COUNT_FIELD_NUMBER: builtins.int
     EXPORT_LOG_POSITION_FIELD_NUMBER: builtins.int
     version: typing.Text
@@ -722,9 +697,6 @@ class VersionStatus(google.protobuf.message.Message):
     fallback_reason: typing.Text
     """Why the builder made an exact index although ivf was requested; otherwise empty."""
 
-    delta_bytes: builtins.int
-    """The part of `index_bytes` that upserts added and that has not been merged."""
-
     missing_vector_count: builtins.int
     """The items that the version omits because they have no vector in its space."""
 
@@ -748,12 +720,11 @@ class VersionStatus(google.protobuf.message.Message):
         attributes: typing.Optional[typing.Mapping[typing.Text, typing.Text]] = ...,
         cpu_seconds_per_query: builtins.float = ...,
         fallback_reason: typing.Text = ...,
-        delta_bytes: builtins.int = ...,
         missing_vector_count: builtins.int = ...,
         export_log_position: builtins.int = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["recall",b"recall"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["activation_epoch",b"activation_epoch","attributes",b"attributes","cpu_seconds_per_query",b"cpu_seconds_per_query","delta_bytes",b"delta_bytes","dimension",b"dimension","export_log_position",b"export_log_position","fallback_reason",b"fallback_reason","id_type",b"id_type","index_bytes",b"index_bytes","index_type",b"index_type","item_count",b"item_count","metric",b"metric","min_serving_replica_count",b"min_serving_replica_count","missing_vector_count",b"missing_vector_count","recall",b"recall","shard_count",b"shard_count","space",b"space","version",b"version"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["activation_epoch",b"activation_epoch","attributes",b"attributes","cpu_seconds_per_query",b"cpu_seconds_per_query","dimension",b"dimension","export_log_position",b"export_log_position","fallback_reason",b"fallback_reason","id_type",b"id_type","index_bytes",b"index_bytes","index_type",b"index_type","item_count",b"item_count","metric",b"metric","min_serving_replica_count",b"min_serving_replica_count","missing_vector_count",b"missing_vector_count","recall",b"recall","shard_count",b"shard_count","space",b"space","version",b"version"]) -> None: ...
 global___VersionStatus = VersionStatus
 
 class ReplicaStatus(google.protobuf.message.Message):
@@ -897,7 +868,6 @@ class Activation(google.protobuf.message.Message):
     SPACE_FIELD_NUMBER: builtins.int
     TIME_MS_FIELD_NUMBER: builtins.int
     ROLLBACK_FIELD_NUMBER: builtins.int
-    UPSERT_FIELD_NUMBER: builtins.int
     epoch: builtins.int
     version: typing.Text
     space: typing.Text
@@ -905,9 +875,6 @@ class Activation(google.protobuf.message.Message):
     """Since the Unix epoch, like every time in this file."""
 
     rollback: builtins.bool
-    upsert: builtins.bool
-    """As in Rollout."""
-
     def __init__(self,
         *,
         epoch: builtins.int = ...,
@@ -915,9 +882,8 @@ class Activation(google.protobuf.message.Message):
         space: typing.Text = ...,
         time_ms: builtins.int = ...,
         rollback: builtins.bool = ...,
-        upsert: builtins.bool = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["epoch",b"epoch","rollback",b"rollback","space",b"space","time_ms",b"time_ms","upsert",b"upsert","version",b"version"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["epoch",b"epoch","rollback",b"rollback","space",b"space","time_ms",b"time_ms","version",b"version"]) -> None: ...
 global___Activation = Activation
 
 class Problem(google.protobuf.message.Message):
@@ -928,7 +894,7 @@ class Problem(google.protobuf.message.Message):
     MESSAGE_FIELD_NUMBER: builtins.int
     name: typing.Text
     critical: builtins.bool
-    """Queries or takedowns fail, or one more fault would make them fail."""
+    """Queries, writes or takedowns fail, or one more fault would make them fail."""
 
     message: typing.Text
     def __init__(self,
@@ -973,21 +939,16 @@ class RefusedRollout(google.protobuf.message.Message):
     VERSION_FIELD_NUMBER: builtins.int
     TIME_MS_FIELD_NUMBER: builtins.int
     REASON_FIELD_NUMBER: builtins.int
-    UPSERT_FIELD_NUMBER: builtins.int
     version: typing.Text
     time_ms: builtins.int
     reason: typing.Text
-    upsert: builtins.bool
-    """False if the version could not be read."""
-
     def __init__(self,
         *,
         version: typing.Text = ...,
         time_ms: builtins.int = ...,
         reason: typing.Text = ...,
-        upsert: builtins.bool = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["reason",b"reason","time_ms",b"time_ms","upsert",b"upsert","version",b"version"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["reason",b"reason","time_ms",b"time_ms","version",b"version"]) -> None: ...
 global___RefusedRollout = RefusedRollout
 
 class ControllerPage(google.protobuf.message.Message):
@@ -1032,9 +993,6 @@ class ClusterStatus(google.protobuf.message.Message):
     REJECTED_QPS_FIELD_NUMBER: builtins.int
     LIVE_RECALL_FIELD_NUMBER: builtins.int
     REFUSED_ROLLOUTS_FIELD_NUMBER: builtins.int
-    PREVIOUS_UPSERT_FIELD_NUMBER: builtins.int
-    NEXT_UPSERT_FIELD_NUMBER: builtins.int
-    UPSERT_ROLLOUT_FIELD_NUMBER: builtins.int
     FULL_ROLLOUT_FIELD_NUMBER: builtins.int
     MISSING_ROUTERS_FIELD_NUMBER: builtins.int
     CONTROLLERS_FIELD_NUMBER: builtins.int
@@ -1099,27 +1057,11 @@ class ClusterStatus(google.protobuf.message.Message):
         pass
     @property
     def refused_rollouts(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___RefusedRollout]:
-        """The last 8 that this controller refused since it last accepted one, oldest first. An accepted
-        upsert removes only the refused upserts.
-        """
-        pass
-    @property
-    def previous_upsert(self) -> global___VersionStatus:
-        """The version before the latest upsert while it is resident, and the upsert being staged. Each is
-        also `previous` or `next`, unless another rollout has a version there.
-        """
-        pass
-    @property
-    def next_upsert(self) -> global___VersionStatus: ...
-    @property
-    def upsert_rollout(self) -> global___Rollout:
-        """The latest rollout that has `upsert` set. It is also `rollout`, unless another rollout is later
-        or is not yet active.
-        """
+        """The last 8 that this controller refused since it last accepted one, oldest first."""
         pass
     @property
     def full_rollout(self) -> global___Rollout:
-        """The latest rollout that does not have `upsert` set."""
+        """Like `rollout`, but never one that is still being validated."""
         pass
     @property
     def missing_routers(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___RouterStatus]:
@@ -1163,9 +1105,6 @@ class ClusterStatus(google.protobuf.message.Message):
         rejected_qps: builtins.float = ...,
         live_recall: typing.Optional[typing.Iterable[global___LiveRecall]] = ...,
         refused_rollouts: typing.Optional[typing.Iterable[global___RefusedRollout]] = ...,
-        previous_upsert: typing.Optional[global___VersionStatus] = ...,
-        next_upsert: typing.Optional[global___VersionStatus] = ...,
-        upsert_rollout: typing.Optional[global___Rollout] = ...,
         full_rollout: typing.Optional[global___Rollout] = ...,
         missing_routers: typing.Optional[typing.Iterable[global___RouterStatus]] = ...,
         controllers: typing.Optional[typing.Iterable[global___ControllerPage]] = ...,
@@ -1173,8 +1112,8 @@ class ClusterStatus(google.protobuf.message.Message):
         log_position: builtins.int = ...,
         spaces: typing.Optional[typing.Iterable[global___SpaceStatus]] = ...,
         ) -> None: ...
-    def HasField(self, field_name: typing_extensions.Literal["active",b"active","full_rollout",b"full_rollout","next",b"next","next_upsert",b"next_upsert","previous",b"previous","previous_upsert",b"previous_upsert","rollout",b"rollout","upsert_rollout",b"upsert_rollout"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["active",b"active","blocked_id_count",b"blocked_id_count","cluster_id",b"cluster_id","cluster_name",b"cluster_name","controllers",b"controllers","epoch",b"epoch","failed_qps",b"failed_qps","fallback_qps",b"fallback_qps","full_rollout",b"full_rollout","history",b"history","leader",b"leader","live_recall",b"live_recall","log_position",b"log_position","min_replicas",b"min_replicas","missing_routers",b"missing_routers","next",b"next","next_upsert",b"next_upsert","nodes",b"nodes","peak_qps",b"peak_qps","previous",b"previous","previous_upsert",b"previous_upsert","problems",b"problems","query_qps",b"query_qps","refused_rollouts",b"refused_rollouts","rejected_qps",b"rejected_qps","replicas",b"replicas","rollout",b"rollout","routers",b"routers","spaces",b"spaces","table_number",b"table_number","upsert_rollout",b"upsert_rollout","warnings",b"warnings","wrong_space_qps",b"wrong_space_qps"]) -> None: ...
+    def HasField(self, field_name: typing_extensions.Literal["active",b"active","full_rollout",b"full_rollout","next",b"next","previous",b"previous","rollout",b"rollout"]) -> builtins.bool: ...
+    def ClearField(self, field_name: typing_extensions.Literal["active",b"active","blocked_id_count",b"blocked_id_count","cluster_id",b"cluster_id","cluster_name",b"cluster_name","controllers",b"controllers","epoch",b"epoch","failed_qps",b"failed_qps","fallback_qps",b"fallback_qps","full_rollout",b"full_rollout","history",b"history","leader",b"leader","live_recall",b"live_recall","log_position",b"log_position","min_replicas",b"min_replicas","missing_routers",b"missing_routers","next",b"next","nodes",b"nodes","peak_qps",b"peak_qps","previous",b"previous","problems",b"problems","query_qps",b"query_qps","refused_rollouts",b"refused_rollouts","rejected_qps",b"rejected_qps","replicas",b"replicas","rollout",b"rollout","routers",b"routers","spaces",b"spaces","table_number",b"table_number","warnings",b"warnings","wrong_space_qps",b"wrong_space_qps"]) -> None: ...
 global___ClusterStatus = ClusterStatus
 
 class SpaceStatus(google.protobuf.message.Message):
