@@ -99,7 +99,7 @@ def test_failures_of_rollouts_and_the_store(mock_s3, start_cluster, browser, tmp
             )
             view.expect_problem("critical", f"takedowns fail: .*{code}", "StoreUnwritable")
 
-        for path in ["/bucket/objects/", f"/bucket/control/{cluster.get_status()['cluster_id']}/"]:
+        for path in ["/bucket/objects/", "/bucket/clusters/default/"]:
             mock_s3.intercept_request = lambda request, path=path: (
                 request.method == "PUT" and request.path.startswith(path) and make_error(403, path)
             )
@@ -168,8 +168,11 @@ def test_full_etcd_and_its_recovery(store, start_cluster, browser, tmp_path):
 
         wait_until(is_write_refused, "etcd to be full")
         view.expect_problem("critical", "NOSPACE", "EtcdOutOfSpace")
-        arguments = ["blocklist", "add", 7, "--controller-timeout=1s"]
+        arguments = ["retire", "--controller-timeout=1s"]
         assert "space exceeded" in cluster.run_command(*arguments, expected_status=1).stderr
+        # The takedown is in the log, but the nodes cannot report it.
+        error = cluster.run_command("blocklist", "add", 7, expected_status=75).stderr
+        assert "the change is saved" in error
         cluster.routers[0].restart(wait_until_ready=False)
         wait_until(lambda: "space exceeded" in cluster.routers[0].read_log(), "the router's log")
 

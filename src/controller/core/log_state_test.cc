@@ -125,7 +125,9 @@ TEST_F(LogStateTest, StoreOutageStopsActivationsAndRejectionsButNotRepairs) {
     cluster_.AdvanceTime(1min);
     EXPECT_EQ(cluster_.logged_table_count, 0);
     EXPECT_THAT(cluster_.GetRollout().waiting_for(), HasSubstr("the store"));
-    EXPECT_THAT(cluster_.ListHolders(second_.version), Each(SizeIs(3)));
+    // Replicas above min_replicas are replaced only beside a staged version that is complete.
+    EXPECT_THAT(cluster_.ListHolders(second_.version),
+                Each(SizeIs(testing::Ge(is_corrupt ? 2 : 3))));
     cluster_.SetLogHealth(absl::OkStatus());
     cluster_.RunUntilStable();
     EXPECT_EQ(GetActiveName(), is_corrupt ? "v2" : "v3");
@@ -170,12 +172,15 @@ TEST_F(LogStateTest, WavesLeaveMemoryForChangesUnlessTheRolloutNeedsIt) {
   cluster_.RationMemory(2.05);
   for (const uint64_t live_bytes : {kTestSegmentBytes, 5 * kTestSegmentBytes}) {
     for (auto& [name, node] : cluster_.nodes) node.live_bytes = live_bytes;
-    ASSERT_OK(cluster_.CompleteRollout(MakeVersion(std::to_string(live_bytes))));
-    EXPECT_THAT(cluster_.ListHolders(GetTable().active()), Each(SizeIs(3)));
+    const std::string version = std::to_string(live_bytes);
+    RunRollout(MakeVersion(version));
+    ASSERT_EQ(GetActiveName(), version);
     for (const auto& [name, node] : cluster_.nodes) {
-      EXPECT_EQ(node.peak_bytes + (2 * live_bytes) <= node.limit_bytes,
+      EXPECT_EQ(cluster_.GetAssignedBytes(name) + (2 * live_bytes) <= node.limit_bytes,
                 live_bytes == kTestSegmentBytes);
     }
+    RunCommand(RetireNow);
+    EXPECT_THAT(cluster_.ListHolders(GetTable().active()), Each(SizeIs(3)));
   }
 }
 
