@@ -92,6 +92,7 @@ internal::VersionEntry MakeVersionEntry(const internal::Manifest& manifest,
     entry.set_digest(segment.blob().digest());
     entry.set_size_bytes(segment.blob().size_bytes());
     entry.set_merged_size_bytes(segment.merged_size_bytes());
+    entry.set_id_overrides_size_bytes(segment.id_overrides().size_bytes());
   }
   version.set_item_count(manifest::GetRowCount(manifest));
   version.set_base_manifest_digest(manifest.base_manifest_digest());
@@ -101,6 +102,10 @@ internal::VersionEntry MakeVersionEntry(const internal::Manifest& manifest,
   *version.mutable_derived_tag_fields() = manifest.derived_tag_fields();
   version.set_export_log_position(manifest::GetExportPosition(manifest));
   return version;
+}
+
+uint64_t GetReplicaBytes(const internal::SegmentEntry& segment) {
+  return cluster::GetIndexBytes(segment) + segment.id_overrides_size_bytes();
 }
 
 bool IsSameVersion(const internal::VersionEntry& left, const internal::VersionEntry& right) {
