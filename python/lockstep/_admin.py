@@ -157,7 +157,7 @@ class AdminSession(Connection):
             id_types = {entry.id_type for entry in versions if entry.version}
             if id_type and not removes and id_types and id_type not in id_types:
                 raise ValueError(f"ids holds {id_type} ids, which no version of the cluster has")
-            # As the command does: release 0.2.0 applies a string only to a version of string ids.
+            # As the command does, so that either can remove what the other has added.
             if id_types != {"string"}:
                 integers += decimal_ids
             if id_types and "string" not in id_types:

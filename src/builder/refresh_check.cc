@@ -171,7 +171,8 @@ absl::Status CheckRefreshTagFields(store::Store& store, const internal::Manifest
   if (tag_fields.empty()) return absl::OkStatus();
   LOCKSTEP_ASSIGN_OR_RETURN(const internal::SampleSet samples, manifest::ReadSamples(store, base));
   for (const std::string& field : samples.tag_fields()) {
-    if (HasNoPrefix(field) || std::ranges::count(tag_fields, field) > 0) continue;
+    if (std::ranges::count(tag_fields, field) > 0) continue;
+    if (HasNoPrefix(field) && std::ranges::count(tag_fields, kOtherTagsField) > 0) continue;
     return absl::InvalidArgumentError(
         fmt::format("base \"{}\" has --tag-field {}, which the refreshed items would lose",
                     base.name(), field));

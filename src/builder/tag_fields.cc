@@ -43,8 +43,10 @@ void DeclareTagFields(std::span<const std::string> fields,
                       std::span<const std::string> derived_fields, internal::Manifest& manifest,
                       internal::SampleSet& samples) {
   std::vector<std::string> named_fields(fields.begin(), fields.end());
-  std::erase_if(named_fields, HasNoPrefix);
+  std::erase(named_fields, kOtherTagsField);
   AddFields(named_fields, *samples.mutable_tag_fields());
+  *manifest.mutable_declared_tag_fields() = samples.tag_fields();
+  std::erase_if(named_fields, HasNoPrefix);
   AddFields(named_fields, *manifest.mutable_tag_fields());
   AddFields(derived_fields, *manifest.mutable_tag_fields());
   AddFields(derived_fields, *manifest.mutable_derived_tag_fields());

@@ -294,6 +294,7 @@ v1::CatalogSchema DescribeSchema(const WriteSchema& schema, const internal::LogS
   for (const internal::AttributeSchema& attribute : columns.attributes()) {
     description.mutable_attributes()->insert({attribute.name(), attribute.type()});
   }
+  *description.mutable_declared_tag_fields() = schema.versions.front().declared_tag_fields();
   ChangeValidator(schema, state).DescribeNames(description);
   return description;
 }

@@ -47,20 +47,50 @@ absl::StatusOr<builder::BuildInput> LoadRows(const WriteInput& input,
   return builder::LoadBuildInput(input.files, catalog);
 }
 
-absl::StatusOr<FieldSet> ReadTagFields(const WriteInput& input, const index::RowTags& tags,
-                                       const v1::CatalogSchema& schema) {
+// The tags that a row replaces, apart from those of derived fields.
+struct ReplacedTags {
+  // Each is replaced by itself.
+  FieldSet fields;
+  // With --tag-field *COLUMN, the catalog's fields that neither its build nor the write declares.
+  // They are replaced together, because a tag does not record which column it came from.
+  FieldSet column_fields;
+};
+
+absl::StatusOr<FieldSet> ListColumnFields(const FieldSet& given_names,
+                                          const v1::CatalogSchema& schema) {
+  FieldSet fields(schema.tag_fields().begin(), schema.tag_fields().end());
+  for (const std::string& name : schema.declared_tag_fields()) {
+    if (name.starts_with('*') && !given_names.contains(name)) {
+      return absl::InvalidArgumentError(
+          fmt::format("tags without a prefix are replaced together, so the write also needs "
+                      "--tag-field {}, the Parquet column {}",
+                      name, name.substr(1)));
+    }
+    fields.erase(name);
+  }
+  for (const std::string& name : given_names) fields.erase(name);
+  fields.emplace(index::kUnnamedTagField);
+  return fields;
+}
+
+absl::StatusOr<ReplacedTags> ReadTagFields(const WriteInput& input, const index::RowTags& tags,
+                                           const v1::CatalogSchema& schema) {
   FieldSet known(schema.tag_fields().begin(), schema.tag_fields().end());
   for (const std::string& tag : tags.names) known.emplace(index::GetTagField(tag));
-  FieldSet fields;
-  for (const std::string& name : input.tag_fields) {
-    // A build takes *NAME for a column of tags without a prefix.
-    const std::string field = name.starts_with('*') ? "*" : NormalizeText(name);
-    if (field != index::kUnnamedTagField && !known.contains(field)) {
+  FieldSet given_names;
+  for (const std::string& name : input.tag_fields) given_names.insert(NormalizeText(name));
+  ReplacedTags replaced;
+  for (const std::string& name : given_names) {
+    if (name.size() > 1 && name.starts_with('*')) {
+      if (input.adds_vectors) continue;
+      LOCKSTEP_ASSIGN_OR_RETURN(replaced.column_fields, ListColumnFields(given_names, schema));
+    } else if (name == index::kUnnamedTagField || known.contains(name)) {
+      replaced.fields.insert(name);
+    } else {
       return absl::InvalidArgumentError(fmt::format(
           "--tag-field {}: neither the catalog nor {} has that field; the fields are {}",
-          QuoteText(field), input.files.tags, fmt::join(known, ", ")));
+          QuoteText(name), input.files.tags, fmt::join(known, ", ")));
     }
-    fields.insert(field);
   }
   for (const std::string& tag : tags.names) {
     const std::string_view field = index::GetTagField(tag);
@@ -70,27 +100,33 @@ absl::StatusOr<FieldSet> ReadTagFields(const WriteInput& input, const index::Row
           fmt::format("{} has the tag {}, whose field is derived, so it needs --vectors",
                       input.files.tags, QuoteText(tag)));
     }
-    if (!is_derived && !input.adds_vectors && !fields.empty() && !fields.contains(field)) {
+    const bool is_given = given_names.empty() || replaced.fields.contains(field) ||
+                          (!replaced.column_fields.empty() &&
+                           std::ranges::count(schema.declared_tag_fields(), field) == 0);
+    if (!is_derived && !input.adds_vectors && !is_given) {
       return absl::InvalidArgumentError(fmt::format("{} has the tag {}; add --tag-field '{}'",
                                                     input.files.tags, QuoteText(tag), field));
     }
   }
-  for (const std::string& field : schema.derived_tag_fields()) fields.erase(field);
-  return fields;
+  for (const std::string& field : schema.derived_tag_fields()) {
+    replaced.fields.erase(field);
+    replaced.column_fields.erase(field);
+  }
+  return replaced;
 }
 
-// `fields` are those of --tag-field, without the derived ones.
-void SetReplacedTags(const WriteInput& input, const FieldSet& fields, v1::UpdateItem& update) {
+void SetReplacedTags(const WriteInput& input, const ReplacedTags& replaced,
+                     v1::UpdateItem& update) {
   if (input.tag_fields.empty()) {
     return update.set_clear_tags(input.clears_missing || !update.add_tags().empty());
   }
-  for (const std::string& field : fields) {
-    if (input.clears_missing || std::ranges::any_of(update.add_tags(), [&](const std::string& tag) {
-          return index::GetTagField(tag) == field;
-        })) {
-      update.add_clear_tag_fields(field);
-    }
+  FieldSet row_fields;
+  for (const std::string& tag : update.add_tags()) row_fields.emplace(index::GetTagField(tag));
+  for (const std::string& field : replaced.fields) {
+    if (row_fields.erase(field) > 0 || input.clears_missing) update.add_clear_tag_fields(field);
   }
+  if (row_fields.empty() && !input.clears_missing) return;
+  for (const std::string& field : replaced.column_fields) update.add_clear_tag_fields(field);
 }
 
 void SetAttributes(const index::Columns& columns, size_t row, bool clears_missing,
@@ -115,9 +151,9 @@ void SetAttributes(const index::Columns& columns, size_t row, bool clears_missin
 absl::Status AddRows(const WriteInput& input, const v1::CatalogSchema& schema,
                      v1::WriteRequest& request) {
   LOCKSTEP_ASSIGN_OR_RETURN(const builder::BuildInput rows, LoadRows(input, schema));
-  FieldSet fields;
+  ReplacedTags replaced_tags;
   if (rows.tags) {
-    LOCKSTEP_ASSIGN_OR_RETURN(fields, ReadTagFields(input, *rows.tags, schema));
+    LOCKSTEP_ASSIGN_OR_RETURN(replaced_tags, ReadTagFields(input, *rows.tags, schema));
   }
   const uint32_t dimension = rows.vectors ? rows.vectors->GetDimension() : 0;
   if (!input.probe_files.empty() && !rows.ids.empty()) {
@@ -149,7 +185,7 @@ absl::Status AddRows(const WriteInput& input, const v1::CatalogSchema& schema,
             std::ranges::count(schema.derived_tag_fields(), index::GetTagField(tag)) > 0;
         *(follows_vector ? vector.add_tags() : update.add_add_tags()) = tag;
       }
-      SetReplacedTags(input, fields, update);
+      SetReplacedTags(input, replaced_tags, update);
     }
     if (input.adds_vectors) {
       v1::AddVector& addition = *request.add_changes()->mutable_add_vector();

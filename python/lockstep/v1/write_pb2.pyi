@@ -355,6 +355,7 @@ class CatalogSchema(google.protobuf.message.Message):
     ATTRIBUTES_FIELD_NUMBER: builtins.int
     TAG_FIELDS_FIELD_NUMBER: builtins.int
     DERIVED_TAG_FIELDS_FIELD_NUMBER: builtins.int
+    DECLARED_TAG_FIELDS_FIELD_NUMBER: builtins.int
     id_type: lockstep.v1.search_pb2.IdType.ValueType
     """Of the active version."""
 
@@ -366,14 +367,19 @@ class CatalogSchema(google.protobuf.message.Message):
     def tag_fields(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]: ...
     @property
     def derived_tag_fields(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]: ...
+    @property
+    def declared_tag_fields(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]:
+        """Those of the active version's `build --tag-field`."""
+        pass
     def __init__(self,
         *,
         id_type: lockstep.v1.search_pb2.IdType.ValueType = ...,
         attributes: typing.Optional[typing.Mapping[typing.Text, typing.Text]] = ...,
         tag_fields: typing.Optional[typing.Iterable[typing.Text]] = ...,
         derived_tag_fields: typing.Optional[typing.Iterable[typing.Text]] = ...,
+        declared_tag_fields: typing.Optional[typing.Iterable[typing.Text]] = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["attributes",b"attributes","derived_tag_fields",b"derived_tag_fields","id_type",b"id_type","tag_fields",b"tag_fields"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["attributes",b"attributes","declared_tag_fields",b"declared_tag_fields","derived_tag_fields",b"derived_tag_fields","id_type",b"id_type","tag_fields",b"tag_fields"]) -> None: ...
 global___CatalogSchema = CatalogSchema
 
 class WriteResponse(google.protobuf.message.Message):

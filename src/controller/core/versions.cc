@@ -100,6 +100,7 @@ internal::VersionEntry MakeVersionEntry(const internal::Manifest& manifest,
   version.set_build_id(manifest.build_id());
   *version.mutable_tag_fields() = manifest.tag_fields();
   *version.mutable_derived_tag_fields() = manifest.derived_tag_fields();
+  *version.mutable_declared_tag_fields() = manifest.declared_tag_fields();
   version.set_export_log_position(manifest::GetExportPosition(manifest));
   return version;
 }
