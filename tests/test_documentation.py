@@ -20,14 +20,15 @@ from lockstep.v1 import search_pb2
 # The path and the anchor of a Markdown link without a scheme.
 LINK_PATTERN = re.compile(r"\]\(([^):#\s]*)#?([^):\s]*)\)")
 PIP_FLAGS = ["--no-build-isolation", "--no-index", "--no-cache-dir"]
-IVF_LAYOUTS = ["hash", "cells"]
 REFERENCE_SETUP = """
 export LOCKSTEP_STORE=store LOCKSTEP_CLUSTER=cluster/cluster.json LOCKSTEP_SHARDS=12
 lockstep generate --output . --items 20000 --query-count 300
-lockstep generate --output changed --items 20000 --change-seed 1 --only-shards {changed_shards}
+lockstep generate --output changed --items 20000 --change-seed 1 --only-shards 0-5
 lockstep generate --output new --items 100 --first-row 20000
 lockstep generate --output sold --items 10
+lockstep generate --output probe --items 8 --first-row 30000
 cp vectors.npy sample.npy
+mv probe/vectors.npy probes.npy
 mv new/vectors.npy changed.npy
 mv new/ids.npy changed_ids.npy
 mv sold/ids.npy sold_ids.npy
@@ -83,34 +84,34 @@ def test_pipeline_runs_on_the_release_archive_and_the_wheel(tmp_path):
     shutil.rmtree(tmp_path / "opt")
 
 
-@pytest.mark.parametrize("layout", IVF_LAYOUTS)
-def test_pipeline_runs_on_ivf(tmp_path, client_source, layout):
+def test_pipeline_runs_on_ivf(tmp_path, client_source):
     search_path = [
-        prepare_binary(tmp_path, layout),
+        prepare_binary(tmp_path, "ivf"),
         install_client(tmp_path / "venv", client_source),
     ]
     run_examples("docs/pipeline.md", tmp_path, search_path)
-    manifest = json.loads((tmp_path / "store/manifests/tuesday-01.json").read_text())
-    assert (manifest["index_type"], bool(manifest.get("cell_shards"))) == ("ivf", layout == "cells")
+    manifest = json.loads((tmp_path / "store/manifests/tuesday.json").read_text())
+    assert manifest["index_type"] == "ivf"
 
 
-@pytest.mark.parametrize("layout", ["default", *IVF_LAYOUTS])
-def test_reference_pages_run(tmp_path, layout):
+@pytest.mark.parametrize("index", ["exact", "ivf"])
+def test_reference_pages_run(tmp_path, index):
     """Runs their examples on the files and the version v1 that they presume, at a smaller size."""
     script = "".join(
         [
-            REFERENCE_SETUP.format(changed_shards="0-11" if layout == "cells" else "0-5"),
-            join_examples("docs/upserts.md").replace("v2", "v1-1"),
+            REFERENCE_SETUP,
             join_examples("docs/cli.md").replace("2000 --duration 30s", "20 --duration 1s"),
             join_examples("docs/building-versions.md").replace("45000000", "20000"),
+            "lockstep space create model-a --dimension 128 --probes probes.npy\n",
+            join_examples("docs/writes.md"),
         ]
     )
-    run_script(script, tmp_path, [prepare_binary(tmp_path, layout)])
+    run_script(script, tmp_path, [prepare_binary(tmp_path, index)])
 
 
-@pytest.mark.parametrize("layout", ["default", *IVF_LAYOUTS])
+@pytest.mark.parametrize("index", ["exact", "ivf"])
 def test_python_page_runs_on_an_install_from_a_git_url(
-    tmp_path, client_source, start_cluster, layout
+    tmp_path, client_source, start_cluster, index
 ):
     repository = client_source.parent
     identity = ["-c", "user.name=test", "-c", "user.email=test@example.com"]
@@ -123,7 +124,7 @@ def test_python_page_runs_on_an_install_from_a_git_url(
     (tmp_path / "cluster").symlink_to(start_cluster().directory)
     script = "\n".join(code for _, code in list_examples("docs/python.md"))
     run_program(
-        python, "-c", script, cwd=tmp_path, env={"PATH": str(prepare_binary(tmp_path, layout))}
+        python, "-c", script, cwd=tmp_path, env={"PATH": str(prepare_binary(tmp_path, index))}
     )
 
 
@@ -131,10 +132,9 @@ def test_security_page_runs(tmp_path):
     run_examples("docs/security.md", tmp_path, [BINARY.parent, Path(find_tool("grpcurl")).parent])
 
 
-@pytest.mark.parametrize("layout", IVF_LAYOUTS)
-def test_readme_serves_vectors(tmp_path, client_source, layout):
+def test_readme_serves_vectors(tmp_path, client_source):
     search_path = [
-        prepare_binary(tmp_path, layout),
+        prepare_binary(tmp_path, "ivf"),
         install_client(tmp_path / "venv", client_source),
     ]
     run_examples("README.md", tmp_path, search_path, heading="Serving your own vectors")

@@ -130,18 +130,23 @@ def test_malformed_build_input_is_refused(store, arguments):
         lockstep.build_version(store.uri, "v1", "a", VECTORS, **arguments, **OPTIONS)
 
 
-def test_views_of_a_dict_and_sets_of_deleted_ids_are_accepted(store):
+def test_views_of_a_dict_and_sets_of_deleted_ids_are_accepted(store, start_cluster):
     prices = {17: 1.5, 15: 2.5, 16: 3.5}
     for ids, values in ((prices.keys(), prices.values()), (list(prices), list(prices.values()))):
         inputs = {"ids": ids, "attributes": {"price": values}}
         lockstep.build_version(store.uri, "v1", "a", VECTORS, **inputs, **OPTIONS)
-    changes = {"base": "v1", "upsert": True, "delete_ids": {15}}
-    assert "2 items" in lockstep.build_version(store.uri, "v2", **changes, **OPTIONS)
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1")
+    lockstep.write_columns(delete_ids={15}, cluster=cluster.cluster_file, **OPTIONS)
+    assert sorted(cluster.search(VECTORS[0], space="a").ids) == [16, 17]
 
 
 def test_warning_of_the_builder_is_logged(store, caplog):
-    lockstep.build_version(store.uri, "v1", "a", VECTORS, **OPTIONS)
-    lockstep.build_version(store.uri, "v2", base="v1", upsert=True, delete_ids=[1, 99], **OPTIONS)
+    inputs = {"space": "a", "vectors": VECTORS, **OPTIONS}
+    lockstep.build_version(store.uri, "v1", step="prepare", total_items=3, **inputs)
+    lockstep.build_version(
+        store.uri, "v1", step="shards", only_shards=[0], queries=VECTORS, **inputs
+    )
     [(logger, level, message)] = caplog.record_tuples
     assert (logger, level) == ("lockstep", logging.WARNING)
-    assert message.startswith("1 of the 2 ids")
+    assert message.startswith("--queries is not used")

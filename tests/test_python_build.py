@@ -52,7 +52,7 @@ def test_arrays_give_the_same_segments_as_the_command(store):
 
 
 def test_split_build_gives_the_same_segments_as_one_build(store):
-    options = {"sharding": "hash", "memory_limit": "1GiB", "retry_period": "5s", **OPTIONS}
+    options = {"memory_limit": "1GiB", "retry_period": "5s", **OPTIONS}
     inputs = {"space": "a", "vectors": CATALOG.vectors}
     lockstep.build_version(store.uri, "v1", **inputs, **OPTIONS)
     lockstep.build_version(
@@ -66,7 +66,7 @@ def test_split_build_gives_the_same_segments_as_one_build(store):
     assert read_segments(store, "v2") == read_segments(store, "v1")
 
 
-@pytest.mark.parametrize("keyword", ["sharding", "memory_limit", "retry_period"])
+@pytest.mark.parametrize("keyword", ["log_position", "memory_limit", "retry_period"])
 def test_keyword_reaches_the_flag_of_its_name(store, keyword):
     with pytest.raises(lockstep.BuildError, match="--" + keyword.replace("_", "-")):
         lockstep.build_version(store.uri, "v1", "a", [[1.0]], **{keyword: "invalid"}, **OPTIONS)
@@ -198,22 +198,53 @@ def test_arrow_tags_give_the_segments_of_lists(store):
     assert read_segments(store, "arrow") == read_segments(store, "lists")
 
 
-def test_binary_that_would_keep_the_quotes_of_ids_is_refused(store, tmp_path):
+def test_binary_of_an_earlier_release_is_refused(store, tmp_path):
     binary = tmp_path / "lockstep"
-    binary.write_text("#!/bin/sh\necho lockstep 0.2.0\n")
+    binary.write_text("#!/bin/sh\necho lockstep 0.3.0\n")
     binary.chmod(0o755)
-    with pytest.raises(lockstep.BuildError, match=r"is release 0\.2\.0; .* needs 0\.3\.0"):
+    with pytest.raises(lockstep.BuildError, match=r"is release 0\.3\.0; .* needs 0\.4\.0"):
         lockstep.build_version(store.uri, "v1", "a", [[1.0]], ids=["SKU-0"], binary=binary)
 
 
 def test_enum_members_name_the_version_space_attributes_and_tag_fields(store):
     names = enum.Enum("Name", {"V1": "v1", "A": "a", "PRICE": "price", "STOCK": "stock"}, type=str)
-    options = {"ids": [4], "binary": BINARY}
-    row = {"attributes": {names.PRICE: [3]}, "tags": [["stock=yes"]], "shard_count": 1}
-    lockstep.build_version(store.uri, names.V1, names.A, [[1.0]], **row, **options)
+    row = {"attributes": {names.PRICE: [3]}, "tags": [["stock=yes"]], "tag_fields": [names.STOCK]}
+    lockstep.build_version(store.uri, names.V1, names.A, [[1.0]], **row, **OPTIONS)
     manifest = (store.path / "manifests/v1.json").read_text()
     assert "Name." not in manifest and '"price"' in manifest
-    options |= {"base": names.V1, "upsert": True, "tags": [[]]}
-    for name, field in {"value": "stock", "member": names.STOCK}.items():
-        lockstep.build_version(store.uri, name, tag_fields=[field], **options)
-    assert read_segments(store, "member") == read_segments(store, "value")
+    assert json.loads(manifest)["tag_fields"] == ["stock"]
+
+
+@pytest.mark.parametrize(
+    ("keyword", "replacement"),
+    [
+        ("upsert", "WriteClient"),
+        ("delete_ids", "write_columns"),
+        ("max_merged_shards", "WriteClient"),
+        ("sharding", "shard_assignment"),
+    ],
+)
+def test_removed_keyword_names_its_replacement(store, keyword, replacement):
+    with pytest.raises(TypeError, match=f"{keyword} was removed; .*{replacement}"):
+        lockstep.build_version(store.uri, "v1", "a", [[1.0]], **{keyword: True}, **OPTIONS)
+
+
+def test_probes_of_each_worker_must_agree(store):
+    probes = CATALOG.vectors[:8]
+    inputs = {"space": "a", "vectors": CATALOG.vectors[:100], "log_position": 0, **OPTIONS}
+    with pytest.raises(lockstep.BuildError, match="another encoder"):
+        lockstep.build_version(store.uri, "v1", probes=[probes, probes[:, ::-1]], **inputs)
+    summaries = {
+        lockstep.build_version(store.uri, "v1", probes=given, **inputs)
+        for given in (probes, probes.tolist(), [probes, probes])
+    }
+    assert len(summaries) == 1
+
+
+def test_tag_that_looks_like_a_list_is_one_tag(store):
+    tags = [[f"shoes;country={row}"] for row in range(100)]
+    inputs = {"tags": tags, "derived_tag_fields": ["topic"], **OPTIONS}
+    lockstep.build_version(store.uri, "v1", "a", CATALOG.vectors[:100], **inputs)
+    manifest = json.loads((store.path / "manifests/v1.json").read_text())
+    assert manifest["tag_fields"] == ["shoes;country", "topic"]
+    assert manifest["derived_tag_fields"] == ["topic"]

@@ -150,7 +150,8 @@ def test_http_and_command_line_agree_with_brute_force(cluster):
         "--return-attributes=price",
     ]
     flags += [f'--exclude-ids={excluded_ids[0]},"größe 48, ""XL"""']
-    assert json.loads(cluster.run_command("search", *flags, "--json").stdout) == answer
+    command_answer = json.loads(cluster.run_command("search", *flags, "--json").stdout)
+    assert command_answer | {"staleness_ms": 0} == answer | {"staleness_ms": 0}
     first_hit = cluster.run_command("search", *flags).stdout.splitlines()[1].split()
     assert first_hit[1::2] == [SHOP.ids[rows[0]], f"price={rows[0] % 100}.99"]
 
@@ -212,7 +213,7 @@ def test_blocklist_takes_string_ids(cluster, client, colliding_id):
     assert cluster.run_command("blocklist", "list").stdout == ""
 
 
-def test_upserts_tell_colliding_ids_apart(store, start_cluster):
+def test_writes_tell_colliding_ids_apart(store, start_cluster):
     first_id, second_id = COLLIDING_IDS
     vectors = np.ones((200, 1), np.float32)
     ids = [second_id, *(f"SKU-{row}" for row in range(199))]
@@ -220,6 +221,7 @@ def test_upserts_tell_colliding_ids_apart(store, start_cluster):
     lockstep.build_version(store.uri, "v0", SPACE, vectors, **inputs)
     cluster = start_cluster()
     cluster.run_command("rollout", "v0")
+    cluster.run_command("space", "create", SPACE, "--dimension=1", "--unverified")
     changes_and_prices = [
         ({"delete_ids": [first_id]}, {second_id: 1}),
         (
@@ -234,12 +236,8 @@ def test_upserts_tell_colliding_ids_apart(store, start_cluster):
         ({"ids": [first_id], "attributes": {"price": [5]}}, {first_id: 5}),
     ]
     with connect(cluster) as client:
-        for number, (changes, expected_prices) in enumerate(changes_and_prices):
-            name = f"v{number + 1}"
-            lockstep.build_version(
-                store.uri, name, SPACE, base=f"v{number}", upsert=True, binary=BINARY, **changes
-            )
-            cluster.run_command("rollout", name)
+        for changes, expected_prices in changes_and_prices:
+            lockstep.write_columns(SPACE, cluster=cluster.cluster_file, binary=BINARY, **changes)
             answer = client.search([1.0], 300, space=SPACE, return_attributes=["price"])
             prices = dict(zip(answer.string_ids, answer.attributes["price"].tolist(), strict=True))
             assert prices == dict.fromkeys(ids[1:], 1) | expected_prices

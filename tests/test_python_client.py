@@ -1,8 +1,6 @@
 """The Python clients, blocking and asyncio, against real clusters."""
 
 import asyncio
-import contextlib
-import inspect
 from concurrent.futures import ThreadPoolExecutor
 
 import harness
@@ -19,58 +17,30 @@ K = 50
 SPACE = "model-a"
 
 
-class BlockingAdapter:
-    """Presents an asyncio client as a blocking one, so that each test covers both."""
-
-    def __init__(self, client, runner):
-        self._client = client
-        self._runner = runner
-
-    def __getattr__(self, name):
-        attribute = getattr(self._client, name)
-        if inspect.iscoroutinefunction(attribute):
-            return lambda *args, **kwargs: self._runner.run(attribute(*args, **kwargs))
-        if inspect.isasyncgenfunction(attribute):
-            return lambda: self._iterate_stream(attribute())
-        return attribute
-
-    def _iterate_stream(self, stream):
-        while True:
-            yield self._runner.get_loop().run_until_complete(anext(stream))
-
-
-@pytest.fixture(params=["blocking", "asyncio"])
-def connect(request):
+@pytest.fixture
+def connect(create_client):
     """connect(cluster) returns a search client and an admin client."""
-    with contextlib.ExitStack() as stack:
-        runner = stack.enter_context(asyncio.Runner())
 
-        def create_client(blocking_type, async_type, addresses, **options):
-            if request.param == "blocking":
-                return stack.enter_context(blocking_type(addresses, **options))
-            client = BlockingAdapter(async_type(addresses, **options), runner)
-            return stack.enter_context(contextlib.closing(client))
+    def connect(cluster):
+        credentials = cluster.credentials
+        client = create_client(
+            lockstep.Client,
+            lockstep.AsyncClient,
+            lockstep.read_router_addresses(cluster.cluster_file),
+            token=credentials and credentials.search_token,
+            tls_ca=credentials and credentials.authority,
+            timeout_s=10,
+        )
+        admin = create_client(
+            lockstep.AdminClient,
+            lockstep.AsyncAdminClient,
+            lockstep.read_controller_addresses(cluster.cluster_file),
+            token=credentials and credentials.admin_token,
+            tls_ca=credentials and credentials.authority,
+        )
+        return client, admin
 
-        def connect(cluster):
-            credentials = cluster.credentials
-            client = create_client(
-                lockstep.Client,
-                lockstep.AsyncClient,
-                lockstep.read_router_addresses(cluster.cluster_file),
-                token=credentials and credentials.search_token,
-                tls_ca=credentials and credentials.authority,
-                timeout_s=10,
-            )
-            admin = create_client(
-                lockstep.AdminClient,
-                lockstep.AsyncAdminClient,
-                lockstep.read_controller_addresses(cluster.cluster_file),
-                token=credentials and credentials.admin_token,
-                tls_ca=credentials and credentials.authority,
-            )
-            return client, admin
-
-        yield connect
+    return connect
 
 
 @pytest.fixture(scope="module")
@@ -200,7 +170,7 @@ def test_encoder_follows_rollout_rollback_and_retirement(store, start_cluster, c
     check_answer(client.encode_and_search(0, K, encoders=encoders), new, QUERY[:16])
     check_answer(client.encode_and_search(0, K, encoders={SPACE: encoders[SPACE]}), old, QUERY)
 
-    admin.roll_back()
+    admin.roll_back(from_version="v2")
     admin.retire_previous_version()
     check_answer(client.encode_and_search(0, K, encoders=encoders), old, QUERY)
 
@@ -214,7 +184,7 @@ def test_watch_epoch_continues_on_another_router(store, start_cluster, connect):
     cluster.routers[0].kill()
     admin.roll_out("v1", hold=True)
     assert next(changes).next.version == "v1"
-    admin.activate_rollout()
+    admin.activate_rollout("v1")
     assert next(changes).active.version == "v1"
     assert client.min_epoch == 1
 
@@ -231,10 +201,11 @@ def test_admin_calls_survive_a_controller_change(store, start_cluster, connect):
     cluster.get_leader().kill()
     with pytest.raises(lockstep.FailedPreconditionError, match="was aborted"):
         admin.wait_for_rollout(
-            rollout.id, on_progress=lambda _: cluster.run_command("abort", expected_status=None)
+            rollout.id,
+            on_progress=lambda _: cluster.run_command("abort", "v2", expected_status=None),
         )
     admin.roll_out("v1", hold=True)
-    admin.abort_rollout()
+    admin.abort_rollout("v1")
 
     assert admin.block_ids([5, 2**64 - 1, 7]) == 3
     assert admin.unblock_ids(np.array([7])) == 2

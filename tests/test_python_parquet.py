@@ -13,7 +13,7 @@ import lockstep
 import numpy as np
 import pytest
 from harness.binary import BINARY, REPOSITORY
-from harness.upserts import read_manifest
+from harness.store import read_manifest
 
 pa = pytest.importorskip("pyarrow")
 pq = pytest.importorskip("pyarrow.parquet")
@@ -36,6 +36,41 @@ def write_parts(directory, *parts, **write_options):
         )
     pq.write_table(pa.table({"id": pa.nulls(0)}), directory / "part-empty.parquet")
     return directory
+
+
+def serve_version(start_cluster, name):
+    """Returns a cluster on which the version is active, and takes vectors without probes."""
+    cluster = start_cluster()
+    cluster.run_command("rollout", name)
+    cluster.run_command("space", "create", "a", "--dimension=3", "--unverified")
+    return cluster
+
+
+def write_source(cluster, source, **options):
+    options |= {"cluster": cluster.cluster_file, "binary": BINARY}
+    return parquet.write_from_parquet("a", source, **options)
+
+
+def write_row(cluster, path, row, **options):
+    pq.write_table(pa.table({name: [value] for name, value in row.items()}), path)
+    write_source(cluster, path, vector_column="vector" if "vector" in row else None, **options)
+
+
+def search_items(cluster, **options):
+    """Returns the ids of all items, and the Answer."""
+    addresses = lockstep.read_router_addresses(cluster.cluster_file)
+    with lockstep.Client(addresses, timeout_s=30) as client:
+        answer = client.search(np.ones(3), 10, space="a", **options)
+    return answer.string_ids or answer.ids.tolist(), answer
+
+
+def list_ids(cluster, *tags):
+    return sorted(search_items(cluster, filter=lockstep.TagFilter(all_of=tags))[0])
+
+
+def get_prices(cluster):
+    ids, answer = search_items(cluster, return_attributes=["price"])
+    return dict(zip(ids, answer.attributes["price"].tolist(), strict=True))
 
 
 def check_equal_versions(store, source, parquet_options, **array_inputs):
@@ -254,7 +289,7 @@ def test_sigterm_ends_the_builder_and_removes_the_converted_files(tmp_path):
     assert exit_status == 128 + signal.SIGTERM
 
 
-def test_upsert_keeps_the_tags_of_other_columns(store, start_cluster, tmp_path):
+def test_write_keeps_the_tags_of_other_columns(store, start_cluster, tmp_path):
     columns = {
         "color": ["red"] * 2,
         "stock": ["yes"] * 2,
@@ -264,65 +299,73 @@ def test_upsert_keeps_the_tags_of_other_columns(store, start_cluster, tmp_path):
     source = write_parts(tmp_path / "all", {"id": ["a", "b"], **columns})
     options = {"prefixed_tag_columns": ["color", "stock"], "tag_column": ["labels", "flags"]}
     parquet.build_version_from_parquet(store.uri, "v0", "a", source, **options, binary=BINARY)
-
-    def build_upsert(number, item_id, **values):
-        path = tmp_path / "changes.parquet"
-        pq.write_table(pa.table({"id": [item_id]} | {key: [values[key]] for key in values}), path)
-        supplied = {key: [name for name in options[key] if name in values] for key in options}
-        supplied |= {"base": f"v{number - 1}", "upsert": True, "vector_column": None}
-        parquet.build_version_from_parquet(
-            store.uri, f"v{number}", None, path, **supplied, binary=BINARY
-        )
-
-    with pytest.raises(lockstep.BuildError, match=r"also needs --tag-field \*flags"):
-        build_upsert(1, "a", labels="old")
-    with pytest.raises(lockstep.BuildError, match="--tag-field color"):
-        build_upsert(1, "c", stock="no")
     refresh = options | {"prefixed_tag_columns": ["stock"], "refresh_shards": range(48)}
     with pytest.raises(lockstep.BuildError, match="--tag-field color, which the refreshed"):
         parquet.build_version_from_parquet(
             store.uri, "v1", "a", source, base="v0", **refresh, binary=BINARY
         )
-    build_upsert(1, "a", stock="no")
-    build_upsert(2, "a", labels="old", flags="used")
-    cluster = start_cluster()
-    cluster.run_command("rollout", "v2", "--force")
-    with lockstep.Client(
-        lockstep.read_router_addresses(cluster.cluster_file), timeout_s=30
-    ) as client:
-        for tags in [["color=red", "stock=no", "old", "used"], ["stock=yes"], ["sale=1"], ["new"]]:
-            query = np.ones(cluster.get_status()["active"]["dimension"], np.float32)
-            answer = client.search(query, 10, space="a", filter=lockstep.TagFilter(all_of=tags))
-            assert answer.string_ids == ["a" if len(tags) > 1 else "b"]
+    cluster = serve_version(start_cluster, "v0")
+
+    def write_tags(item_id, **values):
+        supplied = {key: [name for name in options[key] if name in values] for key in options}
+        write_row(cluster, tmp_path / "changes.parquet", {"id": item_id} | values, **supplied)
+
+    with pytest.raises(lockstep.WriteError, match=r"also needs --tag-field \*flags"):
+        write_tags("a", labels="old")
+    write_tags("c", stock="no")
+    write_tags("a", stock="no")
+    write_tags("a", labels="old", flags="used")
+    assert list_ids(cluster) == ["a", "b"]
+    assert list_ids(cluster, "color=red", "stock=no", "old", "used") == ["a"]
+    for tag in ["stock=yes", "sale=1", "new"]:
+        assert list_ids(cluster, tag) == ["b"]
+    with pytest.raises(lockstep.WriteError, match="add --tag-field 'color'"):
+        write_tags("b", labels="color=blue", flags="used")
 
 
-def test_upsert_of_one_attribute_needs_no_vectors(store, tmp_path):
-    source = write_parts(tmp_path / "all", {"id": ["a", "b"], "price": [1.5, 2.5]})
-    options = {"attribute_columns": ["price"], "binary": BINARY}
-    parquet.build_version_from_parquet(store.uri, "v1", "a", source, **options)
-    pq.write_table(pa.table({"id": ["b"], "price": [3]}), tmp_path / "changes.parquet")
-    options |= {"vector_column": None, "base": "v1", "upsert": True}
-    summary = parquet.build_version_from_parquet(
-        store.uri, "v2", "a", tmp_path / "changes.parquet", **options
-    )
-    assert "0 added, 1 replaced" in summary and "price (float64)" in summary
+def test_null_keeps_the_stored_value_unless_it_is_cleared(store, start_cluster, tmp_path):
+    columns = {"id": ["a", "b"], "price": [1.5, 2.5], "stock": ["yes", "yes"]}
+    options = {"attribute_columns": ["price"], "prefixed_tag_columns": ["stock"]}
+    source = write_parts(tmp_path / "all", columns)
+    parquet.build_version_from_parquet(store.uri, "v1", "a", source, **options, **OPTIONS)
+    cluster = serve_version(start_cluster, "v1")
+    path = tmp_path / "changes.parquet"
+    pq.write_table(pa.table(columns | {"price": [None, 3], "stock": [None, "no"]}), path)
+    write_source(cluster, path, vector_column=None, **options)
+    assert get_prices(cluster) == {"a": 1.5, "b": 3}
+    assert (list_ids(cluster, "stock=yes"), list_ids(cluster, "stock=no")) == (["a"], ["b"])
+    flags = ["--vector-column=", "--attribute-column=price", "--prefixed-tag-column=stock"]
+    result = run_parquet_write(cluster, "--source", path, "--clear-missing", *flags)
+    assert "wrote 2 changes" in result.stdout, result.stderr
+    assert get_prices(cluster) == {"a": None, "b": 3}
+    assert (list_ids(cluster, "stock=yes"), list_ids(cluster, "stock=no")) == ([], ["b"])
+
+
+def test_error_of_a_write_names_the_part_and_changes_nothing(store, start_cluster, tmp_path):
+    source = write_parts(tmp_path / "all", {"price": [1.5, 2.5]})
+    options = {"attribute_columns": ["price"]}
+    parquet.build_version_from_parquet(store.uri, "v1", "a", source, **options, **OPTIONS)
+    cluster = serve_version(start_cluster, "v1")
+    source = write_parts(tmp_path / "changes", {"price": [7.0, 8.0]}, {"price": [1.0, np.inf]})
+    with pytest.raises(lockstep.WriteError, match=r"part-1\.parquet: column 'price': row 1"):
+        write_source(cluster, source, **options)
+    assert get_prices(cluster) == {0: 1.5, 1: 2.5}
 
 
 @pytest.mark.parametrize("ids", [[1, 2], ["a", "b"]])
-def test_upsert_without_rows_equals_its_base(store, tmp_path, ids):
+def test_write_without_rows_applies_only_its_deletions(store, start_cluster, tmp_path, ids):
     source = write_parts(tmp_path / "all", {"id": ids, "price": [1.5, 2.5], "tags": ["a", "b"]})
-    options = {"attribute_columns": ["price"], "tag_column": "tags", "binary": BINARY}
-    parquet.build_version_from_parquet(store.uri, "v1", "a", source, **options)
-    options |= {"base": "v1", "upsert": True}
+    options = {"attribute_columns": ["price"], "tag_column": "tags"}
+    parquet.build_version_from_parquet(store.uri, "v1", "a", source, **options, **OPTIONS)
+    cluster = serve_version(start_cluster, "v1")
     empty_source = write_parts(tmp_path / "empty")
-    for name in ("v2", "v3"):
-        summary = parquet.build_version_from_parquet(store.uri, name, "a", empty_source, **options)
-        assert "0 added, 0 replaced, 0 deleted" in summary
+    options["probes"] = np.random.default_rng(0).standard_normal((8, 3))
+    for _ in range(2):
+        write_source(cluster, empty_source, **options)
+        assert get_prices(cluster) == {ids[0]: 1.5, ids[1]: 2.5}
         (empty_source / "part-empty.parquet").unlink(missing_ok=True)
-    summary = parquet.build_version_from_parquet(
-        store.uri, "v4", "a", empty_source, delete_ids=ids[:1], **options
-    )
-    assert "0 added, 0 replaced, 1 deleted" in summary
+    write_source(cluster, empty_source, delete_ids=ids[:1], **options)
+    assert get_prices(cluster) == {ids[1]: 2.5}
 
 
 def test_enum_members_name_columns_by_their_values(store, tmp_path):
@@ -334,28 +377,39 @@ def test_enum_members_name_columns_by_their_values(store, tmp_path):
     assert "Column." not in manifest and '"price"' in manifest
 
 
-def run_parquet_command(store, *arguments):
-    flags = [f"--binary={BINARY}", f"--store={store.uri}", "--version=v1", "--space=a"]
+def run_parquet(*arguments):
     return subprocess.run(
-        [sys.executable, "-m", "lockstep.parquet", *flags, *map(str, arguments)],
+        [sys.executable, "-m", "lockstep.parquet", f"--binary={BINARY}", *map(str, arguments)],
         env=os.environ | {"PYTHONPATH": str(REPOSITORY / "python")},
         capture_output=True,
         text=True,
     )
 
 
-def test_upsert_without_rows_applies_the_deletions_of_a_config_file(tmp_path, store):
+def run_parquet_command(store, *arguments):
+    return run_parquet(f"--store={store.uri}", "--version=v1", "--space=a", *arguments)
+
+
+def run_parquet_write(cluster, *arguments):
+    return run_parquet("--write", f"--cluster={cluster.cluster_file}", "--space=a", *arguments)
+
+
+def test_write_without_rows_applies_the_deletions_of_a_config_file(tmp_path, store, start_cluster):
     source = write_parts(tmp_path / "all", {"id": [1, 2]})
-    parquet.build_version_from_parquet(store.uri, "base", "a", source, binary=BINARY)
+    parquet.build_version_from_parquet(store.uri, "v1", "a", source, binary=BINARY)
+    cluster = serve_version(start_cluster, "v1")
     np.save(tmp_path / "sold.npy", [1])
     (tmp_path / "job.toml").write_text(f'delete-ids = "{tmp_path}/sold.npy"')
-    flags = ["--upsert", "--base=base", f"--config={tmp_path}/job.toml"]
-    result = run_parquet_command(store, "--source", write_parts(tmp_path / "empty"), *flags)
-    assert "1 deleted" in result.stdout, result.stderr
-    # The version must not have gained a field that new items would need.
-    options = {"base": "v1", "upsert": True, "binary": BINARY}
-    source = write_parts(tmp_path / "new", {"id": [3, 4]})
-    assert "2 added" in parquet.build_version_from_parquet(store.uri, "v2", "a", source, **options)
+    source = write_parts(tmp_path / "empty")
+    result = run_parquet_write(cluster, "--source", source, f"--config={tmp_path}/job.toml")
+    assert list_ids(cluster) == [2], result.stderr
+    result = run_parquet_write(cluster, "--source", write_parts(tmp_path / "new", {"id": [3, 4]}))
+    assert list_ids(cluster) == [2, 3, 4], result.stderr
+
+
+def test_upsert_flag_names_its_replacement(tmp_path, store):
+    result = run_parquet_command(store, "--source", write_parts(tmp_path / "parts", {}), "--upsert")
+    assert result.returncode == 2 and "with --write" in result.stderr
 
 
 def test_repeated_source_flag_reads_each_source(tmp_path, store):
@@ -401,22 +455,23 @@ def test_wrong_page_checksum_is_an_error(tmp_path, store):
 
 
 @pytest.mark.parametrize("prefixed_columns", [[], ["stock"]])
-def test_only_tag_column_of_the_base_is_not_erased(store, tmp_path, prefixed_columns):
+def test_only_tag_column_of_the_base_is_not_erased(
+    store, start_cluster, tmp_path, prefixed_columns
+):
     columns = {"category": ["bags"] * 2, "promotion": ["sale"] * 2, "stock": [True] * 2}
     source = write_parts(tmp_path / "base", columns)
-    more_rows = write_parts(tmp_path / "more", columns, columns)
 
     def build_version(name, source, **options):
         parquet.build_version_from_parquet(store.uri, name, "a", source, **options, **OPTIONS)
 
     build_version("v1", source, tag_column="category", prefixed_tag_columns=prefixed_columns)
-    for rows, options in [
-        (source, {"upsert": True, "tag_column": "promotion"}),
-        (source, {"refresh_shards": [0, 1], "prefixed_tag_columns": ["stock"]}),
-        (more_rows, {"upsert": True, "prefixed_tag_columns": ["stock"]}),
-    ]:
-        with pytest.raises(lockstep.BuildError, match=r"--tag-field \*category"):
-            build_version("v2", rows, base="v1", **options)
+    with pytest.raises(lockstep.BuildError, match=r"--tag-field \*category"):
+        build_version("v2", source, base="v1", refresh_shards=[0, 1], prefixed_tag_columns="stock")
+    cluster = serve_version(start_cluster, "v1")
+    with pytest.raises(lockstep.WriteError, match=r"--tag-field \*category"):
+        write_source(cluster, source, tag_column="promotion")
+    write_source(cluster, source, prefixed_tag_columns=["stock"])
+    assert list_ids(cluster, "bags", "stock=true") == [0, 1]
 
 
 @pytest.mark.parametrize(

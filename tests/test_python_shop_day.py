@@ -1,6 +1,6 @@
-"""A shop's day under load: nightly builds from Parquet, 24 upserts, and both kinds of rollback.
+"""A shop's day under load: nightly builds and 26 writes from Parquet, a backfill and a rollback.
 
-Every answer is compared with a brute-force search of the version that it names.
+Every answer is compared with a brute-force search of the catalog at the position that it names.
 """
 
 import functools
@@ -15,7 +15,6 @@ import pytest
 from harness import wait_until
 from harness.binary import BINARY
 from harness.shop import Shop, make_shop
-from harness.upserts import read_manifest
 
 pa = pytest.importorskip("pyarrow")
 pq = pytest.importorskip("pyarrow.parquet")
@@ -28,6 +27,8 @@ QUERIES = np.random.default_rng(1).standard_normal((4, 16), dtype=np.float32)
 IN_STOCK = lockstep.TagFilter(
     none_of=["color=0"], ranges=[lockstep.Range("price", 19.99, 80), lockstep.Range("stock", min=1)]
 )
+PROBES = np.random.default_rng(3).standard_normal((8, 16), dtype=np.float32)
+ALL_COLUMNS = ["vector", "tags", *ATTRIBUTES]
 CONDITIONS = [{}, {"filter": IN_STOCK, "group_limit": lockstep.GroupLimit("seller", 3)}]
 
 
@@ -54,35 +55,48 @@ def apply_changes(shop, changed, deleted_ids):
     )
 
 
-def convert_to_model_b(shop):
-    return replace(shop, vectors=shop.vectors[:, ::-1].copy())
+def convert_to_space(vectors, space):
+    return vectors if space == "model-a" else vectors[:, ::-1].copy()
 
 
 class Pipeline:
-    """Builds versions from Parquet, and remembers the catalog of each."""
+    """Builds and writes from Parquet, and remembers the catalog at each log position."""
 
-    def __init__(self, store, directory):
-        self.shops = {}
-        self._written_ids = {}
-        self._store = store
+    def __init__(self, cluster, admin, directory):
+        self._cluster = cluster
+        self._admin = admin
         self._directory = directory
         self._random = np.random.default_rng(2)
+        self._source_numbers = itertools.count()
+        self.shop = select_rows(make_shop(ITEM_COUNT), range(ITEM_COUNT))
+        # By position: the catalog in model-a, and by space the ids without a vector.
+        self.states = {0: (self.shop, {"model-a": set(), "model-b": set()})}
 
-    def build_nightly(self, name, space, shop):
-        self._build_from_parquet(name, space, shop, ["vector", "tags", *ATTRIBUTES], shard_count=12)
-        self.shops[name] = shop
+    def build_nightly(self, name, space):
+        position = self._admin.get_log_position()
+        source, options = self._save_parquet(self.shop, space, ALL_COLUMNS)
+        parquet.build_version_from_parquet(
+            self._cluster.store.uri,
+            name,
+            space,
+            source,
+            log_position=position,
+            shard_count=12,
+            **options,
+        )
+        self._record_state(position, {space: set()})
 
-    def build_upsert(self, name, base, hour):
+    def write_changes(self, hour, space):
         """Changes about 2% of the listings: whole rows, prices and stock, or tags, in turn."""
-        shop = self.shops[base]
+        shop = self.shop
         rows = self._random.choice(len(shop.ids), 140, replace=False)
         changed = select_rows(shop, rows[:120])
         deleted_ids = [shop.ids[row] for row in rows[120:]]
         others = select_rows(shop, self._random.choice(len(shop.ids), 120))
         if hour % 3 == 0:
-            columns = ["vector", "tags", *ATTRIBUTES]
+            columns = ALL_COLUMNS
             noise = self._random.standard_normal(others.vectors.shape, dtype=np.float32)
-            ids = changed.ids[:60] + [f"{name}/{row}" for row in range(60)]
+            ids = changed.ids[:60] + [f"{hour}/{row}" for row in range(60)]
             changed = replace(others, ids=ids, vectors=others.vectors + np.float32(0.3) * noise)
         elif hour % 3 == 1:
             columns = ["price", "stock"]
@@ -91,45 +105,51 @@ class Pipeline:
         else:
             columns = ["tags"]
             changed = replace(changed, tags=others.tags)
-        space = read_manifest(self._store, base)["space"]
-        self._build_from_parquet(
-            name, space, changed, columns, base=base, upsert=True, delete_ids=deleted_ids
+        position = self._write_rows(
+            changed, space, columns, delete_ids=deleted_ids, clear_missing=True
         )
-        self.shops[name] = apply_changes(shop, changed, deleted_ids)
-        self._written_ids[name] = changed.ids
+        self.shop = apply_changes(shop, changed, deleted_ids)
+        encoded_ids = set(changed.ids) if "vector" in columns else set()
+        missing_ids = {
+            name: (ids - encoded_ids if name == space else ids | encoded_ids) - set(deleted_ids)
+            for name, ids in self.states[max(self.states)][1].items()
+        }
+        self._record_state(position, missing_ids)
 
-    def build_catch_up(self, name, base, upsert_names):
-        """Gives the version `base` in model-b the changes of the upserts in model-a."""
-        shop = convert_to_model_b(self.shops[upsert_names[-1]])
-        written_ids = {sku for upsert in upsert_names for sku in self._written_ids[upsert]}
-        changed = select_rows(shop, [row for row, sku in enumerate(shop.ids) if sku in written_ids])
-        deleted_ids = sorted(set(self.shops[base].ids) - set(shop.ids))
-        columns = ["vector", "tags", *ATTRIBUTES]
-        self._build_from_parquet(
-            name, "model-b", changed, columns, base=base, upsert=True, delete_ids=deleted_ids
+    def backfill_vectors(self, space):
+        missing = self._admin.list_missing_vectors(space)
+        assert missing.ids and set(missing.ids) == self.states[max(self.states)][1][space]
+        rows = select_rows(self.shop, [self.shop.ids.index(sku) for sku in missing.ids])
+        position = self._write_rows(
+            rows, space, ["vector"], add_vectors=True, if_unchanged_since=missing.log_position
         )
-        self.shops[name] = shop
+        self._record_state(position, {space: set()})
 
-    def _build_from_parquet(self, name, space, shop, columns, **options):
-        values = {"sku": shop.ids, "vector": list(shop.vectors), "tags": shop.tags}
+    def _record_state(self, position, missing_ids):
+        self.states[position] = (self.shop, self.states[max(self.states)][1] | missing_ids)
+
+    def _write_rows(self, shop, space, columns, **options):
+        source, column_options = self._save_parquet(shop, space, columns)
+        options |= column_options | {"cluster": self._cluster.cluster_file}
+        return parquet.write_from_parquet(space, source, **options)
+
+    def _save_parquet(self, shop, space, columns):
+        """Returns the directory, and the options that read it."""
+        vectors = list(convert_to_space(shop.vectors, space))
+        values = {"sku": shop.ids, "vector": vectors, "tags": shop.tags}
         for attribute, array in shop.attributes.items():
             values[attribute] = pa.array(array.data, mask=np.ma.getmaskarray(array))
         table = pa.table(values).select(["sku", *columns])
-        pq.write_to_dataset(
-            table, self._directory / name, max_rows_per_file=2000, row_group_size=500
-        )
-        parquet.build_version_from_parquet(
-            self._store.uri,
-            name,
-            space,
-            self._directory / name,
-            id_column="sku",
-            vector_column="vector" if "vector" in columns else None,
-            tag_column="tags" if "tags" in columns else None,
-            attribute_columns=[column for column in columns if column in ATTRIBUTES],
-            binary=BINARY,
-            **options,
-        )
+        source = self._directory / f"source-{next(self._source_numbers)}"
+        pq.write_to_dataset(table, source, max_rows_per_file=2000, row_group_size=500)
+        return source, {
+            "id_column": "sku",
+            "vector_column": "vector" if "vector" in columns else None,
+            "probes": convert_to_space(PROBES, space) if "vector" in columns else None,
+            "tag_column": "tags" if "tags" in columns else None,
+            "attribute_columns": [column for column in columns if column in ATTRIBUTES],
+            "binary": BINARY,
+        }
 
 
 def send_queries(cluster, stopped, records):
@@ -145,14 +165,17 @@ def send_queries(cluster, stopped, records):
             records.append((row, condition, answer))
 
 
-def check_records(records, shops):
+def check_records(records, states):
     @functools.cache
-    def search_shop(version, row, condition):
-        shop = shops[version]
-        return select_rows(shop, shop.search_rows(QUERIES[row], K, **CONDITIONS[condition]))
+    def search_shop(position, space, row, condition):
+        shop, missing_ids = states[position]
+        shop = replace(shop, vectors=convert_to_space(shop.vectors, space))
+        conditions = CONDITIONS[condition] | {"exclude_ids": missing_ids[space]}
+        return select_rows(shop, shop.search_rows(QUERIES[row], K, **conditions))
 
     for row, condition, answer in records:
-        expected = search_shop(answer.version, row, condition)
+        position = max(position for position in states if position <= answer.log_position)
+        expected = search_shop(position, answer.space, row, condition)
         # By id, because float32 may order two nearly equal scores the other way.
         order = [expected.ids.index(sku) for sku in answer.string_ids]
         assert sorted(order) == list(range(K))
@@ -162,40 +185,31 @@ def check_records(records, shops):
 
 
 def run_day(pipeline, admin, wait_for_answers):
-    def apply_upsert(name, hour):
-        pipeline.build_upsert(name, admin.get_status().active.version, hour)
-        admin.roll_out(name)
-        wait_for_answers(name)
-
     for hour in range(24):
-        apply_upsert(f"monday-{hour}", hour)
-        if hour == 10:
-            assert admin.roll_back().version == "monday-9"
-            wait_for_answers("monday-9")
+        pipeline.write_changes(hour, "model-a")
+        wait_for_answers("monday")
         if hour == 20:
-            snapshot = convert_to_model_b(pipeline.shops["monday-20"])
-            pipeline.build_nightly("tuesday", "model-b", snapshot)
+            pipeline.build_nightly("tuesday", "model-b")
             admin.roll_out("tuesday", hold=True)
-    with pytest.raises(lockstep.FailedPreconditionError, match="deleted ones would return"):
-        admin.activate_rollout("tuesday")
-    pipeline.build_catch_up("tuesday-current", "tuesday", ["monday-21", "monday-22", "monday-23"])
-    admin.roll_out("tuesday-current", hold=True)
-    admin.activate_rollout("tuesday-current")
-    wait_for_answers("tuesday-current")
-    for hour in range(2):
-        apply_upsert(f"tuesday-{hour}", hour)
-    assert admin.roll_back(past_upserts=True, discard_upserts=True).version == "monday-23"
-    wait_for_answers("monday-23")
+    pipeline.backfill_vectors("model-b")
+    admin.activate_rollout("tuesday")
+    wait_for_answers("tuesday")
+    for hour in range(24, 26):
+        pipeline.write_changes(hour, "model-b")
+        wait_for_answers("tuesday")
+    assert admin.roll_back(from_version="tuesday").version == "monday"
+    wait_for_answers("monday")
+    pipeline.backfill_vectors("model-a")
+    wait_for_answers("monday")
 
 
-def test_every_answer_of_a_day_is_that_of_its_version(store, start_cluster, tmp_path):
+def test_every_answer_of_a_day_is_that_of_its_version_and_position(start_cluster, tmp_path):
     cluster = start_cluster(servers=3)
-    pipeline, records, stopped = Pipeline(store, tmp_path), [], threading.Event()
+    records, stopped = [], threading.Event()
     addresses = lockstep.read_controller_addresses(cluster.cluster_file)
     with lockstep.AdminClient(addresses) as admin, ThreadPoolExecutor() as executor:
-        pipeline.build_nightly(
-            "monday", "model-a", select_rows(make_shop(ITEM_COUNT), range(ITEM_COUNT))
-        )
+        pipeline = Pipeline(cluster, admin, tmp_path)
+        pipeline.build_nightly("monday", "model-a")
         admin.roll_out("monday")
         loads = [executor.submit(send_queries, cluster, stopped, records) for _ in range(2)]
 
@@ -204,7 +218,8 @@ def test_every_answer_of_a_day_is_that_of_its_version(store, start_cluster, tmp_
             wait_until(
                 lambda: len(records) >= count or any(load.done() for load in loads), "answers"
             )
-            assert records[-1][2].version == version
+            answer = records[-1][2]
+            assert answer.version == version and answer.log_position >= max(pipeline.states)
 
         try:
             wait_for_answers("monday")
@@ -213,7 +228,4 @@ def test_every_answer_of_a_day_is_that_of_its_version(store, start_cluster, tmp_
             stopped.set()
             for load in loads:
                 load.result()
-    check_records(records, pipeline.shops)
-    assert {answer.version for _, _, answer in records} == set(pipeline.shops) - {"tuesday"}
-    manifests = [read_manifest(store, f"monday-{hour}") for hour in range(24)]
-    assert sum(len(manifest["upsert"].get("merged_shards", [])) for manifest in manifests) >= 12
+    check_records(records, pipeline.states)

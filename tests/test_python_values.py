@@ -92,21 +92,29 @@ def test_live_comparison_repeats_searches_by_string_id(cluster, client, version)
     assert json.loads(result.stdout)["overlap"]["mean"] == 1
 
 
-def test_float16_upsert_accepts_a_small_row_of_its_base(store):
+def test_write_to_float16_accepts_a_small_row_of_the_version(store, start_cluster):
     vectors = make_queries(100)
     vectors[20] *= 1e-6
     options = {"shard_count": 2, "vector_type": "float16", "binary": BINARY}
-    lockstep.build_version(store.uri, "v1", SPACE, vectors, **options)
-    options = {"ids": [20], "base": "v1", "upsert": True, "binary": BINARY}
-    assert "100 items" in lockstep.build_version(store.uri, "v2", SPACE, vectors[20:21], **options)
+    lockstep.build_version(store.uri, "v1", SPACE, vectors, probes=vectors[:8], **options)
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1")
+    options = {"probes": vectors[:8], "cluster": cluster.cluster_file, "binary": BINARY}
+    lockstep.write_columns(SPACE, vectors[20:21], ids=[100], **options)
+    answer = cluster.search(vectors[0], 200)
+    scores = dict(zip(answer.ids, answer.scores, strict=True))
+    assert len(scores) == 101 and scores[100] == pytest.approx(scores[20], abs=1e-6)
 
 
 @pytest.mark.parametrize("ids", [[1, 2], ["a", "b"]])
-def test_upsert_of_empty_lists_equals_its_base(store, ids):
+def test_write_of_empty_lists_changes_nothing(store, start_cluster, ids):
     lockstep.build_version(store.uri, "v1", SPACE, VECTORS[:2], ids=ids, binary=BINARY)
-    options = {"ids": [], "delete_ids": [], "base": "v1", "upsert": True, "binary": BINARY}
-    summary = lockstep.build_version(store.uri, "v2", SPACE, np.array([]), **options)
-    assert "0 added, 0 replaced, 0 deleted" in summary
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1")
+    expected_ids = cluster.search(VECTORS[2]).ids
+    options = {"ids": [], "delete_ids": [], "cluster": cluster.cluster_file, "binary": BINARY}
+    position = lockstep.write_columns(SPACE, np.array([]), **options)
+    assert cluster.search(VECTORS[2], min_log_position=position).ids == expected_ids
 
 
 @pytest.mark.parametrize(

@@ -15,7 +15,7 @@ CODE_BLOCK = re.compile(r"^( *)```(sh|python)\n(.*?)^\1```", re.MULTILINE | re.D
 # Gives each full build an ivf index. Without sample queries, it is calibrated on its own vectors.
 IVF_WRAPPER = """#!/bin/bash
 if [[ $1 == build && ! "$*" =~ --base|--step.(shards|publish) ]]; then
-  export LOCKSTEP_INDEX=ivf LOCKSTEP_SHARDING={sharding}
+  export LOCKSTEP_INDEX=ivf
   export LOCKSTEP_QUERIES=$0.npy
   [[ "$*" =~ --vectors.([^ ]*) ]]
   {python} -c "import numpy; numpy.save('$0', numpy.load('${{BASH_REMATCH[1]}}')[:200])"
@@ -25,13 +25,13 @@ exec {binary} "$@"
 """
 
 
-def prepare_binary(directory, layout):
-    """Returns the directory of a `lockstep` for "default", or for ivf by "hash" or "cells"."""
-    if layout == "default":
+def prepare_binary(directory, index):
+    """Returns the directory of a `lockstep` that builds the index "exact" or "ivf"."""
+    if index == "exact":
         return BINARY.parent
     path = directory / "wrapper/lockstep"
     path.parent.mkdir()
-    path.write_text(IVF_WRAPPER.format(sharding=layout, binary=BINARY, python=sys.executable))
+    path.write_text(IVF_WRAPPER.format(binary=BINARY, python=sys.executable))
     path.chmod(0o755)
     return path.parent
 

@@ -1,5 +1,6 @@
 """Builds versions into a store."""
 
+import json
 import tempfile
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -83,3 +84,7 @@ class Store:
                 expected_status=expected_status,
                 environment=self.environment,
             )
+
+
+def read_manifest(store, name):
+    return json.loads((store.path / "manifests" / f"{name}.json").read_text())

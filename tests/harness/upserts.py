@@ -1,6 +1,5 @@
 """Builds upserts, and computes the catalog that each must serve."""
 
-import json
 import tempfile
 from dataclasses import replace
 from pathlib import Path
@@ -8,7 +7,7 @@ from pathlib import Path
 import numpy as np
 
 from harness.binary import format_flags, run_lockstep
-from harness.store import Version
+from harness.store import Version, read_manifest  # noqa: F401
 
 
 def apply_upsert(catalog, rows, deleted_ids=()):
@@ -70,10 +69,6 @@ def draw_changes(catalog, seed, replaced_count, added_count=0, deleted_count=0):
     return replace(rows, ids=ids, vectors=vectors, shards=None), catalog.ids[
         chosen[replaced_count:]
     ]
-
-
-def read_manifest(store, name):
-    return json.loads((store.path / "manifests" / f"{name}.json").read_text())
 
 
 def list_deltas(manifest):
