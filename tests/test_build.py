@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 from harness import make_catalog, make_queries, run_lockstep
 from harness.binary import format_flags
-from harness.upserts import read_manifest
+from harness.store import read_manifest
 
 VECTORS = np.random.default_rng(0).integers(0, 100, (50, 8)).astype(np.float32)
 

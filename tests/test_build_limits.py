@@ -4,7 +4,7 @@ import re
 
 import numpy as np
 from harness.catalog import Catalog
-from harness.upserts import read_manifest
+from harness.store import read_manifest
 
 
 def draw_vectors(row_count, dimension, seed):

@@ -7,7 +7,7 @@ import threading
 import pytest
 from harness import make_catalog, run_lockstep
 from harness.servers import reserve_address
-from harness.upserts import read_manifest
+from harness.store import read_manifest
 
 
 @pytest.fixture(scope="module")

@@ -10,7 +10,7 @@ from harness import make_catalog, make_queries, run_lockstep
 from harness.binary import BINARY
 from harness.item_model import SHARD_COUNT, make_delete, make_item_model, make_put, make_update
 from harness.shop import COLLIDING_IDS
-from harness.upserts import read_manifest
+from harness.store import read_manifest
 
 CATALOG = make_catalog(600)
 PROBES = make_queries(10, seed=1)

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from harness import make_catalog, wait_until
 from harness.migration import run_migrate, use_previous_binary
-from harness.upserts import read_manifest
+from harness.store import read_manifest
 from lockstep import get_default_shards
 
 

@@ -7,7 +7,7 @@ from faults.network import can_create_namespaces
 from harness import BackgroundLoad, check_answer, make_catalog, make_queries, wait_until
 from harness.binary import skip_outside_ci
 from harness.files import remove_live_directory
-from harness.upserts import read_manifest
+from harness.store import read_manifest
 
 QUERIES = make_queries(20)
 SHARD_COUNT = 6

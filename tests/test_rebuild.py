@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from harness import make_catalog, make_queries
 from harness.item_model import make_delete, make_item_model
-from harness.upserts import read_manifest
+from harness.store import read_manifest
 
 DIMENSION = 8
 QUERIES = make_queries(300, DIMENSION)

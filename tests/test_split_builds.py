@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from harness import make_catalog, make_queries, run_lockstep
 from harness.binary import format_flags
-from harness.upserts import read_manifest
+from harness.store import read_manifest
 from harness.write_calls import send_write
 
 CATALOG = make_catalog(6000, ids=np.arange(6000) + 10**6, tags=[["shoes"]] * 6000)

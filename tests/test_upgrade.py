@@ -23,7 +23,7 @@ from harness import (
 )
 from harness.binary import format_flags
 from harness.migration import read_files, run_migrate, use_previous_binary
-from harness.upserts import read_manifest
+from harness.store import read_manifest
 from harness.write_calls import send_write
 
 ITEM_COUNT = 9000

@@ -15,7 +15,7 @@ from harness.item_model import (
     make_update,
 )
 from harness.replicas import has_replica_count
-from harness.upserts import read_manifest
+from harness.store import read_manifest
 
 
 def count_segment_bytes(store, name):

@@ -20,7 +20,7 @@ from harness.item_model import (
     make_update,
 )
 from harness.shop import COLLIDING_IDS
-from harness.upserts import read_manifest
+from harness.store import read_manifest
 
 OLD_SPACE, NEW_SPACE = SPACES
 

@@ -20,7 +20,7 @@ from harness.item_model import (
     make_update,
 )
 from harness.replicas import has_replica_count
-from harness.upserts import read_manifest
+from harness.store import read_manifest
 
 NEW_SPACE = SPACES[1]
 

@@ -14,7 +14,7 @@ from harness import Store, check_answer, make_catalog, measure_recall, wait_unti
 from harness.binary import start_lockstep
 from harness.catalog import DEFAULT_SPACE
 from harness.migration import read_files, run_migrate
-from harness.upserts import read_manifest
+from harness.store import read_manifest
 
 from compatibility.fixture import BLOCKED_IDS, load_versions
 from compatibility.shop_fixture import ADDED_BLOCKED_IDS, INITIAL_BLOCKED_IDS, make_shop_versions
