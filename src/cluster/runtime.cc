@@ -1,10 +1,8 @@
 #include "cluster/runtime.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
 
 #include "cluster/membership/table_file.h"
-#include "common/digest.h"
 #include "common/process.h"
 #include "net/acceptor.h"
 #include "store/directory_store.h"
@@ -13,7 +11,6 @@ namespace lockstep::cluster {
 namespace {
 
 constexpr Duration kPeerCallGracePeriod = std::chrono::milliseconds(100);
-constexpr size_t kInstanceIdLength = 16;
 constexpr Duration kHttpDrainTimeout = std::chrono::seconds(10);
 
 // See Runtime::ChooseQueryPort.
@@ -148,22 +145,6 @@ absl::Status Runtime::StartRoles() {
 
 std::string Runtime::GetPeerAddress() const {
   return options_.server.GetAdvertisedAddress(peer_server_.port);
-}
-
-std::string Runtime::LoadInstanceId() const {
-  // Not the content of a file, which a copy of the directory would share. The lock of one inode
-  // excludes other processes only under one kernel.
-  const absl::StatusOr<std::string> boot_id = ReadFile("/proc/sys/kernel/random/boot_id");
-  struct stat directory{};
-  if (!boot_id.ok() || boot_id->empty() ||
-      fstat(directory_lock_.GetDescriptor(), &directory) != 0) {
-    return "";
-  }
-  const std::string lock_id =
-      fmt::format("{} {} {}", directory.st_dev, directory.st_ino, options_.server.name);
-  // IsSameRouter recognizes a reboot by the first part.
-  return fmt::format("{}/{}", ComputeDigest(*boot_id).substr(0, kInstanceIdLength / 2),
-                     ComputeDigest(lock_id).substr(0, kInstanceIdLength / 2));
 }
 
 uint16_t Runtime::ChooseQueryPort(uint16_t configured_port) const {

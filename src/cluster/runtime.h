@@ -72,8 +72,6 @@ class Runtime {
   std::string GetPeerAddress() const;
   // Valid in every call that RunRoles makes to a role, and until it returns.
   change_log::LogFollower& GetLogFollower() const;
-  // See RouterReport.instance_id. Empty if the kernel's boot id cannot be read.
-  std::string LoadInstanceId() const;
   // Returns `configured_port`, or in place of 0 the port at which the saved table lists this node,
   // if that is free: only a controller can publish another.
   uint16_t ChooseQueryPort(uint16_t configured_port) const;
