@@ -14,7 +14,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 export PATH=$PWD/.tools/bin:$PATH
 core_count=$(nproc)
-tsan_modules=(client cluster net node router server)
+tsan_modules=(change_log client cluster net node router server)
 # Their slow tests send queries at a fixed rate, and need a machine that compiles nothing.
 load_test_files=(tests/faults/test_scenarios.py tests/test_bench.py)
 # Their slow tests have a job of their own.
@@ -120,7 +120,7 @@ run_unit_tests() {
 build_sanitizers() {
   set_idle_priority
   if has_stage asan; then build_preset asan all; fi
-  if has_stage tsan; then build_preset tsan controller_test "${tsan_modules[@]/%/_test}"; fi
+  if has_stage tsan; then build_preset tsan controller_test index_test "${tsan_modules[@]/%/_test}"; fi
 }
 
 run_lint() {
@@ -155,13 +155,14 @@ run_asan_tests() {
 run_asan_cluster_tests() {
   LOCKSTEP_BINARY=build/asan/lockstep run_pytest 4 -m 'not slow' \
     tests/test_{search_api,router_clients,node_clients,filters,blocklist,takedowns,server}.py \
-    tests/test_{python_catalog,upsert_rollouts,staged_version}.py
+    tests/test_{python_catalog,write_api,write_rollouts,staged_version}.py
 }
 
 run_tsan_tests() {
   run_ctest tsan -L "^($(IFS='|' && echo "${tsan_modules[*]}"))$"
   # The controller's other tests start no thread.
   build/tsan/controller_test --gtest_filter='LeaderThreadsTest.*' --gtest_repeat=3
+  build/tsan/index_test --gtest_filter='*ReadersRun*/exact_cosine:*ReadersRun*/ivf_l2'
 }
 
 run_load_tests() {

@@ -8,6 +8,7 @@
 #include <deque>
 
 #include "absl/synchronization/mutex.h"
+#include "change_log/log_service.h"
 #include "cluster/etcd/etcd_client.h"
 #include "cluster/etcd/keys.h"
 #include "cluster/membership/member.h"
@@ -38,6 +39,8 @@ internal::NodeReport MakeNodeReport(const internal::RoutingTable& table, const s
   report.set_grpc_address("127.0.0.1:1");
   report.set_cluster_id(table.cluster_id());
   report.set_table_number(table.number());
+  report.mutable_log()->set_is_caught_up(true);
+  *report.mutable_log()->mutable_end() = table.log_point();
   report.set_index_memory_limit_bytes(uint64_t{1} << 40);
   for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
     report.add_manifests()->set_manifest_digest(version->manifest().digest());
@@ -57,6 +60,8 @@ internal::RouterReport MakeRouterReport(const internal::RoutingTable& table) {
   report.set_peer_address("127.0.0.1:1");
   report.set_cluster_id(table.cluster_id());
   report.set_table_number(table.number());
+  report.mutable_log()->set_is_caught_up(true);
+  *report.mutable_log()->mutable_end() = table.log_point();
   report.set_drained_table_number(table.number());
   for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
     report.add_prepared_manifest_digests(version->manifest().digest());
@@ -178,7 +183,13 @@ void MeasureActivations(Flags flags) {
          flags.node_count) {
     std::this_thread::sleep_for(200ms);
   }
-  controller::Leader leader(etcd, flags.server.name, {});
+  const auto store = store::OpenStore(flags.server.data_directory / "store").value();
+  LOCKSTEP_CHECK(store->CreateIfAbsent().ok());
+  const auto connect = [](const std::string& address) {
+    return change_log::ConnectLogSource(address, {});
+  };
+  controller::Leader leader(
+      etcd, *store, {.name = flags.server.name, .log = {flags.server.cluster_name, connect}});
   std::deque<StubMember> routers;
   for (uint32_t index = 0; index < flags.router_count; ++index)
     routers.emplace_back(flags, true, index);

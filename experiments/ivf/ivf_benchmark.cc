@@ -17,6 +17,7 @@
 #include "index/filter/id_set.h"
 #include "index/ivf/calibration/calibration.h"
 #include "index/ivf/planning/search_parameters.h"
+#include "index/query_planner.h"
 #include "index/searcher.h"
 #include "manifest/id_hash.h"
 

@@ -134,19 +134,24 @@ void CompareStates(uint32_t node_count, std::string_view name, bool is_grouped) 
   hold.set_hold(true);
   LOCKSTEP_CHECK(cluster.BeginRollout(make_version("v2", 2), hold).ok());
   cluster.RunUntilStable();
+  const auto release_hold = [](controller::TableUpdate& update) {
+    v1::VersionRequest request;
+    request.set_version("v2");
+    return controller::ReleaseHold(update, request);
+  };
   TestCluster damaged = print_with_failed_node("staged");
   damaged.AdvanceTime(1min);
   PrintState(name, "staged, one failed, repaired", damaged);
   for (auto& [node_name, node] : damaged.nodes) node.live = true;
   damaged.RunUntilStable();
   PrintState(name, "staged, returned empty", damaged);
-  LOCKSTEP_CHECK(damaged.ApplyCommand(controller::ReleaseHold).ok());
+  LOCKSTEP_CHECK(damaged.ApplyCommand(release_hold).ok());
   damaged.RunUntilStable();
   PrintState(name, "activated after the return", damaged);
   damaged.AdvanceTime(1h);
   PrintState(name, "complete after the return", damaged);
 
-  LOCKSTEP_CHECK(cluster.ApplyCommand(controller::ReleaseHold).ok());
+  LOCKSTEP_CHECK(cluster.ApplyCommand(release_hold).ok());
   cluster.RunUntilStable();
   print_with_failed_node("activated");
   cluster.AdvanceTime(1h);

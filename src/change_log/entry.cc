@@ -15,7 +15,7 @@ EntryPointer EncodeEntry(internal::LogEntry message) {
 }
 
 absl::StatusOr<EntryPointer> DecodeEntry(std::string bytes) {
-  const auto entry = std::make_shared<Entry>();
+  auto entry = std::make_shared<Entry>();
   entry->bytes = std::move(bytes);
   if (entry->bytes.size() < kEntryDigestBytes) {
     return absl::DataLossError("the log entry is shorter than its digest");

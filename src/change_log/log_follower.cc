@@ -253,7 +253,7 @@ class TreeLogFollower final : public LogFollower {
   absl::Status PollStore(const std::stop_token& stop_token) {
     const internal::LogHistory own = tail_.GetHistory();
     const TimePoint start_time = scheduler_.GetTime();
-    const absl::Status next = store_.ReadObject(GetEntryKey(own.end().position() + 1)).status();
+    absl::Status next = store_.ReadObject(GetEntryKey(own.end().position() + 1)).status();
     if (!next.ok() && !absl::IsNotFound(next)) return next;
     LOCKSTEP_ASSIGN_OR_RETURN(const bool holds_end, store_.HoldsEnd(own));
     uint64_t end_position = own.end().position();

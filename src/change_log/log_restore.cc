@@ -45,7 +45,7 @@ absl::Status ExtendLog(const LogStore& store, uint64_t position, const LogReader
   const auto copy_entry = [&](const EntryPointer& entry) {
     return store.PutObject(GetEntryKey(entry->GetPosition()), entry->bytes);
   };
-  const absl::Status status = reader.ReadEntries(position, copy_entry);
+  absl::Status status = reader.ReadEntries(position, copy_entry);
   if (status.ok() || reader.GetCheckpointPosition() <= position) return status;
   LOCKSTEP_ASSIGN_OR_RETURN(const auto checkpoint, store.CopyCheckpoint(reader));
   // A deposed leader could otherwise append to the entries before the checkpoint.

@@ -84,11 +84,11 @@ absl::StatusOr<bool> LogStore::HoldsEnd(const internal::LogHistory& history) con
     return checkpoints.empty();
   }
   std::string digest;
-  const absl::Status status = store_.ReadObject(
-      prefix_ + GetEntryKey(position), {0, kEntryDigestBytes}, [&](std::string_view chunk) {
-        digest.append(chunk);
-        return absl::OkStatus();
-      });
+  absl::Status status = store_.ReadObject(prefix_ + GetEntryKey(position), {0, kEntryDigestBytes},
+                                          [&](std::string_view chunk) {
+                                            digest.append(chunk);
+                                            return absl::OkStatus();
+                                          });
   if (status.ok()) return digest == history.end_digest();
   if (!absl::IsNotFound(status)) return status;
   // A copied checkpoint may lack its last entry. gc deletes a checkpoint before the later entries.

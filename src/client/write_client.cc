@@ -99,7 +99,7 @@ absl::StatusOr<v1::WriteResponse> WriteClient::SendRequest(const v1::WriteReques
     PrepareCall(context, deadline - Clock::now(), options_.security.write_token);
     const std::stop_callback cancel_call(options_.stop_token, [&] { context.TryCancel(); });
     v1::WriteResponse response;
-    const absl::Status status =
+    absl::Status status =
         FromGrpcStatus(stubs_[router_index_]->Write(&context, request, &response));
     if (status.ok()) return response;
     if (!absl::IsUnavailable(status) && !absl::IsDeadlineExceeded(status)) return status;
