@@ -30,9 +30,9 @@ std::vector<const internal::VersionEntry*> ListVersions(const internal::RoutingT
 // all of them and that nothing waits for. It is zero for a small cluster.
 Duration GetSpreadPeriod(const internal::RoutingTable& table);
 
-// The memory that a replica needs: its file, and its share of the merged lists.
+// The memory that a replica needs: its file, its share of the merged lists and its id overrides.
 inline uint64_t GetIndexBytes(const internal::SegmentEntry& segment) {
-  return segment.size_bytes() + segment.merged_size_bytes();
+  return segment.size_bytes() + segment.merged_size_bytes() + segment.id_overrides_size_bytes();
 }
 
 // Returns null if the table has no node with `name`.

@@ -30,7 +30,7 @@ struct SegmentList {
   void AddVersion(const internal::VersionEntry& version, bool PlacementSegment::* role) {
     uint32_t shard = 0;
     for (const internal::SegmentEntry& entry : version.segments()) {
-      const SegmentIndex segment = FindOrAddSegment(entry.digest(), GetReplicaBytes(entry));
+      const SegmentIndex segment = FindOrAddSegment(entry.digest(), cluster::GetIndexBytes(entry));
       segments[segment].*role = true;
       if (segments[segment].shard_count == 0) {
         segments[segment].shard = shard;

@@ -29,7 +29,7 @@ v1::VersionStatus DescribeVersion(const Snapshot& snapshot, const internal::Vers
   status.set_metric(version.metric());
   status.set_index_type(version.index_type());
   for (const internal::SegmentEntry& segment : version.segments()) {
-    status.set_index_bytes(status.index_bytes() + GetReplicaBytes(segment));
+    status.set_index_bytes(status.index_bytes() + cluster::GetIndexBytes(segment));
   }
   if (version.has_recall()) {
     v1::RecallStatus& recall = *status.mutable_recall();

@@ -105,10 +105,6 @@ internal::VersionEntry MakeVersionEntry(const internal::Manifest& manifest,
   return version;
 }
 
-uint64_t GetReplicaBytes(const internal::SegmentEntry& segment) {
-  return cluster::GetIndexBytes(segment) + segment.id_overrides_size_bytes();
-}
-
 bool IsSameVersion(const internal::VersionEntry& left, const internal::VersionEntry& right) {
   return left.manifest().digest() == right.manifest().digest();
 }

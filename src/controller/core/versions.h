@@ -22,9 +22,6 @@ ShardsByDigest IndexShards(const internal::VersionEntry& version);
 internal::VersionEntry MakeVersionEntry(const internal::Manifest& manifest,
                                         const internal::BlobReference& manifest_blob);
 
-// Returns the memory of one replica without changes.
-uint64_t GetReplicaBytes(const internal::SegmentEntry& segment);
-
 bool IsSameVersion(const internal::VersionEntry& left, const internal::VersionEntry& right);
 
 // Returns the next version or, if there is none, the previous one.

@@ -24,7 +24,7 @@ struct LoadAction {
   // A version in use has lost this replica or lacks redundancy, so the repair rate applies.
   bool repair = false;
 
-  uint64_t GetIndexBytes() const { return segment.size_bytes() + segment.merged_size_bytes(); }
+  uint64_t GetIndexBytes() const { return cluster::GetIndexBytes(segment); }
 };
 
 // Names the shard and the version, for messages.

@@ -24,7 +24,6 @@ class ExportPositions {
   uint64_t GetLowestPosition() const { return lowest_position_; }
   // Returns whether the segment holds an id that hashes to another shard.
   bool HasDisplacedRows() const { return has_displaced_rows_; }
-  uint64_t GetSizeBytes() const { return size_bytes_; }
 
  private:
   uint64_t GetHash(uint64_t stored_id) const;
@@ -35,7 +34,6 @@ class ExportPositions {
   const uint64_t stored_position_;
   const uint64_t absent_position_;
   const internal::IdOverrides overrides_;
-  const uint64_t size_bytes_ = overrides_.ByteSizeLong();
   uint64_t lowest_position_ = 0;
   bool has_displaced_rows_ = false;
 };

@@ -28,9 +28,7 @@ class LiveReplica {
   uint32_t GetShardCount() const { return shard_count_; }
   const ExportPositions& GetExportPositions() const { return export_positions_; }
   index::LiveShard& GetLiveShard() const { return *live_shard_; }
-  uint64_t GetSizeBytes() const {
-    return live_shard_->GetSizeBytes() + export_positions_.GetSizeBytes();
-  }
+  uint64_t GetSizeBytes() const { return live_shard_->GetSizeBytes(); }
 
   // Does nothing unless the id belongs to this shard and the export precedes `position`. `id` is
   // the result of change_log::ConvertId.
