@@ -41,3 +41,7 @@ same rule covers an `activate` that arrives while the version is staging.
 The first model test expected a rollback whenever X was in the active lineage. It failed for the first version, staged
 again beside its own refresh: there the command can only abort, and an error would discard the abort. The model was
 wrong, not the core.
+
+The simulation found a fault between the core and the log. While the append of a rollback was pending, the leader went on
+deciding from the older table, retired the previous version, and unloaded it. The rollback then took effect without
+replicas. The core now retires nothing while the log cannot be written.

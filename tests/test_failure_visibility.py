@@ -97,17 +97,21 @@ def test_failures_of_rollouts_and_the_store(mock_s3, start_cluster, browser, tmp
             mock_s3.intercept_request = lambda request, code=code, methods=methods: (
                 request.method in methods and make_error(403, code)
             )
-            view.expect_problem("critical", f"takedowns fail: .*{code}", "StoreUnwritable")
+            view.expect_problem(
+                "critical", f"takedowns and commands fail: .*{code}", "StoreUnwritable"
+            )
 
         for path in ["/bucket/objects/", "/bucket/clusters/default/"]:
             mock_s3.intercept_request = lambda request, path=path: (
                 request.method == "PUT" and request.path.startswith(path) and make_error(403, path)
             )
-            view.expect_problem("critical", f"takedowns fail: .*{path}", "StoreUnwritable")
+            view.expect_problem(
+                "critical", f"takedowns and commands fail: .*{path}", "StoreUnwritable"
+            )
 
         # A full store still accepts an empty object.
         mock_s3.intercept_request = lambda request: request.body and make_error(403, "Full")
-        view.expect_problem("critical", "takedowns fail: .*Full", "StoreUnwritable")
+        view.expect_problem("critical", "takedowns and commands fail: .*Full", "StoreUnwritable")
 
         manifest = json.loads(mock_s3.objects["manifests/v2.json"][0])
         segment_path = "/bucket/objects/" + manifest["segments"][-1]["blob"]["digest"]
@@ -168,11 +172,11 @@ def test_full_etcd_and_its_recovery(store, start_cluster, browser, tmp_path):
 
         wait_until(is_write_refused, "etcd to be full")
         view.expect_problem("critical", "NOSPACE", "EtcdOutOfSpace")
-        arguments = ["retire", "--controller-timeout=1s"]
-        assert "space exceeded" in cluster.run_command(*arguments, expected_status=1).stderr
         # The takedown is in the log, but the nodes cannot report it.
         error = cluster.run_command("blocklist", "add", 7, expected_status=75).stderr
         assert "the change is saved" in error
+        arguments = ["retire", "--controller-timeout=1s"]
+        assert "space exceeded" in cluster.run_command(*arguments, expected_status=1).stderr
         cluster.routers[0].restart(wait_until_ready=False)
         wait_until(lambda: "space exceeded" in cluster.routers[0].read_log(), "the router's log")
 

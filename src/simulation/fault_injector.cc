@@ -157,12 +157,19 @@ void FaultInjector::RestoreStore() {
 
 void FaultInjector::SendRestore(uint64_t restore_number) {
   if (restore_number != restore_count_) return;
+  cluster_.scheduler.ScheduleEvent(kRestoreRetryInterval,
+                                   [=, this] { SendRestore(restore_number); });
+  if (*running_restore_count_ > 0) return;
   v1::RestoreRequest request;
   request.mutable_header()->set_request_id(fmt::format("restore-{}", restore_number));
-  const auto handler = [request](controller::Leader& leader,
-                                 controller::TakedownLog&) -> absl::StatusOr<uint64_t> {
-    LOCKSTEP_ASSIGN_OR_RETURN(const v1::RestoreResponse response, leader.RestoreLog(request));
-    return response.recovered_entry_count();
+  const auto handler = [request, running_count = running_restore_count_](
+                           controller::Leader& leader,
+                           controller::TakedownLog&) -> absl::StatusOr<uint64_t> {
+    ++*running_count;
+    const absl::StatusOr<v1::RestoreResponse> response = leader.RestoreLog(request);
+    --*running_count;
+    LOCKSTEP_RETURN_IF_ERROR(response.status());
+    return response->recovered_entry_count();
   };
   const auto on_response = [this, restore_number](const absl::StatusOr<uint64_t>& entry_count) {
     cluster_.scheduler.TraceEvent("restore: {}", entry_count.status().ToString());
@@ -172,8 +179,6 @@ void FaultInjector::SendRestore(uint64_t restore_number) {
     recovery_time_ = std::max(recovery_time_, cluster_.scheduler.GetTime() + kRecoveryDelay);
   };
   for (const auto& controller : cluster_.controllers) controller->SubmitCall(handler, on_response);
-  cluster_.scheduler.ScheduleEvent(kRestoreRetryInterval,
-                                   [=, this] { SendRestore(restore_number); });
 }
 
 bool FaultInjector::HasRecovered() const {

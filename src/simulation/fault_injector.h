@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <vector>
 
 #include "simulation/simulated_cluster.h"
@@ -34,7 +35,7 @@ class FaultInjector {
   void InjectProcessFault(const std::vector<Process*>& targets, Duration duration);
   void RestoreEtcd();
   void RestoreStore();
-  // Repeats `lockstep restore` until it succeeds.
+  // Repeats `lockstep restore` until it succeeds. Like that command, it waits for a running call.
   void SendRestore(uint64_t restore_number);
   bool HasMemberLastEntry() const;
   bool HasRecovered() const;
@@ -45,6 +46,8 @@ class FaultInjector {
   // Of the store.
   uint64_t restore_count_ = 0;
   bool is_restoring_ = false;
+  // The calls may outlive this object.
+  const std::shared_ptr<int> running_restore_count_ = std::make_shared<int>(0);
   // When the last fault ends and every process has noticed.
   TimePoint recovery_time_;
   cluster::MemoryEtcd::State etcd_backup_;

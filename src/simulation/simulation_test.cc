@@ -55,6 +55,7 @@ TEST(SimulationTest, KeepsThePromisesWhileItReplacesWholeCopies) {
     Scenario scenario = DrawScenario(flags.first_seed + index);
     scenario.shape.node_count = scenario.shape.core.placement.replicas = 6;
     scenario.shape.shard_count = 12;
+    scenario.traces = flags.traces;
     EXPECT_OK(RunSimulation(scenario)) << "seed " << scenario.seed;
   }
 }
