@@ -44,7 +44,7 @@ def test_full_memory_refuses_writes_until_a_newer_export_frees_it(store, start_c
     cluster = start_cluster(index_memory_limit=limit_bytes)
     cluster.run_command("rollout", "v1", "--wait-for=complete")
     node = cluster.nodes[0]
-    with pytest.raises(WriteError, match="RESOURCE_EXHAUSTED.*memory"):
+    with pytest.raises(WriteError, match=r"RESOURCE_EXHAUSTED.*memory"):
         for first_id in range(0, 100_000, 200):
             rows = range(first_id, first_id + 200)
             model.write_changes(cluster, *(make_put(row % 6000, 10**6 + row) for row in rows))
