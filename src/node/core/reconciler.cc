@@ -188,7 +188,9 @@ uint64_t Reconciler::CountIndexBytes(uint64_t added_bytes, uint64_t added_share_
 }
 
 bool Reconciler::ReserveMergedBytes(uint64_t size_bytes) {
-  if (CountIndexBytes(0, 0, size_bytes) > std::max(limit_bytes_, reserved_bytes_)) {
+  // Lists beyond the shares are optional, so they leave room for the changes to double.
+  const uint64_t usable_bytes = limit_bytes_ - std::min(limit_bytes_, 2 * live_bytes_);
+  if (CountIndexBytes(0, 0, size_bytes) > std::max(usable_bytes, reserved_bytes_)) {
     if (IsUnloading()) deferred_merged_bytes_ = std::max(deferred_merged_bytes_, size_bytes);
     return false;
   }

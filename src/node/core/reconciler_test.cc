@@ -78,6 +78,14 @@ TEST_F(ReconcilerTest, ChangesDelayNoLoad) {
   EXPECT_EQ(GetReport().index_memory_limit_bytes(), 300);
 }
 
+TEST_F(ReconcilerTest, OptionalMergedListsLeaveRoomForChanges) {
+  LoadAll({"a0", "a1"});
+  reconciler_.SetLiveBytes(30);
+  EXPECT_FALSE(reconciler_.ReserveMergedBytes(50));
+  EXPECT_TRUE(reconciler_.ReserveMergedBytes(40));
+  EXPECT_FALSE(GetReport().is_memory_full());
+}
+
 TEST_F(ReconcilerTest, MemoryIsFullBeforeTheChangesReachTheLimit) {
   LoadAll({"a0", "a1"});
   reconciler_.SetLiveBytes(90);
