@@ -319,7 +319,11 @@ Progress AdvanceRollout(TableUpdate& update, CachingPlanner& planner) {
                   .unloading = IsUnloading(update),
                   .lagging_node = update.observations.FindLaggingNode(update.table, update.now)});
   WritePlacement(placement, update);
-  if (plan.shortfall.replica_count > 0) update.GetMutableState().clear_live_reserve_bytes();
+  // The shortfall that a missing node causes ends with its return.
+  if (plan.shortfall.replica_count > 0 &&
+      std::ranges::none_of(update.table.nodes(), &internal::NodeEntry::suspect)) {
+    update.GetMutableState().clear_live_reserve_bytes();
+  }
 
   if (v1::Rollout* rollout = FindOpenRollout(update)) {
     CountProgress(placement, progress);
