@@ -60,10 +60,14 @@ knows. Three remedies in the node fail:
 - Answering only with a recent confirmation of the log's end does the same while the store is down too.
 - Deleting its table at an orderly stop does not help, because routers pass it theirs.
 
-So the leader asks each stopped node's address before it confirms, and a router checks answers against its own list.
-A blocked item can still be returned if such a node and a router are both cut off from the leader, until either gets the
-entry from the store or a peer. Closing that needs a durable record of the restart, written by whoever confirms the
-node's catch-up.
+Such a node still follows the log, and a router checks answers against its own list. So a blocked item is returned only
+if both lack the entry. Closing that needs a durable record of the restart, written by whoever confirms the node's
+catch-up. A router cannot confirm a catch-up at all: no takedown waits for it, so it may lack one that the node has lost.
+
+At 1.4 times the steady memory on 6 servers with 48 shards, a rollout needs 1.34 times, and a further segment takes 0.04.
+A plan with the reserve for changes fits. But in the one-machine peak hour, where a server is killed during staging, one
+server still ended with 33 segments instead of 32, and about 2,600 of 9,000 changes were refused until the retirement.
+Counting the changes beside optional merged lists, and keeping the reserve while a node is missing, did not change that.
 
 The node checks each candidate's string against the blocklist while the list holds any string. Routers did that on the
 final hits before, which is cheaper, but needed a second round and a router that has the list.

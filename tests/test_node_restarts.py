@@ -3,6 +3,8 @@
 import hashlib
 
 from harness import make_catalog, make_queries, wait_until
+from harness.known_issues import check_guarantee, mark_known_issue
+from harness.servers import reserve_address
 
 QUERY = make_queries(1)[0]
 
@@ -43,3 +45,22 @@ def test_version_that_is_rolled_out_again_returns_to_the_disk(store, start_clust
         node.terminate()
         node.restart()
     assert wait_until(lambda: cluster.try_search(QUERY), "an answer").version == "v2"
+
+
+@mark_known_issue("no leader learns that a stopped node has restarted without etcd")
+def test_takedown_waits_for_a_stopped_node_that_restarted_without_etcd(store, start_cluster):
+    store.build_version("v1", make_catalog())
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    node = cluster.nodes[0]
+    node.terminate()
+    cluster.run_command("blocklist", "add", 1)
+    with reserve_address() as unused_address:
+        node.argv = [word for word in node.argv if not word.startswith("--etcd")]
+        node.restart(f"--etcd-endpoints={unused_address}", wait_until_ready=False)
+        wait_until(lambda: node.read_log().count("serves HTTP") == 2, "the HTTP port")
+        wait_until(lambda: node.get_metric("lockstep_node_replicas", state="warm") == 6)
+        node.pause()
+        takedown = cluster.run_command("blocklist", "add", 2, expected_status=None)
+        node.resume()
+    check_guarantee(takedown.returncode == 75, "a takedown succeeded without a serving node")

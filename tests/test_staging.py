@@ -39,11 +39,9 @@ def test_lists_are_merged_before_activation_and_under_the_limit(store, start_clu
     for node in cluster.nodes:
         assert node.get_metric("lockstep_node_list_merges_total", outcome="merged") >= 1
     steady_bytes = int(cluster.get_status()["active"]["index_bytes"])
-    for node in cluster.nodes:
-        # The id overrides of assigned shards.
-        live_bytes = node.get_metric("lockstep_node_live_bytes")
-        assert live_bytes <= 8 * len(catalog.ids)
-        assert node.get_metric("lockstep_node_index_bytes") == steady_bytes + live_bytes
+    assert {node.get_metric("lockstep_node_index_bytes") for node in cluster.nodes} == {
+        steady_bytes
+    }
 
     limit_bytes = int(1.4 * steady_bytes)
     for node in cluster.nodes:
