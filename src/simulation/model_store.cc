@@ -14,8 +14,9 @@ void ItemHistory::ApplyChange(uint64_t position, const v1::Change& change) {
 
 std::optional<float> ItemHistory::FindScore(uint64_t id, uint64_t position,
                                             std::optional<float> base_score) const {
-  auto last = scores_.upper_bound({id, position});
-  return last == scores_.begin() || (--last)->first.first != id ? base_score : last->second;
+  const auto next = scores_.upper_bound({id, position});
+  if (next == scores_.begin() || std::prev(next)->first.first != id) return base_score;
+  return std::prev(next)->second;
 }
 
 void ModelStore::PublishVersion(const controller::Candidate& candidate) {
