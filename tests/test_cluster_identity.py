@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from harness import Store, make_queries, run_lockstep, wait_until
+from harness import SearchError, Store, make_queries, run_lockstep, wait_until
 from harness.backups import copy_directory, replace_disk
 from harness.recovery import (
     check_items_are_absent,
@@ -137,7 +137,8 @@ def test_data_directory_of_another_cluster_changes_nothing(cluster, other, is_et
         cluster.etcd_members[0].restart()
     spare.restart(wait_until_ready=False)
     wait_for_problem(cluster, "other_cluster")
-    assert not cluster.try_search(make_queries(1)[0], 1, spare)
+    with pytest.raises(SearchError, match="the data directory belongs to cluster"):
+        cluster.search(make_queries(1)[0], 1, spare)
     # The spare has a higher table number, for which a starting router must not wait.
     restart_processes(survivors)
     check_cluster_is_unchanged(cluster, survivors)

@@ -4,6 +4,7 @@
 
 #include "cluster/blobs/loaded_manifest.h"
 #include "cluster/blocklist/blocklist.h"
+#include "cluster/membership/member.h"
 #include "common/metrics.h"
 #include "common/process.h"
 
@@ -52,6 +53,7 @@ absl::StatusOr<v1::EpochInfo> RoutesSource::GetEpochInfo() const {
   const Snapshot snapshot = GetSnapshot();
   const RoutesPointer& routes = snapshot.routes;
   if (routes == nullptr) return absl::UnavailableError("the router has no routing table yet");
+  LOCKSTEP_RETURN_IF_ERROR(cluster::CheckClusterConflict(*routes->table));
   LOCKSTEP_RETURN_IF_ERROR(snapshot.log_health);
   if (routes->active && !snapshot.has_started) return MakeLoadingError(*routes->active);
   return DescribeEpoch(*routes->table);
@@ -77,7 +79,8 @@ void RoutesSource::UpdateRoutes(const std::function<void()>& change) {
     const absl::MutexLock lock(&mutex_);
     change();
     if (table_ == nullptr) return;
-    const bool can_answer = snapshot_.log_health.ok();
+    const bool can_answer =
+        snapshot_.log_health.ok() && cluster::CheckClusterConflict(*table_).ok();
     snapshot_.routes = BuildRoutes(table_, prepared_versions_, can_answer ? blocklist_ : nullptr,
                                    snapshot_.routes.get(), Clock::now());
     const std::optional<VersionRoutes>& active = snapshot_.routes->active;
