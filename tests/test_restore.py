@@ -196,3 +196,15 @@ def test_restore_of_an_intact_store_changes_only_the_epoch(cluster):
     make_changes(cluster)
     assert "recovered 0 log entries" in cluster.run_command("restore").stdout
     check_changes(cluster)
+
+
+def test_up_resumes_a_cluster_that_needs_a_restore(cluster):
+    backup = ClusterBackup(cluster)
+    make_changes(cluster)
+    cluster.stop()
+    backup.restore_etcd()
+    backup.restore_store()
+    cluster.start()
+    check_changes_are_refused(cluster)
+    cluster.run_command("restore")
+    check_changes(cluster)

@@ -268,6 +268,8 @@ absl::Status LeaderLog::CheckNoLoss(std::span<const Holding> holdings,
 
 absl::StatusOr<v1::RestoreResponse> LeaderLog::RestoreLog(const v1::RestoreRequest& request) {
   const TaskMutexLock open_lock(&open_mutex_);
+  const std::string& request_id = request.header().request_id();
+  if (restore_responses_.contains(request_id)) return restore_responses_[request_id];
   const LogTermPointer term = GetTerm();
   if (term == nullptr) return absl::UnavailableError("the leader has changed");
   if (absl::IsFailedPrecondition(term->status)) return term->status;
@@ -287,6 +289,7 @@ absl::StatusOr<v1::RestoreResponse> LeaderLog::RestoreLog(const v1::RestoreReque
   // The new term opens the log once `open_mutex_` is free.
   BeginTerm();
   LOCKSTEP_ASSIGN_OR_RETURN(v1::RestoreResponse response, MergeSurvey(request, survey, *log));
+  restore_responses_[request_id] = response;
   lost_holdings_.clear();
   lost_writer_.reset();
   spdlog::warn("restored {} entries of the change log; it ends at position {}, in epoch {}",

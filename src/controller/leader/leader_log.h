@@ -107,6 +107,9 @@ class LeaderLog {
   // The writer that noticed the loss. It holds its latest entries.
   std::shared_ptr<change_log::LogWriter> lost_writer_ ABSL_GUARDED_BY(open_mutex_);
 
+  // By request id. The log's receipts cannot be read until the next term has opened it.
+  std::map<std::string, v1::RestoreResponse> restore_responses_ ABSL_GUARDED_BY(open_mutex_);
+
   std::unique_ptr<Task> task_;
 };
 

@@ -109,7 +109,8 @@ class RunningCluster : public LocalCluster {
     const TimePoint reload_deadline = Clock::now() + kReloadTimeout;
     return WaitUntilOk(stop_token, [&]() -> absl::Status {
       LOCKSTEP_ASSIGN_OR_RETURN(const auto status, admin.GetStatus(/*omit_replicas=*/true));
-      LOCKSTEP_RETURN_IF_ERROR(CheckMembership(status, directory_->specs));
+      const absl::Status membership = CheckMembership(status, directory_->specs);
+      if (!membership.ok()) return ExplainWait(membership, status);
       if (IsActiveVersionServing(status) || Clock::now() > reload_deadline) return absl::OkStatus();
       return absl::UnavailableError("the active version is loading");
     });
@@ -185,9 +186,16 @@ class RunningCluster : public LocalCluster {
       LOCKSTEP_ASSIGN_OR_RETURN(auto process, ChildProcess::Start(spec->argv, spec->log_path));
       children_.push_back({spec, std::move(process)});
     }
+    client::AdminClient admin(MakeAdminOptions(stop_token));
     for (const ProcessSpec* spec : specs) {
-      LOCKSTEP_RETURN_IF_ERROR(WaitUntilOk(
-          stop_token, [&] { return CheckProcessReadiness(*spec, directory_->secrets); }));
+      LOCKSTEP_RETURN_IF_ERROR(WaitUntilOk(stop_token, [&]() -> absl::Status {
+        absl::Status readiness = CheckProcessReadiness(*spec, directory_->secrets);
+        if (readiness.ok() || spec->role == Role::kEtcd || spec->role == Role::kController) {
+          return readiness;
+        }
+        return ExplainWait(readiness,
+                           admin.GetStatus(/*omit_replicas=*/true).value_or(v1::ClusterStatus()));
+      }));
     }
     return absl::OkStatus();
   }

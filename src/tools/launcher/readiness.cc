@@ -14,14 +14,17 @@ absl::Status CheckProcessReadiness(const ProcessSpec& spec, const SecretPaths& s
   return AddContext(SendHttpRequest(url, secrets).status(), spec.name + " is not ready");
 }
 
-absl::Status CheckMembership(const v1::ClusterStatus& status,
-                             const std::vector<ProcessSpec>& specs) {
+absl::Status ExplainWait(const absl::Status& wait, const v1::ClusterStatus& status) {
   for (const v1::Problem& problem : status.problems()) {
     if (problem.name() == "recovery_blocked")
       return absl::FailedPreconditionError(problem.message());
-    // No process joins before `lockstep restore`, which needs the cluster file.
     if (problem.name() == "restore_needed") return absl::OkStatus();
   }
+  return wait;
+}
+
+absl::Status CheckMembership(const v1::ClusterStatus& status,
+                             const std::vector<ProcessSpec>& specs) {
   for (const ProcessSpec& spec : specs) {
     const auto is_live_node = [&](const v1::NodeStatus& node) {
       return node.name() == spec.name && node.live();

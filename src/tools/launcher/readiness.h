@@ -21,4 +21,8 @@ absl::Status CheckMembership(const v1::ClusterStatus& status,
 // Returns whether the active version, if any, has min_replicas serving replicas of every shard.
 bool IsActiveVersionServing(const v1::ClusterStatus& status);
 
+// Returns `wait`, unless `status` shows that only an operator can end it. The result is then the
+// leader's refusal, or OK for a cluster that needs `lockstep restore`, which reads cluster.json.
+absl::Status ExplainWait(const absl::Status& wait, const v1::ClusterStatus& status);
+
 }  // namespace lockstep::launcher
