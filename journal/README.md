@@ -77,6 +77,7 @@ describes the code of its time; [the manual](../README.md#documentation) describ
 - [Isolating clients from each other](client-isolation.md)
 - [The C++ client's transport](client-transport.md)
 - [The Python client](python-client.md)
+- [Writes from Python](python-writes.md)
 - [What the interfaces and the blocklist cost](interface-costs.md)
 
 ## Bugs

@@ -2,7 +2,7 @@
 
 L is lost data, W a wrong answer, O an outage, and N a false status or a needless refusal. *Fixed* means that the reported case no
 longer shows. The last column also names the variants that later testers found and that remain among the
-[known issues](../README.md#known-issues). Bugs without an id are in [the index](README.md#bugs).
+[known issues](../docs/known-issues.md). Bugs without an id are in [the index](README.md#bugs).
 
 | Id | Entries | State |
 |---|---|---|

@@ -12,8 +12,8 @@ import grpc
 import lockstep
 import pytest
 from harness import wait_until
+from harness.python_clients import BlockingAdapter
 from lockstep.v1 import search_pb2
-from test_python_client import BlockingAdapter
 
 TIMEOUT_S = 60
 ENCODERS = {"a": lambda _: [1.0], "b": lambda _: [2.0]}

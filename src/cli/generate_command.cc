@@ -56,7 +56,7 @@ void AddModelFlags(CLI::App& command, GenerateFlags& flags) {
       ->check(CLI::Range(0.0, 1.0));
   command
       .add_flag("--only-changed", flags.dataset.only_changed,
-                "Write only the items that --change-seed changes, as input for an upsert")
+                "Write only the items that --change-seed changes, as input for a write")
       ->needs("--change-seed");
 }
 
