@@ -23,6 +23,18 @@ bool MayHaveLaterPlacement(const internal::RoutingTable& copy, const LoggedTable
          copy.number() > logged.table.base_number();
 }
 
+// An activation relies on the replicas that its own decision has made routable.
+void KeepRoutableReplicas(const internal::NodeEntry& logged_node, internal::NodeEntry& node) {
+  for (internal::Assignment& assignment : *node.mutable_assignments()) {
+    const auto logged = std::ranges::find(logged_node.assignments(), assignment.segment_digest(),
+                                          &internal::Assignment::segment_digest);
+    if (logged != logged_node.assignments().end() && logged->routable() && !assignment.draining() &&
+        logged->table_number() == assignment.table_number()) {
+      assignment.set_routable(true);
+    }
+  }
+}
+
 void CopyPlacement(const internal::RoutingTable& source, internal::RoutingTable& table) {
   google::protobuf::RepeatedPtrField<internal::NodeEntry> nodes;
   for (const internal::NodeEntry& node : source.nodes()) {
@@ -30,7 +42,9 @@ void CopyPlacement(const internal::RoutingTable& source, internal::RoutingTable&
     // `remove-node` has removed it.
     if (logged_node == nullptr && node.suspect()) continue;
     *nodes.Add() = node;
-    if (logged_node != nullptr) CopyDrain(*logged_node, *nodes.rbegin());
+    if (logged_node == nullptr) continue;
+    CopyDrain(*logged_node, *nodes.rbegin());
+    KeepRoutableReplicas(*logged_node, *nodes.rbegin());
   }
   *table.mutable_nodes() = std::move(nodes);
 }
