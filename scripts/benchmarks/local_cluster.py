@@ -78,7 +78,7 @@ def request_http(process: dict[str, Any], path: str, body: object = None) -> str
 
 @contextmanager
 def start_cluster(
-    directory: Path, store: Path, *up_flags: object, binary: Path = BINARY
+    directory: Path, store: Path | str, *up_flags: object, binary: Path = BINARY
 ) -> Iterator[LocalCluster]:
     cluster = LocalCluster(directory / "cluster.json", binary)
     command = [binary, "up", "--directory", directory, "--store", store, *up_flags]

@@ -1,0 +1,170 @@
+#!/usr/bin/python3
+"""Measures a stream of changes on 48 shards x 3 replicas, with MinIO behind a delaying proxy.
+
+It reports the acknowledgement latency, the staleness, the recall among written items, the servers'
+CPU time, the pause in writes after the leader's death, and the restart time of a server.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import json
+import os
+import random
+import secrets
+import signal
+import socket
+import subprocess
+import tempfile
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import psutil
+from local_cluster import REPOSITORY, LocalCluster, request_http, run_lockstep, start_cluster
+
+
+def wait_until_listening(port: int) -> None:
+    while True:
+        with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", port)):
+            return
+        time.sleep(0.1)
+
+
+@contextlib.contextmanager
+def start_store(directory: Path) -> Iterator[int]:
+    """Yields the port of a MinIO server with the bucket `store`."""
+    user, password = "lockstep", secrets.token_hex(16)
+    os.environ.update(AWS_ACCESS_KEY_ID=user, AWS_SECRET_ACCESS_KEY=password)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+    (directory / "store").mkdir(parents=True)
+    command = [REPOSITORY / ".tools/bin/minio", "server", f"--address=127.0.0.1:{port}", directory]
+    variables = {"MINIO_ROOT_USER": user, "MINIO_ROOT_PASSWORD": password}
+    variables |= {"MINIO_BROWSER": "off", "MINIO_UPDATE": "off"}
+    with subprocess.Popen(
+        list(map(str, command)), env=os.environ | variables, stderr=subprocess.DEVNULL
+    ) as server:
+        try:
+            wait_until_listening(port)
+            yield port
+        finally:
+            server.kill()
+
+
+def start_proxy(store_port: int, min_delay_ms: float, max_delay_ms: float) -> int:
+    """Returns the port of a proxy that delays each request by a uniformly distributed time."""
+
+    async def forward(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with contextlib.suppress(OSError), contextlib.closing(writer):
+            while chunk := await reader.read(1 << 20):
+                if chunk.startswith((b"GET /", b"PUT /", b"POST /", b"DELETE /")):
+                    await asyncio.sleep(random.uniform(min_delay_ms, max_delay_ms) / 1000)
+                writer.write(chunk)
+                await writer.drain()
+
+    async def serve_client(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        store_reader, store_writer = await asyncio.open_connection("127.0.0.1", store_port)
+        await asyncio.gather(forward(reader, store_writer), forward(store_reader, writer))
+
+    loop = asyncio.new_event_loop()
+    server = loop.run_until_complete(asyncio.start_server(serve_client, "127.0.0.1", 0))
+    threading.Thread(target=loop.run_forever, daemon=True).start()
+    return int(server.sockets[0].getsockname()[1])
+
+
+def build_version(directory: Path, item_count: int) -> list[str]:
+    """Returns the flags of bench."""
+    run_lockstep(
+        "generate", f"--output={directory}", f"--items={item_count}", "--distribution=trained"
+    )
+    np.save(directory / "prices.npy", np.arange(item_count, dtype=np.float32) * 7919 % 1000)
+    run_lockstep(
+        *("build", "--store=s3://store", "--version=v1", "--space=a", "--index=ivf"),
+        *("--vector-type=float16", "--log-position=0", f"--vectors={directory}/vectors.npy"),
+        f"--queries={directory}/calibration_queries.npy",
+        f"--attribute=price={directory}/prices.npy",
+    )
+    version = {"version": "v1", "space": "a", "index": "ivf", "vector_type": "float16"}
+    catalogs = {"versions": [version | {"vectors": "vectors.npy"}]}
+    (directory / "catalogs.json").write_text(json.dumps(catalogs))
+    return ["--space=a", f"--queries={directory}/queries.npy", "--zipf-exponent=0"]
+
+
+def measure_query_microseconds(cluster: LocalCluster, flags: list[str]) -> float:
+    start_seconds = cluster.get_cpu_seconds("server")
+    report = cluster.run_bench(*flags, "--duration=10s")
+    return float(
+        1e6 * (cluster.get_cpu_seconds("server") - start_seconds) / report["completed_count"]
+    )
+
+
+def kill_process(process: dict[str, Any]) -> None:
+    os.kill(process["pid"], signal.SIGKILL)
+    with contextlib.suppress(psutil.NoSuchProcess):
+        psutil.Process(process["pid"]).wait()
+
+
+def measure_restart_seconds(server: dict[str, Any]) -> float:
+    """Kills the server, times its restart until it is ready, and kills it again."""
+    kill_process(server)
+    start_time = time.monotonic()
+    with subprocess.Popen(server["argv"], stderr=subprocess.DEVNULL) as process:
+        while True:
+            with contextlib.suppress(OSError):
+                request_http(server, "/readyz")
+                process.kill()
+                return time.monotonic() - start_time
+            time.sleep(0.05)
+
+
+def measure_stream(cluster: LocalCluster, flags: list[str], stream_flags: list[str]) -> None:
+    def print_figure(name: str, value: float) -> None:
+        print(f"{name}: {value:.4g}", flush=True)
+
+    print_figure("us per query before", measure_query_microseconds(cluster, flags))
+    report = cluster.run_bench(*flags, *stream_flags, "--duration=60s", "--window=10s")
+    for name in (
+        *("acknowledged_change_count", "failed_change_count", "acknowledgement_p99_ms"),
+        *("worst_window_staleness_p99_ms", "worst_window_p99_ms", "error_count"),
+        *("mixed_count", "incomplete_count", "wrong_count"),
+    ):
+        print_figure(name, report[name])
+    for name in ("mean", "first_percentile", "written_items"):
+        print_figure(f"recall {name}", report["recall"][name])
+    print_figure("us per query after", measure_query_microseconds(cluster, flags))
+    leader_name = cluster.get_status()["leader"]
+    [leader] = [entry for entry in cluster.list_processes() if entry["name"] == leader_name]
+    threading.Timer(3, kill_process, [leader]).start()
+    report = cluster.run_bench(*flags, *stream_flags, "--duration=15s", "--samples=0", "--seed=2")
+    print_figure("ms without writes after the leader's death", report["acknowledgement_max_ms"])
+    print_figure("failed changes then", report["failed_change_count"])
+    print_figure("restart seconds", measure_restart_seconds(cluster.list_processes("server")[0]))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--items", type=int, default=1_500_000)
+    parser.add_argument("--qps", type=int, default=2000)
+    parser.add_argument("--changes-per-second", type=int, default=20_000)
+    parser.add_argument("--store-delay-ms", type=float, nargs=2, default=[100, 200])
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory() as name, start_store(Path(name, "minio")) as store_port:
+        directory = Path(name)
+        os.environ["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{store_port}"
+        flags = [*build_version(directory, arguments.items), f"--qps={arguments.qps}"]
+        proxy_port = start_proxy(store_port, *arguments.store_delay_ms)
+        os.environ["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{proxy_port}"
+        up_flags = ("--servers=6", "--node-flag=--threads=4")
+        with start_cluster(directory / "cluster", "s3://store", *up_flags) as cluster:
+            cluster.run_command("rollout", "v1", "--wait-for=complete")
+            cluster.run_command("space", "create", "a", "--dimension=128", "--unverified")
+            stream_flags = [f"--changes-per-second={arguments.changes_per_second}"]
+            measure_stream(cluster, flags, [*stream_flags, f"--catalogs={directory}/catalogs.json"])
+
+
+if __name__ == "__main__":
+    main()
