@@ -17,6 +17,17 @@ describes the code of its time; [the manual](../README.md#documentation) describ
 - [The time of CI](ci-time.md)
 - [A generator as hard as trained embeddings](trained-generator.md)
 
+## The change log
+
+- [The change log](change-log.md)
+- [One authority: the store's log](one-authority.md)
+- [Applying the log in a node](applying-the-log.md)
+- [Written rows in the index](live-rows.md)
+- [Pinning a query to one log position](log-pinning.md)
+- [Named rollback](named-rollback.md)
+- [The gates beside a log](gates-with-a-log.md)
+- [Migrating a store](migration.md)
+
 ## Indexes
 
 - [The exact scan](exact-scan.md)
@@ -29,6 +40,7 @@ describes the code of its time; [the manual](../README.md#documentation) describ
 - [How ivf divides trained embeddings](ivf-partitioning.md)
 - [Ranking cells and predicting their hits](ivf-planning.md)
 - [One `ivf` search](ivf-search.md)
+- [Cells for groups of rows that fit none](ivf-group-cells.md)
 - [The segment format](segment-format.md)
 - [How vectors are stored](vector-storage.md)
 - [String ids, attributes and group limits](catalog-columns.md)
@@ -296,7 +308,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A second cluster took the identity of a running one](bug-second-cluster-resumes-running-one.md)
 - [A second skip of epochs discarded acknowledged upserts](bug-second-epoch-skip-discards-upsert.md)
 - [A replaced server that still served was forgotten](bug-serving-server-forgotten.md)
-- [Open: searches by the ids of shifted rows miss the recall](bug-shifted-rows-of-a-full-build.md)
+- [Searches by the ids of shifted rows miss the recall](bug-shifted-rows-of-a-full-build.md)
 - [3.5 MB of attributes took 21 fetches](bug-short-attributes-take-many-fetches.md)
 - [The router skipped shards of cells that held long rows](bug-skipped-shards-with-long-rows.md)
 - [A validation of over 60 s never started its rollout beside upserts](bug-slow-validation-never-starts-beside-upserts.md)

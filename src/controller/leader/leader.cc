@@ -426,10 +426,11 @@ bool Leader::ShouldLogPlacement(const Step& step) const {
   // The first entry of a term excludes earlier writers. It would fork a restored log, so it waits
   // for a process that could have shown the loss. A backup of etcd has reports too.
   if (!log_.HasAppended()) {
+    const auto& first_reports = term_->first_reports;
     return step.log_term->has_reached_process ||
            std::ranges::any_of(step.snapshot.reports.nodes, [&](const auto& entry) {
-             const auto first = term_->first_reports.find(entry.first);
-             return first == term_->first_reports.end() || first->second != entry.second;
+             const auto first = first_reports.find(entry.first);
+             return first == first_reports.end() || first->second != entry.second;
            });
   }
   // After a loss of etcd, the log's table tells the leader whom to ask, and takedowns whom to
