@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "absl/random/random.h"
+#include "cluster/etcd/keys.h"
 #include "cluster/peer_service.h"
 #include "common/metrics.h"
 #include "common/process.h"
@@ -64,8 +65,9 @@ size_t ChooseMember(EtcdPriority priority, size_t member_count) {
   return absl::Uniform<size_t>(absl::BitGen(), first_index, member_count);
 }
 
-// Returns when the stream breaks or stays silent, or when `stop_token` is stopped.
-void FollowChanges(etcd::Watch::Stub& stub, const std::string& prefix, int64_t start_revision,
+// Delivers the changes after `listed_revision`. Returns when the stream breaks or stays silent, or
+// when `stop_token` is stopped.
+void FollowChanges(etcd::Watch::Stub& stub, const std::string& prefix, int64_t listed_revision,
                    const std::stop_token& stop_token,
                    const std::function<void(EtcdEntry)>& on_change) {
   grpc::ClientContext context;
@@ -75,7 +77,9 @@ void FollowChanges(etcd::Watch::Stub& stub, const std::string& prefix, int64_t s
   etcd::WatchRequest request;
   request.mutable_create_request()->set_key(prefix);
   request.mutable_create_request()->set_range_end(GetRangeEnd(prefix));
-  request.mutable_create_request()->set_start_revision(start_revision);
+  // etcd ignores the progress requests of a watch whose start revision it has not reached
+  // (https://github.com/etcd-io/etcd/pull/20229), so the watch repeats `listed_revision`.
+  request.mutable_create_request()->set_start_revision(listed_revision);
   stream->Write(request);
 
   // A paused or partitioned member keeps its connection open. Progress requests reveal that in
@@ -91,6 +95,7 @@ void FollowChanges(etcd::Watch::Stub& stub, const std::string& prefix, int64_t s
   });
   for (etcd::WatchResponse response; stream->Read(&response) && !response.canceled();) {
     for (etcd::Event& event : *response.mutable_events()) {
+      if (event.kv().mod_revision() <= listed_revision) continue;
       EtcdEntry entry = TakeEntry(*event.mutable_kv());
       entry.deleted = event.type() == etcd::Event::DELETE;
       on_change(std::move(entry));
@@ -257,7 +262,7 @@ bool EtcdClient::IsPreferredMemberAvailable() {
   PrepareCall(context, kCallTimeout);
   RequireLeader(context);
   etcd::RangeRequest request;
-  request.set_key("absent");
+  request.set_key(kKeyPrefix);
   etcd::RangeResponse response;
   return endpoints_[preferred_index_]->keys.Range(&context, request, &response).ok();
 }
@@ -277,7 +282,7 @@ void EtcdClient::WatchPrefix(const std::string& prefix, const std::stop_token& s
     if (!was_reachable && listing.ok()) spdlog::info("watch of {}: etcd is available", prefix);
     was_reachable = listing.ok();
     if (!listing.ok()) continue;
-    const int64_t start_revision = listing->revision + 1;
+    const int64_t listed_revision = listing->revision;
     on_listing(*std::move(listing));
     const size_t index = current_index_;
     std::stop_source end_of_watch;
@@ -294,7 +299,7 @@ void EtcdClient::WatchPrefix(const std::string& prefix, const std::stop_token& s
                                       ? std::jthread()
                                       : std::jthread(fail_back);
     const TimePoint start_time = Clock::now();
-    FollowChanges(endpoints_[index]->watches, prefix, start_revision, end_of_watch.get_token(),
+    FollowChanges(endpoints_[index]->watches, prefix, listed_revision, end_of_watch.get_token(),
                   on_change);
     if (Clock::now() - start_time >= kStableWatchDuration) backoff.Reset();
   } while (SleepFor(ChooseRetryDelay(backoff), stop_token));
