@@ -76,6 +76,12 @@ absl::Status CountMalformed(absl::Status status) {
   return CountRefusal(Protocol::kGrpc, RefusalReason::kMalformed, std::move(status));
 }
 
+// gRPC specifies UNIMPLEMENTED for a "request cardinality violation".
+absl::Status CountCardinalityViolation(std::string_view actual_count) {
+  return CountMalformed(absl::UnimplementedError(
+      fmt::format("the method takes one request message, got {}", actual_count)));
+}
+
 }  // namespace
 
 // `user_data` is the Session.
@@ -123,7 +129,7 @@ struct Session::Callbacks {
     Session& session = GetSession(user_data);
     session.GrowWindow(size);
     Stream* stream = session.FindStream(stream_id);
-    if (stream == nullptr || !stream->accepts_input) return 0;
+    if (stream == nullptr || stream->is_finished) return 0;
     if (const absl::Status status = session.ReceiveData(stream_id, *stream, ToText(data, size));
         !status.ok()) {
       session.FinishCall(stream_id, status);
@@ -424,6 +430,7 @@ void Session::FinishHeaders(int32_t stream_id, Stream& stream) {
 }
 
 absl::Status Session::ReceiveData(int32_t stream_id, Stream& stream, std::string_view chunk) {
+  if (!stream.accepts_input) return CountCardinalityViolation("several");
   // A message that arrives in one chunk is parsed in place.
   std::string buffer = std::exchange(stream.input, {});
   if (!buffer.empty()) chunk = buffer.append(chunk);
@@ -432,9 +439,10 @@ absl::Status Session::ReceiveData(int32_t stream_id, Stream& stream, std::string
     const auto message = TakeMessage(chunk, stream.method->max_request_bytes);
     if (!message.ok()) return CountBadRequest(Protocol::kGrpc, message.status());
     if (!message->has_value()) break;
+    if (has_one_message && !chunk.empty()) return CountCardinalityViolation("several");
     stream.accepts_input = !has_one_message;
     stream.waiting_tick_count = 0;
-    const bool ends_buffer = has_one_message && !buffer.empty() && chunk.empty();
+    const bool ends_buffer = has_one_message && !buffer.empty();
     LOCKSTEP_RETURN_IF_ERROR(
         CallHandler(stream_id, stream, **message, ends_buffer ? &buffer : nullptr));
   }
@@ -483,10 +491,13 @@ absl::Status Session::CallHandler(int32_t stream_id, Stream& stream, EncodedMess
 
 void Session::ReceiveEnd(int32_t stream_id, Stream& stream) {
   if (!stream.accepts_input) return;
-  FinishCall(stream_id,
-             stream.method->kind == MethodKind::kBidirectional && stream.input.empty()
-                 ? absl::OkStatus()
-                 : CountMalformed(absl::InvalidArgumentError("the request message is incomplete")));
+  absl::Status status;
+  if (!stream.input.empty()) {
+    status = CountMalformed(absl::InvalidArgumentError("the request message is incomplete"));
+  } else if (stream.method->kind != MethodKind::kBidirectional) {
+    status = CountCardinalityViolation("none");
+  }
+  FinishCall(stream_id, status);
 }
 
 void Session::RequestWake(TimePoint time) {

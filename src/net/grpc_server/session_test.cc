@@ -108,6 +108,31 @@ TEST_F(SessionTest, CompressedMessageNeedsASupportedEncoding) {
                                    {"grpc-accept-encoding", "identity,deflate,gzip"}}));
 }
 
+TEST_F(SessionTest, CallWithoutExactlyOneMessageIsUnimplemented) {
+  for (const char* path : {"/query", "/watch"}) {
+    for (const std::string& body : {std::string(), kEmptyMessage + kEmptyMessage}) {
+      EXPECT_THAT(StartCall({{":path", path}}, body), Contains(Pair("grpc-status", "12")));
+    }
+  }
+  EXPECT_THAT(StartCall({{":path", "/query"}}, kEmptyMessage.substr(1)),
+              Contains(Pair("grpc-status", "3")));
+  EXPECT_TRUE(calls_.empty());
+}
+
+TEST_F(SessionTest, SecondMessageInALaterFrameEndsTheCall) {
+  EXPECT_TRUE(StartCall({{":path", "/query"}}, kEmptyMessage, false).empty());
+  ASSERT_OK(session_->ReceiveBytes(MakeHttp2Frame(NGHTTP2_DATA, 0, stream_id_, kEmptyMessage), {}));
+  EXPECT_THAT(TakeHeaders(), Contains(Pair("grpc-status", "12")));
+  EXPECT_EQ(calls_.size(), 1);
+}
+
+TEST_F(SessionTest, EmptyFrameMayEndTheRequest) {
+  StartCall({{":path", "/query"}}, kEmptyMessage, false);
+  ASSERT_OK(session_->ReceiveBytes(
+      MakeHttp2Frame(NGHTTP2_DATA, NGHTTP2_FLAG_END_STREAM, stream_id_, ""), {}));
+  EXPECT_TRUE(TakeHeaders().empty());
+}
+
 TEST_F(SessionTest, TokenOfOneCallDoesNotAuthorizeTheNext) {
   EXPECT_TRUE(StartCall({{":path", "/private"}, {"authorization", "Bearer secret"}}).empty());
   EXPECT_THAT(StartCall({{":path", "/private"}}), Contains(Pair("grpc-status", "16")));

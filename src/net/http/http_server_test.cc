@@ -56,6 +56,18 @@ TEST_F(HttpServerTest, ServesBuiltInRoutesOnOneConnection) {
             HasSubstr("HTTP/1.1 503"), EndsWith(R"({"code":"UNAVAILABLE","message":"loading"})")));
 }
 
+TEST_F(HttpServerTest, AcceptsATargetInAbsoluteForm) {
+  const auto get_target = [&](const std::string& target) {
+    return ExchangeMessages("GET " + target + " HTTP/1.0\r\n\r\n");
+  };
+  EXPECT_THAT(get_target("http://127.0.0.1:80/healthz"), StartsWith("HTTP/1.1 200"));
+  EXPECT_THAT(get_target("HTTPS://localhost/healthz?next=/a"), StartsWith("HTTP/1.1 200"));
+  EXPECT_THAT(get_target("http://localhost?next=/healthz"), HasSubstr(R"(no route for GET /")"));
+  EXPECT_THAT(get_target("/http://localhost/healthz"), StartsWith("HTTP/1.1 404"));
+  EXPECT_THAT(ExchangeMessages("POST http://localhost/private HTTP/1.0\r\n\r\n"),
+              StartsWith("HTTP/1.1 401"));
+}
+
 TEST_F(HttpServerTest, AnswersExpectContinue) {
   EXPECT_THAT(ExchangeMessages(
                   "POST /echo HTTP/1.0\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\nab"),

@@ -31,6 +31,17 @@ const std::string& GetDate() {
   return date;
 }
 
+// `target` has the origin form or the absolute form (RFC 9112, section 3.2).
+std::string_view GetTargetPath(std::string_view target) {
+  target = target.substr(0, target.find('?'));
+  for (const std::string_view scheme : {"http://", "https://"}) {
+    if (!beast::iequals(target.substr(0, scheme.size()), scheme)) continue;
+    const size_t path_offset = target.find('/', scheme.size());
+    return path_offset == std::string_view::npos ? "/" : target.substr(path_offset);
+  }
+  return target;
+}
+
 class HttpSession final : public ProtocolSession, public std::enable_shared_from_this<HttpSession> {
  public:
   HttpSession(std::span<const HttpRoute> routes, SessionHost& host, TaskPoster post_task)
@@ -135,8 +146,7 @@ class HttpSession final : public ProtocolSession, public std::enable_shared_from
     const auto& request = parser_->get();
     const std::string_view method =
         request.method() == http::verb::head ? "GET" : request.method_string();
-    const std::string_view target = request.target();
-    const std::string_view path = target.substr(0, target.find('?'));
+    const std::string_view path = GetTargetPath(request.target());
     std::string allowed_methods;
     for (const HttpRoute& route : routes_) {
       if (route.path != path) continue;
