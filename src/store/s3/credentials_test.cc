@@ -108,5 +108,12 @@ TEST(ProfileTest, ReadsFilesAsEditorsAndTheAwsCliWriteThem) {
   EXPECT_THAT(ParseSection(text, "profile", "default"), ElementsAre(Pair("region", "y")));
 }
 
+TEST(S3ConfigTest, DefaultEndpointHasTheSuffixOfTheRegionsPartition) {
+  EXPECT_EQ(FormatDefaultEndpoint("s3", "eu-west-1"), "https://s3.eu-west-1.amazonaws.com");
+  EXPECT_EQ(FormatDefaultEndpoint("s3", "cn-north-1"), "https://s3.cn-north-1.amazonaws.com.cn");
+  EXPECT_EQ(FormatDefaultEndpoint("sts", "eusc-de-east-1"),
+            "https://sts.eusc-de-east-1.amazonaws.eu");
+}
+
 }  // namespace
 }  // namespace lockstep::store

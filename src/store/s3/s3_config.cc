@@ -65,10 +65,7 @@ absl::StatusOr<std::string> GetEndpoint(const ProfileSettings& profile, const st
     return absl::InvalidArgumentError(
         fmt::format("{} is not supported; set {} to that endpoint", key, variable));
   }
-  std::string_view suffix = "com";
-  if (region.starts_with("cn-")) suffix = "com.cn";
-  if (region.starts_with("eusc-")) suffix = "eu";
-  return fmt::format("https://{}.{}.amazonaws.{}", service, region, suffix);
+  return FormatDefaultEndpoint(service, region);
 }
 
 // Returns an empty text if the file does not exist.
@@ -255,6 +252,13 @@ ProfileSettings ParseSection(std::string_view text, const std::string& prefix,
     }
   }
   return settings;
+}
+
+std::string FormatDefaultEndpoint(std::string_view service, std::string_view region) {
+  std::string_view suffix = "com";
+  if (region.starts_with("cn-")) suffix = "com.cn";
+  if (region.starts_with("eusc-")) suffix = "eu";
+  return fmt::format("https://{}.{}.amazonaws.{}", service, region, suffix);
 }
 
 absl::StatusOr<S3Config> ReadS3ConfigFromEnvironment() {

@@ -27,6 +27,9 @@ using ProfileSettings = std::map<std::string, std::string>;
 ProfileSettings ParseSection(std::string_view text, const std::string& prefix,
                              const std::string& name);
 
+// Returns the URL of an AWS `service`, such as "s3", in `region`.
+std::string FormatDefaultEndpoint(std::string_view service, std::string_view region);
+
 // Selects the first source of credentials that is configured, in the order of
 // docs/deployment.md, and fails if there is none. Sends no request.
 absl::StatusOr<S3Config> ReadS3ConfigFromEnvironment();
