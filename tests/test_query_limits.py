@@ -293,6 +293,20 @@ def test_filters_of_a_batch_are_reserved_once(store, start_cluster):
     assert [list(response.ids) for response in responses] == [[7]] * 10_000
 
 
+@pytest.mark.slow
+def test_batch_limit_of_strings_does_not_count_integer_ids_and_scores(store, start_cluster):
+    vectors = make_vectors(10_000)
+    ids = [f"sku-{row:07}" for row in range(len(vectors))]
+    build_version(store, vectors, "exact", ids=ids)
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1")
+    # 3,000,000 hits have 31 MiB of strings, and 72 MiB in all.
+    with connect(cluster) as client:
+        answers = client.search_batch(np.tile(vectors[0], (300, 1)), len(ids), space=SPACE)
+    assert [len(answer.ids) for answer in answers] == [len(ids)] * 300
+    assert sorted(answers[-1].string_ids) == ids
+
+
 def test_exact_search_omits_string_ids_that_spell_numbers(store, start_cluster):
     first_number = 2**63
     vectors = make_vectors(1000)

@@ -23,16 +23,16 @@ constexpr Duration kPinAnnouncementInterval = std::chrono::seconds(1);
 // Per Statistics, so that a stall does not flood the log.
 constexpr size_t kMaxSlowQueryCount = 4;
 
-size_t CountResponseBytes(const PinnedCall& pinned, int request_index) {
+// `sign` is 1 to count the response, and -1 to subtract it again.
+void CountResponseBytes(PinnedCall& pinned, int request_index, int64_t sign) {
   const v1::SearchResponse& response = pinned.responses.responses(request_index);
   const bool has_values = !response.string_ids().empty() || !response.attributes().empty();
-  return pinned.call.is_batch && has_values ? response.ByteSizeLong() : 0;
-}
-
-// Returns false if the batch has become too large.
-bool AddResponseBytes(PinnedCall& pinned, int request_index) {
-  pinned.response_bytes += CountResponseBytes(pinned, request_index);
-  return pinned.response_bytes <= kMaxBatchResponseBytes;
+  if (!pinned.call.is_batch || !has_values) return;
+  const size_t size_bytes = response.ByteSizeLong();
+  const size_t hit_bytes =
+      response.ids_size() * sizeof(uint64_t) + response.scores_size() * sizeof(float);
+  pinned.response_bytes += sign * size_bytes;
+  pinned.value_bytes += sign * (size_bytes - hit_bytes);
 }
 
 // A node that answers at a position has applied the takedowns up to it.
@@ -291,12 +291,14 @@ void Engine::HandleOutcome(const QueryOutcome& outcome, TimePoint now) {
     return FailCallIfDecided(pinned, now);
   }
   if (outcome.status.ok()) {
-    if (!AddResponseBytes(pinned, outcome.request_index)) {
-      return FinishCall(pinned,
-                        absl::InvalidArgumentError(fmt::format(
-                            "the responses exceed {} bytes; send fewer requests per batch",
-                            kMaxBatchResponseBytes)),
-                        now);
+    CountResponseBytes(pinned, outcome.request_index, 1);
+    if (pinned.value_bytes > kMaxBatchValueBytes) {
+      return FinishCall(
+          pinned,
+          absl::InvalidArgumentError(fmt::format("the responses exceed {} bytes of strings and "
+                                                 "attributes; send fewer requests per batch",
+                                                 kMaxBatchValueBytes)),
+          now);
     }
     if (pinned.response_bytes > 0 && pinned.call.reserve_response_bytes) {
       const absl::Status status = pinned.call.reserve_response_bytes(pinned.response_bytes);
@@ -320,7 +322,7 @@ void Engine::HandleOutcome(const QueryOutcome& outcome, TimePoint now) {
   ++statistics_.restart_count;
   ++pinned.restart_count;
   pinned.responses.Clear();
-  pinned.response_bytes = 0;
+  pinned.response_bytes = pinned.value_bytes = 0;
   pinned.awaited_table_number = table_number + 1;
   pinned.wait_start = now;
   RouteCall(pinned, now);
@@ -335,7 +337,7 @@ void Engine::CompleteCall(PinnedCall& pinned, TimePoint now) {
   }
   for (int index = 0; index < pinned.responses.responses_size(); ++index) {
     if (!HasBlockedHit(pinned.responses.responses(index), *routes_->blocklist)) continue;
-    pinned.response_bytes -= CountResponseBytes(pinned, index);
+    CountResponseBytes(pinned, index, -1);
     pinned.repeated_indexes.push_back(index);
   }
   if (pinned.finished_count == pinned.GetQueryCount())

@@ -26,6 +26,8 @@ struct PinnedCall {
   int restart_count = 0;
   // Of the finished responses that have string ids or attributes.
   size_t response_bytes = 0;
+  // The same without the hits' integer ids and scores.
+  size_t value_bytes = 0;
   // While the call waits: the table number that it needs, and when it stops waiting.
   uint64_t awaited_table_number = 0;
   TimePoint wait_start;

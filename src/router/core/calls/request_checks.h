@@ -21,10 +21,10 @@ inline constexpr size_t kMaxRequestStringBytes = 1024;
 inline constexpr int kMaxRangeCount = 16;
 inline constexpr int kMaxReturnedAttributeCount = 16;
 inline constexpr int kMaxBatchRequestCount = 10'000;
-// The sum of k over a batch; it keeps the response below the gRPC message limit.
+// The sum of k over a batch.
 inline constexpr int64_t kMaxBatchHitCount = 4'000'000;
-// Of the responses of a batch that have string ids or attributes.
-inline constexpr size_t kMaxBatchResponseBytes = 60 << 20;
+// Of the encoded string ids and attributes in the responses of a batch.
+inline constexpr size_t kMaxBatchValueBytes = 60 << 20;
 
 // These checks need no routing table. They fail with INVALID_ARGUMENT.
 absl::Status ValidateRequest(const v1::SearchRequest& request);

@@ -11,12 +11,13 @@ namespace lockstep::router {
 namespace {
 
 std::string DescribeShards(const Query& query, std::vector<uint32_t> shards) {
-  constexpr size_t kMaxListedCount = 48;
+  constexpr size_t kMaxListedCount = 8;
   std::ranges::sort(shards);
   const size_t listed_count = std::min(shards.size(), kMaxListedCount);
   return fmt::format(
       R"(shard {}{} of version "{}")", fmt::join(std::span(shards).first(listed_count), ", "),
-      listed_count < shards.size() ? ", ..." : "", query.task.version->entry->name());
+      listed_count < shards.size() ? fmt::format(" and {} more", shards.size() - listed_count) : "",
+      query.task.version->entry->name());
 }
 
 }  // namespace

@@ -236,6 +236,8 @@ TEST_F(QueryRunnerTest, PartialAnswerNeedsAtLeastOneShard) {
   v1::SearchRequest request = MakeRequest(1);
   request.set_allow_partial(true);
   EXPECT_THAT(cluster_.RunSearch(request), HasError(StatusCode::kUnavailable, "shard 0, 1, 2"));
+  EXPECT_THAT(std::string(cluster_.RunSearch(request).status().message()),
+              testing::ContainsRegex(", 6, 7 and [0-9]+ more of version"));
 }
 
 TEST_F(QueryRunnerTest, FailsOverWhenANodeLeavesTheTable) {
