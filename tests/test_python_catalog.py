@@ -178,6 +178,14 @@ def test_batch_whose_values_exceed_a_message_is_refused(client):
         client.search_batch(queries, 10_000, space=SPACE, return_attributes=["weight"] * 16)
 
 
+def test_parquet_file_of_deleted_ids_is_refused_by_its_format(cluster, tmp_path):
+    path = tmp_path / "sold.parquet"
+    path.write_bytes(b"PAR1\x15\x04\x15\x10\x15\x14L\x15\x02\x15\x00\x12\x00\x00\x08\xffPAR1")
+    result = cluster.run_command("write", f"--delete-ids={path}", expected_status=1)
+    assert f"{path} is a Parquet file, expected text" in result.stderr
+    assert "PAR1" not in result.stderr
+
+
 def test_absent_id_with_the_hash_of_a_present_one_names_nothing(store, start_cluster):
     absent_id, present_id = COLLIDING_IDS
     SHOP.build_version(store, "v1", rows=np.arange(1, 50), shard_count=3)

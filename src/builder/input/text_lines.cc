@@ -10,6 +10,9 @@
 namespace lockstep::builder {
 namespace {
 
+// The magic number, and the first byte of the Thrift structure that follows it.
+constexpr std::string_view kParquetPrefix = "PAR1\x15";
+
 // `text` starts with a quote. Removes the field from it.
 absl::StatusOr<std::string> ConsumeQuotedField(std::string_view& text) {
   std::string field;
@@ -61,6 +64,11 @@ absl::Status ReadTextLines(const std::filesystem::path& path, const TextConsumer
     if (stream.gcount() == 0) return absl::OkStatus();
     // The count includes the line feed, if there was one.
     const std::string_view line(buffer.data(), stream.gcount() - (stream.good() ? 1 : 0));
+    if (row == 0 && line.starts_with(kParquetPrefix)) {
+      return absl::InvalidArgumentError(fmt::format(
+          "{} is a Parquet file, expected text with one line per row; see docs/parquet.md",
+          path.string()));
+    }
     const absl::Status status = stream.fail()
                                     ? absl::InvalidArgumentError(fmt::format(
                                           "the line has more than {} bytes", kMaxLineBytes))
