@@ -1,5 +1,6 @@
 """Containers whose iteration would give the Python package other values than the caller means."""
 
+import inspect
 import logging
 import math
 
@@ -20,6 +21,15 @@ class DataFrame:
 
     def __iter__(self):
         return iter(self.columns)
+
+
+@pytest.mark.parametrize("client_type", [lockstep.Client, lockstep.AsyncClient])
+def test_signature_of_search_shows_the_public_parameters_and_result(client_type):
+    signature = inspect.signature(client_type.search)
+    assert list(signature.parameters)[:3] == ["self", "vector", "k"]
+    assert signature.return_annotation is lockstep.Answer
+    assert "session" not in client_type.search.__annotations__
+    assert next(iter(inspect.signature(client_type("127.0.0.1:1").search).parameters)) == "vector"
 
 
 def serialize_filter(tag_filter):

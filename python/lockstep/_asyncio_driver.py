@@ -1,7 +1,6 @@
 """Runs operations on the current event loop."""
 
 import asyncio
-import functools
 import inspect
 from collections.abc import Callable, Coroutine
 from typing import Any, Concatenate, ParamSpec, TypeVar
@@ -9,7 +8,7 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 import grpc
 
 from lockstep._connection import Connection, convert_rpc_error
-from lockstep._operation import Call, Invoke, Operation, Reply, Result
+from lockstep._operation import Call, Invoke, Operation, Reply, Result, copy_signature
 
 Parameters = ParamSpec("Parameters")
 Owner = TypeVar("Owner", bound=Connection)
@@ -80,5 +79,5 @@ def make_async(
     async def run(owner: Owner, /, *args: Parameters.args, **kwargs: Parameters.kwargs) -> Result:
         return await _run_operation(owner, start_operation(owner, *args, **kwargs))
 
-    functools.update_wrapper(run, start_operation)
+    copy_signature(run, start_operation)
     return run

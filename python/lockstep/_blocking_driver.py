@@ -9,7 +9,7 @@ import grpc
 
 from lockstep._connection import Connection, convert_rpc_error
 from lockstep._fork import FORK_MESSAGE, fork_monitor
-from lockstep._operation import Call, Invoke, Operation, Reply, Result
+from lockstep._operation import Call, Invoke, Operation, Reply, Result, copy_signature
 
 Parameters = ParamSpec("Parameters")
 Owner = TypeVar("Owner", bound=Connection)
@@ -112,5 +112,5 @@ def make_blocking(
             cast(BlockingConnection, owner), start_operation(owner, *args, **kwargs)
         )
 
-    functools.update_wrapper(run, start_operation)
+    copy_signature(run, start_operation)
     return run

@@ -5,9 +5,11 @@ blocking and the asyncio driver run the same operations. A driver cancels the ca
 running when the operation ends.
 """
 
+import functools
+import inspect
 from collections.abc import Callable, Generator
 from dataclasses import dataclass
-from typing import Any, TypeVar
+from typing import Any, TypeVar, get_args
 
 from lockstep.errors import LockstepError
 
@@ -45,3 +47,16 @@ class Invoke:
 
 Result = TypeVar("Result")
 Operation = Generator[Wait | Invoke, Any, Result]
+
+
+def copy_signature(method: Any, start_operation: Callable[..., Operation[Any]]) -> None:
+    """Gives method the name, docstring and parameters of start_operation, and its final result."""
+    functools.update_wrapper(method, start_operation)
+    signature = inspect.signature(start_operation)
+    session, *parameters = signature.parameters.values()
+    result_type = get_args(signature.return_annotation)[-1]
+    method.__signature__ = inspect.Signature(
+        [inspect.Parameter("self", session.kind), *parameters], return_annotation=result_type
+    )
+    method.__annotations__ = {**start_operation.__annotations__, "return": result_type}
+    del method.__annotations__[session.name]
