@@ -1,5 +1,6 @@
 """Writes beside rollouts, restarts and gc: every answer equals the log up to its position."""
 
+import re
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -19,8 +20,8 @@ from harness.item_model import (
     make_item_model,
     make_update,
 )
-from harness.replicas import has_replica_count
 from harness.store import read_manifest
+from harness.replicas import ReplicaCountMonitor, has_replica_count
 
 NEW_SPACE = SPACES[1]
 
@@ -106,6 +107,21 @@ def test_writes_need_no_epoch_and_no_fetch_and_little_memory(model, start_cluste
     live_bytes = node.get_metric("lockstep_node_live_bytes")
     assert 0 < live_bytes < 1 << 20
     assert steady_bytes < node.get_metric("lockstep_node_index_bytes") <= steady_bytes + live_bytes
+
+
+def test_writes_beside_a_held_version_keep_every_active_replica(store, model, start_cluster):
+    model.build_export(store, "v2")
+    cluster = start_serving(start_cluster, servers=3)
+    cluster.run_command("rollout", "v2", "--hold")
+    with ReplicaCountMonitor(cluster) as monitor, check_answers_under_writes(cluster, model):
+        first_position = model.log_position
+        wait_until(lambda: model.log_position >= first_position + 50, "50 writes")
+    assert monitor.counts == {3}
+    status = cluster.get_status()
+    assert has_replica_count(status) and status["rollout"]["phase"] == "staged"
+    # A write is no version, so it adds no series with the label `version`.
+    metrics = cluster.servers[0].request_http("GET", "/metrics").text
+    assert set(re.findall(r'^lockstep_router_version_.*version="(.*?)"', metrics, re.M)) == {"v1"}
 
 
 @pytest.mark.parametrize("flags", [{"nodes": 6}, {"servers": 3}], ids=["nodes", "servers"])
