@@ -21,6 +21,8 @@ _CHANNEL_OPTIONS = (
     # A restarted server is used again within a second.
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 1000),
+    # A server that keeps its name on a new address too. The default is 30 s.
+    ("grpc.dns_min_time_between_resolutions_ms", 1000),
     # A connection that is silent for 3 s during calls is replaced: after packet loss, TCP's backoff
     # can stall it for far longer than the loss lasted.
     ("grpc.keepalive_time_ms", 1000),

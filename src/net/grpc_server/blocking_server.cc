@@ -99,6 +99,8 @@ class ThreadPerCallServer final : public BlockingServer {
               RunHandler(*method, options_.handlers.at(method->name()),
                          {peer_address, is_closed, deadline, stop_token}, message);
           post_to_loop_([this, method, thread, rpc_call, response = std::move(response)]() mutable {
+            // A load balancer may assign the client's next connection to a server that can answer.
+            if (absl::IsUnavailable(response.status())) rpc_call.DrainConnection();
             rpc_call.SendEncodedResponse(std::move(response));
             call_threads_[method].erase(thread);
           });

@@ -48,6 +48,10 @@ void Call::SendEncodedResponse(absl::StatusOr<std::string> response) const {
   }
 }
 
+void Call::DrainConnection() const {
+  if (const auto session = session_.lock()) session->RefuseNewCalls();
+}
+
 bool Call::IsOpen() const {
   const auto session = session_.lock();
   return session != nullptr && session->FindStream(stream_id_) != nullptr;

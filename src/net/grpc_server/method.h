@@ -36,6 +36,8 @@ class Call {
   void SendResponse(const google::protobuf::MessageLite& message) const;
   // The same for the output of AppendMessage. It yields to the connection's other responses.
   void SendEncodedResponse(absl::StatusOr<std::string> response) const;
+  // Sends GOAWAY: the open calls finish, and the client connects again for its next one.
+  void DrainConnection() const;
   bool IsOpen() const;
   std::string GetPeerAddress() const;
   // Returns a flag that becomes true when the call ends for any reason. Any thread may read it.
