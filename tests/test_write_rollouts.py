@@ -20,8 +20,8 @@ from harness.item_model import (
     make_item_model,
     make_update,
 )
-from harness.store import read_manifest
 from harness.replicas import ReplicaCountMonitor, has_replica_count
+from harness.store import read_manifest
 
 NEW_SPACE = SPACES[1]
 
