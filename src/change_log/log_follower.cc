@@ -25,7 +25,16 @@ constexpr Duration kMaxConfirmationAge = 600ms;
 constexpr Duration kParentRetryInterval = 5s;
 // The store is read after one to two times this without a confirmation.
 constexpr Duration kStorePollInterval = 1s;
+// A checkpoint replaces entries on disk once it is this old, so that a replay stays exact at the
+// positions that routers have pinned.
+constexpr Duration kCheckpointDelay = 6s;
 constexpr size_t kMaxConnectionCount = 2 * kTreeFanOut;
+
+void ReportFailedCopy(const absl::Status& status) {
+  spdlog::warn("cannot update the copy of the change log: {}", status);
+  GetCounter("lockstep_log_failed_copies_total", "Failed updates of the log's copy on disk.")
+      .Increment();
+}
 
 class TreeLogFollower final : public LogFollower {
  public:
@@ -38,6 +47,8 @@ class TreeLogFollower final : public LogFollower {
         log_(scheduler_, tail_, subscriber, [this] { return mirror_.GetSizeBytes(); }) {
     tasks_.push_back(
         scheduler_.StartTask("log-mirror", std::bind_front(&TreeLogFollower::RunMirror, this)));
+    tasks_.push_back(
+        scheduler_.StartTask("log-trim", std::bind_front(&TreeLogFollower::CopyCheckpoints, this)));
     tasks_.push_back(
         scheduler_.StartTask("log-store", std::bind_front(&TreeLogFollower::FollowStore, this)));
     tasks_.push_back(
@@ -120,7 +131,7 @@ class TreeLogFollower final : public LogFollower {
       mirror_.DiscardCopy();
       LOCKSTEP_CHECK(log_.ResetLog({scheduler_, {}, {}, 0}, {}).ok());
     } else {
-      tail_.SetBackedRange(mirror_.GetCheckpointPosition(), mirror_.GetSavedPosition());
+      tail_.SetBackedRange(mirror_.GetCheckpointPosition(), mirror_.GetEnd().position());
     }
     {
       const absl::MutexLock lock(&mutex_);
@@ -135,19 +146,27 @@ class TreeLogFollower final : public LogFollower {
       if (!is_last) std::ranges::move(ListRemoteSources(), std::back_inserter(sources));
       const internal::LogHistory history = tail_.GetHistory();
       const absl::Status status =
-          mirror_.UpdateCopy(history, std::move(sources), is_last ? std::stop_token() : stop_token);
+          mirror_.SaveEntries(history, sources, is_last ? std::stop_token() : stop_token);
       if (ContainsPoint(tail_.GetHistory(), history.end())) {
-        tail_.SetBackedRange(mirror_.GetCheckpointPosition(), mirror_.GetSavedPosition());
+        tail_.SetBackedRange(mirror_.GetCheckpointPosition(), mirror_.GetEnd().position());
       }
       if (status.ok()) {
         backoff.Reset();
         tail_.WaitForChange(history.end(), scheduler_.GetTime() + 1s, stop_token);
       } else if (!is_last) {
-        spdlog::warn("cannot update the copy of the change log: {}", status);
-        GetCounter("lockstep_log_failed_copies_total", "Failed updates of the log's copy on disk.")
-            .Increment();
+        ReportFailedCopy(status);
         scheduler_.SleepFor(backoff.TakeDelay(), stop_token);
       }
+    }
+  }
+
+  void CopyCheckpoints(const std::stop_token& stop_token) {
+    for (uint64_t position = 0; scheduler_.SleepFor(kCheckpointDelay, stop_token);) {
+      const internal::LogHistory history = tail_.GetHistory();
+      const absl::Status status =
+          mirror_.ReplaceEntries({scheduler_, ListRemoteSources(), history, position});
+      if (!status.ok() && !stop_token.stop_requested()) ReportFailedCopy(status);
+      position = history.checkpoint_position();
     }
   }
 
@@ -288,7 +307,6 @@ class TreeLogFollower final : public LogFollower {
   const LogStore store_;
   const uint64_t router_seed_ = scheduler_.DrawRandomBits();
   std::stop_source stop_source_;
-  // Used by its own task only.
   LogMirror mirror_;
   LogTail tail_;
   FollowedLog log_;

@@ -7,11 +7,6 @@
 #include "change_log/history.h"
 
 namespace lockstep::change_log {
-namespace {
-
-constexpr Duration kCheckpointDelay = std::chrono::seconds(6);
-
-}  // namespace
 
 LogReader LogMirror::LoadCopy() {
   absl::StatusOr<StoredLog> log = store_.LoadLog();
@@ -22,45 +17,66 @@ LogReader LogMirror::LoadCopy() {
   // Entries beyond a gap would later pass for the continuation of other entries.
   is_valid_ = log->fold.GetPosition() > 0 && log->damage.ok();
   checkpoint_position_ = log->GetCheckpointPosition();
-  end_ = log->fold.GetHistory().end();
+  SetEnd(log->fold.GetHistory().end());
   MeasureCopy().IgnoreError();
   return store_.MakeReader(*log);
 }
 
-absl::Status LogMirror::UpdateCopy(const internal::LogHistory& history,
-                                   std::vector<ObjectSource> sources,
-                                   const std::stop_token& stop_token) {
+absl::Status LogMirror::SaveEntries(const internal::LogHistory& history,
+                                    const std::vector<ObjectSource>& sources,
+                                    const std::stop_token& stop_token) {
   if (history.end().position() == 0) return absl::OkStatus();
-  if (!is_valid_ || !ContainsPoint(history, end_)) LOCKSTEP_RETURN_IF_ERROR(DeleteCopy());
-  const TimePoint now = scheduler_.GetTime();
-  const uint64_t newest_checkpoint = history.checkpoint_position();
-  if (newest_checkpoint > checkpoint_position_) checkpoint_times_.emplace(newest_checkpoint, now);
-  const auto make_reader = [&](uint64_t checkpoint_position) {
-    return LogReader(scheduler_, sources, history, checkpoint_position);
-  };
-  // The entries before the newest checkpoint may be gone.
-  if (newest_checkpoint > end_.position() &&
-      (end_.position() == 0 || !make_reader(0).ReadEntry(end_.position() + 1).ok())) {
-    LOCKSTEP_RETURN_IF_ERROR(MoveToCheckpoint(make_reader(newest_checkpoint)));
-  }
-  const LogReader reader = make_reader(0);
-  while (end_.position() < history.end().position() && !stop_token.stop_requested()) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const EntryPointer entry, reader.ReadEntry(end_.position() + 1));
-    LOCKSTEP_RETURN_IF_ERROR(store_.PutObject(GetEntryKey(entry->GetPosition()), entry->bytes));
-    end_ = entry->message.point();
-    size_bytes_ += entry->bytes.size();
-  }
-  for (const auto& [position, time] : std::views::reverse(checkpoint_times_)) {
-    if (now >= time + kCheckpointDelay) return MoveToCheckpoint(make_reader(position));
+  if (!is_valid_ || !ContainsPoint(history, GetEnd())) LOCKSTEP_RETURN_IF_ERROR(DeleteCopy());
+  const LogReader reader(scheduler_, sources, history, history.checkpoint_position());
+  while (GetEnd().position() < history.end().position() && !stop_token.stop_requested()) {
+    const uint64_t position = GetEnd().position() + 1;
+    const bool is_in_checkpoint = position <= history.checkpoint_position();
+    // An empty copy starts at the checkpoint, unless a restore has lost that.
+    if (position == 1 && is_in_checkpoint) {
+      const TaskMutexLock lock(&deletion_mutex_);
+      if (MoveToCheckpoint(reader).ok()) continue;
+    }
+    const absl::StatusOr<EntryPointer> entry = reader.ReadEntry(position);
+    if (!entry.ok()) {
+      if (!is_in_checkpoint) return entry.status();
+      const TaskMutexLock lock(&deletion_mutex_);
+      LOCKSTEP_RETURN_IF_ERROR(MoveToCheckpoint(reader));
+      continue;
+    }
+    LOCKSTEP_RETURN_IF_ERROR(store_.PutObject(GetEntryKey(position), (*entry)->bytes));
+    SetEnd((*entry)->message.point());
+    size_bytes_ += (*entry)->bytes.size();
   }
   return absl::OkStatus();
 }
 
+absl::Status LogMirror::ReplaceEntries(const LogReader& reader) {
+  const TaskMutexLock lock(&deletion_mutex_);
+  const internal::LogPoint end = GetEnd();
+  const uint64_t position = reader.GetCheckpointPosition();
+  if (position <= checkpoint_position_ || position > end.position() ||
+      (end.position() <= reader.GetHistory().end().position() &&
+       !ContainsPoint(reader.GetHistory(), end))) {
+    return absl::OkStatus();
+  }
+  return MoveToCheckpoint(reader);
+}
+
+internal::LogPoint LogMirror::GetEnd() const {
+  const absl::MutexLock lock(&end_mutex_);
+  return end_;
+}
+
+void LogMirror::SetEnd(const internal::LogPoint& end) {
+  const absl::MutexLock lock(&end_mutex_);
+  end_ = end;
+}
+
 absl::Status LogMirror::DeleteCopy() {
+  const TaskMutexLock lock(&deletion_mutex_);
   is_valid_ = false;
   checkpoint_position_ = 0;
-  end_.Clear();
-  checkpoint_times_.clear();
+  SetEnd({});
   LOCKSTEP_RETURN_IF_ERROR(local_store_.CreateIfAbsent());
   // Whatever remains after an interruption is the start of the log, or has a gap.
   for (const std::string_view prefix : {kEntryPrefix, kCheckpointPrefix, kPartPrefix}) {
@@ -77,9 +93,7 @@ absl::Status LogMirror::DeleteCopy() {
 absl::Status LogMirror::MoveToCheckpoint(const LogReader& reader) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto checkpoint, store_.CopyCheckpoint(reader));
   checkpoint_position_ = reader.GetCheckpointPosition();
-  if (end_.position() < checkpoint_position_) end_ = checkpoint.state().history().end();
-  checkpoint_times_.erase(checkpoint_times_.begin(),
-                          checkpoint_times_.upper_bound(checkpoint_position_));
+  if (GetEnd().position() < checkpoint_position_) SetEnd(checkpoint.state().history().end());
   LOCKSTEP_ASSIGN_OR_RETURN(const auto replaced, store_.ListReplacedObjects(checkpoint));
   for (const store::ObjectInfo& object : replaced) {
     LOCKSTEP_RETURN_IF_ERROR(store_.DeleteObject(object.key));

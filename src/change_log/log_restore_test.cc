@@ -1,6 +1,7 @@
 #include "change_log/log_restore.h"
 
 #include <filesystem>
+#include <utility>
 
 #include "change_log/history.h"
 #include "change_log/testing/test_log.h"
@@ -77,6 +78,34 @@ TEST_F(LogRestoreTest, CheckpointOfANodeFillsALongGap) {
   RestoreFrom(node);
   EXPECT_THAT(ReplayPrices(*writer_), ElementsAre(Pair("x", 1), Pair("y", 2)));
   EXPECT_THAT(writer_->ReadBlocklist()->added_ids(), ElementsAre(7));
+}
+
+TEST_F(LogRestoreTest, LostCheckpointIsReplacedAndDelaysNoEntry) {
+  log_.SaveBackup();
+  const TestNode& node = log_.StartNode("a");
+  log_.ReplaceLeader(writer_, /*checkpoint_entry_count=*/5);
+  while (writer_->GetState()->history().checkpoint_position() == 0) {
+    WritePrice("x", 1);
+    ASSERT_TRUE(TestLog::WaitForNode(node, *writer_));
+  }
+  log_.ReplaceLeader(writer_);
+  ASSERT_TRUE(TestLog::WaitForNode(node, *writer_));
+  const uint64_t lost_position = writer_->GetState()->history().checkpoint_position();
+  LoseEntriesSinceBackup();
+  RestoreFrom(node);
+  EXPECT_TRUE(WaitUntil([&] {
+    return log_.store.GetObjectInfo(GetClusterPrefix("shop/1") + GetCheckpointKey(lost_position))
+               .ok() ||
+           writer_->GetState()->history().checkpoint_position() > lost_position;
+  }));
+  TestNode& new_node = log_.StartNode("b");
+  const uint64_t position = writer_->AppendWrite(MakePriceWrite("y", 2))->log_position();
+  for (const TestNode* holder : {&node, &std::as_const(new_node)}) {
+    EXPECT_TRUE(WaitUntil([&] {
+      return holder->disk->GetObjectInfo(GetClusterPrefix("shop/1") + GetEntryKey(position)).ok();
+    }));
+  }
+  EXPECT_THAT(ReplayPrices(*new_node.follower), ElementsAre(Pair("x", 1), Pair("y", 2)));
 }
 
 TEST_F(LogRestoreTest, ReturningNodeAnswersNothingUntilItsForkIsMerged) {

@@ -343,7 +343,9 @@ class StoreLogWriter final : public LogWriter {
         mutex_, TimePoint::max(), stop_token, [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
           return health_.ok() && fold_.GetHistory().end().term() == term_ &&
                  (fold_.GetPosition() >= checkpoint_position_ + options_.checkpoint_entry_count ||
-                  bytes_since_checkpoint_ >= options_.checkpoint_bytes);
+                  bytes_since_checkpoint_ >= options_.checkpoint_bytes ||
+                  // A restore has lost the announced one.
+                  fold_.GetHistory().checkpoint_position() > checkpoint_position_);
         });
     if (stop_token.stop_requested()) return std::nullopt;
     bytes_since_checkpoint_ = 0;
