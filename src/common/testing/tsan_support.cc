@@ -97,6 +97,8 @@ extern "C" const char* __tsan_default_suppressions() {
          "race:libabsl_strerror.so\n"
          "race:libabsl_time_zone.so\n"
          "race:spdlog::details::registry::registry\n"
+         "race:spdlog::pattern_formatter::pattern_formatter\n"
+         "race:libabsl_random_internal_pool_urbg.so\n"
          "called_from_lib:libgrpc.so\n"
          "called_from_lib:libgpr.so\n"
          "called_from_lib:libabsl_cord.so\n"
