@@ -14,6 +14,7 @@
 namespace lockstep::change_log {
 namespace {
 
+constexpr uint64_t kConcurrentCopyCount = 16;
 constexpr uint64_t kMaxMergeEntryBytes = 64 << 20;
 
 using ItemRecords = std::map<std::string, std::vector<internal::ChangeRecord>>;
@@ -40,12 +41,34 @@ absl::StatusOr<std::vector<LogReader>> OpenSources(
   return readers;
 }
 
-// Makes the store's log, which ends at `position`, the longer one of `reader`.
-absl::Status ExtendLog(const LogStore& store, uint64_t position, const LogReader& reader) {
-  const auto copy_entry = [&](const EntryPointer& entry) {
-    return store.PutObject(GetEntryKey(entry->GetPosition()), entry->bytes);
+// Stores the reader's entries after `position`, several at once.
+absl::Status CopyEntries(TaskScheduler& scheduler, const LogStore& store, uint64_t position,
+                         const LogReader& reader) {
+  const uint64_t end_position = reader.GetHistory().end().position();
+  std::vector<absl::Status> statuses(kConcurrentCopyCount);
+  const auto copy_entries = [&](uint64_t first_position) {
+    for (uint64_t next = first_position; next <= end_position; next += kConcurrentCopyCount) {
+      LOCKSTEP_ASSIGN_OR_RETURN(const EntryPointer entry, reader.ReadEntry(next));
+      LOCKSTEP_RETURN_IF_ERROR(store.PutObject(GetEntryKey(next), entry->bytes));
+    }
+    return absl::OkStatus();
   };
-  absl::Status status = reader.ReadEntries(position, copy_entry);
+  std::vector<std::unique_ptr<Task>> tasks;
+  tasks.reserve(kConcurrentCopyCount);
+  for (uint64_t i = 0; i < kConcurrentCopyCount; ++i) {
+    tasks.push_back(scheduler.StartTask("log-restore", [&, i](const std::stop_token&) {
+      statuses[i] = copy_entries(position + 1 + i);
+    }));
+  }
+  tasks.clear();
+  for (const absl::Status& status : statuses) LOCKSTEP_RETURN_IF_ERROR(status);
+  return absl::OkStatus();
+}
+
+// Makes the store's log, which ends at `position`, the longer one of `reader`.
+absl::Status ExtendLog(TaskScheduler& scheduler, const LogStore& store, uint64_t position,
+                       const LogReader& reader) {
+  absl::Status status = CopyEntries(scheduler, store, position, reader);
   if (status.ok() || reader.GetCheckpointPosition() <= position) return status;
   LOCKSTEP_ASSIGN_OR_RETURN(const auto checkpoint, store.CopyCheckpoint(reader));
   // A deposed leader could otherwise append to the entries before the checkpoint.
@@ -53,7 +76,7 @@ absl::Status ExtendLog(const LogStore& store, uint64_t position, const LogReader
   for (const store::ObjectInfo& object : replaced) {
     LOCKSTEP_RETURN_IF_ERROR(store.DeleteObject(object.key));
   }
-  return reader.ReadEntries(reader.GetCheckpointPosition(), copy_entry);
+  return CopyEntries(scheduler, store, reader.GetCheckpointPosition(), reader);
 }
 
 // Returns whether the store has every part of its checkpoint, as a backup beside gc may not.
@@ -89,13 +112,18 @@ absl::Status MoveOrphans(const LogStore& store, uint64_t end_position,
 absl::StatusOr<ItemRecords> MergeChanges(const LogReader& log, const LogReader& fork,
                                          uint64_t base_position) {
   ItemRecords items;
-  LOCKSTEP_RETURN_IF_ERROR(
-      fork.ReplayChanges(base_position,
-                         [&](uint64_t, int64_t, const v1::Change& change) {
-                           *items[GetChangeId(change)].emplace_back().mutable_change() = change;
-                           return absl::OkStatus();
-                         })
-          .status());
+  // The changes that supersede the fork's may be gone. Every kept version was then exported after
+  // the fork ended, and an export replaces what earlier changes set.
+  if (log.GetHistory().truncated_position() > base_position) {
+    spdlog::warn("every version was exported after the lost entries; merging only their takedowns");
+    return items;
+  }
+  const auto add_fork_change = [&](uint64_t, int64_t, const v1::Change& change) {
+    *items[GetChangeId(change)].emplace_back().mutable_change() = change;
+    return absl::OkStatus();
+  };
+  const uint64_t start_position = std::max(base_position, fork.GetHistory().truncated_position());
+  LOCKSTEP_RETURN_IF_ERROR(fork.ReplayChanges(start_position, add_fork_change).status());
   // An earlier restore may have merged the start of this fork, which is older than its rest.
   std::set<uint64_t> repeated_terms;
   for (const internal::MergedFork& merged : log.GetHistory().merged_forks()) {
@@ -111,10 +139,7 @@ absl::StatusOr<ItemRecords> MergeChanges(const LogReader& log, const LogReader& 
     }
     return absl::OkStatus();
   };
-  LOCKSTEP_RETURN_IF_ERROR(
-      log.ReplayChanges(std::max(base_position, log.GetHistory().truncated_position()),
-                        add_later_change)
-          .status());
+  LOCKSTEP_RETURN_IF_ERROR(log.ReplayChanges(base_position, add_later_change).status());
   for (auto& [id, records] : items) CompactRecords(records);
   return items;
 }
@@ -241,7 +266,7 @@ absl::StatusOr<RestoreResult> RestoreLog(const LogWriterOptions& options,
     } else if (history.end().position() == position) {
       continue;
     }
-    LOCKSTEP_RETURN_IF_ERROR(ExtendLog(store, position, reader));
+    LOCKSTEP_RETURN_IF_ERROR(ExtendLog(options.scheduler, store, position, reader));
     result.recovered_entry_count += history.end().position() - position;
     LOCKSTEP_ASSIGN_OR_RETURN(log, store.LoadLog());
   }

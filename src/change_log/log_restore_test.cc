@@ -141,6 +141,22 @@ TEST_F(LogRestoreTest, LaterPartOfAForkReplacesItsMergedStart) {
   EXPECT_THAT(ReplayPrices(*writer_), ElementsAre(Pair("x", 2)));
 }
 
+TEST_F(LogRestoreTest, ForkUndoesNoChangeThatGcHasDropped) {
+  log_.SaveBackup();
+  WritePrice("x", 1);
+  ASSERT_OK(writer_->AppendCommands(MakeTakedown(7)));
+  CopyLogToNode("a");
+  LoseEntriesSinceBackup();
+  log_.ReplaceLeader(writer_);
+  WritePrice("x", 2);
+  internal::LogCommands commands;
+  commands.set_truncated_position(writer_->GetState()->history().end().position());
+  ASSERT_OK(writer_->AppendCommands(commands));
+  RestoreFrom(log_.StartNode("a"));
+  EXPECT_THAT(ReplayPrices(*writer_, commands.truncated_position()), testing::IsEmpty());
+  EXPECT_THAT(writer_->ReadBlocklist()->added_ids(), ElementsAre(7));
+}
+
 TEST_F(LogRestoreTest, CorruptEntryIsRepairedFromANode) {
   WritePrice("x", 1);
   WritePrice("y", 2);

@@ -120,8 +120,9 @@ class StoreLogWriter final : public LogWriter {
       *response.mutable_schema() = DescribeSchema(*schema, *state);
     }
     if (is_repeated) {
-      // The caller may not have received the first response.
-      if (write.ok()) response.mutable_errors()->Add(write->errors.begin(), write->errors.end());
+      // The caller may not have received the first response. One part does not tell the indexes.
+      if (write.ok() && !request.has_part())
+        response.mutable_errors()->Add(write->errors.begin(), write->errors.end());
       response.set_log_position(state->history().end().position());
       return response;
     }
