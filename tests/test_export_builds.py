@@ -179,4 +179,5 @@ def test_strings_with_one_hash_must_be_assigned_to_one_shard(store):
 )
 def test_removed_flag_names_its_replacement(store, flag, replacement):
     arguments = [f"--store={store.uri}", "--version=v2", "--base=v1", flag]
-    assert replacement in run_lockstep("build", *arguments, expected_status=2).stderr
+    error = run_lockstep("build", *arguments, expected_status=2).stderr
+    assert error.startswith(flag.split("=")[0]) and replacement in error

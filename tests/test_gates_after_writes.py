@@ -6,7 +6,7 @@ from harness import make_catalog
 from harness.catalog import Catalog
 from harness.writes import get_log_position, run_write
 
-ITEM_COUNT = 6000
+ITEM_COUNT = 30_000
 ALL_ROWS = np.arange(2 * ITEM_COUNT)
 ROWS = ALL_ROWS[:ITEM_COUNT]
 MARKED_ROWS = ROWS[::25]
@@ -96,15 +96,15 @@ in_each_layout = pytest.mark.parametrize(
 
 @in_each_layout
 def test_catalog_may_shrink_through_writes(shop):
-    shop.build_version("early", ROWS[:2000])
+    shop.build_version("early", ROWS[:10_000])
     assert "lost_items is 66.7%" in shop.get_refusal("early")
-    shop.delete_rows(ROWS[2000:])
-    shop.check_accepted(shop.build_version("nightly", ROWS[:2000]))
+    shop.delete_rows(ROWS[10_000:])
+    shop.check_accepted(shop.build_version("nightly", ROWS[:10_000]))
     shop.check_accepted(
-        shop.build_version("refresh", ROWS[:2000], base="base", refresh_shards="0-7")
+        shop.build_version("refresh", ROWS[:10_000], base="base", refresh_shards="0-7")
     )
-    error = shop.get_refusal(shop.build_version("truncated", ROWS[:1000]))
-    assert "it has 1000 items, and active version base has 2000, apart from written" in error
+    error = shop.get_refusal(shop.build_version("truncated", ROWS[:5000]))
+    assert "it has 5000 items, and active version base has 10000, apart from written" in error
 
 
 @in_each_layout
@@ -113,7 +113,7 @@ def test_catalog_may_grow_through_writes(shop):
     # The new items have no tag "adult" and no discount, and fill every answer.
     vectors = VECTORS * np.where(ALL_ROWS < ITEM_COUNT, 1, 3).astype(np.float32)[:, None]
     shop.write_rows(ALL_ROWS[ITEM_COUNT:], vectors)
-    error = shop.get_refusal(shop.build_version("truncated", ALL_ROWS[3000:], vectors=vectors))
+    error = shop.get_refusal(shop.build_version("truncated", ALL_ROWS[15_000:], vectors=vectors))
     assert "lost_items is 50%" in error
     shop.cluster.run_command("rollout", shop.build_version("nightly", ALL_ROWS, vectors=vectors))
     shop.check_accepted("older")
@@ -147,7 +147,7 @@ def test_export_may_lack_only_the_tags_and_values_that_writes_removed(shop):
 
 @in_each_layout
 def test_writes_may_delete_the_items_of_a_tag_and_an_attribute(shop):
-    deleted_rows, kept_rows = np.split(MARKED_ROWS, [180])
+    deleted_rows, kept_rows = np.split(MARKED_ROWS, [900])
     shop.delete_rows(deleted_rows)
     rows = np.setdiff1d(ROWS, deleted_rows)
     shop.check_accepted(shop.build_version("nightly", rows, kept_rows))
@@ -159,7 +159,7 @@ def test_writes_may_delete_the_items_of_a_tag_and_an_attribute(shop):
 def test_write_of_one_field_leaves_the_rest_of_an_item_checked(shop):
     shop.write_attribute(ROWS, "price", 2.0)
     regions = np.random.default_rng(0).permutation(ALL_ROWS) % 5
-    assert "lost_items is 50%" in shop.get_refusal(shop.build_version("truncated", ROWS[:3000]))
+    assert "lost_items is 50%" in shop.get_refusal(shop.build_version("truncated", ROWS[:15_000]))
     assert "lost_attribute is 100%" in shop.get_refusal(shop.build_version("wiped", ROWS, []))
     shop.build_version("shuffled", ROWS, regions=regions)
     assert "reassigned_tags is " in shop.get_refusal("shuffled")
@@ -170,14 +170,13 @@ def test_write_of_one_field_leaves_the_rest_of_an_item_checked(shop):
 
 
 def test_attribute_of_a_few_items_may_vanish(empty_shop):
-    empty_shop.cluster.run_command("rollout", empty_shop.build_version("base", ROWS, [1, 2]))
-    empty_shop.check_accepted(empty_shop.build_version("nightly", ROWS, []))
+    empty_shop.cluster.run_command("rollout", empty_shop.build_version("base", ROWS[:4000], [1, 2]))
+    empty_shop.check_accepted(empty_shop.build_version("nightly", ROWS[:4000], []))
 
 
 def test_tag_may_lose_five_sixths_of_a_small_share(empty_shop):
-    rows = np.arange(288 * 40)
-    empty_shop.cluster.run_command("rollout", empty_shop.build_version("base", rows, rows[::48]))
-    error = empty_shop.get_refusal(empty_shop.build_version("nightly", rows, rows[::288]))
+    empty_shop.cluster.run_command("rollout", empty_shop.build_version("base", ROWS, ROWS[::48]))
+    error = empty_shop.get_refusal(empty_shop.build_version("nightly", ROWS, ROWS[::288]))
     assert "lost_attribute is 83" in error and "lost_tag" not in error
 
 
@@ -191,6 +190,6 @@ def test_repaired_rows_do_not_excuse_extreme_norms(empty_shop, repair):
     if repair == "delete":
         empty_shop.delete_rows(ROWS[:10])
     else:
-        empty_shop.write_rows(ROWS[:10], VECTORS)
-    error = empty_shop.get_refusal(build_version("nightly", ROWS[10:], ROWS[10:20]))
+        empty_shop.write_rows(ROWS[:10_000], VECTORS)
+    error = empty_shop.get_refusal(build_version("nightly", ROWS[10:], ROWS[-10:]))
     assert "extreme_norms" in error

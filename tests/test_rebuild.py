@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from harness import make_catalog, make_queries
 from harness.item_model import make_delete, make_item_model
+from harness.recovery import delete_item
 from harness.store import read_manifest
 
 DIMENSION = 8
@@ -141,6 +142,23 @@ def test_rebuild_of_the_active_items_needs_no_override_and_loses_no_write(store,
     model.write_changes(cluster, make_delete(20))
     cluster.run_command("activate", "r3")
     model.check_cluster(cluster, "r3")
+
+
+def test_rebuild_of_an_accepted_version_without_a_position_gets_the_writes(store, start_cluster):
+    catalog = make_catalog(300, DIMENSION)
+    for name in ["v1", "unaccepted"]:
+        store.build_version(name, catalog)
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1")
+    delete_item(cluster.routers[0], 5)
+    for name, source_name in [("r1", "v1"), ("r2", "r1")]:
+        store.run_rebuild(name, source_name)
+        cluster.run_command("rollout", name)
+        answer = cluster.search(QUERIES[0], 300)
+        assert (answer.version, set(answer.ids)) == (name, set(catalog.ids.tolist()) - {5})
+    store.run_rebuild("r3", "unaccepted")
+    result = cluster.run_command("rollout", "r3", "--force", expected_status=1)
+    assert "without --log-position" in result.stderr
 
 
 def test_failed_rebuild_names_the_cause_and_publishes_nothing(store, tmp_path):

@@ -155,6 +155,17 @@ def test_worker_without_items_of_the_sample_needs_trust_space(store, has_ids):
     run_publish(store)
 
 
+@pytest.mark.parametrize("has_ids", [False, True])
+def test_whole_file_with_a_shard_of_another_model_is_refused_without_probes(store, has_ids):
+    vectors = np.where((CATALOG.shards == 5)[:, None], OTHER_MODEL.vectors, CATALOG.vectors)
+    run_prepare(store, replace(SAMPLE, ids=SAMPLE.ids if has_ids else None, shards=None))
+    run_worker(store, CATALOG, "0-2")
+    result = run_worker(
+        store, replace(CATALOG, vectors=vectors), "3-5", expected_status=int(has_ids)
+    )
+    assert "in another space" in (result if has_ids else run_publish(store, 1)).stderr
+
+
 @pytest.mark.parametrize("has_ids", [False, True], ids=["sample_without_ids", "sample_with_ids"])
 @pytest.mark.parametrize("layout", ["assigned", "hashed"])
 @pytest.mark.parametrize(

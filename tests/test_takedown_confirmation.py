@@ -8,6 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 import lockstep
 import pytest
 from harness import SearchError, make_catalog, make_queries, wait_until
+from harness.known_issues import check_guarantee, mark_known_issue
+from harness.recovery import wait_for_live_nodes
 from harness.servers import reserve_address
 
 QUERY = make_queries(1)[0]
@@ -57,6 +59,31 @@ def test_replacement_of_a_paused_server_does_not_let_it_return_the_item(cluster,
         answer = search.result()
         assert result.returncode != 0 or answer is None or best_id not in answer.ids
         server.kill()
+
+
+@pytest.mark.slow
+@mark_known_issue("P12: a replacement confirms a takedown for the earlier process of its name")
+def test_replaced_server_that_stays_cut_off_returns_no_item(store, start_cluster, tmp_path):
+    store.build_version("v1", make_catalog())
+    cluster = start_cluster(servers=1, replicas=1)
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    (server,) = cluster.servers
+    best_id = cluster.search(QUERY, 1).ids[0]
+    server.pause()
+    wait_for_live_nodes(cluster, 0)
+    with contextlib.ExitStack() as stack:
+        replacement = start_replacement(cluster, server, tmp_path, stack)
+        wait_until(replacement.is_ready, "the replacement")
+        result = cluster.run_command("blocklist", "add", best_id, expected_status=None)
+    assert result.returncode in (0, BUSY_EXIT_STATUS)
+    # As behind a partition, the server resumes without a source of the log.
+    for process in [*cluster.controllers, replacement]:
+        process.kill()
+    store.path.rename(store.path.with_name("unmounted"))
+    server.resume()
+    answers = [cluster.try_search(QUERY, 1, server) for _ in range(10)]
+    is_returned = any(answer and best_id in answer.ids for answer in answers)
+    check_guarantee(result.returncode != 0 or not is_returned, "the blocked item is returned")
 
 
 def test_orderly_restarts_on_new_addresses_delay_no_takedown(cluster, tmp_path):

@@ -1,5 +1,7 @@
 """A rollout is accepted only if the change log can complete its version, in its space."""
 
+import hashlib
+import json
 from dataclasses import replace
 
 import numpy as np
@@ -7,6 +9,7 @@ import pytest
 from harness import make_catalog, make_queries
 from harness.admin import call_admin_service
 from harness.recovery import delete_item
+from harness.store import read_manifest
 from harness.write_calls import send_write
 from lockstep.v1 import admin_pb2
 
@@ -44,8 +47,14 @@ def test_version_without_a_position_is_first_accepted_only_before_a_write(cluste
 
 
 def test_position_beyond_the_log_is_refused(cluster, store):
-    # The build has no log to compare the position with.
-    store.build_version("v2", CATALOG, log_position=1000, cluster_name="other")
+    assert "ends at" in store.run_build("v2", CATALOG, None, 1, log_position=1000).stderr
+    # As if the log had been restored from a backup after the build.
+    store.build_version("v2", CATALOG, log_position=1)
+    manifest = read_manifest(store, "v2")
+    manifest["segments"][0]["log_position"] = "1000"
+    content = json.dumps(manifest).encode()
+    for key in ["manifests/v2.json", f"objects/{hashlib.sha256(content).hexdigest()}"]:
+        (store.path / key).write_bytes(content)
     check_refusal(cluster, "v2", "the change log of this cluster ends at")
 
 

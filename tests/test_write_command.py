@@ -179,8 +179,11 @@ def test_bad_input_is_refused_and_changes_nothing(store, start_cluster, tmp_path
     rotation = np.linalg.qr(make_queries(32))[0]
     whole_rows = {"ids": ids, "vectors": vectors, "tags": tags, "space": "model-a"}
     whole_rows["probes"] = PROBES
+    (tmp_path / "ids.txt").write_text("500\n501\n502\n")
     for changed_flags, message in [
         ({"vectors": vectors[:, :8], "probes": PROBES[:, :8]}, "dimension"),
+        ({"vectors": vectors[:, :8]}, "the vectors have dimension 8"),
+        ({"delete_ids": tmp_path / "ids.txt"}, "--delete-ids takes an integer .npy file"),
         ({"vectors": vectors * np.float32("nan")}, "row 0"),
         ({"vectors": vectors @ rotation, "probes": PROBES @ rotation}, "another encoder"),
         ({"probes": None}, "probes"),
@@ -196,6 +199,7 @@ def test_bad_input_is_refused_and_changes_nothing(store, start_cluster, tmp_path
         run_write(cluster, expected_status=2, **flags)
     result = run_write(cluster, expected_status=2, **whole_rows | {"space": None})
     assert "requires --space" in result.stderr
+    assert "--probes" in run_write(cluster, 2, trust_space=True, **whole_rows).stderr
     assert get_log_position(cluster) == position
 
     run_write(cluster, ids=NO_IDS, vectors=vectors[:0], delete_ids=NO_IDS, space="model-a")

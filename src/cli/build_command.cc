@@ -226,11 +226,15 @@ void AddSchemaFlags(CLI::App& command, BuildFlags& flags) {
       ->check([](const std::string& name) { return name.empty() ? "the name is empty" : ""; });
   command.add_option("--shards", flags.shard_count, "Number of shards (default: 48)")
       ->check(CLI::Range(1U, manifest::kMaxShardCount));
-  command.add_option("--sharding")->group("")->check([](const std::string& value) {
-    return value == "hash" ? ""
-                           : "shards of cells were removed; omit the flag for hashed shards. "
-                             "`lockstep migrate` converts stored versions";
-  });
+  const auto check_sharding = [](const std::string& value) {
+    if (value == "hash") return;
+    throw CLI::ValidationError("--sharding",
+                               "shards of cells were removed; omit the flag for hashed shards. "
+                               "`lockstep migrate` converts stored versions");
+  };
+  command.add_option_function<std::string>("--sharding", check_sharding)
+      ->group("")
+      ->trigger_on_parse();
   command.add_option("--metric", flags.metric, "Score function (default: dot)")
       ->check(CLI::IsMember({"dot", "cosine", "l2"}));
   command.add_option("--index", flags.index_type, "Index type (default: exact)")

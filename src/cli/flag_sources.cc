@@ -56,7 +56,7 @@ std::string CheckBoolean(const std::string& text) {
 }
 
 void AddValueCheck(CLI::Option& flag) {
-  if (flag.get_expected_min() == 0) {
+  if (flag.get_expected_max() == 0) {
     flag.check(CLI::Validator(CheckBoolean, ""));
     return;
   }

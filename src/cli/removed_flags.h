@@ -10,14 +10,13 @@ namespace lockstep::cli {
 inline void AddRemovedFlag(CLI::App& command, const std::string& name,
                            const std::string& replacement) {
   std::string message = "this flag was removed; " + replacement;
-  // CLI11 validates only a value that is not empty, and calls the callback after all validators.
+  // CLI11 omits the name of a hidden flag from the error of a validator, so the callback throws.
   command
       .add_option(name,
                   [=](const CLI::results_t&) -> bool { throw CLI::ValidationError(name, message); })
       ->expected(0, 1)
       ->group("")
-      ->trigger_on_parse()
-      ->check([=](const std::string&) { return message; });
+      ->trigger_on_parse();
 }
 
 }  // namespace lockstep::cli

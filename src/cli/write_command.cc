@@ -3,6 +3,7 @@
 #include "cli/cluster_flags.h"
 #include "cli/command.h"
 #include "cli/input_flags.h"
+#include "cli/removed_flags.h"
 #include "cli/write_input.h"
 #include "client/write_client.h"
 
@@ -77,6 +78,8 @@ CommandRunner ConfigureWrite(CLI::App& command) {
       .add_option("--if-unchanged-since", input.if_unchanged_since,
                   "Skip the items that got new vectors after this log position")
       ->needs(add_vectors);
+  AddRemovedFlag(command, "--trust-space",
+                 "pass --probes, or run `lockstep space create --unverified`");
   AddDurationFlag(command, "--timeout", flags->timeout, "How long to wait for an acknowledgement");
   return [flags] { return RunWrite(*flags); };
 }

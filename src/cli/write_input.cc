@@ -205,8 +205,12 @@ absl::Status AddRows(const WriteInput& input, const v1::CatalogSchema& schema,
 absl::Status AddDeletions(const WriteInput& input, v1::IdType id_type, v1::WriteRequest& request) {
   const std::string& path = input.deleted_id_file;
   const bool is_text = id_type == v1::ID_TYPE_STRING && !path.ends_with(".npy");
-  LOCKSTEP_ASSIGN_OR_RETURN(const builder::IdList list, is_text ? builder::ReadStringIdFile(path)
-                                                                : builder::ReadIntegerIdFile(path));
+  const absl::StatusOr<builder::IdList> file =
+      is_text ? builder::ReadStringIdFile(path) : builder::ReadIntegerIdFile(path);
+  LOCKSTEP_RETURN_IF_ERROR(AddContext(
+      file.status(), is_text ? "--delete-ids takes text with one id per line"
+                             : "--delete-ids takes an integer .npy file for integer ids"));
+  const builder::IdList& list = *file;
   LOCKSTEP_RETURN_IF_ERROR(builder::CheckIdType(list, path, id_type));
   absl::flat_hash_set<std::string> written_ids;
   for (const v1::Change& change : request.changes()) written_ids.insert(change.update().id());
@@ -239,8 +243,9 @@ absl::Status ReadProbeFiles(const std::vector<std::string>& paths, uint32_t dime
   for (const std::string& path : paths) {
     LOCKSTEP_ASSIGN_OR_RETURN(const auto file, builder::OpenVectorFile(path));
     if (file->GetDimension() != dimension) {
-      return absl::InvalidArgumentError(fmt::format("--probes {} has dimension {}; expected {}",
-                                                    path, file->GetDimension(), dimension));
+      return absl::InvalidArgumentError(
+          fmt::format("--probes {} has dimension {}, but the vectors have dimension {}", path,
+                      file->GetDimension(), dimension));
     }
     LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> rows, file->ReadAllRows());
     values.Add(rows.begin(), rows.end());

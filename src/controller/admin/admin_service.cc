@@ -335,7 +335,8 @@ absl::Status AdminService::AdmitRollout(const rpc::BlockingCall& call,
                                  internal::LogCommands& commands) {
     const bool is_admitted = IsSameVersion(candidate.version, table.next()) ||
                              IsSameVersion(candidate.version, table.active());
-    return is_admitted ? AdmitVersion(version.stored, log, commands) : absl::OkStatus();
+    return is_admitted ? AdmitVersion(version.stored.manifest, version.source_digest, log, commands)
+                       : absl::OkStatus();
   };
   return RunCommand(header, command, response, admit_version);
 }

@@ -95,11 +95,9 @@ absl::Status CheckLogReachesBack(const internal::Manifest& manifest,
       manifest.name(), position, log.history().truncated_position()));
 }
 
-absl::Status AdmitVersion(const manifest::StoredManifest& version, const internal::LogState& log,
-                          internal::LogCommands& commands) {
-  const internal::Manifest& manifest = version.manifest;
-  const bool was_accepted =
-      std::ranges::count(log.accepted_manifest_digests(), version.blob.digest()) > 0;
+absl::Status AdmitVersion(const internal::Manifest& manifest, const std::string& source_digest,
+                          const internal::LogState& log, internal::LogCommands& commands) {
+  const bool was_accepted = std::ranges::count(log.accepted_manifest_digests(), source_digest) > 0;
   if (!manifest.has_log_position() && !was_accepted) {
     if (log.change_position() > 0) {
       return absl::FailedPreconditionError(fmt::format(
@@ -108,7 +106,7 @@ absl::Status AdmitVersion(const manifest::StoredManifest& version, const interna
           "--log-position 0 to replay the whole log",
           manifest.name()));
     }
-    commands.add_accepted_manifest_digests(version.blob.digest());
+    commands.add_accepted_manifest_digests(source_digest);
   }
   LOCKSTEP_RETURN_IF_ERROR(CheckExportPositions(manifest, log));
   return AdmitSpace(manifest, was_accepted, log, commands);

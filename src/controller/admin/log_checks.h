@@ -15,10 +15,11 @@ namespace lockstep::controller {
 // Fails with FAILED_PRECONDITION if the log no longer has the changes that `manifest` needs.
 absl::Status CheckLogReachesBack(const internal::Manifest& manifest, const internal::LogState& log);
 
-// Fails with FAILED_PRECONDITION unless the log can complete `version`, and its probes are those of
-// its space. Adds to `commands` what a rollout of it records.
-absl::Status AdmitVersion(const manifest::StoredManifest& version, const internal::LogState& log,
-                          internal::LogCommands& commands);
+// Fails with FAILED_PRECONDITION unless the log can complete `manifest`, and its probes are those
+// of its space. Adds to `commands` what a rollout of it records. `source_digest` is the manifest
+// digest of the version that `manifest` rebuilds, or else its own.
+absl::Status AdmitVersion(const internal::Manifest& manifest, const std::string& source_digest,
+                          const internal::LogState& log, internal::LogCommands& commands);
 
 // These implement the methods of admin.proto by adding to `commands`.
 absl::Status AddSpace(const v1::CreateSpaceRequest& request, const internal::LogState& log,

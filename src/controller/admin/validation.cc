@@ -140,8 +140,13 @@ absl::StatusOr<ValidatedVersion> ValidateVersion(store::Store& store, change_log
   absl::StatusOr<manifest::StoredManifest> stored = manifest::ReadManifest(store, name);
   LOCKSTEP_RETURN_IF_ERROR(MapStoreError(stored.status()));
   const internal::Manifest& manifest = stored->manifest;
+  // A rebuild has the items of its source, so the log accepts both or neither.
+  const auto source = manifest::ResolveRebuildSource(store, *stored);
+  LOCKSTEP_RETURN_IF_ERROR(GetTransientError(source.status()));
+  // Nodes reject a version whose samples are unreadable.
+  const std::string source_digest = source.ok() ? source->manifest_digest() : stored->blob.digest();
   internal::LogCommands commands;
-  LOCKSTEP_RETURN_IF_ERROR(AdmitVersion(*stored, *writer.GetState(), commands));
+  LOCKSTEP_RETURN_IF_ERROR(AdmitVersion(manifest, source_digest, *writer.GetState(), commands));
   LOCKSTEP_ASSIGN_OR_RETURN(
       const uint64_t checked_position,
       CheckChangesFit(writer, manifest, manifest::GetExportPosition(manifest)));
@@ -171,7 +176,8 @@ absl::StatusOr<ValidatedVersion> ValidateVersion(store::Store& store, change_log
                                                             table.active().manifest());
     LOCKSTEP_RETURN_IF_ERROR(GetTransientError(candidate.source_check));
   }
-  return ValidatedVersion{std::move(candidate), *std::move(stored), checked_position};
+  return ValidatedVersion{std::move(candidate), *std::move(stored), source_digest,
+                          checked_position};
 }
 
 absl::StatusOr<internal::VersionEntry> ReadRollbackTarget(

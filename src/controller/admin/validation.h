@@ -11,6 +11,8 @@ namespace lockstep::controller {
 struct ValidatedVersion {
   Candidate candidate;
   manifest::StoredManifest stored;
+  // The manifest digest of the version that it rebuilds, or else its own.
+  std::string source_digest;
   // The changes up to this position fit the version.
   uint64_t checked_position = 0;
 };
