@@ -76,6 +76,16 @@ def test_rollback_withdraws_a_refreshed_build_after_gc(store, cluster, index):
     assert answer.version == "monday" and 7 not in answer.ids
 
 
+def test_rollback_from_the_first_build_is_refused_after_its_refresh_was_withdrawn(store, cluster):
+    base = store.build_version("v1", CATALOG)
+    store.build_refresh("hourly", base, CATALOG.perturb_shards([0]), [0])
+    run_commands(cluster, "rollout v1", "rollout hourly", "rollback --from hourly")
+    for _ in range(2):
+        assert "v1" in run_refused_command(cluster, "rollback", "--from", "v1")
+        assert (get_active_version(cluster), cluster.get_status()["epoch"]) == ("v1", 3)
+        cluster.run_command("retire")
+
+
 def test_rollback_to_returns_only_to_a_version_that_was_active(store, cluster):
     store.build_version("v1", CATALOG.select_rows(np.arange(300)))
     for name in ("v2", "v3", "v4"):

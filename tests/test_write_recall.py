@@ -266,9 +266,10 @@ def test_few_long_rows_are_found_in_many_shards(cluster, arrays):
     catalog = Catalog(vectors, np.arange(60_000, dtype=np.uint64), space="few", shard_count=48)
     queries = arrays["calibration_queries"][:1000]
     version = activate_full_build(cluster, "few", catalog, queries)
-    recalls = [measure_mean_recall(cluster, version, item_ids=[row], k=100) for row in range(200)]
-    assert np.mean(recalls) >= 0.95
-    assert np.quantile(recalls, 0.01) >= 0.8
+    for k in [10, 100]:
+        recalls = [measure_mean_recall(cluster, version, item_ids=[row], k=k) for row in range(200)]
+        assert np.mean(recalls) >= 0.95
+        assert np.quantile(recalls, 0.01) >= 0.8
 
 
 @pytest.mark.slow
