@@ -9,6 +9,7 @@ describes the code of its time; [the manual](../README.md#documentation) describ
 - [The baseline against the current version](baseline.md)
 - [Measurements of release 0.2.0](measurements-0.2.0.md)
 - [The bugs of release 0.2.0, by id](bugs-by-id.md)
+- [The bugs of release 0.3.0, and their tests](bugs-of-0.3.0.md)
 - [The cost of the correctness fixes](cost-of-fixes.md)
 - [Peak hour on separate machines](peak-hour.md)
 - [Comparing with Faiss and Redis](peer-comparison.md)

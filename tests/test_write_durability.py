@@ -3,6 +3,7 @@
 import os
 import subprocess
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 import pytest
@@ -156,6 +157,13 @@ def test_changes_survive_newer_versions_and_gc(store, cluster, model):
         node.erase_data()
     for node in cluster.nodes:
         node.restart(wait_until_ready=False)
+    # Until the nodes report again, the leader takes their lost replicas for warm.
+    for node in cluster.nodes:
+        wait_until(node.is_ready, "the node's replicas")
+    for router in cluster.routers:
+        for version in ["v4", "stale"]:
+            search = partial(cluster.try_search, np.ones(16), router=router, version=version)
+            wait_until(search, f"an answer of {version}")
     cluster.run_command("activate", "stale")
     model.check_cluster(cluster, "stale")
     cluster.run_command("rollback", "--from=stale")

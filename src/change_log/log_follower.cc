@@ -276,7 +276,13 @@ class TreeLogFollower final : public LogFollower {
     if (!next.ok() && !absl::IsNotFound(next)) return next;
     LOCKSTEP_ASSIGN_OR_RETURN(const bool holds_end, store_.HoldsEnd(own));
     uint64_t end_position = own.end().position();
-    if (next.ok() || !holds_end) {
+    bool has_later_entry = next.ok();
+    if (!has_later_entry && !HasReachedEnd()) {
+      // Only a listing shows the entries beyond a gap, which may hold takedowns.
+      LOCKSTEP_ASSIGN_OR_RETURN(const auto positions, store_.ListPositions(kEntryPrefix));
+      has_later_entry = !positions.empty() && positions.back() > end_position;
+    }
+    if (has_later_entry || !holds_end) {
       LOCKSTEP_ASSIGN_OR_RETURN(const StoredLog log, store_.LoadLog());
       LOCKSTEP_RETURN_IF_ERROR(JoinLog(store_.MakeReader(log), /*is_authority=*/true));
       LOCKSTEP_RETURN_IF_ERROR(log.damage);

@@ -13,11 +13,17 @@ import pytest
 from harness import Store, check_answer, make_catalog, measure_recall, wait_until
 from harness.binary import start_lockstep
 from harness.catalog import DEFAULT_SPACE
+from harness.known_issues import check_guarantee, mark_known_issue
 from harness.migration import read_files, run_migrate
 from harness.store import read_manifest
 
 from compatibility.fixture import BLOCKED_IDS, load_versions
-from compatibility.shop_fixture import ADDED_BLOCKED_IDS, INITIAL_BLOCKED_IDS, make_shop_versions
+from compatibility.shop_fixture import (
+    ADDED_BLOCKED_IDS,
+    DELETED_ROWS,
+    INITIAL_BLOCKED_IDS,
+    make_shop_versions,
+)
 
 ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
 CLUSTER_FLAGS = {"nodes": 1, "replicas": 1, "routers": 1}
@@ -163,6 +169,22 @@ def test_string_ids_attributes_and_deltas_resume(fixture_directory, store, start
     assert sorted(listed_ids) == sorted(INITIAL_BLOCKED_IDS + ADDED_BLOCKED_IDS)
     cluster.run_command("rollback", "--from", "upsert")
     check_shop_version(cluster, fixture_directory, "base")
+
+
+@mark_known_issue("`migrate` does not record the changes of upserts in the log")
+@pytest.mark.parametrize("fixture_directory", ARCHIVES[2:3], indirect=True, ids=["0.3.0"])
+def test_rollback_of_a_migrated_upsert_returns_no_deleted_item(
+    fixture_directory, store, start_cluster
+):
+    shutil.copytree(fixture_directory / "shop/store", store.path)
+    run_migrate(store)
+    cluster = start_cluster(**CLUSTER_FLAGS)
+    check_shop_version(cluster, fixture_directory, "upsert")
+    cluster.run_command("rollback", "--from", "upsert", expected_status=None)
+    request = {"string_item_id": f"SKU-{DELETED_ROWS[0]}", "k": 1}
+    response = cluster.routers[0].request_http("POST", "/v1/search", json=request)
+    assert response.status_code in (200, 404)
+    check_guarantee(response.status_code == 404, "a deleted item has returned")
 
 
 @pytest.mark.parametrize("fixture_directory", ARCHIVES[2:3], indirect=True, ids=["0.3.0"])
