@@ -82,9 +82,15 @@ def test_second_cluster_with_the_name_of_a_running_one_is_refused(
         copy_directory(store.path, store_path)
     flags = [f"--directory={tmp_path / 'second'}", f"--store={store_path}", "--servers=3"]
     flags += ["--etcd-members=1", "--controllers=1"]
+
+    def count_peer_tables():
+        return [server.get_metric("lockstep_peer_tables_total") for server in cluster.servers]
+
+    # During the first rollout, a peer may have delivered a table before etcd did.
+    peer_table_counts = count_peer_tables()
     assert "another --cluster-name" in run_lockstep("up", *flags, expected_status=1).stderr
     shutil.rmtree(tmp_path / "second")
-    assert all(server.get_metric("lockstep_peer_tables_total") == 0 for server in cluster.servers)
+    assert count_peer_tables() == peer_table_counts
     check_cluster_is_unchanged(cluster, cluster.servers)
     cluster.run_command("blocklist", "add", 2)
 
