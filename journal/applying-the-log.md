@@ -54,7 +54,7 @@ the changes cannot prevent that, because they grow after the plan. So a node sta
 ## What remains
 
 A node that stopped in order is not awaited by takedowns. If it restarts without etcd, it serves again before a leader
-knows. Three remedies in the node fail:
+knows, unless the leader's [probe](one-authority.md#processes-without-a-lease) reaches it. Three remedies in the node fail:
 
 - Not answering before it has a lease turns a restart during an etcd outage into an outage of its replicas.
 - Answering only with a recent confirmation of the log's end does the same while the store is down too.

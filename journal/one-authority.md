@@ -34,6 +34,22 @@ a failure settles the outcome.
 table records the position of the last change of its versions, and of each node's drain, and `restore` takes each from the
 history that changed it after the fork. If both changed the versions, the running cluster's stand.
 
+## Processes without a lease
+
+Takedowns awaited nodes by name and by lease. That missed a paused process whose name a replacement had taken, and a node
+that stopped in order and restarted without etcd. Both can answer.
+
+**Let such a process answer only with a recent confirmation of the log's end.** Rejected before it was built. It cannot
+tell its own isolation from an outage of etcd and the store, in which it must answer, and every takedown beside a stopped
+node would wait out the bound of several seconds.
+
+**Keep the replaced process until `remove-node`.** Safe, but every crash followed by a new port would block takedowns.
+
+**Keep it, and probe addresses.** Chosen. The replaced process becomes an ordinary missing node without replicas, so
+`status`, `restore` and `remove-node` needed no change. A refused TCP connection removes it. An accepted one makes a
+takedown wait for a stopped node; the kernel accepts for a paused process too, which an RPC would not show. A timeout
+changes neither, so a restart without etcd that the leader cannot reach remains a known issue.
+
 ## What failed
 
 - A new writer confirmed the end that it had read as the end of the log, while the previous writer could still append. The

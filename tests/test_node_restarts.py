@@ -4,6 +4,7 @@ import hashlib
 
 from harness import make_catalog, make_queries, wait_until
 from harness.known_issues import check_guarantee, mark_known_issue
+from harness.recovery import BUSY_EXIT_STATUS, replace_flags
 from harness.servers import reserve_address
 
 QUERY = make_queries(1)[0]
@@ -47,20 +48,39 @@ def test_version_that_is_rolled_out_again_returns_to_the_disk(store, start_clust
     assert wait_until(lambda: cluster.try_search(QUERY), "an answer").version == "v2"
 
 
-@mark_known_issue("no leader learns that a stopped node has restarted without etcd")
-def test_takedown_waits_for_a_stopped_node_that_restarted_without_etcd(store, start_cluster):
+def run_takedown_beside_a_node_without_etcd(store, start_cluster, keeps_peer_port):
+    """Returns the exit status of a takedown that the restarted node cannot apply."""
     store.build_version("v1", make_catalog())
     cluster = start_cluster()
     cluster.run_command("rollout", "v1", "--wait-for=complete")
     node = cluster.nodes[0]
     node.terminate()
     cluster.run_command("blocklist", "add", 1)
-    with reserve_address() as unused_address:
-        node.argv = [word for word in node.argv if not word.startswith("--etcd")]
-        node.restart(f"--etcd-endpoints={unused_address}", wait_until_ready=False)
+    with reserve_address() as unused_address, reserve_address() as peer_address:
+        flags = {"etcd-endpoints": unused_address}
+        if not keeps_peer_port:
+            flags["grpc-port"] = peer_address.split(":")[1]
+        node.argv = replace_flags(node.argv, flags)
+        node.restart(wait_until_ready=False)
         wait_until(lambda: node.read_log().count("serves HTTP") == 2, "the HTTP port")
         wait_until(lambda: node.get_metric("lockstep_node_replicas", state="warm") == 6)
         node.pause()
         takedown = cluster.run_command("blocklist", "add", 2, expected_status=None)
-        node.resume()
-    check_guarantee(takedown.returncode == 75, "a takedown succeeded without a serving node")
+        node.kill()
+    cluster.run_command("blocklist", "add", 2)
+    return takedown.returncode
+
+
+def test_takedown_waits_for_a_stopped_node_that_restarted_without_etcd(store, start_cluster):
+    exit_status = run_takedown_beside_a_node_without_etcd(
+        store, start_cluster, keeps_peer_port=True
+    )
+    assert exit_status == BUSY_EXIT_STATUS
+
+
+@mark_known_issue("no leader learns of a restart without etcd on an address that it cannot probe")
+def test_takedown_waits_for_a_node_that_restarted_without_etcd_elsewhere(store, start_cluster):
+    exit_status = run_takedown_beside_a_node_without_etcd(
+        store, start_cluster, keeps_peer_port=False
+    )
+    check_guarantee(exit_status == BUSY_EXIT_STATUS, "a takedown succeeded without a serving node")

@@ -1,10 +1,12 @@
 """`lockstep restore` returns to a restored store what the processes hold."""
 
 import shutil
+import socket
 import threading
 
 import pytest
-from harness import BackgroundLoad, SearchError, make_queries
+from harness import BackgroundLoad, SearchError, make_queries, wait_until
+from harness.admin import call_admin_service
 from harness.backups import ClusterBackup, copy_directory
 from harness.recovery import (
     BUSY_EXIT_STATUS,
@@ -19,6 +21,7 @@ from harness.recovery import (
     wait_for_live_nodes,
     wait_for_problem,
 )
+from lockstep.v1 import admin_pb2
 
 pytestmark = pytest.mark.slow
 
@@ -95,6 +98,68 @@ def test_restore_of_a_stopped_cluster_twice_from_one_backup(cluster, etcd_conten
         delete_item(cluster.servers[0], item_id)
     assert epochs == sorted(set(epochs))
     check_items_are_absent(cluster, [6, 7])
+
+
+@pytest.mark.parametrize("is_cold_backup", [False, True])
+def test_leader_that_starts_before_the_servers_loses_no_takedown(cluster, is_cold_backup):
+    stopped_servers = cluster.servers if is_cold_backup else []
+    for server in stopped_servers:
+        server.kill()
+    wait_for_live_nodes(cluster, len(cluster.servers) - len(stopped_servers))
+    backup = ClusterBackup(cluster)
+    for server in stopped_servers:
+        server.restart()
+    cluster.run_command("blocklist", "add", 2)
+    backup.restore_both()
+
+    restart_processes(cluster.etcd_members + cluster.controllers)
+    wait_for_live_nodes(cluster, 0)
+    assert "server-0" in cluster.run_command("restore", expected_status=BUSY_EXIT_STATUS).stderr
+    restart_processes(cluster.servers)
+    for server in cluster.servers:
+        assert 2 not in wait_for_answer(cluster, server, 2).ids
+    check_changes_are_refused(cluster)
+    cluster.run_command("restore")
+    cluster.run_command("blocklist", "add", 3)
+    assert list_blocked_ids(cluster) == [1, 2, 3]
+    check_items_are_absent(cluster, [1, 2, 3])
+
+
+def test_restore_takes_the_entries_of_servers_that_start_without_etcd(cluster):
+    cluster.run_command("rollout", "v2", "--hold")
+    backup = ClusterBackup(cluster)
+    cluster.run_command("abort", "v2")
+    cluster.run_command("blocklist", "add", 2)
+    backup.restore_both()
+    restart_processes(cluster.etcd_members + cluster.controllers)
+    wait_for_live_nodes(cluster, 0)
+    # A server loads its table after it has waited for this etcd member, which never responds.
+    with socket.create_server(("127.0.0.1", 0)) as silent_member:
+        endpoints_flag = f"--etcd-endpoints=127.0.0.1:{silent_member.getsockname()[1]}"
+        for server in cluster.servers:
+            server.argv = [flag for flag in server.argv if "--etcd-endpoints=" not in flag]
+            server.restart(endpoints_flag, wait_until_ready=False)
+        wait_until(
+            lambda: cluster.run_command("restore", expected_status=None).returncode == 0,
+            "a restore that reaches every server",
+        )
+        assert cluster.get_status()["rollout"]["phase"] == "aborted"
+        assert list_blocked_ids(cluster) == [1, 2]
+
+
+def test_restore_without_a_server_whose_lease_has_not_ended(cluster):
+    backup = ClusterBackup(cluster)
+    first, *others = cluster.servers
+    for server in others:
+        server.terminate()
+    cluster.run_command("blocklist", "add", 2)
+    cluster.controllers[0].terminate()
+    backup.restore_store()
+    cluster.controllers[0].restart()
+    wait_for_problem(cluster, "restore_needed")
+    first.kill()
+    cluster.run_command("restore", *[f"--without={server.name}" for server in cluster.servers])
+    assert "restore_needed" not in list_problems(cluster.get_status())
 
 
 @pytest.mark.parametrize("role", ["node", "router"])
@@ -196,6 +261,19 @@ def test_restore_of_an_intact_store_changes_only_the_epoch(cluster):
     make_changes(cluster)
     assert "recovered 0 log entries" in cluster.run_command("restore").stdout
     check_changes(cluster)
+
+
+def test_repeated_restore_request_raises_the_epoch_once(cluster):
+    request = admin_pb2.RestoreRequest(header={"request_id": "repeated"})
+    epoch = call_admin_service(cluster, "Restore", request).epoch
+    assert call_admin_service(cluster, "Restore", request).epoch == epoch
+    # The next leader opens the log only after its survey has timed out on this server.
+    cluster.servers[2].pause()
+    cluster.controllers[0].terminate()
+    cluster.controllers[0].restart(wait_until_ready=False)
+    assert call_admin_service(cluster, "Restore", request).epoch == epoch
+    cluster.servers[2].resume()
+    assert wait_for_live_nodes(cluster, 3)["epoch"] == epoch
 
 
 def test_up_resumes_a_cluster_that_needs_a_restore(cluster):

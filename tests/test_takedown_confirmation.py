@@ -2,13 +2,11 @@
 
 import contextlib
 import shutil
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import lockstep
 import pytest
 from harness import SearchError, make_catalog, make_queries, wait_until
-from harness.known_issues import check_guarantee, mark_known_issue
 from harness.recovery import wait_for_live_nodes
 from harness.servers import reserve_address
 
@@ -42,27 +40,37 @@ def start_replacement(cluster, server, directory, stack):
     return cluster.add_process(name, "server", argv, directory, grpc_address, http_address)
 
 
+def list_replaced_nodes(cluster):
+    return [node["name"] for node in cluster.get_status()["nodes"] if "@" in node["name"]]
+
+
 @pytest.mark.slow
-def test_replacement_of_a_paused_server_does_not_let_it_return_the_item(cluster, tmp_path):
+@pytest.mark.parametrize("remedy", ["kill", "removal"])
+def test_takedown_waits_for_a_paused_server_that_was_replaced(cluster, tmp_path, remedy):
     best_id = cluster.search(QUERY, 1).ids[0]
     server = cluster.servers[2]
     server.pause()
     cluster.wait_for_status(lambda status: len(status["routers"]) == 2)
-    with contextlib.ExitStack() as stack, ThreadPoolExecutor(1) as executor:
+    with contextlib.ExitStack() as stack:
         replacement = start_replacement(cluster, server, tmp_path, stack)
         wait_until(replacement.is_ready, "the replacement")
-        result = cluster.run_command("blocklist", "add", best_id, expected_status=None)
-        assert result.returncode in (0, BUSY_EXIT_STATUS)
-        search = executor.submit(cluster.try_search, QUERY, 1, server)
-        time.sleep(0.5)
-        server.resume()
-        answer = search.result()
-        assert result.returncode != 0 or answer is None or best_id not in answer.ids
+        wait_for_live_nodes(cluster, 3)
+        result = cluster.run_command("blocklist", "add", best_id, expected_status=BUSY_EXIT_STATUS)
+        (name,) = list_replaced_nodes(cluster)
+        assert name.startswith(f"{server.name}@") and name in result.stderr
+        cluster.controllers[0].restart()
+        assert list_replaced_nodes(cluster) == [name]
+        if remedy == "removal":
+            cluster.run_command("remove-node", name)
+        else:
+            server.kill()
+        cluster.run_command("blocklist", "add", best_id)
+        assert best_id not in cluster.search(QUERY, 1, replacement).ids
+        cluster.wait_for_status(lambda status: not status["problems"])
         server.kill()
 
 
 @pytest.mark.slow
-@mark_known_issue("P12: a replacement confirms a takedown for the earlier process of its name")
 def test_replaced_server_that_stays_cut_off_returns_no_item(store, start_cluster, tmp_path):
     store.build_version("v1", make_catalog())
     cluster = start_cluster(servers=1, replicas=1)
@@ -83,7 +91,16 @@ def test_replaced_server_that_stays_cut_off_returns_no_item(store, start_cluster
     server.resume()
     answers = [cluster.try_search(QUERY, 1, server) for _ in range(10)]
     is_returned = any(answer and best_id in answer.ids for answer in answers)
-    check_guarantee(result.returncode != 0 or not is_returned, "the blocked item is returned")
+    assert result.returncode != 0 or not is_returned, "the blocked item is returned"
+
+
+def test_replacement_of_a_killed_server_delays_no_takedown(cluster, tmp_path):
+    cluster.servers[2].kill()
+    with contextlib.ExitStack() as stack:
+        replacement = start_replacement(cluster, cluster.servers[2], tmp_path, stack)
+        wait_until(replacement.is_ready, "the replacement")
+        cluster.run_command("blocklist", "add", 1)
+        cluster.wait_for_status(lambda status: not status["problems"])
 
 
 def test_orderly_restarts_on_new_addresses_delay_no_takedown(cluster, tmp_path):

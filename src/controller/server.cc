@@ -95,7 +95,8 @@ absl::Status RunController(const ControllerOptions& options, const std::stop_tok
                  LeaderOptions{.name = server.name,
                                .log_address = server.GetAdvertisedAddress(log_server.port),
                                .core = options.core,
-                               .log = {server.cluster_name, connect, check_new_store}});
+                               .log = {server.cluster_name, connect, check_new_store},
+                               .probe_addresses = ProbeAddresses});
   monitor.emplace(server, options.monitor, *leader, *store);
   is_started = true;
   DependencyMonitor& dependencies = monitor->GetDependencies();

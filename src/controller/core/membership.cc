@@ -43,7 +43,39 @@ void VisitLiveAssignments(TableUpdate& update, const Visitor& visit) {
   }
 }
 
+// A process that has lost its lease may still answer after another has taken its name.
+void UpdateReplacedNodes(TableUpdate& update) {
+  auto& nodes = *update.table.mutable_nodes();
+  std::set<std::string_view> reported_addresses;
+  for (const auto& [name, report] : update.reports.nodes) {
+    reported_addresses.insert(report->grpc_address());
+  }
+  // Two processes cannot have one address.
+  const auto is_gone = [&](const internal::NodeEntry& node) {
+    return reported_addresses.contains(node.grpc_address());
+  };
+  std::vector<internal::NodeEntry> replaced_nodes;
+  for (internal::NodeEntry& node : nodes) {
+    const auto report = update.reports.nodes.find(node.name());
+    if (report == update.reports.nodes.end() || node.grpc_address().empty() || node.has_stopped() ||
+        is_gone(node))
+      continue;
+    internal::NodeEntry& replaced = replaced_nodes.emplace_back(node);
+    replaced.set_name(fmt::format("{}@{}", node.name(), node.grpc_address()));
+    replaced.clear_assignments();
+    replaced.set_draining(true);
+    node.set_grpc_address(report->second->grpc_address());
+  }
+  const auto is_obsolete = [&](const auto& node) { return IsReplacedNode(node) && is_gone(node); };
+  nodes.erase(std::remove_if(nodes.begin(), nodes.end(), is_obsolete), nodes.end());
+  for (internal::NodeEntry& node : replaced_nodes) *nodes.Add() = std::move(node);
+}
+
 }  // namespace
+
+bool IsReplacedNode(const internal::NodeEntry& node) {
+  return node.suspect() && node.name().ends_with("@" + node.grpc_address());
+}
 
 bool IsReportedWarm(const internal::NodeReport& report, const internal::Assignment& assignment) {
   const internal::ReplicaReport* replica = FindReplicaReport(report, assignment);
@@ -73,6 +105,7 @@ void InvalidateFailureReports(TableUpdate& update, const internal::VersionEntry&
 }
 
 void UpdateNodes(TableUpdate& update) {
+  UpdateReplacedNodes(update);
   auto& nodes = *update.table.mutable_nodes();
   std::set<std::string> known_names;
   for (const internal::NodeEntry& node : nodes) known_names.insert(node.name());

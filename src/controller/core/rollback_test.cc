@@ -1,5 +1,7 @@
 #include "controller/core/rollback.h"
 
+#include <random>
+
 #include "common/testing/assertions.h"
 #include "controller/testing/rollout_fixture.h"
 
@@ -214,6 +216,50 @@ TEST_F(RollbackTest, PassesNoCapacityGate) {
   cluster_.routers.at("router-0").query_qps = 1e6;
   cluster_.AdvanceTime(1min);
   ExpectRollback("v2", first_);
+}
+
+// The order in which the nodes return and report their failures decides where the repairs put the
+// lost segments.
+TEST(LostVersionTest, RollbackFitsInRationedMemoryAfterAnyOrderOfFailures) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    TestCluster cluster(seed % 3 == 0 ? 3 : 12);
+    const Candidate intact = MakeCandidate("v1", "a", MakeSkewedSizes(24, 1.1, seed));
+    const Candidate lost = MakeCandidate("v2", "b", MakeSkewedSizes(24, 1.1, seed + 1));
+    ASSERT_OK(cluster.CompleteRollout(intact));
+    uint64_t total_bytes = 0;
+    for (const auto& [name, node] : cluster.nodes) total_bytes += cluster.GetAssignedBytes(name);
+    for (auto& [name, node] : cluster.nodes)
+      node.limit_bytes = 1.4 * total_bytes / cluster.nodes.size();
+    ASSERT_OK(cluster.CompleteRollout(lost));
+    for (const auto& segment : lost.version.segments())
+      cluster.corrupt_digests.insert(segment.digest());
+    for (auto& [name, node] : cluster.nodes) {
+      node.warm_digests.clear();
+      node.live = false;
+    }
+    const auto run_random_steps = [&] {
+      for (uint64_t step = random() % 40; step > 0; --step) {
+        for (auto& [name, node] : cluster.nodes) {
+          node.live |= random() % 4 == 0;
+          node.stalled = random() % 3 == 0;
+        }
+        cluster.RunStep();
+      }
+    };
+    cluster.RunUntilStable();
+    run_random_steps();
+    for (auto& [name, node] : cluster.nodes) node.live = true;
+    const auto id = cluster.ApplyCommand(MakeRollbackFromCommand("v2", intact));
+    EXPECT_TRUE(id.ok()) << id.status();
+    if (!id.ok()) continue;
+    run_random_steps();
+    for (auto& [name, node] : cluster.nodes) node.stalled = false;
+    for (int step = 0; step < 200 && cluster.GetTable().active().name() != "v1"; ++step)
+      cluster.RunStep();
+    EXPECT_EQ(cluster.GetTable().active().name(), "v1") << cluster.GetRollout().ShortDebugString();
+  }
 }
 
 }  // namespace

@@ -19,13 +19,29 @@ bool HasConfirmed(const internal::LogReport& report, const internal::LogHistory&
 
 }  // namespace
 
-std::vector<std::string> ListUnconfirmedNodes(const Snapshot& snapshot,
-                                              uint64_t takedown_position) {
+std::set<std::string> ListStoppedAddresses(const Snapshot& snapshot) {
+  std::set<std::string> addresses;
+  for (const internal::NodeEntry& node : snapshot.table->nodes()) {
+    if (node.has_stopped()) addresses.insert(node.grpc_address());
+  }
+  for (const auto& [name, report] : snapshot.reports.nodes) addresses.erase(report->grpc_address());
+  for (const auto& [name, report] : snapshot.reports.routers) {
+    addresses.erase(report->peer_address());
+  }
+  return addresses;
+}
+
+std::vector<std::string> ListUnconfirmedNodes(const Snapshot& snapshot, uint64_t takedown_position,
+                                              const std::set<std::string>& open_addresses) {
   std::set<std::string> names;
   // A node that has stopped catches up before it answers again.
   for (const internal::NodeEntry& node : snapshot.table->nodes()) {
-    if (!node.has_stopped() && !snapshot.reports.nodes.contains(node.name()))
+    if (node.has_stopped() && !open_addresses.contains(node.grpc_address())) continue;
+    const auto report = snapshot.reports.nodes.find(node.name());
+    if (report == snapshot.reports.nodes.end() ||
+        report->second->grpc_address() != node.grpc_address()) {
       names.insert(node.name());
+    }
   }
   // One that is shutting down answers until its report is gone.
   for (const auto& [name, report] : snapshot.reports.nodes) {

@@ -227,6 +227,7 @@ absl::Status Leader::RunStep() {
   duration.Observe(ToSeconds(scheduler_.GetTime() - start_time));
   const internal::RoutingTable& current = *step.snapshot.table;
   const bool is_log_writable = step.snapshot.log_health.ok();
+  replaced_node_remover_.RemoveStoppedNodes(current, decision.table);
   // The first table fixes the cluster id.
   if (current.number() == 0 && (step.snapshot.reports.nodes.empty() || !is_log_writable)) {
     decision.table.reset();
@@ -381,7 +382,9 @@ absl::Status Leader::CheckEtcdTable(const Step& step) {
       PublishState(nullptr, status);
       return status;
     }
-    status = absl::AbortedError("the store is unavailable: it does not respond");
+    status =
+        absl::AbortedError(log_.IsRestoring() ? "a restore is copying entries to the store"
+                                              : "the store is unavailable: it does not respond");
   }
   const internal::RoutingTable& current = *step.view.table;
   const auto is_ahead = [&](const Holding& holding) {

@@ -9,6 +9,7 @@
 #include "controller/leader/election.h"
 #include "controller/leader/etcd_mirror.h"
 #include "controller/leader/leader_log.h"
+#include "controller/leader/replaced_nodes.h"
 #include "controller/leader/write_pacer.h"
 
 namespace lockstep::controller {
@@ -20,6 +21,7 @@ struct LeaderOptions {
   std::string log_address;
   CoreOptions core;
   LeaderLogOptions log;
+  AddressProber probe_addresses = [](const std::set<std::string>&) { return ProbeResult(); };
   // The controller does not lead while a decision or a command has lasted longer. The default is
   // far above a decision for the largest cluster, and the timeouts of the calls in one step.
   Duration step_timeout = std::chrono::seconds(30);
@@ -87,6 +89,10 @@ class Leader {
   absl::Status InspectUpdate(const std::function<absl::Status(TableUpdate&)>& inspect);
   // Implements AdminService.Restore.
   absl::StatusOr<v1::RestoreResponse> RestoreLog(const v1::RestoreRequest& request);
+
+  ProbeResult ProbeAddresses(const std::set<std::string>& addresses) const {
+    return options_.probe_addresses(addresses);
+  }
 
   // Makes a decision now. The state afterwards reflects every write of this leader.
   absl::Status RunStep();
@@ -157,6 +163,7 @@ class Leader {
   EtcdMirror mirror_;
   Election election_;
   LeaderLog log_;
+  ReplacedNodeRemover replaced_node_remover_{scheduler_, options_.probe_addresses};
 
   TaskMutex step_mutex_{scheduler_};
   std::optional<Term> term_ ABSL_GUARDED_BY(step_mutex_);

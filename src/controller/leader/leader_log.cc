@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "absl/cleanup/cleanup.h"
 #include "change_log/log_restore.h"
 #include "common/digest.h"
 #include "controller/leader/restore_plan.h"
@@ -17,6 +18,8 @@ using namespace std::chrono_literals;
 // How long processes get to register in an etcd that has lost its table.
 constexpr Duration kRegistrationTimeout = 5s;
 constexpr Duration kRegistrationPollInterval = 100ms;
+// Longer than the lease of a node or a router.
+constexpr Duration kLeaseExpiryTimeout = 5s;
 constexpr Duration kRetryInterval = 500ms;
 constexpr const char* kLeaderHolderName = "the leader";
 constexpr size_t kMaxNamedHolderCount = 10;
@@ -273,19 +276,31 @@ absl::StatusOr<v1::RestoreResponse> LeaderLog::RestoreLog(const v1::RestoreReque
   const LogTermPointer term = GetTerm();
   if (term == nullptr) return absl::UnavailableError("the leader has changed");
   if (absl::IsFailedPrecondition(term->status)) return term->status;
-  const change_log::StatePointer log = term->writer ? term->writer->GetState() : term->opened_state;
+  // The receipt of a repeated request is in the store even if this term has not opened the log.
+  std::shared_ptr<change_log::LogWriter> writer = term->writer;
+  if (writer == nullptr) {
+    auto opened = change_log::LogWriter::Open(writer_options_);
+    // A restore repairs a damaged log.
+    if (!opened.ok() && !absl::IsDataLoss(opened.status())) return MapOpenError(opened.status());
+    writer = opened.value_or(nullptr);
+  }
+  const change_log::StatePointer log = writer ? writer->GetState() : term->opened_state;
   LOCKSTEP_ASSIGN_OR_RETURN(const LoggedTable logged, ParseLoggedTable(*log));
-  if (term->writer && term->writer->FindReceipt(MakeReceipt(request.header()).request_hash())) {
+  if (writer && writer->FindReceipt(MakeReceipt(request.header()).request_hash())) {
     v1::RestoreResponse response;
     response.set_log_position(log->history().end().position());
     response.set_epoch(logged.table.epoch());
     return response;
   }
+  writer.reset();
   Survey survey = SurveyProcesses(mirror_.GetView(), logged.table, coordinator_, options_.connect);
   for (const auto& [name, holding] : lost_holdings_) {
     if (name != kLeaderHolderName) survey.holdings.push_back(holding);
   }
   LOCKSTEP_RETURN_IF_ERROR(CheckProcessesAnswered(survey, *log, request));
+  is_restoring_ = true;
+  const absl::Cleanup end_restore = [this] { is_restoring_ = false; };
+  WaitForLeaseExpiry(survey);
   // The new term opens the log once `open_mutex_` is free.
   BeginTerm();
   LOCKSTEP_ASSIGN_OR_RETURN(v1::RestoreResponse response, MergeSurvey(request, survey, *log));
@@ -295,6 +310,20 @@ absl::StatusOr<v1::RestoreResponse> LeaderLog::RestoreLog(const v1::RestoreReque
   spdlog::warn("restored {} entries of the change log; it ends at position {}, in epoch {}",
                response.recovered_entry_count(), response.log_position(), response.epoch());
   return response;
+}
+
+// The last report of a process that has just died would prove a loss to the next term.
+void LeaderLog::WaitForLeaseExpiry(const Survey& survey) {
+  const auto has_report = [&](const auto& entry) {
+    const Reports reports = mirror_.GetView().reports;
+    return reports.nodes.contains(entry.second.name) || reports.routers.contains(entry.second.name);
+  };
+  const auto is_silent = [](const auto& entry) { return entry.second.source == nullptr; };
+  const TimePoint deadline = scheduler_.GetTime() + kLeaseExpiryTimeout;
+  while (std::ranges::any_of(survey.processes | std::views::filter(is_silent), has_report) &&
+         scheduler_.GetTime() < deadline) {
+    scheduler_.SleepFor(kRegistrationPollInterval, {});
+  }
 }
 
 absl::StatusOr<v1::RestoreResponse> LeaderLog::MergeSurvey(const v1::RestoreRequest& request,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -64,6 +65,7 @@ class LeaderLog {
 
   // Implements AdminService.Restore, and begins a new term.
   absl::StatusOr<v1::RestoreResponse> RestoreLog(const v1::RestoreRequest& request);
+  bool IsRestoring() const { return is_restoring_; }
 
  private:
   void RunLoop(const std::stop_token& stop_token);
@@ -76,6 +78,7 @@ class LeaderLog {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(open_mutex_);
   absl::Status CheckNoLoss(std::span<const Holding> holdings, const internal::LogState& log)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(open_mutex_);
+  void WaitForLeaseExpiry(const Survey& survey);
   absl::StatusOr<v1::RestoreResponse> MergeSurvey(const v1::RestoreRequest& request,
                                                   const Survey& survey,
                                                   const internal::LogState& log)
@@ -107,8 +110,10 @@ class LeaderLog {
   // The writer that noticed the loss. It holds its latest entries.
   std::shared_ptr<change_log::LogWriter> lost_writer_ ABSL_GUARDED_BY(open_mutex_);
 
-  // By request id. The log's receipts cannot be read until the next term has opened it.
+  // By request id. A receipt in the log lacks the number of recovered entries.
   std::map<std::string, v1::RestoreResponse> restore_responses_ ABSL_GUARDED_BY(open_mutex_);
+
+  std::atomic<bool> is_restoring_ = false;
 
   std::unique_ptr<Task> task_;
 };

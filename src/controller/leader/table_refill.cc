@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "change_log/history.h"
+#include "controller/core/membership.h"
 #include "controller/core/versions.h"
 
 namespace lockstep::controller {
@@ -39,8 +40,12 @@ void CopyPlacement(const internal::RoutingTable& source, internal::RoutingTable&
   google::protobuf::RepeatedPtrField<internal::NodeEntry> nodes;
   for (const internal::NodeEntry& node : source.nodes()) {
     const internal::NodeEntry* logged_node = cluster::FindNode(table, node.name());
-    // `remove-node` has removed it.
-    if (logged_node == nullptr && node.suspect()) continue;
+    // `remove-node` has removed it, unless the log still has its process under the original name.
+    if (logged_node == nullptr && node.suspect() &&
+        !(IsReplacedNode(node) && std::ranges::count(table.nodes(), node.grpc_address(),
+                                                     &internal::NodeEntry::grpc_address) > 0)) {
+      continue;
+    }
     *nodes.Add() = node;
     if (logged_node == nullptr) continue;
     CopyDrain(*logged_node, *nodes.rbegin());

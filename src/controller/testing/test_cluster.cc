@@ -240,7 +240,7 @@ internal::NodeReport TestCluster::ReconcileNode(const std::string& name, TestNod
     replica.set_state(internal::REPLICA_STATE_FETCHING);
     if (warm_digests.contains(digest)) {
       replica.set_state(internal::REPLICA_STATE_WARM);
-    } else if (corrupt_digests.contains(digest)) {
+    } else if (!node.stalled && corrupt_digests.contains(digest)) {
       replica.set_state(internal::REPLICA_STATE_FAILED);
       replica.set_error("checksum mismatch");
     } else if (!node.stalled && !assignment.draining() &&
