@@ -46,7 +46,7 @@ node would wait out the bound of several seconds.
 **Keep the replaced process until `remove-node`.** Safe, but every crash followed by a new port would block takedowns.
 
 **Keep it, and probe addresses.** Chosen. The replaced process becomes an ordinary missing node without replicas, so
-`status`, `restore` and `remove-node` needed no change. A refused TCP connection removes it. An accepted one makes a
+`status` and `remove-node` needed no change. A refused TCP connection removes it. An accepted one makes a
 takedown wait for a stopped node; the kernel accepts for a paused process too, which an RPC would not show. A timeout
 changes neither, so a restart without etcd that the leader cannot reach remains a known issue.
 

@@ -1,8 +1,10 @@
 """A process returns with lost entries after the restored cluster has made changes of its own."""
 
+import shutil
+
 import pytest
 from harness import Catalog, wait_until
-from harness.backups import ClusterBackup, copy_disk, replace_disk
+from harness.backups import ClusterBackup, copy_directory, copy_disk, replace_disk
 from harness.recovery import (
     BUSY_EXIT_STATUS,
     CATALOG,
@@ -251,3 +253,46 @@ def test_later_write_supersedes_a_lost_one_and_reused_positions_are_refused(clus
 
     store.build_version("v4", CATALOG, log_position=lost_position)
     assert "has reused" in cluster.run_command("rollout", "v4", expected_status=1).stderr
+
+
+@pytest.mark.parametrize("is_fork_merged", [False, True])
+def test_version_from_a_lost_position_hides_no_later_write(
+    cluster, store, tmp_path, is_fork_merged
+):
+    *empty, holder = cluster.servers
+    backup = ClusterBackup(cluster)
+    for _ in range(20):
+        delete_item(holder, 5)
+    position = int(cluster.run_command("log-position").stdout)
+    store.build_version("v4", CATALOG, log_position=position)
+    cluster.run_command("rollout", "v4", "--retain=0s", "--wait-for=complete")
+    cluster.run_command("blocklist", "add", 2)
+    copy_directory(store.path, tmp_path / "with-v4")
+
+    def return_version_to_store():
+        for name in ["objects", "manifests"]:
+            shutil.copytree(tmp_path / "with-v4" / name, store.path / name, dirs_exist_ok=True)
+
+    if is_fork_merged:
+        restore_with_empty_disks(cluster, backup, empty)
+        return_version_to_store()
+        wait_for_answer(cluster, empty[0])
+        delete_item(empty[0], 6)
+        merge_processes(cluster, [holder])
+    else:
+        # Only etcd knows of v4.
+        for process in cluster.controllers + cluster.servers:
+            process.erase_data()
+        backup.restore_store()
+        return_version_to_store()
+        restart_processes(cluster.controllers + cluster.servers)
+        wait_for_problem(cluster, "restore_needed")
+        # Until their leases end, etcd has the servers' former addresses.
+        wait_until(
+            lambda: cluster.run_command("restore", expected_status=None).returncode == 0,
+            "a restore that reaches every server",
+        )
+        wait_for_answer(cluster, empty[0])
+        delete_item(empty[0], 6)
+    assert cluster.get_status()["active"]["version"] == "v1"
+    check_items_are_absent(cluster, [6])

@@ -5,19 +5,12 @@
 
 #include "change_log/history.h"
 #include "cluster/table.h"
+#include "controller/core/versions.h"
 #include "manifest/column_schema.h"
 #include "manifest/probes.h"
 
 namespace lockstep::controller {
 namespace {
-
-std::set<uint64_t> ListExportPositions(const internal::Manifest& manifest) {
-  std::set<uint64_t> positions;
-  for (const internal::SegmentReference& segment : manifest.segments()) {
-    positions.insert({segment.log_position(), segment.absent_log_position()});
-  }
-  return positions;
-}
 
 absl::Status CheckExportPositions(const internal::Manifest& manifest,
                                   const internal::LogState& log) {

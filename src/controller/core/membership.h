@@ -25,8 +25,8 @@ void InvalidateFailureReports(TableUpdate& update, const internal::VersionEntry&
 void UpdateNodes(TableUpdate& update);
 
 // Returns whether `node` stands for a process that did not stop in order, and whose name one with
-// another address has taken. Its entry is named NAME@ADDRESS and gets no replica, but takedowns and
-// restores wait for it as for any missing node.
+// another address has taken. Its entry is named NAME@ADDRESS and gets no replica, but takedowns
+// wait for it as for any missing node.
 bool IsReplacedNode(const internal::NodeEntry& node);
 
 // Returns whether a router with `name` or with `grpc_address` holds a lease.

@@ -105,6 +105,14 @@ internal::VersionEntry MakeVersionEntry(const internal::Manifest& manifest,
   return version;
 }
 
+std::set<uint64_t> ListExportPositions(const internal::Manifest& manifest) {
+  std::set<uint64_t> positions;
+  for (const internal::SegmentReference& segment : manifest.segments()) {
+    positions.insert({segment.log_position(), segment.absent_log_position()});
+  }
+  return positions;
+}
+
 bool IsSameVersion(const internal::VersionEntry& left, const internal::VersionEntry& right) {
   return left.manifest().digest() == right.manifest().digest();
 }

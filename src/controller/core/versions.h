@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include <set>
 #include <string_view>
 
 #include "absl/container/flat_hash_map.h"
@@ -21,6 +22,8 @@ ShardsByDigest IndexShards(const internal::VersionEntry& version);
 
 internal::VersionEntry MakeVersionEntry(const internal::Manifest& manifest,
                                         const internal::BlobReference& manifest_blob);
+
+std::set<uint64_t> ListExportPositions(const internal::Manifest& manifest);
 
 bool IsSameVersion(const internal::VersionEntry& left, const internal::VersionEntry& right);
 

@@ -338,9 +338,10 @@ absl::StatusOr<v1::RestoreResponse> LeaderLog::MergeSurvey(const v1::RestoreRequ
   LOCKSTEP_RETURN_IF_ERROR(MapStoreError(result.status()));
   const auto writer = change_log::LogWriter::Open(writer_options_);
   LOCKSTEP_RETURN_IF_ERROR(MapStoreError(writer.status()));
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      internal::RoutingTable table,
-      MakeRestoredTable(survey, result->fork_tables, log.history(), *(*writer)->GetState()));
+  auto restored = MakeRestoredTable(survey, result->fork_tables, log.history(),
+                                    *(*writer)->GetState(), writer_options_.store);
+  LOCKSTEP_RETURN_IF_ERROR(MapStoreError(restored.status()));
+  internal::RoutingTable& table = *restored;
   table.set_cluster_name(options_.cluster_name);
   internal::LogCommands commands;
   commands.set_table(table.SerializeAsString());

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "change_log/history.h"
+#include "controller/core/membership.h"
 #include "controller/core/versions.h"
 
 namespace lockstep::controller {
@@ -25,6 +26,8 @@ Holding MakeTableHolding(const std::string& holder_name, const internal::Routing
 void AddNodeAddresses(const internal::RoutingTable& table, std::set<std::string>& node_names,
                       Addresses& addresses) {
   for (const internal::NodeEntry& node : table.nodes()) {
+    // It has usually stopped, which a leader that awaits a restore cannot record.
+    if (IsReplacedNode(node)) continue;
     if (node_names.insert(node.name()).second) addresses.emplace(node.grpc_address(), node.name());
   }
 }

@@ -1,5 +1,7 @@
 #include "controller/leader/restore_plan.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <ranges>
 #include <set>
@@ -7,19 +9,52 @@
 #include "change_log/history.h"
 #include "controller/core/versions.h"
 #include "controller/leader/table_refill.h"
+#include "manifest/manifest.h"
 
 namespace lockstep::controller {
 namespace {
 
+// A version ignores the changes up to its export positions. If one of those is the position of a
+// lost entry, it would ignore the writes that take that position in this log.
+absl::StatusOr<bool> AreVersionsOfLog(const internal::RoutingTable& lost, uint64_t base_position,
+                                      const internal::LogHistory& history, store::Store& store) {
+  std::vector<const internal::VersionEntry*> versions = cluster::ListVersions(lost);
+  versions.push_back(&lost.controller().rollback_target().version());
+  for (const internal::VersionEntry* version : versions) {
+    if (!version->has_manifest()) continue;
+    const auto manifest = manifest::ReadManifestBlob(store, version->manifest());
+    if (!manifest.ok() && !absl::IsDataLoss(manifest.status())) return manifest.status();
+    // The store may lack a version that is not resident. No node can load it then.
+    if (!manifest.ok() && version == versions.back()) continue;
+    const auto is_lost = [&](uint64_t position) {
+      return position > base_position || change_log::IsReusedPosition(history, position);
+    };
+    if (manifest.ok() && std::ranges::none_of(ListExportPositions(*manifest), is_lost)) {
+      continue;
+    }
+    spdlog::warn("the lost rollouts are not restored: version {:?} {}", version->name(),
+                 manifest.ok() ? "has the --log-position of a lost entry" : "is not in the store");
+    return false;
+  }
+  return true;
+}
+
 // Both tables continue the log up to `base_position`. The rollouts and each node's drain come from
 // `lost` if only that has changed them since.
-internal::RoutingTable MergeLostTable(const internal::RoutingTable& current,
-                                      const internal::RoutingTable& lost, uint64_t base_position) {
+absl::StatusOr<internal::RoutingTable> MergeLostTable(const internal::RoutingTable& current,
+                                                      const internal::RoutingTable& lost,
+                                                      uint64_t base_position,
+                                                      const internal::LogHistory& history,
+                                                      store::Store& store) {
   const auto is_lost_newer = [&](uint64_t current_position, uint64_t lost_position) {
     return current_position <= base_position && lost_position > current_position;
   };
-  internal::RoutingTable table =
-      is_lost_newer(current.rollout_position(), lost.rollout_position()) ? lost : current;
+  bool takes_rollouts = is_lost_newer(current.rollout_position(), lost.rollout_position());
+  if (takes_rollouts) {
+    LOCKSTEP_ASSIGN_OR_RETURN(takes_rollouts,
+                              AreVersionsOfLog(lost, base_position, history, store));
+  }
+  internal::RoutingTable table = takes_rollouts ? lost : current;
   for (const internal::NodeEntry& node : current.nodes()) {
     if (cluster::FindNode(table, node.name()) == nullptr) *table.add_nodes() = node;
   }
@@ -59,7 +94,8 @@ absl::Status CheckProcessesAnswered(const Survey& survey, const internal::LogSta
 absl::StatusOr<internal::RoutingTable> MakeRestoredTable(const Survey& survey,
                                                          std::span<const std::string> fork_tables,
                                                          const internal::LogHistory& old_history,
-                                                         const internal::LogState& log) {
+                                                         const internal::LogState& log,
+                                                         store::Store& store) {
   LOCKSTEP_ASSIGN_OR_RETURN(const LoggedTable logged, ParseLoggedTable(log));
   std::vector<cluster::TablePointer> lost_tables;
   for (const cluster::TablePointer& table : survey.tables) {
@@ -89,7 +125,9 @@ absl::StatusOr<internal::RoutingTable> MakeRestoredTable(const Survey& survey,
   internal::RoutingTable table = MakeRefillTable(logged, survey.tables, 0);
   if (!lost_tables.empty()) {
     const auto get_number = [](const cluster::TablePointer& lost) { return lost->number(); };
-    table = MergeLostTable(table, *std::ranges::max(lost_tables, {}, get_number), base_position);
+    const cluster::TablePointer lost = std::ranges::max(lost_tables, {}, get_number);
+    LOCKSTEP_ASSIGN_OR_RETURN(table,
+                              MergeLostTable(table, *lost, base_position, log.history(), store));
   }
 
   const uint64_t highest_epoch =

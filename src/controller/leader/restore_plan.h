@@ -1,4 +1,4 @@
-// The decisions of `lockstep restore`. No I/O.
+// The decisions of `lockstep restore`.
 
 #pragma once
 
@@ -7,6 +7,7 @@
 
 #include "controller/leader/process_survey.h"
 #include "lockstep/v1/admin.pb.h"
+#include "store/store.h"
 
 namespace lockstep::controller {
 
@@ -16,10 +17,12 @@ absl::Status CheckProcessesAnswered(const Survey& survey, const internal::LogSta
                                     const v1::RestoreRequest& request);
 
 // Returns the table with which the cluster continues after RestoreLog has turned `old_history` into
-// `log`. Its epoch and its number are above those of `survey` and `fork_tables`.
+// `log`. Its epoch and its number are above those of `survey` and `fork_tables`. Reads the
+// manifests of lost versions from `store`.
 absl::StatusOr<internal::RoutingTable> MakeRestoredTable(const Survey& survey,
                                                          std::span<const std::string> fork_tables,
                                                          const internal::LogHistory& old_history,
-                                                         const internal::LogState& log);
+                                                         const internal::LogState& log,
+                                                         store::Store& store);
 
 }  // namespace lockstep::controller
