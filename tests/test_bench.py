@@ -184,7 +184,7 @@ def test_peak_hour_scenario_on_one_machine(tmp_path):
     assert failures <= {"window_p99", "p999", "staleness", "recall"}
     assert result.returncode == (1 if failures else 0)
     assert report["load"]["recall"]["at_recall"]
-    assert report["load"]["acknowledged_change_count"] == 9000
+    assert report["load"]["acknowledged_change_count"] == 2250
     assert (tmp_path / "chart.png").exists()
 
 

@@ -184,6 +184,17 @@ TEST_F(LogStateTest, WavesLeaveMemoryForChangesUnlessTheRolloutNeedsIt) {
   }
 }
 
+TEST_F(LogStateTest, WavesLeavePartOfTheMemoryForChangesIfAllDoesNotFit) {
+  cluster_.RationMemory(2.05);
+  // With --min-replicas of both versions, a node has 4.3 segments' memory free.
+  for (auto& [name, node] : cluster_.nodes) node.live_bytes = 4 * kTestSegmentBytes;
+  RunRollout(MakeVersion("new"));
+  ASSERT_EQ(GetActiveName(), "new");
+  for (const auto& [name, node] : cluster_.nodes) {
+    EXPECT_LE(cluster_.GetAssignedBytes(name) + (2 * kTestSegmentBytes), node.limit_bytes);
+  }
+}
+
 TEST_F(LogStateTest, TakedownWaitsForEveryNodeThatMayRunAndForNoRouter) {
   cluster_.routers.at("router-0").stalled = true;
   cluster_.routers.erase("router-1");

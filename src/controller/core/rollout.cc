@@ -322,7 +322,9 @@ Progress AdvanceRollout(TableUpdate& update, CachingPlanner& planner) {
   // The shortfall that a missing node causes ends with its return.
   if (plan.shortfall.replica_count > 0 &&
       std::ranges::none_of(update.table.nodes(), &internal::NodeEntry::suspect)) {
-    update.GetMutableState().clear_live_reserve_bytes();
+    internal::ControllerState& state = update.GetMutableState();
+    state.live_reserve_bytes() > 0 ? state.set_live_reserve_bytes(0)
+                                   : state.clear_live_reserve_bytes();
   }
 
   if (v1::Rollout* rollout = FindOpenRollout(update)) {

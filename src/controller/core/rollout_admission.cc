@@ -103,8 +103,8 @@ absl::StatusOr<v1::RolloutPlan> PredictStaging(const TableUpdate& update) {
   return PredictRollout(placement);
 }
 
-// Leaves memory for changes if the rollout allows that. A newer export is what frees that memory,
-// so no rollout is refused for it.
+// Leaves as much of the memory that changes need as the rollout allows. A newer export is what
+// frees that memory, so no rollout is refused for it.
 absl::StatusOr<v1::RolloutPlan> ChooseLiveReserve(TableUpdate& update) {
   uint64_t live_bytes = 0;
   for (const auto& [name, report] : update.reports.nodes)
@@ -112,7 +112,7 @@ absl::StatusOr<v1::RolloutPlan> ChooseLiveReserve(TableUpdate& update) {
   // A node needs a further quarter for compaction, and the staged version may replay as much again.
   const uint64_t active_bytes = live_bytes + (live_bytes / 4);
   for (const uint64_t reserve_bytes :
-       std::set<uint64_t, std::greater<>>{2 * active_bytes, active_bytes}) {
+       std::set<uint64_t, std::greater<>>{2 * active_bytes, active_bytes, active_bytes / 2, 0}) {
     update.GetMutableState().set_live_reserve_bytes(reserve_bytes);
     absl::StatusOr<v1::RolloutPlan> plan = PredictStaging(update);
     if (!plan.ok() || !CheckPeakIsCarried(*plan, CountSearchThreads(update.reports)).ok()) continue;
