@@ -51,6 +51,15 @@ loads of a staged version. With a limit of 1.4 times the segments, a rollout bes
 controller had planned a wave without them, and waited for loads that waited for memory. Even a planner that knows
 the changes cannot prevent that, because they grow after the plan. So a node starts every load that fits without them.
 
+The scaled-down peak hour then still refused 43% of its writes. There were three causes:
+
+- The planner's reserve for changes was all or nothing. Where 1.25 times the changes did not fit, waves filled each node with a 33rd
+  replica that the rollout did not need. It now leaves as much as fits.
+- The last wave loads new replicas while the old ones drain, and so reached the limit for a moment. A load now waits for the changes'
+  memory while the node is freeing some, which cannot hang.
+- At 200 changes a second on 96,000 items, ten times the peak hour's rate per item, the changes need about 1.4 MB per node, and the 32
+  required segments leave 1.25. A third of that is the snapshots of the last 5 s, about 1 kB per shard and entry.
+
 ## What remains
 
 A node that stopped in order is not awaited by takedowns. If it restarts without etcd, it serves again before a leader

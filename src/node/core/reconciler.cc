@@ -58,7 +58,9 @@ ReconcileActions Reconciler::ReconcileReplicas(const internal::RoutingTable& tab
     });
     first = last;
   }
-  actions.loads = StartLoads(std::move(candidates), now);
+  const bool is_releasing =
+      IsUnloading() || std::ranges::any_of(entry->assignments(), &internal::Assignment::draining);
+  actions.loads = StartLoads(std::move(candidates), is_releasing, now);
   if (table.has_next()) staged_manifest_digest_ = table.next().manifest().digest();
   for (LoadAction& load : actions.loads) load.repair = load.repair && !IsRestoration(table, load);
   return actions;
@@ -88,7 +90,11 @@ std::vector<std::string> Reconciler::UnloadUnassigned(const internal::NodeEntry&
   return digests;
 }
 
-std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidates, TimePoint now) {
+std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidates,
+                                               bool is_releasing, TimePoint now) {
+  // The changes may outgrow any plan, so a load waits for their memory only while more will be
+  // free.
+  const uint64_t change_bytes = is_releasing ? CountChangeBytes() : 0;
   size_t fetch_count = std::ranges::count_if(replicas_, [](const auto& item) {
     return item.second.reserved_bytes && item.second.state == internal::REPLICA_STATE_FETCHING;
   });
@@ -118,7 +124,8 @@ std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidate
       continue;
     }
     if (!replica.backoff) replica.error.clear();
-    if (CountIndexBytes(size_bytes, merged_bytes, deferred_bytes) > limit_bytes_) continue;
+    if (CountIndexBytes(size_bytes, merged_bytes, deferred_bytes) + change_bytes > limit_bytes_)
+      continue;
     if (is_retry) replica.failed_manifest_digests.clear();
     replica.manifest_digest = candidate.manifest.digest();
     replica.reserved_bytes = size_bytes;
@@ -204,6 +211,10 @@ void Reconciler::SetLiveBytes(uint64_t size_bytes) {
   peak_index_bytes_ = std::max(peak_index_bytes_, CountIndexBytes() + live_bytes_);
 }
 
+uint64_t Reconciler::CountChangeBytes() const {
+  return live_bytes_ + (live_bytes_ / kLiveBytesPerReservedByte);
+}
+
 bool Reconciler::IsUnloading() const {
   return std::ranges::any_of(replicas_, [](const auto& item) {
     return item.second.state == internal::REPLICA_STATE_UNLOADING;
@@ -256,7 +267,7 @@ void Reconciler::FillReport(internal::NodeReport& report) const {
   report.set_index_memory_limit_bytes(std::max(limit_bytes_, CountIndexBytes()));
   report.set_index_bytes(CountIndexBytes() + live_bytes_);
   report.set_live_bytes(live_bytes_);
-  report.set_is_memory_full(report.index_bytes() + live_bytes_ / kLiveBytesPerReservedByte >
+  report.set_is_memory_full(CountIndexBytes() + CountChangeBytes() >
                             report.index_memory_limit_bytes());
   report.set_peak_index_bytes(peak_index_bytes_);
   report.clear_replicas();

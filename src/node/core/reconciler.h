@@ -103,7 +103,11 @@ class Reconciler {
   uint64_t CountIndexBytes(uint64_t added_bytes = 0, uint64_t added_share_bytes = 0,
                            uint64_t added_merged_bytes = 0) const;
   std::vector<std::string> UnloadUnassigned(const internal::NodeEntry& entry);
-  std::vector<LoadAction> StartLoads(std::vector<LoadAction> candidates, TimePoint now);
+  // `is_releasing`: a replica is draining or unloading.
+  std::vector<LoadAction> StartLoads(std::vector<LoadAction> candidates, bool is_releasing,
+                                     TimePoint now);
+  // What the changes need for writes to continue.
+  uint64_t CountChangeBytes() const;
   bool IsRestoration(const internal::RoutingTable& table, const LoadAction& load) const;
 
   std::string node_name_;

@@ -67,7 +67,7 @@ TEST_F(ReconcilerTest, LoadWaitsUntilUnloadedBytesAreFree) {
   EXPECT_EQ(GetReport().peak_index_bytes(), 300);
 }
 
-TEST_F(ReconcilerTest, ChangesDelayNoLoad) {
+TEST_F(ReconcilerTest, ChangesDelayNoLoadUnlessMemoryIsBeingFreed) {
   LoadAll({"a0"});
   reconciler_.SetLiveBytes(110);
   EXPECT_FALSE(GetReport().is_memory_full());
@@ -76,6 +76,17 @@ TEST_F(ReconcilerTest, ChangesDelayNoLoad) {
   EXPECT_TRUE(GetReport().is_memory_full());
   EXPECT_EQ(GetReport().index_bytes(), 310);
   EXPECT_EQ(GetReport().index_memory_limit_bytes(), 300);
+}
+
+TEST_F(ReconcilerTest, LoadWaitsForTheMemoryOfChangesWhileAReplicaUnloads) {
+  LoadAll({"a0", "a1"});
+  reconciler_.SetLiveBytes(10);
+  AssignSegments(table_, {"a0", "b0"});
+  EXPECT_THAT(StartLoads(), IsEmpty());
+  EXPECT_FALSE(GetReport().is_memory_full());
+  reconciler_.ReleaseReplica("a1", absl::OkStatus(), now_);
+  EXPECT_THAT(StartLoads(), ElementsAre("b0"));
+  EXPECT_EQ(GetReport().peak_index_bytes(), 210);
 }
 
 TEST_F(ReconcilerTest, OptionalMergedListsLeaveRoomForChanges) {
