@@ -5,6 +5,7 @@ import shutil
 import pytest
 from harness import Catalog, wait_until
 from harness.backups import ClusterBackup, copy_directory, copy_disk, replace_disk
+from harness.known_issues import check_guarantee, mark_known_issue
 from harness.recovery import (
     BUSY_EXIT_STATUS,
     CATALOG,
@@ -255,27 +256,32 @@ def test_later_write_supersedes_a_lost_one_and_reused_positions_are_refused(clus
     assert "has reused" in cluster.run_command("rollout", "v4", expected_status=1).stderr
 
 
+def build_version_after_writes(cluster, copy_path):
+    """Builds v4 from an export after 20 writes, and copies the store to copy_path."""
+    for _ in range(20):
+        delete_item(cluster.servers[0], 5)
+    position = int(cluster.run_command("log-position").stdout)
+    cluster.store.build_version("v4", CATALOG, log_position=position)
+    copy_directory(cluster.store.path, copy_path)
+
+
+def copy_versions(source_path, store):
+    for name in ["objects", "manifests"]:
+        shutil.copytree(source_path / name, store.path / name, dirs_exist_ok=True)
+
+
 @pytest.mark.parametrize("is_fork_merged", [False, True])
 def test_version_from_a_lost_position_hides_no_later_write(
     cluster, store, tmp_path, is_fork_merged
 ):
     *empty, holder = cluster.servers
     backup = ClusterBackup(cluster)
-    for _ in range(20):
-        delete_item(holder, 5)
-    position = int(cluster.run_command("log-position").stdout)
-    store.build_version("v4", CATALOG, log_position=position)
+    build_version_after_writes(cluster, tmp_path / "with-v4")
     cluster.run_command("rollout", "v4", "--retain=0s", "--wait-for=complete")
     cluster.run_command("blocklist", "add", 2)
-    copy_directory(store.path, tmp_path / "with-v4")
-
-    def return_version_to_store():
-        for name in ["objects", "manifests"]:
-            shutil.copytree(tmp_path / "with-v4" / name, store.path / name, dirs_exist_ok=True)
-
     if is_fork_merged:
         restore_with_empty_disks(cluster, backup, empty)
-        return_version_to_store()
+        copy_versions(tmp_path / "with-v4", store)
         wait_for_answer(cluster, empty[0])
         delete_item(empty[0], 6)
         merge_processes(cluster, [holder])
@@ -284,7 +290,7 @@ def test_version_from_a_lost_position_hides_no_later_write(
         for process in cluster.controllers + cluster.servers:
             process.erase_data()
         backup.restore_store()
-        return_version_to_store()
+        copy_versions(tmp_path / "with-v4", store)
         restart_processes(cluster.controllers + cluster.servers)
         wait_for_problem(cluster, "restore_needed")
         # Until their leases end, etcd has the servers' former addresses.
@@ -296,3 +302,17 @@ def test_version_from_a_lost_position_hides_no_later_write(
         delete_item(empty[0], 6)
     assert cluster.get_status()["active"]["version"] == "v1"
     check_items_are_absent(cluster, [6])
+
+
+@mark_known_issue("P9: a manifest records its export position, but not the term of that entry")
+def test_rollout_of_an_export_from_an_unnoticed_fork_keeps_the_writes(cluster, store, tmp_path):
+    backup = ClusterBackup(cluster)
+    build_version_after_writes(cluster, tmp_path / "with-v4")
+    restore_with_empty_disks(cluster, backup, cluster.servers)
+    server = cluster.servers[0]
+    wait_for_answer(cluster, server)
+    for item_id in [6] + [7] * 30:
+        delete_item(server, item_id)
+    copy_versions(tmp_path / "with-v4", store)
+    cluster.run_command("rollout", "v4", expected_status=None)
+    check_guarantee(not is_item_returned(cluster, server, 6), "a deleted item has returned")
