@@ -1,5 +1,6 @@
 #include "builder/export_position.h"
 
+#include "change_log/history.h"
 #include "change_log/log_garbage.h"
 
 namespace lockstep::builder {
@@ -22,7 +23,16 @@ absl::Status RecordExportLog(store::Store& store, const std::string& cluster_nam
                     "positions of cluster {}",
                     cluster_name, history.cluster_id(), manifest.log_cluster_id()));
   }
+  if (!change_log::ContainsPoint(history, manifest.log_point())) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the version's other shards have --log-position {} of entries that a restore of the store "
+        "has lost; build a full version from a new export",
+        manifest.log_point().position()));
+  }
   manifest.set_log_cluster_id(history.cluster_id());
+  if (position > manifest.log_point().position()) {
+    *manifest.mutable_log_point() = change_log::GetPoint(history, position);
+  }
   return absl::OkStatus();
 }
 

@@ -23,6 +23,7 @@ absl::StatusOr<BuildInput> ReadAllRows(store::Store& store, const internal::Mani
 void CopyExportPositions(const internal::Manifest& source, internal::Manifest& target) {
   target.set_has_log_position(source.has_log_position());
   target.set_log_cluster_id(source.log_cluster_id());
+  if (source.has_log_point()) *target.mutable_log_point() = source.log_point();
   for (int shard = 0; shard < source.segments_size(); ++shard) {
     const internal::SegmentReference& source_segment = source.segments(shard);
     internal::SegmentReference& segment = *target.mutable_segments(shard);

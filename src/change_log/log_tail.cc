@@ -8,7 +8,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kMaxEntryCount = 2000;
+// Of the saved entries: a few seconds of a stream, for followers that lag.
+constexpr size_t kMaxEntryCount = 128;
 constexpr uint64_t kMaxSavedBytes = 16 << 20;
 // While the disk is slow or full.
 constexpr uint64_t kMaxUnsavedBytes = 128 << 20;

@@ -28,7 +28,9 @@ absl::Status CheckExportPositions(const internal::Manifest& manifest,
           "it with the output of `lockstep log-position` from before its export",
           manifest.name(), position, history.end().position()));
     }
-    if (change_log::IsReusedPosition(history, position)) {
+    if (change_log::IsReusedPosition(history, position) ||
+        (position == manifest.log_point().position() &&
+         !change_log::ContainsPoint(history, manifest.log_point()))) {
       return absl::FailedPreconditionError(fmt::format(
           "version {} has --log-position {}, which a restore of the store has reused; export it "
           "again, with a new position",
