@@ -5,7 +5,6 @@ import shutil
 import pytest
 from harness import Catalog, wait_until
 from harness.backups import ClusterBackup, copy_directory, copy_disk, replace_disk
-from harness.known_issues import check_guarantee, mark_known_issue
 from harness.recovery import (
     BUSY_EXIT_STATUS,
     CATALOG,
@@ -304,7 +303,6 @@ def test_version_from_a_lost_position_hides_no_later_write(
     check_items_are_absent(cluster, [6])
 
 
-@mark_known_issue("P9: a manifest records its export position, but not the term of that entry")
 def test_rollout_of_an_export_from_an_unnoticed_fork_keeps_the_writes(cluster, store, tmp_path):
     backup = ClusterBackup(cluster)
     build_version_after_writes(cluster, tmp_path / "with-v4")
@@ -314,5 +312,5 @@ def test_rollout_of_an_export_from_an_unnoticed_fork_keeps_the_writes(cluster, s
     for item_id in [6] + [7] * 30:
         delete_item(server, item_id)
     copy_versions(tmp_path / "with-v4", store)
-    cluster.run_command("rollout", "v4", expected_status=None)
-    check_guarantee(not is_item_returned(cluster, server, 6), "a deleted item has returned")
+    assert "has reused" in cluster.run_command("rollout", "v4", expected_status=1).stderr
+    assert not is_item_returned(cluster, server, 6)

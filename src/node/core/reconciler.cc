@@ -21,6 +21,8 @@ constexpr size_t kRedundantReplicaCount = 2;
 // Writes are refused unless this share of the live bytes is free: for those that are on their way
 // when the leader learns of it, and for compaction, which copies a part of the changes.
 constexpr uint64_t kLiveBytesPerReservedByte = 4;
+// A stream that has just begun soon outgrows any multiple of its changes.
+constexpr uint64_t kLimitBytesPerGrowthByte = 50;
 
 }  // namespace
 
@@ -94,7 +96,7 @@ std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidate
                                                bool is_releasing, TimePoint now) {
   // The changes may outgrow any plan, so a load waits for their memory only while more will be
   // free.
-  const uint64_t change_bytes = is_releasing ? CountChangeBytes() : 0;
+  const uint64_t change_bytes = is_releasing ? CountChangeRoom() : 0;
   size_t fetch_count = std::ranges::count_if(replicas_, [](const auto& item) {
     return item.second.reserved_bytes && item.second.state == internal::REPLICA_STATE_FETCHING;
   });
@@ -195,8 +197,8 @@ uint64_t Reconciler::CountIndexBytes(uint64_t added_bytes, uint64_t added_share_
 }
 
 bool Reconciler::ReserveMergedBytes(uint64_t size_bytes) {
-  // Lists beyond the shares are optional, so they leave room for the changes to double.
-  const uint64_t usable_bytes = limit_bytes_ - std::min(limit_bytes_, 2 * live_bytes_);
+  // Lists beyond the shares are optional, so they leave room for the changes.
+  const uint64_t usable_bytes = limit_bytes_ - std::min(limit_bytes_, CountChangeRoom());
   if (CountIndexBytes(0, 0, size_bytes) > std::max(usable_bytes, reserved_bytes_)) {
     if (IsUnloading()) deferred_merged_bytes_ = std::max(deferred_merged_bytes_, size_bytes);
     return false;
@@ -211,8 +213,8 @@ void Reconciler::SetLiveBytes(uint64_t size_bytes) {
   peak_index_bytes_ = std::max(peak_index_bytes_, CountIndexBytes() + live_bytes_);
 }
 
-uint64_t Reconciler::CountChangeBytes() const {
-  return live_bytes_ + (live_bytes_ / kLiveBytesPerReservedByte);
+uint64_t Reconciler::CountChangeRoom() const {
+  return live_bytes_ == 0 ? 0 : (2 * live_bytes_) + (limit_bytes_ / kLimitBytesPerGrowthByte);
 }
 
 bool Reconciler::IsUnloading() const {
@@ -267,7 +269,7 @@ void Reconciler::FillReport(internal::NodeReport& report) const {
   report.set_index_memory_limit_bytes(std::max(limit_bytes_, CountIndexBytes()));
   report.set_index_bytes(CountIndexBytes() + live_bytes_);
   report.set_live_bytes(live_bytes_);
-  report.set_is_memory_full(CountIndexBytes() + CountChangeBytes() >
+  report.set_is_memory_full(report.index_bytes() + live_bytes_ / kLiveBytesPerReservedByte >
                             report.index_memory_limit_bytes());
   report.set_peak_index_bytes(peak_index_bytes_);
   report.clear_replicas();

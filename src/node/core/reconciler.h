@@ -106,8 +106,8 @@ class Reconciler {
   // `is_releasing`: a replica is draining or unloading.
   std::vector<LoadAction> StartLoads(std::vector<LoadAction> candidates, bool is_releasing,
                                      TimePoint now);
-  // What the changes need for writes to continue.
-  uint64_t CountChangeBytes() const;
+  // The memory that lets the changes double, as a second version's replay makes them, and grow.
+  uint64_t CountChangeRoom() const;
   bool IsRestoration(const internal::RoutingTable& table, const LoadAction& load) const;
 
   std::string node_name_;

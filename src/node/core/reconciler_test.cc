@@ -92,8 +92,8 @@ TEST_F(ReconcilerTest, LoadWaitsForTheMemoryOfChangesWhileAReplicaUnloads) {
 TEST_F(ReconcilerTest, OptionalMergedListsLeaveRoomForChanges) {
   LoadAll({"a0", "a1"});
   reconciler_.SetLiveBytes(30);
-  EXPECT_FALSE(reconciler_.ReserveMergedBytes(50));
-  EXPECT_TRUE(reconciler_.ReserveMergedBytes(40));
+  EXPECT_FALSE(reconciler_.ReserveMergedBytes(35));
+  EXPECT_TRUE(reconciler_.ReserveMergedBytes(34));
   EXPECT_FALSE(GetReport().is_memory_full());
 }
 
