@@ -10,7 +10,7 @@
   `--min-replicas`, which the scattered assignments left no room for at 1.4 times on 12 nodes.
 - **Cost:** While another version is staged, such a segment is retried only where it failed.
 - **Test:** `test_rollback_from_a_lost_version_fits_in_rationed_memory`.
-- **Open:** That test hung once, and left no logs. Over 40 runs on a loaded machine and 300 random orders of failures in
-  the core's model did not repeat it. With random pauses, two of 24 runs hung, both with one of three servers missing for
-  good. The claim to one replica probably explains those: each of the other two needs 1.5 times its steady memory. Without
-  the claim, an evicted segment no longer counts as lost, and would be repaired again.
+- **Open:** That test hung once, and left no logs. Over 40 runs on a loaded machine, 15 with random pauses and 300 random
+  orders of failures in the core's model did not repeat it. It does hang if one of three servers dies during the rollback.
+  The claim to one replica probably explains that: each of the other two needs 1.5 times its steady memory. Without the
+  claim, an evicted segment no longer counts as lost, and would be repaired again.
