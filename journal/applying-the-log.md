@@ -56,7 +56,8 @@ The scaled-down peak hour then still refused 43% of its writes. There were three
 - The planner's reserve for changes was all or nothing. Where 1.25 times the changes did not fit, waves filled each node with a 33rd
   replica that the rollout did not need. It now leaves as much as fits.
 - The last wave loads new replicas while the old ones drain, and so reached the limit for a moment. A load now waits for the changes'
-  memory while the node is freeing some, which cannot hang.
+  memory while the node is freeing some, which cannot hang. That alone still refused 3 writes in half of the runs: the merged lists of
+  the unloaded replicas stayed until the hard limit forced them out. They now yield at the same margin.
 - At 200 changes a second on 96,000 items, ten times the peak hour's rate per item, the changes need about 1.4 MB per node, and the 32
   required segments leave 1.25. A third of that is the snapshots of the last 5 s, about 1 kB per shard and entry.
 

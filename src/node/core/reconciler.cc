@@ -94,9 +94,6 @@ std::vector<std::string> Reconciler::UnloadUnassigned(const internal::NodeEntry&
 
 std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidates,
                                                bool is_releasing, TimePoint now) {
-  // The changes may outgrow any plan, so a load waits for their memory only while more will be
-  // free.
-  const uint64_t change_bytes = is_releasing ? CountChangeRoom() : 0;
   size_t fetch_count = std::ranges::count_if(replicas_, [](const auto& item) {
     return item.second.reserved_bytes && item.second.state == internal::REPLICA_STATE_FETCHING;
   });
@@ -126,8 +123,14 @@ std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidate
       continue;
     }
     if (!replica.backoff) replica.error.clear();
-    if (CountIndexBytes(size_bytes, merged_bytes, deferred_bytes) + change_bytes > limit_bytes_)
-      continue;
+    if (CountIndexBytes(size_bytes, merged_bytes, deferred_bytes) > limit_bytes_) continue;
+    // The changes may outgrow any plan, so a load leaves them room only if memory can be freed.
+    if (const uint64_t index_bytes = CountIndexBytes(size_bytes, merged_bytes, 0);
+        index_bytes + CountChangeRoom() > limit_bytes_) {
+      const bool has_surplus_lists = index_bytes > reserved_bytes_ + size_bytes;
+      is_blocked_by_merged_lists_ |= has_surplus_lists;
+      if (is_releasing || has_surplus_lists) continue;
+    }
     if (is_retry) replica.failed_manifest_digests.clear();
     replica.manifest_digest = candidate.manifest.digest();
     replica.reserved_bytes = size_bytes;

@@ -89,6 +89,17 @@ TEST_F(ReconcilerTest, LoadWaitsForTheMemoryOfChangesWhileAReplicaUnloads) {
   EXPECT_EQ(GetReport().peak_index_bytes(), 210);
 }
 
+TEST_F(ReconcilerTest, SurplusMergedListsYieldToALoadBesideChanges) {
+  LoadAll({"a0"});
+  ASSERT_TRUE(reconciler_.ReserveMergedBytes(90));
+  reconciler_.SetLiveBytes(20);
+  AssignSegments(table_, {"a0", "b0"});
+  EXPECT_THAT(StartLoads(), IsEmpty());
+  EXPECT_TRUE(reconciler_.IsBlockedByMergedLists());
+  reconciler_.ReleaseMergedBytes(90);
+  EXPECT_THAT(StartLoads(), ElementsAre("b0"));
+}
+
 TEST_F(ReconcilerTest, OptionalMergedListsLeaveRoomForChanges) {
   LoadAll({"a0", "a1"});
   reconciler_.SetLiveBytes(30);
