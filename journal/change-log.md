@@ -32,6 +32,43 @@ The first design treated every entry of the log as later than the fork. That los
 with different lengths of one fork: the first merge repeats price 1, which then supersedes the second node's price 2. A merge now has
 its own term, which a later merge of the same fork skips (`LaterPartOfAForkReplacesItsMergedStart`).
 
+## Measurements
+
+Commit `7aaf6f7`, alternating with `da1723b` (release 0.3.0), on an otherwise idle virtual machine of 32 EPYC cores with AVX2.
+[The benchmarks](../docs/benchmarks.md#writes) have the method. The catalog has 1.5M items; 45M were not run.
+
+The first four rows use `lockstep up --servers=6 --node-flag=--threads=4` on a directory store, and `lockstep bench --qps=2000
+--zipf-exponent=0 --duration=15s` after a warm-up of 2 s. Each of those runs answered 29,589 queries and failed none. The other rows
+are the output of `time_writes.py` with its defaults.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `da1723b`: the servers' CPU µs per query | 963.9 | 928.4 | 1,012.5 |
+| `da1723b`: p99, ms | 4.06 | 4.22 | 4.48 |
+| `7aaf6f7` without writes: the servers' CPU µs per query | 963.9 | 1,000.0 | 1,079.5 |
+| `7aaf6f7` without writes: p99, ms | 3.94 | 4.35 | 4.62 |
+| CPU µs per query before the stream | 1,005 | 1,037 | 1,035 |
+| CPU µs per query after it | 5,212 | 4,911 | 5,945 |
+| Changes acknowledged; failed | 1.2M; 0 | 1.2M; 0 | 1.2M; 0 |
+| Acknowledgement p99, ms | 784.1 | 761.0 | 815.9 |
+| Worst window's staleness p99, ms | 65.8 | 53.4 | 67.1 |
+| Worst window's query p99, ms | 20.1 | 15.4 | 22.3 |
+| Failed, mixed, incomplete or wrong answers | 0 | 0 | 0 |
+| Recall: mean; first percentile; written items | 0.976; 0.920; 1 | 0.977; 0.917; 1 | 0.977; 0.920; 1 |
+| Longest acknowledgement around the leader's death, ms; failed changes | 6,212; 0 | 5,512; 0 | Timeout |
+| Restart of a server, s | 2.62 | 2.87 | Timeout |
+| Seconds that the virtual CPUs waited for the host, in the whole run of `7aaf6f7` | 43 | 16 | 102 |
+
+Run 3 had a timeout of 132 s, slightly less than the other runs took, and reached it at the end of the stream with the leader's death.
+One second near the end of that stream had a query p99 of 35.5 ms.
+
+The two misses agree with two known bottlenecks. Neither was isolated by a profile.
+
+- **Each entry takes two store round trips:** the put, then the check of the preceding entry. A write that arrives just after an entry
+  was started waits for that entry and then for its own. Those four round trips take 400 to 800 ms, and the p99 is 784.
+- **`ivf` scores every written vector exactly.** A tenth of the changes carry a vector, about 120,000 in all, and a query then costs
+  3.9 to 4.9 ms more. That is 32 to 41 ns per written vector, if the whole increase is theirs.
+
 ## Surprises
 
 - Protobuf generates `clear_attributes()` both as the getter of the field with that name and as the mutator of `attributes`. They differ
