@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "change_log/history.h"
 #include "cluster/membership/table_file.h"
 #include "common/process.h"
 #include "net/acceptor.h"
@@ -117,11 +118,17 @@ absl::StatusOr<std::shared_ptr<change_log::LogSource>> Runtime::GetLogSource() c
 
 absl::Status Runtime::StartRoles() {
   const ServerOptions& server = options_.server;
+  // A peer that returns after a restore may have a higher epoch from the entries that were lost.
+  const auto is_of_own_log = [this](const internal::RoutingTable& table) {
+    const change_log::FollowerStatusPointer status = GetLogFollower().GetStatus();
+    return !status->CanAnswer() || !change_log::ExcludesPoint(status->history, table.log_point());
+  };
   LOCKSTEP_ASSIGN_OR_RETURN(member_,
                             Member::Start({.server = server,
                                            .is_router = options_.has_router,
                                            .on_table = std::bind_front(&Runtime::AdoptTable, this),
-                                           .is_server = options_.is_server}));
+                                           .is_server = options_.is_server,
+                                           .accepts_peer_table = is_of_own_log}));
   has_joined_ = true;
   {
     const absl::MutexLock lock(&mutex_);

@@ -158,7 +158,8 @@ class CoordinatedMember final : public Member {
 
   void FetchFromPeer(const std::string& address) {
     absl::StatusOr<internal::RoutingTable> table = coordinator_->FetchPeerTable(address);
-    if (!table.ok()) return;
+    if (!table.ok() || (options_.accepts_peer_table && !options_.accepts_peer_table(*table)))
+      return;
     const TaskMutexLock adoption_lock(&adoption_mutex_);
     table->set_conflicting_cluster_id(GetTable()->conflicting_cluster_id());
     if (!MayAdopt(*table, *GetTable())) return;

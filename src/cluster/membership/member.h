@@ -23,6 +23,8 @@ struct MemberOptions {
   std::function<void(TablePointer)> on_table;
   // The router is a node too, and follows the table as nodes do.
   bool is_server = false;
+  // If set, a peer's table is adopted only if this returns true.
+  std::function<bool(const internal::RoutingTable&)> accepts_peer_table;
   // If set, replaces DecodeTable, so that the members of a simulation decode each table once.
   std::function<TablePointer(const std::string&)> decode_shared_table;
 };
