@@ -3,48 +3,18 @@
 import bisect
 import math
 from collections import defaultdict
+from functools import cache
 
 import numpy as np
-from harness.reference import compute_scores
 
 from faults.recall_checks import ALL_VERSIONS, MIN_MEAN_RECALL, MIN_SHARD_RECALL, RecallSample
 from faults.record import find_barrier_time, list_lease_faults
+from faults.reference import Reference
 
 # After a fault, a router without a lease has this long to learn of a removal.
 CATCH_UP_DELAY_S = 2.0
 # An ivf answer that misses every one of this many true hits of one shard has lost that shard.
 MIN_LOST_HIT_COUNT = 12
-# The reference keeps this many rows beyond k, to replace blocked ids.
-SPARE_ROW_COUNT = 64
-
-
-class Reference:
-    """The true ranking of one version."""
-
-    def __init__(self, catalog):
-        self.catalog = catalog
-        self._vectors = catalog.vectors.astype(np.float64)
-        self._rankings = {}
-
-    def find_rows(self, ids):
-        """Returns -1 for an unknown id."""
-        return np.array([self.catalog.rows_by_id.get(item_id, -1) for item_id in ids.tolist()], int)
-
-    def compute_scores(self, rows, query):
-        return compute_scores(self.catalog.metric, self._vectors[rows], query)
-
-    def compute_costs(self, query):
-        """Returns the negated score of every row."""
-        return -np.einsum("ij,j->i", self._vectors, query.astype(np.float64))
-
-    def rank_rows(self, query, k):
-        """Returns the best k + SPARE_ROW_COUNT rows, best first."""
-        key = (query.tobytes(), k)
-        if key not in self._rankings:
-            costs = self.compute_costs(query)
-            rows = np.argpartition(costs, k + SPARE_ROW_COUNT)[: k + SPARE_ROW_COUNT]
-            self._rankings[key] = rows[np.argsort(costs[rows])]
-        return self._rankings[key]
 
 
 class BlocklistHistory:
@@ -106,6 +76,14 @@ class BlocklistHistory:
         return min(healing_time + CATCH_UP_DELAY_S, find_barrier_time(self._record, change, router))
 
 
+def select_comparison(comparisons):
+    """Returns the best of an answer's comparisons with each of its possible write counts.
+
+    Each is a violation or None, the true rows, and those of them that the answer lacks.
+    """
+    return min(comparisons, key=lambda entry: (entry[0] is not None, len(entry[2])))
+
+
 def check_labels(answer, catalogs):
     if answer.version not in catalogs:
         return answer.make_violation("P10", "a version that must never be active answered")
@@ -124,7 +102,9 @@ def check_labels(answer, catalogs):
 
 def check_scores(answer, reference, rows):
     if (rows < 0).any():
-        return answer.make_violation("P1", f"ids {answer.ids[rows < 0]} are not in the version")
+        return answer.make_violation(
+            "P1", f"ids {answer.ids[rows < 0]} are absent at that position"
+        )
 
     def list_wrong_ids(query):
         scores, tolerances = reference.compute_scores(rows, query)
@@ -135,7 +115,7 @@ def check_scores(answer, reference, rows):
         return None
     if any(len(list_wrong_ids(query)) == 0 for query in answer.vectors.values()):
         return answer.make_violation("P2", "the scores are those of another space's query vector")
-    return answer.make_violation("P1", f"the scores of ids {wrong_ids} are not the version's")
+    return answer.make_violation("P1", f"the scores of ids {wrong_ids} are not the items'")
 
 
 def check_exact_hits(answer, reference, rows, missed_rows):
@@ -152,15 +132,15 @@ def check_exact_hits(answer, reference, rows, missed_rows):
 class RecallTally:
     """The recall of each ivf version and of all together: overall, by shard and on changed rows."""
 
-    def __init__(self, catalogs):
-        self._catalogs = catalogs
+    def __init__(self, get_reference):
+        self._get_reference = get_reference
         self._changed_masks = {}
         self._samples = defaultdict(RecallSample)
         self._changed_samples = defaultdict(RecallSample)
         self._shard_samples = defaultdict(RecallSample)
 
     def add_answer(self, answer, true_rows, missed_rows):
-        catalog, time = self._catalogs[answer.version], answer.send_time
+        catalog, time = self._get_reference(answer.version).catalog, answer.send_time
         row_lists = (true_rows, np.setdiff1d(true_rows, missed_rows, assume_unique=True))
         true_counts, found_counts = (
             np.bincount(catalog.shards[rows], minlength=catalog.shard_count) for rows in row_lists
@@ -197,12 +177,12 @@ class RecallTally:
             yield from sample.check_recall(name, MIN_MEAN_RECALL)
 
     def _get_changed_mask(self, version):
-        """Returns which rows differ from the first version of their space."""
+        """Returns which rows a refresh or a write has given their vector."""
         if version not in self._changed_masks:
-            catalog = self._catalogs[version]
-            base = self._catalogs[f"{catalog.space}1"]
-            base_rows = Reference(base).find_rows(catalog.ids)
-            is_replaced = (base.vectors[base_rows] != catalog.vectors).any(axis=1)
+            catalog = self._get_reference(version).catalog
+            base = self._get_reference(f"{catalog.space}1")
+            base_rows = base.find_rows(catalog.ids, write_count=0)
+            is_replaced = (base.catalog.vectors[base_rows] != catalog.vectors).any(axis=1)
             self._changed_masks[version] = (base_rows < 0) | is_replaced
         return self._changed_masks[version]
 
@@ -211,36 +191,46 @@ class AnswerChecker:
     def __init__(self, record, dataset):
         self._is_exact = dataset.options.index == "exact"
         self._catalogs = dataset.catalogs
-        self._references = {name: Reference(catalog) for name, catalog in self._catalogs.items()}
+        self._record = record
+        self._get_reference = cache(lambda version: Reference(dataset, version, record.writes))
         self._blocklist = BlocklistHistory(record)
         self._first_answers = {}
-        self.tally = RecallTally(self._catalogs)
+        self.tally = RecallTally(self._get_reference)
 
     def check_answer(self, answer):
         """Returns the answer's first violation, or None."""
         if violation := check_labels(answer, self._catalogs):
             return violation
-        reference, query = self._references[answer.version], answer.vectors[answer.space]
-        rows = reference.find_rows(answer.ids)
-        if violation := check_scores(answer, reference, rows):
+        violation, true_rows, missed_rows = select_comparison(
+            self._compare_answer(answer, count) for count in self._record.list_write_counts(answer)
+        )
+        if violation:
             return violation
-        blocked_ids, optional_ids = self._blocklist.get_blocked_ids(answer)
-        if leaked_ids := blocked_ids.intersection(answer.ids.tolist()):
-            return answer.make_violation("P12", f"ids {sorted(leaked_ids)} are blocked")
-
-        ranked_rows = reference.rank_rows(query, answer.k)
-        ranked_ids = reference.catalog.ids[ranked_rows].tolist()
-        true_rows = ranked_rows[[item_id not in optional_ids for item_id in ranked_ids]][: answer.k]
-        missed_rows = np.setdiff1d(true_rows, rows, assume_unique=True)
         if not self._is_exact:
             return self.tally.add_answer(answer, true_rows, missed_rows)
-        return check_exact_hits(answer, reference, rows, missed_rows) or self._compare_bits(
-            answer, query, frozenset(optional_ids.difference(answer.ids.tolist()))
-        )
+        return self._compare_bits(answer, true_rows)
 
-    def _compare_bits(self, answer, query, omitted_ids):
+    def _compare_answer(self, answer, write_count):
+        reference, query = self._get_reference(answer.version), answer.vectors[answer.space]
+        rows = reference.find_rows(answer.ids, write_count)
+        if violation := check_scores(answer, reference, rows):
+            return violation, [], []
+        blocked_ids, optional_ids = self._blocklist.get_blocked_ids(answer)
+        if leaked_ids := blocked_ids.intersection(answer.ids.tolist()):
+            return answer.make_violation("P12", f"ids {sorted(leaked_ids)} are blocked"), [], []
+
+        ranked_rows = reference.rank_rows(query, answer.k, write_count)
+        ranked_ids = reference.catalog.ids[ranked_rows].tolist()
+        omitted_ids = optional_ids.difference(answer.ids.tolist())
+        true_rows = ranked_rows[[item_id not in omitted_ids for item_id in ranked_ids]][: answer.k]
+        missed_rows = np.setdiff1d(true_rows, rows, assume_unique=True)
+        if self._is_exact:
+            violation = check_exact_hits(answer, reference, rows, missed_rows)
+        return violation, true_rows, missed_rows
+
+    def _compare_bits(self, answer, true_rows):
         content = (answer.ids.tobytes(), answer.scores.tobytes())
-        key = (answer.version, query.tobytes(), answer.k, omitted_ids)
+        key = (answer.version, answer.vectors[answer.space].tobytes(), true_rows.tobytes())
         if self._first_answers.setdefault(key, content) != content:
             return answer.make_violation("P4", "the same query had another answer before")
         return None

@@ -6,15 +6,10 @@ from functools import cache
 
 import numpy as np
 
-from faults.answer_checks import (
-    SPARE_ROW_COUNT,
-    BlocklistHistory,
-    Reference,
-    check_labels,
-    check_scores,
-)
+from faults.answer_checks import BlocklistHistory, check_labels, check_scores, select_comparison
 from faults.catalog_fields import REQUEST_KINDS
 from faults.recall_checks import ALL_VERSIONS, RecallSample
+from faults.reference import NEVER, SPARE_ROW_COUNT, Reference
 
 
 def find_passing_rows(catalog, fields, conditions):
@@ -35,14 +30,14 @@ def find_passing_rows(catalog, fields, conditions):
     return passes
 
 
-def limit_groups(rows, fields, group_limit, spare_count=0):
+def limit_groups(rows, fields, group_limit):
     """Returns rows without those that come after their group is full."""
     if group_limit is None:
         return rows
     groups = fields.group_keys[group_limit["attribute"]][rows]
     order = np.argsort(groups, kind="stable")
     ranks = np.arange(len(rows)) - np.searchsorted(groups[order], groups[order])
-    return rows[np.sort(order[ranks < group_limit["max_count"] + spare_count])]
+    return rows[np.sort(order[ranks < group_limit["max_count"]])]
 
 
 def check_attributes(answer, fields, rows):
@@ -53,7 +48,7 @@ def check_attributes(answer, fields, rows):
         expected = fields.attributes[entry["attribute"]][rows]
         actual = entry["strings"] if expected.dtype.kind == "U" else np.float32(entry["floats"])
         if not np.array_equal(actual, expected):
-            return answer.make_violation("P1", f"{entry['attribute']} is not the version's")
+            return answer.make_violation("P1", f"{entry['attribute']} is not the items'")
     return None
 
 
@@ -62,8 +57,8 @@ class CatalogChecker:
         self._is_exact = dataset.options.index == "exact"
         self._catalogs = dataset.catalogs
         self._blocklist = BlocklistHistory(record)
-        self._get_reference = cache(lambda version: Reference(self._catalogs[version]))
-        self._get_fields = cache(dataset.derive_fields)
+        self._record = record
+        self._get_reference = cache(lambda version: Reference(dataset, version, record.writes))
         self._rankings = {}
         # By version and kind.
         self.samples = defaultdict(RecallSample)
@@ -72,55 +67,59 @@ class CatalogChecker:
         """Returns the answer's first violation, or None."""
         if answer.version not in self._catalogs:
             return check_labels(answer, self._catalogs)
-        reference, fields = self._get_reference(answer.version), self._get_fields(answer.version)
-        catalog, vectors = reference.catalog, answer.vectors
+        violation, true_rows, missed_rows = select_comparison(
+            self._compare_answer(answer, count) for count in self._record.list_write_counts(answer)
+        )
+        for version in (answer.version, ALL_VERSIONS):
+            self.samples[version, answer.kind].add_answer(
+                answer.send_time, len(true_rows), len(true_rows) - len(missed_rows)
+            )
+        return violation
+
+    def _compare_answer(self, answer, write_count):
+        reference = self._get_reference(answer.version)
+        catalog, fields, vectors = reference.catalog, reference.fields, answer.vectors
         if item_id := answer.conditions.get("item_id"):
-            vectors = {catalog.space: catalog.vectors[catalog.rows_by_id[int(item_id)]]}
+            [row] = reference.find_rows(np.array([int(item_id)], np.uint64), write_count)
+            vectors = {catalog.space: catalog.vectors[row]}
         answer = replace(answer, vectors=vectors)
         if catalog.space not in vectors:
-            return check_labels(answer, self._catalogs)
+            return check_labels(answer, self._catalogs), [], []
 
         blocked_ids, optional_ids = self._blocklist.get_blocked_ids(answer)
         if leaked_ids := blocked_ids.intersection(answer.ids.tolist()):
-            return answer.make_violation("P12", f"ids {sorted(leaked_ids)} are blocked")
-        passes, ranked_rows = self._rank_rows(answer, reference, fields)
+            return answer.make_violation("P12", f"ids {sorted(leaked_ids)} are blocked"), [], []
+        passes, ranked_rows = self._rank_rows(answer, reference)
+        ranked_rows = reference.select_present_rows(ranked_rows, write_count)
         omitted_ids = np.array(list(optional_ids.difference(answer.ids.tolist())), np.uint64)
         ranked_rows = ranked_rows[~np.isin(catalog.ids[ranked_rows], omitted_ids)]
         group_limit = answer.conditions.get("group_limit")
         true_rows = limit_groups(ranked_rows, fields, group_limit)[: answer.k]
 
-        rows = reference.find_rows(answer.ids)
+        rows = reference.find_rows(answer.ids, write_count)
         if violation := (
             check_labels(replace(answer, k=len(true_rows)), self._catalogs)
             or check_scores(answer, reference, rows)
             or check_attributes(answer, fields, rows)
         ):
-            return violation
+            return violation, [], []
         if not passes[rows].all() or len(limit_groups(rows, fields, group_limit)) < len(rows):
-            return answer.make_violation("P4", f"an id fails the {answer.kind} condition")
-        found_count = np.isin(true_rows, rows).sum()
-        for version in (answer.version, ALL_VERSIONS):
-            self.samples[version, answer.kind].add_answer(
-                answer.send_time, len(true_rows), found_count
-            )
+            return answer.make_violation("P4", f"an id fails the {answer.kind} condition"), [], []
         scores, tolerances = reference.compute_scores(true_rows, vectors[catalog.space])
         if self._is_exact and (scores - 2 * tolerances > answer.scores).any():
-            return answer.make_violation("P4", f"better ids are missing from a {answer.kind} query")
-        return None
+            message = f"better ids are missing from a {answer.kind} query"
+            violation = answer.make_violation("P4", message)
+        return violation, true_rows, np.setdiff1d(true_rows, rows)
 
-    def _rank_rows(self, answer, reference, fields):
+    def _rank_rows(self, answer, reference):
         """Returns the mask of passing rows, and the best of them with spares for blocked ids."""
         query = answer.vectors[reference.catalog.space]
         key = (answer.version, answer.kind, query.tobytes(), answer.k)
         if key not in self._rankings:
-            passes = find_passing_rows(reference.catalog, fields, answer.conditions)
-            rows = np.flatnonzero(passes)
-            costs, count = reference.compute_costs(query), answer.k + SPARE_ROW_COUNT
+            passes = find_passing_rows(reference.catalog, reference.fields, answer.conditions)
             group_limit = answer.conditions.get("group_limit")
-            if not group_limit and count < len(rows):
-                rows = rows[np.argpartition(costs[rows], count)[:count]]
-            rows = rows[np.argsort(costs[rows])]
-            rows = limit_groups(rows, fields, group_limit, SPARE_ROW_COUNT)
+            min_count = NEVER if group_limit else answer.k + SPARE_ROW_COUNT
+            rows = reference.sort_rows(np.flatnonzero(passes), query, min_count)
             self._rankings[key] = np.packbits(passes), rows.astype(np.int32)
         packed_passes, rows = self._rankings[key]
         return np.unpackbits(packed_passes).view(bool), rows

@@ -72,7 +72,7 @@ class CatalogClient:
             space: encode_array("f", values) for space, values in request["vectors"].items()
         }
         if "code" not in reply:
-            line |= {name: int(reply[name]) for name in ("epoch", "version_epoch")}
+            line |= {name: int(reply[name]) for name in ("epoch", "version_epoch", "log_position")}
             line["ids"] = encode_array("Q", map(int, reply["ids"]))
             line["scores"] = encode_array("f", reply["scores"])
         with self._lock:

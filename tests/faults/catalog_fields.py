@@ -1,23 +1,21 @@
 """Tags, attributes and string ids for the versions of a Dataset, and the requests that use them.
 
 A row's tags and attributes are a function of its vector. They therefore differ between versions
-wherever the vectors do, and a value from another version is detected. After an upsert of single
-fields, each field is a function of its own copy of the vectors.
+wherever the vectors do, and a value from another version is detected. After a write of single
+fields, each field is a function of its own source vector.
 """
 
 from dataclasses import dataclass, replace
 
 import numpy as np
 from harness import Store
-from harness.upserts import build_upsert, run_upsert
 
 REQUESTS_PER_KIND = 100
 EXCLUDED_ID_COUNT = 20
 SELLER_BIT_COUNT = 9
-# "in stock" is random in each space, and "north" follows one coordinate. From this dimension on,
-# the content gate's sample may not show that the tags follow the vectors.
-WEAK_TAG_DIMENSION = 64
 ATTRIBUTE_NAMES = ["price", "seller"]
+# In the order of the arguments of combine_fields.
+FIELD_NAMES = ["tags", *ATTRIBUTE_NAMES]
 CONDITIONS_BY_KIND = {
     "plain": {},
     "common_tag": {"filter": {"all_of": ["in stock"]}},
@@ -61,81 +59,64 @@ def combine_fields(tag_vectors, price_vectors, seller_vectors):
     return replace(fields, tags=tags, attributes=fields.attributes | {"price": prices})
 
 
-class FieldStore(Store):
-    """Applies the fields and the sharding of the DatasetOptions options to every build.
+def list_tags(fields):
+    """Returns the list of tag names of each row."""
+    names = np.array(list(fields.tags))
+    return [names[row].tolist() for row in np.transpose(list(fields.tags.values()))]
 
-    A string id is the id in decimal. Those of 2^63 and above are stored as hashes.
+
+def write_lines(path, values):
+    path.write_text("".join(f"{value}\n" for value in values))
+    return path
+
+
+def write_field_files(directory, vectors, field_names):
+    """Returns the flags of `build` or `write` for the named fields of the rows with vectors."""
+    fields, flags = derive_fields(vectors), {"attribute": []}
+    if "tags" in field_names:
+        flags["tags"] = write_lines(directory / "tags.txt", map(",".join, list_tags(fields)))
+    if "price" in field_names:
+        np.save(directory / "price.npy", fields.attributes["price"])
+        flags["attribute"].append(f"price={directory / 'price.npy'}")
+    if "seller" in field_names:
+        path = write_lines(directory / "seller.txt", fields.attributes["seller"])
+        flags["attribute"].append(f"seller={path}")
+    return flags
+
+
+class FieldStore(Store):
+    """Applies the DatasetOptions options, and the probes of its space, to every build.
+
+    Every export precedes all writes. A string id is the id in decimal. Those of 2^63 and above are
+    stored as hashes.
     """
 
-    def __init__(self, uri, options):
+    def __init__(self, uri, options, probes):
         super().__init__(uri)
         self._options = options
+        self._probes = probes
         self._input_directory = self.path.with_name("inputs")
         self._input_directory.mkdir(exist_ok=True)
 
     def run_build(self, name, catalog, *arguments, **flags):
-        flags |= self._write_fields(catalog)
-        if self._options.has_string_ids:
-            catalog = replace(catalog, ids=None)
-        if self._options.has_cell_shards:
-            catalog = replace(catalog, shards=None)
-            flags["sharding"] = "cells" if flags.get("index") == "ivf" else None
-        return super().run_build(name, catalog, *arguments, **flags)
-
-    def build_refresh(self, name, base, catalog, shards):
-        if self._options.has_cell_shards:
-            shards = range(catalog.shard_count)
-        return super().build_refresh(name, base, catalog, shards)
-
-    def build_upsert(self, name, base, rows, deleted_ids, **flags):
-        flags |= self._write_fields(rows)
-        if self._options.has_cell_shards:
-            flags["shard_assignment"] = None
-        omitted = ["tags"]
-        if self._options.has_string_ids:
-            flags["delete_ids"] = self._write_lines("deleted_ids", deleted_ids)
-            omitted += ["ids", "delete_ids"]
-        return build_upsert(self, name, base, rows, deleted_ids, omitted, **flags)
-
-    def build_field_upsert(self, name, base_name, field_name, rows):
-        """Replaces only field_name of the Catalog rows, with what follows from their vectors."""
-        flags = self._write_fields(rows)
-        ids = {"string_ids": flags["string_ids"]} if "string_ids" in flags else {"ids": rows.ids}
-        values = {
-            "price": {"attribute": flags["attribute"][0]},
-            "tags": {"tags": flags["tags"]},
-            "vectors": {"vectors": rows.vectors, "space": rows.space},
-        }
-        run_upsert(self, name, base_name, **ids, **values[field_name])
-
-    def _write_fields(self, catalog):
-        flags = {}
-        if self._options.has_string_ids:
-            flags["string_ids"] = self._write_lines("ids", catalog.ids)
+        flags |= {"log_position": 0, "probes": self._probes[catalog.space]}
         if self._options.has_attributes:
-            fields = derive_fields(catalog.vectors)
-            names = np.array(list(fields.tags))
-            lines = (",".join(names[row]) for row in np.transpose(list(fields.tags.values())))
-            flags["tags"] = self._write_lines("tags", lines)
-            np.save(self._input_directory / "price.npy", fields.attributes["price"])
-            flags["attribute"] = [
-                f"price={self._input_directory / 'price.npy'}",
-                f"seller={self._write_lines('seller', fields.attributes['seller'])}",
-            ]
-        return flags
-
-    def _write_lines(self, name, values):
-        path = self._input_directory / f"{name}.txt"
-        path.write_text("".join(f"{value}\n" for value in values))
-        return path
+            flags |= write_field_files(self._input_directory, catalog.vectors, FIELD_NAMES)
+        if self._options.has_string_ids:
+            flags["string_ids"] = write_lines(self._input_directory / "ids.txt", catalog.ids)
+            catalog = replace(catalog, ids=None)
+        if self._options.has_hashed_shards:
+            catalog = replace(catalog, shards=None)
+        return super().run_build(name, catalog, *arguments, **flags)
 
 
 def list_catalog_requests(dataset):
     """Returns the input of catalog_client.py: each request's kind, vectors and conditions."""
     catalogs = list(dataset.catalogs.values())
-    common_ids = set.intersection(*(set(catalog.rows_by_id) for catalog in catalogs))
-    # An upsert's rows come last, so many of these ids have their vector in a delta.
-    item_ids = [item_id for item_id in catalogs[-1].ids[::-7].tolist() if item_id in common_ids]
+    # Up to half of these ids have a written vector.
+    item_ids = dataset.write_plan.updated_ids[: REQUESTS_PER_KIND // 2]
+    item_ids += dataset.write_plan.list_unwritten_ids()
+    item_ids = [item_id for item_id in item_ids if item_id not in dataset.blocklist_candidates]
     requests = []
     for index in range(REQUESTS_PER_KIND):
         vectors = {space: rows[index].tolist() for space, rows in dataset.queries.items()}
@@ -143,7 +124,7 @@ def list_catalog_requests(dataset):
         best_ids = catalogs[0].ids[np.argpartition(-scores, EXCLUDED_ID_COUNT)[:EXCLUDED_ID_COUNT]]
         conditions_by_kind = CONDITIONS_BY_KIND | {
             "exclusions": {"exclude_ids": list(map(str, best_ids))},
-            "item": {"item_id": str(item_ids[index * len(item_ids) // (4 * REQUESTS_PER_KIND)])},
+            "item": {"item_id": str(item_ids[index])},
         }
         requests += [
             {

@@ -1,37 +1,30 @@
-"""The versions and queries of a run, all determined by a DatasetOptions."""
+"""The versions, writes and queries of a run, all determined by a DatasetOptions."""
 
 import json
 import shutil
 from dataclasses import dataclass, replace
 
+import lockstep
 import numpy as np
 from harness import Catalog
-from harness.upserts import apply_upsert, draw_changes, read_manifest
+from harness.store import read_manifest
 
-from faults.catalog_fields import FieldStore, combine_fields, derive_fields, list_catalog_requests
+from faults.catalog_fields import FieldStore, list_catalog_requests
 from faults.workload import (
     CATALOG_REQUESTS_FILE,
     CORRUPT_VERSION,
     DAMAGED_VERSIONS,
-    FIELD_UPSERTS,
     MISLABELLED_VERSION,
     SPACES,
-    STALE_EXPORT_VERSION,
     STALE_VERSION,
 )
+from faults.write_plan import WritePlan
 
 QUERY_COUNT = 1000
 CALIBRATION_QUERY_COUNT = 2000
 ITEMS_PER_CLUSTER = 200
 REFRESHED_SHARDS = [0, 1, 2]
-# The number of each upsert, by that of its base.
-UPSERT_NUMBERS = {1: 3, 3: 4}
-# Two upserts of this fraction of the items exceed the threshold for merging.
-UPSERT_FRACTION = 0.09
-MERGED_SHARD_COUNT = 1
-# docs/upserts.md promises that upserts of this fraction of the items fit in 1.4 times the memory.
-SMALL_UPSERT_FRACTION = 0.02
-FIELD_UPSERT_FRACTION = 0.01
+PROBE_COUNT = 8
 BLOCKLIST_CANDIDATE_COUNT = 24
 
 
@@ -43,20 +36,17 @@ class DatasetOptions:
     dimension: int = 32
     shard_count: int = 12
     index: str = "exact"
-    # The builder shards by cell. A catalog's shards are then only the groups for judging recall.
-    has_cell_shards: bool = False
+    # The builder chooses the shards. Otherwise they are assigned.
+    has_hashed_shards: bool = False
     # Adds tags and attributes, and a client that uses them.
     has_attributes: bool = False
     has_string_ids: bool = False
-    # Upserts of SMALL_UPSERT_FRACTION, which merge as many shards as the builder chooses.
-    has_small_upserts: bool = False
+    # Selects SMALL_ROW_FRACTION of write_plan.py.
+    has_small_writes: bool = False
 
 
 class Dataset:
-    """Each space s has the version s1, its refresh s2, its upsert s3, and s4, an upsert of s3.
-
-    The versions s1 of both spaces hold the same ids. With attributes, FIELD_UPSERTS follow s4.
-    """
+    """Each space s has the version s1 and its refresh s2. The versions s1 hold the same ids."""
 
     def __init__(self, options):
         self.options = options
@@ -67,13 +57,19 @@ class Dataset:
         # Most ids do not fit in a double, and half do not fit in an int64.
         ids = np.arange(1, len(items) + 1, dtype=np.uint64) * np.uint64(0x9E3779B97F4A7C15)
         self.catalogs, self.queries, self._calibration_queries = {}, {}, {}
+        self._rotations, self.probes = {}, {}
         for space in SPACES:
-            rotation = np.linalg.qr(self._draw_gaussian(options.dimension))[0]
+            rotation = self._rotations[space] = np.linalg.qr(
+                self._draw_gaussian(options.dimension)
+            )[0]
             vectors = rotate_rows(items + 0.1 * self._draw_gaussian(len(items)), rotation)
             self.queries[space], self._calibration_queries[space] = np.split(
                 rotate_rows(queries, rotation), [QUERY_COUNT]
             )
-            shards = self._assign_shards(vectors)
+            self.probes[space] = self.queries[space][:PROBE_COUNT]
+            shards = (
+                self.hash_ids(ids) if options.has_hashed_shards else self._assign_shards(vectors)
+            )
             base = Catalog(vectors, ids, space, shard_count=options.shard_count, shards=shards)
             self.catalogs |= {f"{space}1": base, f"{space}2": self._refresh_catalog(base)}
         best_rows = np.einsum("ij,kj->ik", queries[:BLOCKLIST_CANDIDATE_COUNT], items).argmax(
@@ -81,49 +77,32 @@ class Dataset:
         )
         # Ids that many answers hold unless they are blocked.
         self.blocklist_candidates = sorted(set(ids[best_rows].tolist()))
-        self._changes = {}
-        for space in SPACES:
-            for base, name in UPSERT_NUMBERS.items():
-                self._draw_upsert(f"{space}{name}", self.catalogs[f"{space}{base}"])
-        # By version: the arguments of combine_fields, where they are not the version's vectors.
-        self._field_vectors = {}
-        for space in SPACES if options.has_attributes else []:
-            self._draw_field_upserts(space)
+        catalogs = list(self.catalogs.values())
+        self.write_plan = WritePlan(options, catalogs, self._random, self._draw_item_vectors)
 
-    def derive_fields(self, version):
-        if version in self._field_vectors:
-            return combine_fields(*self._field_vectors[version])
-        return derive_fields(self.catalogs[version].vectors)
+    def hash_ids(self, ids):
+        """Returns the hash shard of each id."""
+        keys = list(map(str, ids.tolist())) if self.options.has_string_ids else ids.tolist()
+        return np.array(lockstep.get_default_shards(keys, self.options.shard_count), int)
 
     def write_files(self, directory, changes):
-        """Writes queries-SPACE.npy and store/, and returns the largest segment's index bytes.
+        """Writes the clients' inputs and store/, and returns the largest segment's index bytes.
 
         changes names the operator's changes. Some versions are built only if one uses them.
         """
-        store = FieldStore(directory / "store", self.options)
-        merged_shard_count = None if self.options.has_small_upserts else MERGED_SHARD_COUNT
+        store = FieldStore(directory / "store", self.options, self.probes)
+        self.write_plan.write_files(directory, self.probes)
         for space in SPACES:
             np.save(directory / f"queries-{space}.npy", self.queries[space])
+            np.save(directory / f"probes-{space}.npy", self.probes[space])
             base = self._build_version(store, f"{space}1", self.catalogs[f"{space}1"])
             store.build_refresh(f"{space}2", base, self.catalogs[f"{space}2"], REFRESHED_SHARDS)
-            for number in UPSERT_NUMBERS.values():
-                rows, deleted_ids = self._changes[f"{space}{number}"]
-                base = store.build_upsert(
-                    f"{space}{number}",
-                    base,
-                    rows,
-                    deleted_ids,
-                    shard_assignment=rows.shards,
-                    max_merged_shards=merged_shard_count,
-                )
-            assert read_manifest(store, base.name)["upsert"]["merged_shards"]
-            if "field_upserts" in changes:
-                self._build_field_upserts(store, space)
         if "bad_versions" in changes:
-            self._build_bad_versions(store, FieldStore(directory / "other-store", self.options))
+            other_store = FieldStore(directory / "other-store", self.options, self.probes)
+            self._build_bad_versions(store, other_store)
         if self.options.has_attributes:
             (directory / CATALOG_REQUESTS_FILE).write_text(json.dumps(list_catalog_requests(self)))
-        manifests = [read_manifest(store, name) for name in self.catalogs if name in store.versions]
+        manifests = [read_manifest(store, name) for name in self.catalogs]
         assert {manifest["index_type"] for manifest in manifests} == {self.options.index}
         return max(
             int(segment["blob"]["size_bytes"]) + int(segment.get("merged_size_bytes", 0))
@@ -134,13 +113,6 @@ class Dataset:
     def _build_version(self, store, name, catalog):
         queries = self._calibration_queries[catalog.space]
         return store.build_version(name, catalog, queries, index=self.options.index)
-
-    def _build_field_upserts(self, store, space):
-        for number, field_name in FIELD_UPSERTS.items():
-            name = f"{space}{number}"
-            store.build_field_upsert(name, f"{space}{number - 1}", field_name, self._changes[name])
-        base = self.catalogs[f"{space}{min(FIELD_UPSERTS) - 1}"]
-        store.build_version(f"{STALE_EXPORT_VERSION}-{space}", base)
 
     def _build_bad_versions(self, store, other_store):
         first, second = (self.catalogs[f"{space}1"] for space in SPACES)
@@ -162,7 +134,7 @@ class Dataset:
                 catalog = damage_catalog(self.catalogs[f"{space}1"], damage)
                 store.build_version(f"{damage}-{space}", catalog)
 
-        # In another store the builder has no version to compare them with.
+        # In another store the builder has no version to compare them with. Their probes are copied.
         for space, source in zip(SPACES, [second, first], strict=True):
             shutil.rmtree(other_store.path, ignore_errors=True)
             catalog = replace(source, space=space)
@@ -184,29 +156,12 @@ class Dataset:
         keys = vectors[:, 0] if self.options.index == "exact" else self._random.random(len(vectors))
         return np.argsort(np.argsort(keys)) * self.options.shard_count // len(vectors)
 
-    def _draw_upsert(self, name, base):
-        """Replaces, adds and deletes items, and moves those that it replaces to random shards."""
-        count = int(UPSERT_FRACTION * len(base.ids) / 4)
-        if self.options.has_small_upserts:
-            count = int(SMALL_UPSERT_FRACTION * len(base.ids) / 3)
-        rows, deleted_ids = draw_changes(base, self._random, count, count, count)
-        shards = self._random.integers(base.shard_count, size=len(rows.ids))
-        self._changes[name] = (replace(rows, shards=shards), deleted_ids)
-        self.catalogs[name] = apply_upsert(base, *self._changes[name])
-
-    def _draw_field_upserts(self, space):
-        """Each changes the same items, so a later one has to keep the earlier ones' values."""
-        base = self.catalogs[f"{space}{min(FIELD_UPSERTS) - 1}"]
-        count = int(FIELD_UPSERT_FRACTION * len(base.ids))
-        rows = self._random.choice(len(base.ids), count, replace=False)
-        sources = dict.fromkeys(FIELD_UPSERTS.values(), base.vectors)
-        for number, field_name in FIELD_UPSERTS.items():
-            name, vectors = f"{space}{number}", base.vectors.copy()
-            vectors[rows] += np.float32(0.1) * self._draw_gaussian(count)
-            sources[field_name] = vectors
-            self._changes[name] = replace(base, vectors=vectors).select_rows(rows)
-            self.catalogs[name] = replace(base, vectors=sources["vectors"])
-            self._field_vectors[name] = (sources["tags"], sources["price"], base.vectors)
+    def _draw_item_vectors(self, row_count):
+        points = self._draw_points(row_count)
+        return {
+            space: rotate_rows(points + 0.1 * self._draw_gaussian(row_count), rotation)
+            for space, rotation in self._rotations.items()
+        }
 
     def _refresh_catalog(self, base):
         """Changes the vectors of REFRESHED_SHARDS, moves items among them, and replaces ids."""
@@ -214,6 +169,9 @@ class Dataset:
         shards, ids = base.shards.copy(), base.ids.copy()
         shards[rows] = self._random.permutation(shards[rows])
         ids[rows[::10]] += np.uint64(1)
+        if self.options.has_hashed_shards:
+            ids = np.where(np.isin(self.hash_ids(ids), REFRESHED_SHARDS), ids, base.ids)
+            shards = self.hash_ids(ids)
         return replace(base.perturb_shards(REFRESHED_SHARDS), shards=shards, ids=ids)
 
 

@@ -145,7 +145,7 @@ def list_cold_replicas(record, fault, state=None):
         if fault["injection_time"] < status["start_time"]
         and status["end_time"] < fault["healing_time"]
     ]
-    # By space, because a refresh or an upsert lists its base's warm replicas as its own.
+    # By space, because a refresh lists its base's warm replicas as its own.
     known_replicas = {
         (node, version[0], shard)
         for status in statuses[:1]
@@ -172,7 +172,12 @@ def check_memory_limit(record):
     """P7: index bytes stay within the limit, and the resident set within a constant of it.
 
     A node that is short of memory reports a lower limit, which its earlier peak may exceed.
+    An excess that the memory of changes explains is a known issue.
     """
+    # Between two statuses, a second version may have held the same changes.
+    peak_live_bytes = 2 * max(
+        (node["live_bytes"] for status in record.statuses for node in status["nodes"]), default=0
+    )
     highest_limits = Counter()
     for status in record.statuses:
         buffer_limits = {
@@ -185,14 +190,15 @@ def check_memory_limit(record):
             overhead_bytes = MAX_OVERHEAD_BYTES + buffer_limits.get(node["name"], 0)
             current_limit = node["index_memory_limit_bytes"]
             highest_limits[node["name"]] = max(highest_limits[node["name"]], current_limit)
-            for name, limit_bytes in [
-                ("index_bytes", current_limit),
-                ("peak_index_bytes", highest_limits[node["name"]]),
-                ("resident_set_bytes", current_limit + overhead_bytes),
+            for name, limit_bytes, live_bytes in [
+                ("index_bytes", current_limit, node["live_bytes"]),
+                ("peak_index_bytes", highest_limits[node["name"]], peak_live_bytes),
+                ("resident_set_bytes", current_limit + overhead_bytes, 0),
             ]:
                 if node[name] > limit_bytes:
                     message = f"{node['name']} has {name}={node[name]}, limit {limit_bytes}"
-                    yield Violation("P7", status["start_time"], message)
+                    is_known_issue = node[name] - live_bytes <= limit_bytes
+                    yield Violation("P7", status["start_time"], message, is_known_issue)
 
 
 def check_min_replicas(record):
@@ -218,7 +224,7 @@ def check_min_replicas(record):
 
 
 def check_refusals(record):
-    """P7: a rollout lacks memory only with failed nodes, and at 2x only as a third version."""
+    """P7: a rollout lacks memory only with failed nodes, and never at a limit of 2x."""
     for command in record.commands:
         if SHORTFALL_MESSAGE not in command["stderr"]:
             continue
@@ -227,14 +233,8 @@ def check_refusals(record):
             for fault in record.list_faults(command["start_time"], command["end_time"])
         )
         must_fit = any(map(has_memory_for_two_versions, record.statuses))
-        if not has_lost_nodes or (must_fit and not is_beside_staged_version(record, command)):
+        if not has_lost_nodes or must_fit:
             yield Violation("P7", command["start_time"], command["stderr"].strip())
-
-
-def is_beside_staged_version(record, command):
-    statuses = (entry for entry in record.statuses if entry["start_time"] >= command["start_time"])
-    staged = next(statuses, {"next": None})["next"]
-    return bool(staged) and staged["version"] not in command["arguments"]
 
 
 def has_memory_for_two_versions(status):
@@ -309,18 +309,18 @@ def check_durability(record):
 
 
 def check_containment(record):
-    """P10: a bad version's rollout and a rollback that nobody intended fail, and nothing changes.
+    """P10: a bad version's rollout fails, and a rollback of an inactive version changes nothing.
 
-    check_labels sees to it that no bad version answers.
+    check_labels sees to it that no bad version answers, and check_epoch_versions that neither
+    command starts an epoch.
     """
     for command in record.commands:
         if command["must_fail"] and command["exit_status"] == 0:
             yield Violation("P10", command["start_time"], f"{command['arguments']} succeeded")
         if command["arguments"][0] != "rollback" or "activated_version" in command:
             continue
-        epoch = sum(item["end_time"] <= command["start_time"] for item in record.list_activations())
-        if command["exit_status"] == 0 and f"epoch {epoch}" not in command["stdout"]:
-            message = f"a repeated rollback at epoch {epoch} printed {command['stdout']!r}"
+        if command["exit_status"] == 0 and "nothing changed" not in command["stdout"]:
+            message = f"{command['arguments']} printed {command['stdout']!r}"
             yield Violation("P10", command["start_time"], message)
 
 

@@ -1,7 +1,8 @@
-"""Limits on latency and goodput. They need idle cores, so only the long form applies them."""
+"""Limits on latency, freshness and goodput. Only the long form has idle cores for them."""
 
 from faults.isolation_checks import OVERLOAD_CODES, check_latencies
 from faults.record import Violation
+from faults.write_checks import find_acknowledged_position
 
 # By quantile, as in isolation_checks.py.
 LATENCY_BUDGETS_S = {0.99: 0.03}
@@ -9,11 +10,32 @@ LATENCY_BUDGETS_S = {0.99: 0.03}
 MIN_GOODPUT_FRACTION = 0.9
 MAX_OVERLOAD_P99_MS = 100
 MAX_RECOVERY_TIME_S = 2
+# From P14.
+MAX_VISIBILITY_DELAY_S = 1
+MAX_STALE_FRACTION = 0.01
 
 
 def check_latency_budget(record):
     """P11: ordinary queries keep the budget of the product beside disruptive clients."""
     return check_latencies(record, LATENCY_BUDGETS_S)
+
+
+def check_freshness(record):
+    """P14: without a fault, 99% of the answers have the writes that are a second old."""
+    answers = [
+        answer
+        for answer in record.list_answers()
+        if not record.list_faults(answer.send_time, answer.end_time)
+    ]
+    stale_answers = [
+        answer
+        for answer in answers
+        if answer.log_position
+        < find_acknowledged_position(record, answer.send_time - MAX_VISIBILITY_DELAY_S)
+    ]
+    if len(stale_answers) > MAX_STALE_FRACTION * len(answers):
+        message = f"{len(stale_answers)} of {len(answers)} answers lack a write that is older than"
+        yield stale_answers[0].make_violation("P14", f"{message} {MAX_VISIBILITY_DELAY_S} s")
 
 
 def check_goodput(record):
@@ -46,4 +68,4 @@ def check_goodput(record):
                 yield request.make_violation("P8", f"{request.code} after the overload")
 
 
-PERFORMANCE_CHECKS = [check_latency_budget, check_goodput]
+PERFORMANCE_CHECKS = [check_latency_budget, check_freshness, check_goodput]

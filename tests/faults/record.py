@@ -1,6 +1,7 @@
 """The record of a run, as recorder.py wrote it."""
 
 import base64
+import bisect
 import json
 import math
 from dataclasses import dataclass, field
@@ -27,6 +28,8 @@ class Violation:
     # Unix time.
     time: float
     message: str
+    # docs/known-issues.md lists its cause.
+    is_known_issue: bool = False
 
 
 @dataclass
@@ -48,6 +51,8 @@ class Request:
     version: str = ""
     version_epoch: int = 0
     space: str = ""
+    log_position: int = 0
+    staleness_ms: int = 0
     missing_shards: list = field(default_factory=list)
     ids: np.ndarray = None
     scores: np.ndarray = None
@@ -61,8 +66,24 @@ class Request:
     def make_violation(self, promise, message):
         origin = f"client {self.client}, {self.router}"
         if self.code == "OK":
-            origin += f", version {self.version}, epoch {self.epoch}"
+            origin += f", version {self.version}, epoch {self.epoch}, position {self.log_position}"
         return Violation(promise, self.send_time, f"{message} ({origin})")
+
+
+@dataclass
+class Write:
+    """end_time and log_position are infinite if it was never acknowledged."""
+
+    # A key of WritePlan.writes.
+    name: str
+    start_time: float
+    end_time: float
+    # The response to a retry may name a later position than the write has. This is the earliest.
+    min_log_position: int
+    log_position: int
+    waits_until_visible: bool = False
+    # Those of the failed attempts.
+    errors: list = field(default_factory=list)
 
 
 @dataclass
@@ -76,6 +97,8 @@ class Record:
     statuses: list
     commands: list
     faults: list = field(default_factory=list)
+    # No two of them overlap in time.
+    writes: list = field(default_factory=list)
     errors: list = field(default_factory=list)
     # The names of the clients that were started.
     clients: list = field(default_factory=list)
@@ -84,6 +107,17 @@ class Record:
 
     def list_answers(self):
         return [request for request in self.requests if request.code == "OK"]
+
+    def list_write_counts(self, answer):
+        """Returns how many writes the answer must include: one number, or two after a retry."""
+        count = bisect.bisect(
+            self.writes, answer.log_position, key=lambda write: write.log_position
+        )
+        may_include_next = any(
+            write.min_log_position <= answer.log_position and write.start_time < answer.end_time
+            for write in self.writes[count : count + 1]
+        )
+        return [count, count + 1] if may_include_next else [count]
 
     def list_activations(self):
         """Returns the acknowledged activations. The one at index i must create epoch i + 1."""
@@ -168,7 +202,7 @@ def parse_request(client, router_names, line):
 
 
 def read_record(directory):
-    events = {kind: [] for kind in ["command", "fault", "error", "client", "routers"]}
+    events = {kind: [] for kind in ["command", "write", "fault", "error", "client", "routers"]}
     for event in read_lines(directory / "events.jsonl"):
         events[event["kind"]].append(event)
     router_names = {address: name for name, address in events["routers"][0]["addresses"].items()}
@@ -186,6 +220,10 @@ def read_record(directory):
         statuses=sort_events(read_lines(directory / "statuses.jsonl")),
         commands=sort_events(events["command"]),
         faults=sort_events(events["fault"]),
+        writes=[
+            Write(**{name: event[name] for name in Write.__annotations__})
+            for event in sort_events(events["write"])
+        ],
         errors=[event["message"] for event in events["error"]],
         clients=[client["name"] for client in events["client"]],
     )

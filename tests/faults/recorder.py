@@ -1,11 +1,11 @@
 """Runs the clients and the admin commands, and writes what they send and receive to a directory.
 
-    events.jsonl            commands, faults and errors, each with start_time and end_time
+    events.jsonl            commands, writes, faults and errors, each with start_time and end_time
     statuses.jsonl          samples of `lockstep status --json`
     requests-CLIENT.jsonl   the --request-log of each `lockstep bench`
 
-All times are Unix times of the clients' host. This module and workload.py need only the standard
-library, so that they also run on a client of a cluster of separate machines.
+All times are Unix times of the clients' host. This module, writer.py and workload.py need only the
+standard library, so that they also run on a client of a cluster of separate machines.
 """
 
 import json
@@ -45,13 +45,22 @@ class Recorder:
 
     def run_command(self, *arguments, **fields):
         """Returns the command's event. Its exit_status is None after COMMAND_TIMEOUT_S."""
-        event = self._run_lockstep([*arguments, f"--controller-timeout={COMMAND_TIMEOUT_S}s"])
+        timeout_flag = f"--controller-timeout={COMMAND_TIMEOUT_S}s"
+        event = self._run_lockstep(*arguments, timeout_flag, self._controller_flag)
         self.record_event("command", arguments=arguments, **event, **fields)
         return event
 
+    def run_write_command(self, *flags):
+        """Returns the event without recording it."""
+        return self._run_lockstep(
+            "write", *flags, f"--router-addresses={','.join(self._routers.values())}"
+        )
+
     def sample_status(self):
         """Returns None if no controller leads."""
-        event = self._run_lockstep(["status", "--json", "--controller-timeout=1ms"])
+        event = self._run_lockstep(
+            "status", "--json", "--controller-timeout=1ms", self._controller_flag
+        )
         if event["exit_status"] != 0:
             return None
         status = json.loads(event["stdout"])
@@ -113,8 +122,8 @@ class Recorder:
         while not self._stopped.wait(STATUS_INTERVAL_S):
             self.sample_status()
 
-    def _run_lockstep(self, arguments):
-        argv = [*self._lockstep_argv, *arguments, self._controller_flag]
+    def _run_lockstep(self, *arguments):
+        argv = [*self._lockstep_argv, *arguments]
         event = {"start_time": time.time()}
         try:
             result = subprocess.run(argv, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S)

@@ -11,12 +11,13 @@ from faults.coverage_checks import check_coverage
 from faults.dataset import Dataset, DatasetOptions
 from faults.history_checks import HISTORY_CHECKS
 from faults.record import read_record
+from faults.write_checks import WRITE_CHECKS
 
 EXAMPLE_COUNT = 2
 
 
 def find_violations(record, dataset):
-    history_violations = (check(record) for check in HISTORY_CHECKS)
+    history_violations = (check(record) for check in [*HISTORY_CHECKS, *WRITE_CHECKS])
     answer_violations = (check(record, dataset) for check in (check_answers, check_catalog_answers))
     return list(itertools.chain(*answer_violations, *history_violations))
 
@@ -37,6 +38,7 @@ def summarize_record(record):
     return (
         f"{len(record.requests)} requests, {len(record.list_answers())} answers, "
         f"{len(record.faults)} faults, {len(record.commands)} commands, "
+        f"{len(record.writes)} writes, "
         f"{len(record.list_activations())} epochs, {len(record.statuses)} statuses, "
         f"slowest answer to the client of both spaces {max(latencies, default=0):.3f} s"
         + "".join(f", recall of {name} {recall:.3f}" for name, recall in record.recalls.items())

@@ -6,22 +6,21 @@ import math
 import re
 import shutil
 import time
-from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict
 from random import Random
 
 from harness import wait_until
 from harness.binary import BINARY
-from harness.upserts import list_deltas
 
-from faults.catalog_fields import REQUEST_KINDS, WEAK_TAG_DIMENSION
+from faults.catalog_fields import REQUEST_KINDS
 from faults.dataset import Dataset, DatasetOptions
 from faults.deployment import Deployment
 from faults.injection import ACTIONS, TARGETS, back_up_disks
 from faults.recall_checks import MIN_ANSWER_COUNT
 from faults.recorder import Recorder
 from faults.workload import CommandError, Operator
+from faults.writer import Writer
 
 RECOVERY_TIMEOUT_S = 120
 # No status shows the connections of clients to routers and of routers to nodes. They must be
@@ -31,8 +30,8 @@ RECONNECTION_TIMEOUT_S = 3
 MAX_PART_INTERVAL_S = 3
 # From the healing of a fault to the injection of its successor.
 MAX_SUCCESSION_INTERVAL_S = 0.3
-# The most replicas of a shard of cells, over --replicas.
-MAX_REPLICA_FACTOR = 4
+# The clients continue this long after the last fault's writes have been reported visible.
+FINAL_LOAD_DURATION_S = 0.5
 # Shorter than the default, so that a fault of LONG_DURATION_S outlasts it.
 IDLE_PERIOD = "3s"
 # The kinds are drawn at random, so this gives each of them MIN_ANSWER_COUNT with a wide margin.
@@ -92,21 +91,9 @@ def list_cluster_warnings(status):
 def has_exact_replica_count(status):
     return (
         status["active"]["min_serving_replica_count"] == status["replicas"]
-        and sum(node["index_bytes"] for node in status["nodes"])
+        and sum(node["index_bytes"] - node["live_bytes"] for node in status["nodes"])
         == status["replicas"] * status["active"]["index_bytes"]
     )
-
-
-def read_shard_bytes(store_directory, version):
-    """Returns the index bytes of each shard, with its deltas."""
-    manifest = json.loads((store_directory / "manifests" / f"{version}.json").read_text())
-    return [
-        sum(
-            int(layer["blob"]["size_bytes"]) + int(layer.get("merged_size_bytes", 0))
-            for layer in [segment, *deltas]
-        )
-        for segment, deltas in zip(manifest["segments"], list_deltas(manifest), strict=True)
-    ]
 
 
 class ScenarioRun:
@@ -122,18 +109,25 @@ class ScenarioRun:
             {router.name: router.grpc_address for router in deployment.routers},
         )
         self._has_attributes = dataset.options.has_attributes
-        self._has_cell_shards = dataset.options.has_cell_shards
+        self._dimension = dataset.options.dimension
+        self._writer = Writer(
+            self._recorder,
+            directory,
+            deployment.client_host.command_prefix,
+            [router.http_address for router in deployment.routers],
+        )
         self._operator = Operator(
             self._recorder,
+            self._writer,
             dataset.blocklist_candidates,
             Random(seed),
             self._has_attributes,
-            has_weak_tags=self._has_attributes and dataset.options.dimension >= WEAK_TAG_DIMENSION,
         )
 
     def run_episodes(self, episodes):
         scenario = self._scenario
         self._wait_for_status(self._has_every_member, "every node and router")
+        self._operator.create_spaces(self._directory, self._dimension)
         self._operator.activate_first_version()
         self._wait_for_status(self._is_steady, "the steady state")
         if any("old_disk" in fault for fault in scenario.faults):
@@ -146,14 +140,18 @@ class ScenarioRun:
             self._recorder.start_catalog_client(
                 self._directory, addresses, scenario.qps_per_client, scenario.k, self._seed
             )
+        self._writer.start_stream()
         try:
             for index, episode in enumerate(episodes):
                 self._run_episode(episode, Random(f"{scenario.name} {self._seed} {index}"))
+            self._writer.send_stream_write(waits_until_visible=True)
+            time.sleep(FINAL_LOAD_DURATION_S)
             if self._has_attributes:
                 wait_until(self._has_catalog_answers, "catalog answers", interval_s=0.5)
         except (CommandError, TimeoutError) as error:
             self._recorder.record_event("error", message=f"{episode}: {error}")
         finally:
+            self._writer.stop_stream()
             self._recorder.stop_clients()
         self._deployment.save_metrics()
         for server in self._deployment.servers:
@@ -162,7 +160,8 @@ class ScenarioRun:
                 self._recorder.record_event("error", message=message)
 
     def _run_episode(self, episode, random):
-        steps = self._operator.apply_change(episode.change)
+        self._writer.send_stream_write(waits_until_visible=True)
+        steps = self._operator.apply_change(episode.change, episode.phase)
         while next(steps) != episode.phase:
             pass
         status = self._wait_for_status(bool, "a leader")
@@ -255,21 +254,5 @@ class ScenarioRun:
         return (
             self._has_every_member(status)
             and not (status["previous"] or status["next"])
-            and (has_exact_replica_count(status) or self._has_only_extra_replicas(status))
-        )
-
-    def _has_only_extra_replicas(self, status):
-        """Hot shards of cells get extra replicas, which can outlast the fault that caused them."""
-        active = status["active"]
-        if not self._has_cell_shards or active["min_serving_replica_count"] < status["replicas"]:
-            return False
-        shard_bytes = read_shard_bytes(self._directory / "store", active["version"])
-        replicas = [replica for node in status["nodes"] for replica in node["replicas"]]
-        counts = Counter(replica["shard"] for replica in replicas)
-        return (
-            {(item["version"], item["state"]) for item in replicas}
-            == {(active["version"], "serving")}
-            and max(counts.values()) <= MAX_REPLICA_FACTOR * status["replicas"]
-            and sum(node["index_bytes"] for node in status["nodes"])
-            == sum(count * shard_bytes[shard] for shard, count in counts.items())
+            and has_exact_replica_count(status)
         )

@@ -8,8 +8,9 @@ from harness import search_by_brute_force
 
 from faults.coverage_checks import check_coverage
 from faults.dataset import REFRESHED_SHARDS, Dataset, DatasetOptions
+from faults.history_checks import check_memory_limit
 from faults.performance_checks import PERFORMANCE_CHECKS
-from faults.record import Record, Request, list_targets
+from faults.record import Record, Request, Write, list_targets
 from faults.report import find_violations
 
 K = 20
@@ -38,6 +39,7 @@ def make_fault(fault, targets, start_time=3, end_time=9):
 def make_status(time, version="a1", serving_count=2, routers=("router-0",), **node_fields):
     node = {
         "index_bytes": LIMIT_BYTES,
+        "live_bytes": 0,
         "peak_index_bytes": LIMIT_BYTES,
         "resident_set_bytes": 1 << 20,
         "index_memory_limit_bytes": LIMIT_BYTES,
@@ -47,6 +49,7 @@ def make_status(time, version="a1", serving_count=2, routers=("router-0",), **no
         "start_time": time,
         "end_time": time + 0.01,
         "leader": "controller-0",
+        "log_position": 0,
         "epoch": EPOCHS[version],
         "active": {"version": version, "shard_count": 1, "index_bytes": LIMIT_BYTES},
         "previous": None,
@@ -148,9 +151,6 @@ CORRECT_RECORDS = {
     "buffers of a disrupted server": dict(
         statuses=[LARGE_SERVER], faults=[DISRUPTED_SERVER], requests=[make_answer(5)]
     ),
-    "refusal of a third version": dict(
-        commands=[REFUSAL], statuses=[STAGED_STATUS], faults=[KILLED_NODE]
-    ),
     "cutover": dict(
         requests=[ANSWER, make_answer(10.5), make_answer(10.6, "b1"), make_answer(12, "b1")],
         statuses=[make_status(2), make_status(12, "b1")],
@@ -183,7 +183,7 @@ CORRECT_RECORDS = {
     "min_replicas with a killed node": dict(
         statuses=[make_status(5, serving_count=1)], faults=[KILLED_NODE]
     ),
-    "second rollback": dict(commands=[make_command(12, "rollback", stdout="active, epoch 2")]),
+    "second rollback": dict(commands=[make_command(12, "rollback", stdout="nothing changed")]),
     "second round while a router reconnects": dict(
         requests=[RETRIED],
         faults=[make_fault("isolate router > kill router", ["router-0", "router-1"])],
@@ -244,13 +244,8 @@ DEFECTIVE_RECORDS = {
     "P7 resident set of another server": dict(
         statuses=[LARGE_SERVER], faults=[DISRUPTION], requests=[make_answer(5)]
     ),
-    "P7 refusal of a third version without a fault": dict(
-        commands=[REFUSAL], statuses=[STAGED_STATUS]
-    ),
-    "P7 refusal of the version that is staged next": dict(
-        commands=[REFUSAL | {"arguments": ["rollout", "b1"]}],
-        statuses=[STAGED_STATUS],
-        faults=[KILLED_NODE],
+    "P7 refusal beside a staged version": dict(
+        commands=[REFUSAL], statuses=[STAGED_STATUS], faults=[KILLED_NODE]
     ),
     "P7 replicas in one zone": dict(statuses=[make_status(2, zone="zone-0")]),
     "P7 needless refusal": dict(commands=[REFUSAL]),
@@ -353,6 +348,21 @@ def test_removal_binds_a_router_that_has_a_lease_during_a_fault_of_etcd():
     assert list_broken_promises(answers, statuses, [BLOCK, UNBLOCK], faults=faults)
 
 
+@pytest.mark.parametrize(
+    ("name", "excess_bytes", "is_known_issue"),
+    [
+        ("index_bytes", 10, True),
+        ("index_bytes", 11, False),
+        ("peak_index_bytes", 20, True),
+        ("peak_index_bytes", 21, False),
+    ],
+)
+def test_only_the_excess_of_changes_is_a_known_issue(name, excess_bytes, is_known_issue):
+    status = make_status(2, live_bytes=10, **{name: LIMIT_BYTES + excess_bytes})
+    violations = check_memory_limit(Record([], [status], []))
+    assert {violation.is_known_issue for violation in violations} == {is_known_issue}
+
+
 def test_answer_of_a_bad_version_breaks_p10():
     assert "P10" in list_broken_promises([replace(ANSWER, version="corrupt")])
 
@@ -412,9 +422,10 @@ COLD_FAULT = make_fault("cold nodes", ["node-0"]) | dict(
     phase="staging", change="new_space", command_delay_s=1, duration_s=6
 )
 COVERED_RECORD = Record(
-    requests=[make_answer(5)],
+    requests=[make_answer(5, log_position=1)],
     statuses=[make_status(4), make_status(5, replicas=REPLICAS_OF_BOTH_SPACES)],
     commands=[],
+    writes=[Write("stream-0", 4, 4.1, 1, 1, waits_until_visible=True)],
     faults=[COLD_FAULT],
     clients=["both"],
 )
@@ -428,7 +439,9 @@ COVERED_RECORD = Record(
         ({"statuses": [make_status(4), make_status(5)]}, {"P6"}),
         ({"faults": []}, {"P8"}),
         ({"clients": ["both", "batch"]}, {"P8"}),
-        ({"requests": [ANSWER, SHED], "faults": [OVERLOAD]}, {"P8"}),
+        ({"requests": [replace(ANSWER, log_position=1), SHED], "faults": [OVERLOAD]}, {"P8"}),
+        ({"writes": [Write("stream-0", 1, 1.1, 1, 1, waits_until_visible=True)]}, {"P14"}),
+        ({"requests": [make_answer(5)]}, {"P14"}),
     ],
 )
 def test_record_without_samples_fails(fields, expected_promises):

@@ -4,8 +4,10 @@ import re
 from pathlib import Path
 
 import pytest
-from harness import BackgroundLoad, make_catalog, make_queries
-from harness.upserts import read_manifest
+from harness import BackgroundLoad, make_catalog, make_queries, wait_until
+from harness.item_model import make_item_model, make_put
+from harness.known_issues import check_guarantee, mark_known_issue
+from harness.store import read_manifest
 
 SPACES = ["model-a", "model-b"]
 DIMENSION = 128
@@ -38,3 +40,18 @@ def test_peak_resident_set_follows_the_limit(store, start_cluster):
     growth_bytes = [read_memory_bytes(node, "VmHWM") - empty_bytes[node] for node in cluster.nodes]
     print(f"limit {limit_bytes}, growth {growth_bytes}")
     assert steady_bytes < max(growth_bytes) <= limit_bytes + MAX_GROWTH_BEYOND_LIMIT_BYTES
+
+
+@mark_known_issue("neither a write nor a load is checked against the memory that changes take")
+def test_changes_stay_within_the_limit(store, start_cluster):
+    model = make_item_model(6000)
+    model.build_export(store, "v1")
+    segments = read_manifest(store, "v1")["segments"]
+    limit_bytes = int(0.7 * sum(int(segment["blob"]["size_bytes"]) for segment in segments))
+    cluster = start_cluster(nodes=6, index_memory_limit=limit_bytes)
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    model.write_changes(cluster, *(make_put(row, 10**6 + row) for row in range(3000)))
+    node = cluster.nodes[0]
+    wait_until(lambda: node.get_metric("lockstep_node_memory_full"))
+    peak_bytes = node.get_metric("lockstep_node_peak_index_bytes")
+    check_guarantee(peak_bytes <= limit_bytes, f"the peak is {peak_bytes}, limit {limit_bytes}")

@@ -1,9 +1,10 @@
-"""The admin commands that run while faults do.
+"""The admin commands and the `write` commands that run while faults do.
 
 A change is a generator that yields the name of each phase before it begins, so that the caller can
 time a fault. It starts and ends with one resident version.
 """
 
+import itertools
 import re
 import time
 
@@ -12,13 +13,15 @@ CATALOG_REQUESTS_FILE = "catalog-requests.json"
 CORRUPT_VERSION = "corrupt"
 MISLABELLED_VERSION = "mislabelled"
 STALE_VERSION = "stale-refresh"
-# By version number: the only field that the upsert changes. Its base has the preceding number.
-FIELD_UPSERTS = {5: "price", 6: "tags", 7: "vectors"}
-# Exists once per space, as NAME-SPACE: a full version that lacks only the upsert of prices.
-STALE_EXPORT_VERSION = "stale-export"
+WRITES_FILE = "writes.json"
+# The names of the writes in WRITES_FILE; write_plan.py draws them. Each list is sent in a cycle.
+STREAM_WRITES = [f"stream-{index}" for index in range(200)]
+ROW_WRITES = [f"rows-{index}" for index in range(4)]
+# Each changes only the field of its name.
+FIELD_WRITES = ["price", "tags", "vectors"]
 # Each exists once per space, as NAME-SPACE. Only the content gate refuses them.
 DAMAGED_VERSIONS = ["truncated", "renumbered", "zeroed", "shuffled", "outliers"]
-# Ids of no item. They make the blocklist so long that its changes are stored as a delta.
+# Ids of no item. They make the blocklist long.
 PADDING_IDS = frozenset(range(1, 3000))
 
 ROLLOUT_PHASES = ["staging", "staged", "activating", "retained", "retiring"]
@@ -26,20 +29,23 @@ PHASES_BY_CHANGE = {
     "none": ["steady"],
     "new_space": ROLLOUT_PHASES,
     "refresh": ROLLOUT_PHASES,
-    "upsert": ROLLOUT_PHASES,
-    "upsert_rollback": ["activating", "retained", "retiring"],
+    "writes": ROLLOUT_PHASES,
+    "write_rollback": ["activating", "retained", "retiring"],
     "rollback": ["activating", "retained", "retiring"],
     "rollback_from_disk": ["staging"],
     "abort": ["staged", "retiring"],
     "bad_versions": ["staging"],
 }
+USAGE_EXIT_STATUS = 2
 BUSY_EXIT_STATUS = 75
 # check_refusals decides whether a lost node justifies this refusal.
 SHORTFALL_MESSAGE = "does not fit in index memory"
+MEMORY_FULL_MESSAGE = "writes are refused because the index memory"
 # Matches only if no other check of the content gate has failed.
 REASSIGNED_TAGS_PATTERN = re.compile(r"active version: reassigned_tags is [^()]*\([^()]*\); check")
 MAX_ATTEMPT_COUNT = 200
 MAX_BUSY_COUNT = 100
+RETRY_DELAY_S = 0.2
 RETENTION_S = 0.5
 
 
@@ -47,25 +53,27 @@ class CommandError(Exception):
     pass
 
 
-def is_upsert(version):
-    return not version.endswith(("1", "2"))
-
-
 class Operator:
     """Tags each command's event with what the checks expect of it."""
 
-    def __init__(self, recorder, blocklist_candidates, random, has_attributes, has_weak_tags):
+    def __init__(self, recorder, writer, blocklist_candidates, random, has_attributes):
         self._recorder = recorder
+        self._writer = writer
+        self._row_writes = itertools.cycle(ROW_WRITES)
+        # The names of the writes that full memory has delayed.
+        self._pending_writes = []
+        self._fault_phase = None
         self._candidates = blocklist_candidates
         self._random = random
         self._has_attributes = has_attributes
-        self._has_weak_tags = has_weak_tags
         self._blocked_ids = set()
         self._active_version = None
-        self._has_activated_upsert = False
-        # The spaces whose upserts were active when another space replaced them.
-        self._upserted_spaces = set()
         self._rollback_target = None
+
+    def create_spaces(self, input_directory, dimension):
+        for space in SPACES:
+            flags = [f"--dimension={dimension}", f"--probes={input_directory}/probes-{space}.npy"]
+            self._run_command("space", "create", space, *flags)
 
     def activate_first_version(self):
         version = f"{SPACES[0]}1"
@@ -73,8 +81,10 @@ class Operator:
         if self._random.random() < 0.5:
             self._run_command("blocklist", "replace", *map(str, PADDING_IDS))
 
-    def apply_change(self, change):
+    def apply_change(self, change, fault_phase):
+        self._fault_phase = fault_phase
         yield from getattr(self, f"_apply_{change}")()
+        self._finish_pending_writes()
         self._run_command("blocklist", "list")
 
     def _apply_none(self):
@@ -90,42 +100,58 @@ class Operator:
         yield from self._roll_out(f"{space}2")
         yield from self._retire()
 
-    def _apply_upsert(self):
-        yield from self._roll_out_upserts(self._activate_base())
-        yield from self._retire()
+    def _apply_writes(self):
+        yield from self._write_beside_steps(self._apply_refresh())
 
-    def _apply_upsert_rollback(self):
-        self._run_steps(self._roll_out_upserts(self._activate_base()))
-        yield "activating"
-        self._activate(self._rollback_target, "rollback", "--from", self._active_version)
-        yield from self._retire()
-
-    def _apply_upserts_beside_rollout(self):
-        """Needs more memory than two versions, so it is not drawn; a fault has to name it."""
-        space, held_version = self._activate_base(), self._get_other_space_version()
-        self._run_command("rollout", held_version, "--hold", "--retain=0s")
-        yield from self._roll_out_upserts(space)
-        self._run_command("activate", held_version, expected_error="--discard-upserts")
-        self._activate(held_version, "activate", held_version, "--discard-upserts")
-        self._run_steps(self._retire())
-        last_upsert = self._rollback_target
-        self._run_steps(self._roll_out_upserts(held_version[0]))
-        flags = ["--past-upserts", "--from", self._active_version]
-        self._run_command("rollback", *flags, expected_error="--discard-upserts")
-        self._activate(last_upsert, "rollback", *flags, "--discard-upserts")
-        yield from self._retire()
-
-    def _apply_field_upserts(self):
-        """Needs a data set with attributes, so it is not drawn; a fault has to name it."""
+    def _apply_write_rollback(self):
         space = self._activate_base()
-        versions = [f"{space}{number}" for number in (3, 4, *FIELD_UPSERTS)]
-        for version in versions[:-1]:
-            self._activate(version, "rollout", version)
-            if version == f"{space}{min(FIELD_UPSERTS)}":
-                stale_version = f"{STALE_EXPORT_VERSION}-{space}"
-                self._run_command("rollout", stale_version, expected_error="--discard-upserts")
-        yield from self._roll_out(versions[-1])
-        yield from self._retire()
+        self._write_files(next(self._row_writes))
+        self._run_steps(self._roll_out(f"{space}2"))
+        yield "activating"
+        self._activate(self._rollback_target, "rollback", "--to", self._rollback_target)
+        yield from self._write_beside_steps(self._retire())
+
+    def _apply_writes_beside_rollout(self):
+        """It is not drawn; a fault has to name it."""
+        yield from self._write_beside_steps(self._apply_new_space())
+        self._run_steps(self._apply_rollback_from_disk())
+
+    def _apply_field_writes(self):
+        """Needs a data set with attributes, so it is not drawn; a fault has to name it."""
+        self._write_files(next(self._row_writes))
+        names = itertools.cycle(FIELD_WRITES)
+        for phase in self._apply_new_space():
+            yield phase
+            self._write_files(next(names))
+
+    def _write_beside_steps(self, steps):
+        """Writes rows before the rollout, and at the start of the fault's phase."""
+        for phase in steps:
+            yield phase
+            if phase in ("staging", self._fault_phase):
+                self._write_files(next(self._row_writes))
+
+    def _write_files(self, name):
+        """Between the two commands for vectors, a version of the other space omits the items."""
+        if name in FIELD_WRITES and name != "vectors":
+            self._pending_writes.append(name)
+        else:
+            self._pending_writes.append(f"{name}-{self._active_version[0]}")
+            self._pending_writes.append(f"add-{name}-{self._get_other_space_version()[0]}")
+        self._send_pending_writes()
+
+    def _send_pending_writes(self):
+        while self._pending_writes and self._writer.run_write_command(self._pending_writes[0]):
+            del self._pending_writes[0]
+
+    def _finish_pending_writes(self):
+        """With one resident version, the nodes must have memory for them."""
+        for _ in range(MAX_BUSY_COUNT):
+            self._send_pending_writes()
+            if not self._pending_writes:
+                return
+            time.sleep(RETRY_DELAY_S)
+        raise CommandError(f"the writes {self._pending_writes} are refused for full memory")
 
     def _activate_base(self):
         """Makes the first version of a space the active one, and returns that space."""
@@ -133,100 +159,73 @@ class Operator:
             self._run_steps(self._apply_new_space())
         return self._active_version[0]
 
-    def _roll_out_upserts(self, space):
-        """The first upsert has only deltas, and the second also merges shards."""
-        is_merging = self._random.random() < 0.5
-        if is_merging:
-            self._activate(f"{space}3", "rollout", f"{space}3")
-        yield from self._roll_out(f"{space}{4 if is_merging else 3}")
-
     def _apply_rollback(self):
         self._run_steps(self._roll_out(self._get_other_space_version()))
         yield "activating"
         withdrawn_version = self._active_version
-        self._activate(self._rollback_target, "rollback")
+        self._activate(self._rollback_target, "rollback", "--from", withdrawn_version)
         # Repeating the command must not start another epoch.
-        self._run_command("rollback")
-        self._run_command(
-            "rollback", "--from", withdrawn_version, expected_error="the active version is"
-        )
+        self._run_command("rollback", "--from", withdrawn_version)
+        self._run_unnamed_rollback()
         yield from self._retire()
 
     def _apply_rollback_from_disk(self):
         if self._rollback_target is None:
             self._run_steps(self._apply_new_space())
-        flags = ["--from", self._active_version]
-        if is_upsert(self._active_version) and self._rollback_target[0] != self._active_version[0]:
-            # A rollback has restored the upserts that the target discarded.
-            self._run_command("rollback", *flags, expected_error="--discard-upserts")
-            flags += ["--past-upserts", "--discard-upserts"]
         yield "staging"
-        self._activate(self._rollback_target, "rollback", *flags)
+        self._activate(self._rollback_target, "rollback", "--from", self._active_version)
         self._run_steps(self._retire())
 
     def _apply_abort(self):
-        self._run_rollout(self._get_other_space_version(), "--hold")
+        version = self._get_other_space_version()
+        self._run_rollout(version, "--hold")
         yield "staged"
         self._toggle_blocked_ids()
         yield "retiring"
-        self._run_command("abort")
+        self._run_command("abort", version)
 
     def _apply_bad_versions(self):
         yield "staging"
         spaces = {name[0] for name in [self._active_version, self._rollback_target] if name}
-        self._roll_out_corrupt_version()
+        self._run_rollout(CORRUPT_VERSION, expected_error="checksum")
         for space in sorted(spaces):
             self._run_command(
                 "rollout", f"{MISLABELLED_VERSION}-{space}", expected_error="is in another space"
             )
         self._run_command("rollout", STALE_VERSION, expected_error="is not the active version")
-        self._roll_out_corrupt_version()
+        self._run_rollout(CORRUPT_VERSION, expected_error="checksum")
         for damage in DAMAGED_VERSIONS:
             version = f"{damage}-{self._active_version[0]}"
             self._run_command("rollout", version, expected_error="--accept-content-change")
-        # As in `rollout VERSION || rollback`.
-        error = "activated nothing" if self._rollback_target else "no other version has been active"
-        self._run_command("rollback", expected_error=error)
+        # As in `rollout VERSION || rollback --from VERSION`.
+        self._run_command("rollback", "--from", version)
+        self._run_unnamed_rollback()
 
-    def _roll_out_corrupt_version(self):
-        # A rejection for lost upserts would precede the read of the corrupt segment.
-        flags = ["--discard-upserts"] if self._has_activated_upsert else []
-        self._run_rollout(CORRUPT_VERSION, *flags, expected_error="checksum")
+    def _run_unnamed_rollback(self):
+        self._run_command(
+            "rollback", expected_error="rollback --from", error_status=USAGE_EXIT_STATUS
+        )
 
     def _roll_out(self, version):
         # Only the queries of its own clients keep the previous space resident.
         retention = "1h" if version[0] == self._active_version[0] else "0s"
         yield "staging"
-        flags = ["--hold", f"--retain={retention}"]
-        if version.endswith(("1", "2")) and self._may_lose_upserts(version[0]):
-            flags.append("--discard-upserts")
-        self._run_rollout(version, *flags)
+        self._run_rollout(version, "--hold", f"--retain={retention}")
         yield "staged"
         self._toggle_blocked_ids()
         yield "activating"
         self._activate(version, "activate", version)
 
     def _run_rollout(self, version, *flags, **expectations):
-        """Overrides the content gate only if it refuses the weak tags of another space."""
+        """Overrides the content gate only if it refuses another space's tags, which differ."""
         try:
             self._run_command("rollout", version, *flags, **expectations)
         except CommandError as error:
             space = SPACES[0] if version == CORRUPT_VERSION else version[0]
-            may_refuse_tags = self._has_weak_tags and space != self._active_version[0]
+            may_refuse_tags = self._has_attributes and space != self._active_version[0]
             if not (may_refuse_tags and REASSIGNED_TAGS_PATTERN.search(str(error))):
                 raise
             self._run_command("rollout", version, *flags, "--accept-content-change", **expectations)
-
-    def _may_lose_upserts(self, space):
-        """Returns whether a full version or a refresh can lack a change of the active version.
-
-        A first version has no change. Only its tags and attributes can equal an upsert's by chance,
-        and its vectors cannot show that it lacks the upserted ones of another space.
-        """
-        if space != self._active_version[0] and space in self._upserted_spaces:
-            return True
-        is_first_version = self._active_version.endswith("1")
-        return self._has_activated_upsert and (self._has_attributes or not is_first_version)
 
     def _retire(self):
         yield "retained"
@@ -240,11 +239,7 @@ class Operator:
 
     def _activate(self, version, *arguments):
         self._run_command(*arguments, activated_version=version)
-        replaced = self._active_version
-        self._rollback_target, self._active_version = replaced, version
-        self._has_activated_upsert |= version.endswith(("3", "4", "7"))
-        if replaced and replaced[0] != version[0] and is_upsert(replaced):
-            self._upserted_spaces.add(replaced[0])
+        self._rollback_target, self._active_version = self._active_version, version
 
     def _toggle_blocked_ids(self):
         ids = set(self._random.sample(self._candidates, 3))
@@ -257,8 +252,8 @@ class Operator:
         for _ in steps:
             pass
 
-    def _run_command(self, *arguments, expected_error=None, **expectations):
-        """With expected_error, the command must exit with 1 and print that text to stderr."""
+    def _run_command(self, *arguments, expected_error=None, error_status=1, **expectations):
+        """With expected_error, the command must exit with error_status and print that text."""
         must_fail = expected_error is not None
         busy_count = 0
         for _ in range(MAX_ATTEMPT_COUNT):
@@ -268,8 +263,9 @@ class Operator:
             busy_count += is_busy
             if busy_count == MAX_BUSY_COUNT or not (is_busy or lacks_memory):
                 break
-            time.sleep(0.2)
-        if event["exit_status"] != int(must_fail) or (expected_error or "") not in event["stderr"]:
+            time.sleep(RETRY_DELAY_S)
+        expected_status = error_status if must_fail else 0
+        if event["exit_status"] != expected_status or (expected_error or "") not in event["stderr"]:
             raise CommandError(
                 f"`{' '.join(arguments)}` exited with status {event['exit_status']}: "
                 f"{event['stderr'][-500:]}"

@@ -57,6 +57,8 @@ void RequestLog::WriteOutcome(const QueryOutcome& outcome) {
     record["version"] = response->version();
     record["version_epoch"] = response->version_epoch();
     record["space"] = response->space();
+    record["log_position"] = response->log_position();
+    record["staleness_ms"] = response->staleness_ms();
     record["missing_shards"] = response->missing_shards();
     record["ids"] = EncodeArray(response->ids());
     if (!response->string_ids().empty()) record["string_ids"] = response->string_ids();
