@@ -176,10 +176,13 @@ uint32_t Checker::CountAnsweringReplicas(const internal::RoutingTable& table,
 }
 
 void Checker::CheckEpoch(const internal::RoutingTable& table) {
-  const auto [entry, added] = versions_by_epoch_.try_emplace(table.epoch(), table.active().name());
-  if (entry->second != table.active().name() ||
-      (added && entry->first != versions_by_epoch_.rbegin()->first)) {
-    RecordViolation(fmt::format("P5: epoch {} repeats", table.epoch()));
+  // A restored table can follow an activation that reached the log and not etcd.
+  for (const uint64_t epoch : {table.active().activation_epoch(), table.epoch()}) {
+    const auto [entry, added] = versions_by_epoch_.try_emplace(epoch, table.active().name());
+    if (entry->second != table.active().name() ||
+        (added && epoch != versions_by_epoch_.rbegin()->first)) {
+      RecordViolation(fmt::format("P5: epoch {} repeats", epoch));
+    }
   }
 }
 
