@@ -81,6 +81,15 @@ def check_batches(record):
             yield answer.make_violation("P5", f"its batch also has epoch {epochs[call]}")
 
 
+def get_first_attempt(record, command):
+    """A failed attempt may have taken effect before the repetition that succeeded."""
+    for earlier in reversed(record.commands[: record.commands.index(command)]):
+        if earlier["exit_status"] == 0 or earlier["arguments"] != command["arguments"]:
+            break
+        command = earlier
+    return command
+
+
 def check_epoch_versions(record):
     """P5 and P2: each command creates one epoch, which names its version wherever it appears."""
     activations = record.list_activations()
@@ -91,11 +100,13 @@ def check_epoch_versions(record):
         if "activated_version" in command and command["exit_status"] != 0
     ]
 
+    start_times = [get_first_attempt(record, command)["start_time"] for command in activations]
+
     def is_activated(version, epoch, time):
         if not 1 <= epoch <= len(activations):
             return False
         command = activations[epoch - 1]
-        return command["activated_version"] == version and command["start_time"] <= time
+        return command["activated_version"] == version and start_times[epoch - 1] <= time
 
     for answer in record.list_answers():
         if not is_activated(answer.version, answer.version_epoch, answer.end_time):

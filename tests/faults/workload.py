@@ -69,6 +69,7 @@ class Operator:
         self._blocked_ids = set()
         self._active_version = None
         self._rollback_target = None
+        self._replaced_versions = {}
 
     def create_spaces(self, input_directory, dimension):
         for space in SPACES:
@@ -109,6 +110,8 @@ class Operator:
         self._run_steps(self._roll_out(f"{space}2"))
         yield "activating"
         self._activate(self._rollback_target, "rollback", "--to", self._rollback_target)
+        # Withdrawing a full build never activates its refresh.
+        self._rollback_target = self._replaced_versions[self._active_version]
         yield from self._write_beside_steps(self._retire())
 
     def _apply_writes_beside_rollout(self):
@@ -239,6 +242,8 @@ class Operator:
 
     def _activate(self, version, *arguments):
         self._run_command(*arguments, activated_version=version)
+        if arguments[0] != "rollback":
+            self._replaced_versions[version] = self._active_version
         self._rollback_target, self._active_version = self._active_version, version
 
     def _toggle_blocked_ids(self):
