@@ -18,12 +18,6 @@ bool ContainsPoint(const internal::LogHistory& history, const internal::LogPoint
                                    GetPoint(history, point.position()).term() == point.term());
 }
 
-bool ExcludesPoint(const internal::LogHistory& history, const internal::LogPoint& point) {
-  if (point.position() <= history.end().position()) return !ContainsPoint(history, point);
-  return point.term() != history.end().term() &&
-         std::ranges::count(history.term_starts(), point.term(), &internal::LogPoint::term) > 0;
-}
-
 uint64_t FindCommonPosition(const internal::LogHistory& left, const internal::LogHistory& right) {
   uint64_t position = std::min(left.end().position(), right.end().position());
   // The first entry that differs starts a term in one of the logs.

@@ -15,9 +15,6 @@ internal::LogPoint GetPoint(const internal::LogHistory& history, uint64_t positi
 // True for position 0.
 bool ContainsPoint(const internal::LogHistory& history, const internal::LogPoint& point);
 
-// Returns whether `history` does not contain `point`, and no continuation of it can.
-bool ExcludesPoint(const internal::LogHistory& history, const internal::LogPoint& point);
-
 // Returns the last position at which both logs have the same entry.
 uint64_t FindCommonPosition(const internal::LogHistory& left, const internal::LogHistory& right);
 

@@ -121,7 +121,7 @@ absl::Status Runtime::StartRoles() {
   // A peer that returns after a restore may have a higher epoch from the entries that were lost.
   const auto is_of_own_log = [this](const internal::RoutingTable& table) {
     const change_log::FollowerStatusPointer status = GetLogFollower().GetStatus();
-    return !status->CanAnswer() || !change_log::ExcludesPoint(status->history, table.log_point());
+    return !status->CanAnswer() || change_log::ContainsPoint(status->history, table.log_point());
   };
   LOCKSTEP_ASSIGN_OR_RETURN(member_,
                             Member::Start({.server = server,
