@@ -314,3 +314,22 @@ def test_rollout_of_an_export_from_an_unnoticed_fork_keeps_the_writes(cluster, s
     copy_versions(tmp_path / "with-v4", store)
     assert "has reused" in cluster.run_command("rollout", "v4", expected_status=1).stderr
     assert not is_item_returned(cluster, server, 6)
+
+
+def test_router_adopts_no_lost_table_from_a_returning_node(routed_cluster):
+    cluster = routed_cluster
+    router = cluster.routers[0]
+    *empty, holder = cluster.nodes
+    backup = ClusterBackup(cluster)
+    # The lost table follows the restored log's end, in a term that this log does not have.
+    cluster.controllers[0].restart()
+    for item_id in range(100, 130):
+        cluster.run_command("blocklist", "add", item_id)
+    cluster.run_command("rollout", "v2", "--retain=0s", "--wait-for=complete")
+    holder.pause()
+    restore_with_empty_disks(cluster, backup, [*empty, router], spared_processes=[holder])
+    wait_for_answer(cluster, router)
+    holder.resume()
+    wait_for_problem(cluster, "restore_needed")
+    for _ in range(200):
+        assert cluster.search(CATALOG.vectors[3], 10, router).version == "v1"
