@@ -45,6 +45,7 @@ ReconcileActions Reconciler::ReconcileReplicas(const internal::RoutingTable& tab
            replica->second.failed_manifest_digests.contains(manifest_digest);
   };
   std::vector<LoadAction> candidates = ListCandidates(table, *entry, has_failed);
+  UpdateReservations(candidates);
   // Within a version, the segments that this node reads from the store for its peers come first.
   for (auto first = candidates.begin(); first != candidates.end();) {
     const auto last = std::find_if(first, candidates.end(), [&](const LoadAction& load) {
@@ -90,6 +91,19 @@ std::vector<std::string> Reconciler::UnloadUnassigned(const internal::NodeEntry&
     digests.push_back(digest);
   }
   return digests;
+}
+
+// A refresh keeps a segment loaded, but gives it other id overrides.
+void Reconciler::UpdateReservations(const std::vector<LoadAction>& candidates) {
+  for (const LoadAction& candidate : candidates) {
+    const auto found = replicas_.find(candidate.segment.digest());
+    if (found == replicas_.end() || !found->second.reserved_bytes) continue;
+    Entry& replica = found->second;
+    const uint64_t size_bytes = candidate.GetIndexBytes() - candidate.segment.merged_size_bytes() +
+                                replica.merged_share_bytes;
+    reserved_bytes_ += size_bytes - *std::exchange(replica.reserved_bytes, size_bytes);
+  }
+  peak_index_bytes_ = std::max(peak_index_bytes_, CountIndexBytes() + live_bytes_);
 }
 
 std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidates,

@@ -103,6 +103,7 @@ class Reconciler {
   uint64_t CountIndexBytes(uint64_t added_bytes = 0, uint64_t added_share_bytes = 0,
                            uint64_t added_merged_bytes = 0) const;
   std::vector<std::string> UnloadUnassigned(const internal::NodeEntry& entry);
+  void UpdateReservations(const std::vector<LoadAction>& candidates);
   // `is_releasing`: a replica is draining or unloading.
   std::vector<LoadAction> StartLoads(std::vector<LoadAction> candidates, bool is_releasing,
                                      TimePoint now);

@@ -100,6 +100,15 @@ TEST_F(ReconcilerTest, SurplusMergedListsYieldToALoadBesideChanges) {
   EXPECT_THAT(StartLoads(), ElementsAre("b0"));
 }
 
+TEST_F(ReconcilerTest, LoadedSegmentCountsTheIdOverridesOfItsCurrentVersion) {
+  LoadAll({"a0"});
+  table_.mutable_active()->mutable_segments(0)->set_id_overrides_size_bytes(8);
+  EXPECT_THAT(StartLoads(), ElementsAre());
+  EXPECT_EQ(GetReport().index_bytes(), 108);
+  reconciler_.ReleaseReplica("a0", absl::UnavailableError(""), now_);
+  EXPECT_EQ(GetReport().index_bytes(), 0);
+}
+
 TEST_F(ReconcilerTest, OptionalMergedListsLeaveRoomForChanges) {
   LoadAll({"a0", "a1"});
   reconciler_.SetLiveBytes(30);
