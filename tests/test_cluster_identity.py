@@ -6,6 +6,7 @@ import pytest
 from harness import SearchError, Store, make_queries, run_lockstep, wait_until
 from harness.backups import copy_directory, replace_disk
 from harness.recovery import (
+    BUSY_EXIT_STATUS,
     check_items_are_absent,
     is_item_returned,
     list_blocked_ids,
@@ -178,6 +179,7 @@ def test_replaced_server_that_resumes_applies_later_takedowns(cluster, tmp_path,
         argv = replace_flags(server.argv, flags)
         cluster.add_process("replacement", "server", argv, tmp_path, grpc_address, http_address)
         wait_for_live_nodes(cluster, 3)
-    cluster.run_command("blocklist", "add", 7)
+    result = cluster.run_command("blocklist", "add", 7, expected_status=BUSY_EXIT_STATUS)
+    assert f"{server.name}@" in result.stderr
     server.resume()
     check_items_are_absent(cluster, [7])
