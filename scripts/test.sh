@@ -153,7 +153,8 @@ run_asan_tests() {
 }
 
 run_asan_cluster_tests() {
-  LOCKSTEP_BINARY=build/asan/lockstep run_pytest 4 -m 'not slow' \
+  # The omitted tests limit the router's memory to less than AddressSanitizer's quarantine needs.
+  LOCKSTEP_BINARY=build/asan/lockstep run_pytest 4 -m 'not slow' -k 'not large_list_of_strings' \
     tests/test_{search_api,router_clients,node_clients,filters,blocklist,takedowns,server}.py \
     tests/test_{python_catalog,write_api,write_rollouts,staged_version}.py
 }
