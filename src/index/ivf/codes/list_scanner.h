@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "index/ivf/codes/code_layout.h"
+#include "index/ivf/codes/query_tables.h"
+#include "index/kernels/instruction_set.h"
+
+namespace lockstep::index {
+
+// A row's score by its fine code. The true score is normally distributed around it.
+struct FineEstimate {
+  uint32_t slot;
+  float score;
+  // The standard deviation of the error.
+  float error;
+};
+
+// One query's part of a list. Scores are those of code_layout.h, and both limits may be -infinity.
+struct ScanRange {
+  const QueryTables* tables = nullptr;
+  // Any slots that have rows of the list; ranges that start at the same block are faster.
+  uint32_t begin_slot = 0;
+  uint32_t end_slot = 0;
+  // A row is refined if its coarse estimate plus `coarse_margin` standard deviations of its error
+  // reaches `threshold`. So a row with a score of `threshold` is lost with a probability of about
+  // Phi(-coarse_margin).
+  float threshold = 0;
+  float coarse_margin = 0;
+  // A refined row is appended to `estimates` if its score plus `fine_margin` errors reaches this.
+  float min_score = 0;
+  float fine_margin = 0;
+  // Null, or one word per block from that of `begin_slot` on, with a bit set for each slot to scan.
+  const uint64_t* slot_masks = nullptr;
+  std::vector<FineEstimate>* estimates = nullptr;
+};
+
+struct ScanCounts {
+  // Pairs of a range and a block.
+  uint64_t scanned_block_count = 0;
+  // Blocks that at least one range of their list needed.
+  uint64_t loaded_block_count = 0;
+  uint64_t refined_row_count = 0;
+};
+
+// Scans lists for many queries at once, and reads each block once. The set of a range's estimates
+// depends on neither the other ranges nor the instruction set; their order does. Not thread-safe.
+class ListScanner {
+ public:
+  explicit ListScanner(InstructionSet instruction_set = GetInstructionSet());
+  ~ListScanner();
+
+  // The following ranges are in `list`. A list without ranges costs nothing.
+  void AddList(const CodeList& list);
+  // What `range` and its list point to must stay valid until ScanLists returns.
+  void AddRange(const ScanRange& range);
+  // Scans and removes all added ranges. Many lists per call are faster, because each is prefetched
+  // during the scan of the previous ones.
+  ScanCounts ScanLists();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace lockstep::index
