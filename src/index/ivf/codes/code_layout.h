@@ -2,11 +2,11 @@
 //   alpha * bias + p . x
 // of a query (alpha, p) and a row (bias, x) (journal/ivf-product-codes.md).
 //
-// With c the center of its list, a row is written as x = weight * c + scale * t. The coarse code is
-// a product code of t with 4 bits per group of axes, and the fine code has 4 bits per component of
-// the rotated t. `weight` and `scale` make the coarse code's error orthogonal to both c and x, so
-// an estimate is unbiased for hits too, and its error is proportional to `scale` and to the part of
-// p that is orthogonal to c.
+// With c the unit center of its list, a row is written as x = weight * c + scale * t. The coarse
+// code is a product code of t with 4 bits per group of axes, and the fine code has 4 bits per
+// component of the rotated t. `weight` and `scale` make the coarse code's error orthogonal to both
+// c and x, so an estimate is unbiased for hits too, and its error is proportional to `scale` and to
+// the part of p that is orthogonal to c.
 
 #pragma once
 
@@ -19,6 +19,8 @@ namespace lockstep::index {
 // A slot is the position of a row in a sequence of blocks.
 inline constexpr uint32_t kBlockSlotCount = 64;
 inline constexpr uint32_t kCodewordCount = 16;
+// The fine code n stands for (n - kFineCodeCenter) * Codebook::fine_step.
+inline constexpr float kFineCodeCenter = 7.5F;
 // A scan may read this far beyond the last fine code.
 inline constexpr size_t kFineCodeOverreadBytes = 64;
 
@@ -29,11 +31,12 @@ struct alignas(32) BlockFactors {
   float scale_step;
   float bias_step;
   float weight_step;
+  // Times a row's scale byte: the norm of its fine code's error, which few rows exceed.
+  float fine_error_step;
+  // The same for the coarse code, but relative to the row's scale.
+  float coarse_error;
   float min_bias;
   float min_weight;
-  // The norms of the two codes' errors in t, which few rows of the block exceed.
-  float coarse_error;
-  float fine_error;
   float padding;
   uint8_t scales[kBlockSlotCount];
   // The bytes of the bias and the weight, at GetTermIndex(slot).

@@ -29,7 +29,6 @@ struct Codebook {
   std::vector<float> variances;
   // By axis: its share of the coarse code's squared error.
   std::vector<float> error_shares;
-  // The fine code n stands for (n - 7.5) * fine_step.
   float fine_step = 0;
   Rotation fine_rotation{0};
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -8,10 +9,39 @@
 
 namespace lockstep::index {
 
+// Two entries can be added without overflow.
+inline constexpr int kMaxTableEntry = 63;
+// A kernel reads a fine code in chunks of this size.
+inline constexpr size_t kFineChunkBytes = 32;
+
 // What a ListScanner needs of a query, for every list of one codebook. Its memory can be reused.
 struct QueryTables {
-  // `alpha` and `vector`, which is p, are defined in code_layout.h.
-  void BuildTables(const Codebook& codebook, float alpha, std::span<const float> vector);
+  struct alignas(64) CacheLine {
+    int8_t bytes[64];
+  };
+
+  // `query_alpha` and `query_vector` are alpha and p of code_layout.h.
+  void BuildTables(const Codebook& codebook, float query_alpha,
+                   std::span<const float> query_vector);
+
+  // By group and code: the codeword's product with p, in multiples of `coarse_unit`.
+  const int8_t* GetCoarseEntries() const { return reinterpret_cast<const int8_t*>(lines.data()); }
+  // By chunk of a fine code: the weights of its low 4 bits, and then those of its high 4 bits.
+  const int8_t* GetFineWeights() const { return lines[fine_weight_line].bytes; }
+  const float* GetVector() const { return reinterpret_cast<const float*>(&lines[vector_line]); }
+
+  float alpha = 0;
+  // Of p.
+  float norm = 0;
+  float coarse_unit = 0;
+  // The standard deviation of the product of p with a coarse code's error of norm 1, in units.
+  float coarse_error = 0;
+  // The product of p and t is `fine_unit` times the sum of the weighted codes plus `fine_offset`.
+  float fine_unit = 0;
+  float fine_offset = 0;
+  uint32_t fine_weight_line = 0;
+  uint32_t vector_line = 0;
+  std::vector<CacheLine> lines;
 };
 
 }  // namespace lockstep::index

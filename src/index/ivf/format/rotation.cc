@@ -16,16 +16,6 @@ namespace {
 
 constexpr int kRoundCount = 3;
 
-[[gnu::always_inline]] inline Floats GetEvenLanes(const Floats& first, const Floats& second) {
-  return __builtin_shufflevector(first, second, 0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26,
-                                 28, 30);
-}
-
-[[gnu::always_inline]] inline Floats GetOddLanes(const Floats& first, const Floats& second) {
-  return __builtin_shufflevector(first, second, 1, 3, 5, 7, 9, 11, 13, 15, 17, 19, 21, 23, 25, 27,
-                                 29, 31);
-}
-
 // `values` has a power of two, and at least 32, elements. `scratch` has as many.
 [[gnu::always_inline]] inline void TransformByHadamard(std::span<float> values, float* scratch) {
   const size_t size = values.size();
@@ -61,25 +51,6 @@ constexpr int kRoundCount = 3;
     std::swap(input, output);
   }
   return input;
-}
-
-// Transposes a square of kLaneCount rows.
-[[gnu::always_inline]] inline void TransposeSquare(const float* input, size_t input_stride,
-                                                   float* output, size_t output_stride) {
-  std::array<Floats, kLaneCount> rows;
-#pragma unroll
-  for (size_t i = 0; i < kLaneCount; ++i) rows[i] = LoadFloats(input + i * input_stride);
-#pragma unroll
-  for (size_t width = 1; width < kLaneCount; width *= 2) {
-    const std::array<Floats, kLaneCount> previous = rows;
-#pragma unroll
-    for (size_t i = 0; i < kLaneCount / 2; ++i) {
-      rows[i] = GetEvenLanes(previous[2 * i], previous[2 * i + 1]);
-      rows[kLaneCount / 2 + i] = GetOddLanes(previous[2 * i], previous[2 * i + 1]);
-    }
-  }
-#pragma unroll
-  for (size_t i = 0; i < kLaneCount; ++i) StoreFloats(rows[i], output + i * output_stride);
 }
 
 }  // namespace

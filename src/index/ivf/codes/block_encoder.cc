@@ -1,0 +1,253 @@
+#include "index/ivf/codes/block_encoder.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <cstring>
+#include <vector>
+
+#include "index/ivf/codes/codeword_search.h"
+#include "index/kernels/instruction_set.h"
+
+namespace lockstep::index {
+namespace {
+
+constexpr float kMaxByte = 255;
+// Limits the scale of a row that the codewords hardly describe.
+constexpr float kMinCodeProduct = 0.02F;
+// A factor's step is at least this fraction of the terms that it is added to, so that the step also
+// bounds the rounding errors of floats.
+constexpr float kMinRelativeStep = 2e-5F;
+// A block's error is the root mean square of its rows', or this fraction of the largest one.
+constexpr float kMaxErrorFraction = 0.8F;
+// Rounding to 16 levels shrinks a normal variable by this factor.
+constexpr float kFineShrinkage = 0.988F;
+
+using SlotValues = std::array<float, kBlockSlotCount>;
+using LaneBytes = uint8_t __attribute__((ext_vector_type(kLaneCount)));
+
+// Reused by all blocks that a thread encodes.
+struct EncoderMemory {
+  std::vector<float> residuals;
+  std::vector<Floats> columns;
+  // By group and code: the codeword's square, and its product with the unit center.
+  std::vector<float> squares;
+  std::vector<float> center_products;
+  std::vector<float> rotated_center;
+  std::vector<float> feedback_gains;
+};
+
+class BlockEncoder {
+ public:
+  BlockEncoder(const Codebook& codebook, std::span<const float> center, const BlockRows& rows,
+               EncoderMemory& memory)
+      : codebook_(codebook),
+        center_(center),
+        rows_(rows),
+        memory_(memory),
+        dimension_(codebook.layout.dimension),
+        row_count_(rows.norms.size()),
+        padded_row_count_((row_count_ + kLaneCount - 1) / kLaneCount * kLaneCount) {}
+
+  [[gnu::always_inline]] void EncodeBlock(uint8_t* block, uint8_t* fine_codes) {
+    PrepareCenter();
+    std::memset(block, 0, codebook_.layout.GetBlockSizeBytes());
+    auto& factors = *reinterpret_cast<BlockFactors*>(block);
+    for (size_t row = 0; row < row_count_; ++row) {
+      const PointSplit split = SplitPoint(&rows_.points[row * dimension_], center_,
+                                          inverse_center_norm_, GetResidual(row));
+      weights_[row] = rows_.norms[row] * split.center_product;
+      residual_norms_[row] = rows_.norms[row] * split.residual_norm;
+    }
+    std::fill(GetResidual(row_count_), GetResidual(padded_row_count_), 0);
+    for (size_t row = 0; row < row_count_; row += kLaneCount) {
+      WriteCoarseCodes(row, block + sizeof(BlockFactors));
+    }
+    WriteFactors(factors);
+    codebook_.fine_rotation.RotateRows({GetResidual(0), GetResidual(padded_row_count_)});
+    for (size_t row = 0; row < row_count_; row += kLaneCount) WriteFineCodes(row, fine_codes);
+    factors.fine_error_step = factors.scale_step * ComputeBlockError(factors);
+  }
+
+ private:
+  float* GetResidual(size_t row) const { return memory_.residuals.data() + row * dimension_; }
+
+  [[gnu::always_inline]] void PrepareCenter() {
+    inverse_center_norm_ = ComputeInverseNorm(center_);
+    std::vector<float>& center = memory_.rotated_center;
+    for (size_t i = 0; i < dimension_; ++i) center[i] = center_[i] * inverse_center_norm_;
+    for (uint32_t group = 0; group < codebook_.layout.group_count; ++group) {
+      StoreFloats(SquareCodewords(codebook_, group), &memory_.squares[group * kCodewordCount]);
+      StoreFloats(MultiplyCodewords(codebook_, group, center.data()),
+                  &memory_.center_products[group * kCodewordCount]);
+    }
+    codebook_.fine_rotation.RotateVector(center);
+    // The remaining components share the correction of an error along the center. The initial value
+    // limits the corrections of the last ones.
+    float remaining_square = 2.0F / static_cast<float>(dimension_);
+    for (size_t i = dimension_; i-- > 0;) {
+      remaining_square += center[i] * center[i];
+      memory_.feedback_gains[i] = center[i] / remaining_square;
+    }
+  }
+
+  [[gnu::always_inline]] void WriteCoarseCodes(size_t first_row, uint8_t* lines) {
+    TransposeRows(GetResidual(first_row), dimension_, memory_.columns.data());
+    Floats gains = 0;
+    Floats squares = 0;
+    Floats center_products = 0;
+    Integers packed_codes = 0;
+    for (uint32_t group = 0; group < codebook_.layout.group_count; ++group) {
+      const float* const group_squares = &memory_.squares[group * kCodewordCount];
+      const float* const group_products = &memory_.center_products[group * kCodewordCount];
+      const Integers codes =
+          FindCodewords(codebook_, group, group_squares, memory_.columns.data(), gains);
+      squares += LookUpLanes(group_squares, codes);
+      center_products += LookUpLanes(group_products, codes);
+      packed_codes = packed_codes >> 4 | codes << 4;
+      if (group % 2 == 0) continue;
+      const LaneBytes bytes = __builtin_convertvector(packed_codes, LaneBytes);
+      std::memcpy(lines + group / 2 * kBlockSlotCount + first_row, &bytes, sizeof(bytes));
+    }
+    StoreFloats(gains + 0.5F * squares, &code_residual_products_[first_row]);
+    StoreFloats(squares, &code_squares_[first_row]);
+    StoreFloats(center_products, &code_center_products_[first_row]);
+  }
+
+  [[gnu::always_inline]] static Floats LookUpLanes(const float* table, const Integers& indexes) {
+    Floats values;
+    for (size_t lane = 0; lane < kLaneCount; ++lane) values[lane] = table[indexes[lane]];
+    return values;
+  }
+
+  [[gnu::always_inline]] void WriteFactors(BlockFactors& factors) {
+    SlotValues scales;
+    float max_scale = kMinCodeDivisor;
+    for (size_t row = 0; row < row_count_; ++row) {
+      scales[row] = residual_norms_[row] / std::max(code_residual_products_[row], kMinCodeProduct);
+      max_scale = std::max({max_scale, scales[row], std::abs(weights_[row]) * kMinRelativeStep});
+    }
+    factors.scale_step = max_scale / kMaxByte;
+    for (size_t row = 0; row < row_count_; ++row) {
+      // Upwards, so that t stays within the range of the fine code.
+      const float multiple = ClampByte(std::ceil(scales[row] / factors.scale_step));
+      factors.scales[row] = static_cast<uint8_t>(multiple);
+      const float scale = multiple * factors.scale_step;
+      const float length = multiple > 0 ? residual_norms_[row] / scale : 0;
+      residual_norms_[row] = length;
+      weights_[row] -= scale * code_center_products_[row];
+      squared_errors_[row] = length * (length - 2 * code_residual_products_[row]) +
+                             code_squares_[row] -
+                             code_center_products_[row] * code_center_products_[row];
+    }
+    factors.coarse_error = ComputeBlockError(factors);
+    RoundTerms(rows_.biases, 0, factors.min_bias, factors.bias_step, factors);
+    RoundTerms(std::span(weights_).first(row_count_), 1, factors.min_weight, factors.weight_step,
+               factors);
+  }
+
+  // NaN becomes 0.
+  static float ClampByte(float value) { return value > 0 ? std::min(value, kMaxByte) : 0; }
+
+  [[gnu::always_inline]] static void RoundTerms(std::span<const float> values, size_t term,
+                                                float& minimum, float& step,
+                                                BlockFactors& factors) {
+    minimum = std::ranges::min(values);
+    step = std::max({(std::ranges::max(values) - minimum) / kMaxByte,
+                     std::abs(minimum) * kMinRelativeStep, kMinCodeDivisor});
+    for (uint32_t row = 0; row < values.size(); ++row) {
+      factors.terms[GetTermIndex(row)][term] =
+          static_cast<uint8_t>(ClampByte((values[row] - minimum) / step + 0.5F));
+    }
+  }
+
+  // Summarizes `squared_errors_` over the rows that have a residual.
+  [[gnu::always_inline]] float ComputeBlockError(const BlockFactors& factors) const {
+    float sum = 0;
+    float maximum = 0;
+    float count = kMinCodeDivisor;
+    for (size_t row = 0; row < row_count_; ++row) {
+      if (factors.scales[row] == 0) continue;
+      sum += squared_errors_[row];
+      maximum = std::max(maximum, squared_errors_[row]);
+      ++count;
+    }
+    return std::sqrt(std::max(maximum * kMaxErrorFraction * kMaxErrorFraction, sum / count));
+  }
+
+  // Each component's rounding compensates for the earlier ones' error along the center.
+  [[gnu::always_inline]] void WriteFineCodes(size_t first_row, uint8_t* fine_codes) {
+    Floats* const columns = memory_.columns.data();
+    TransposeRows(GetResidual(first_row), dimension_, columns);
+    const Floats lengths = LoadFloats(&residual_norms_[first_row]) / codebook_.fine_step;
+    const Floats center_multiples =
+        LoadFloats(&code_center_products_[first_row]) / codebook_.fine_step;
+    const float* const center = memory_.rotated_center.data();
+    const float* const feedback_gains = memory_.feedback_gains.data();
+    Floats center_errors = 0;
+    Floats squared_errors = 0;
+    for (size_t i = 0; i < dimension_; ++i) {
+      const Floats values = columns[i] * lengths + center_multiples * center[i];
+      const Floats targets = values * (1 / kFineShrinkage) + (kFineCodeCenter + 0.5F) -
+                             center_errors * feedback_gains[i];
+      const Integers levels = __builtin_convertvector(ClampLanes(targets, 0, 15), Integers);
+      const Floats errors = __builtin_convertvector(levels, Floats) - (values + kFineCodeCenter);
+      center_errors += errors * center[i];
+      squared_errors += errors * errors;
+      columns[i] = __builtin_bit_cast(Floats, levels);
+    }
+    StoreFloats(squared_errors * (codebook_.fine_step * codebook_.fine_step),
+                &squared_errors_[first_row]);
+    const size_t code_size = codebook_.layout.GetFineCodeSizeBytes();
+    const size_t lane_count = std::min(kLaneCount, row_count_ - first_row);
+    for (size_t byte = 0; byte < code_size; byte += sizeof(uint32_t)) {
+      Integers words = 0;
+      for (size_t i = 0; i < sizeof(uint32_t); ++i) {
+        words |= (__builtin_bit_cast(Integers, columns[byte + i]) |
+                  __builtin_bit_cast(Integers, columns[code_size + byte + i]) << 4)
+                 << static_cast<int>(8 * i);
+      }
+      const auto lane_words = __builtin_bit_cast(std::array<uint32_t, kLaneCount>, words);
+      for (size_t lane = 0; lane < lane_count; ++lane) {
+        std::memcpy(fine_codes + (first_row + lane) * code_size + byte, &lane_words[lane],
+                    sizeof(uint32_t));
+      }
+    }
+  }
+
+  const Codebook& codebook_;
+  const std::span<const float> center_;
+  const BlockRows rows_;
+  EncoderMemory& memory_;
+  const size_t dimension_;
+  const size_t row_count_;
+  const size_t padded_row_count_;
+  float inverse_center_norm_ = 0;
+  SlotValues weights_ = {};
+  // Of x, and after WriteFactors of t.
+  SlotValues residual_norms_ = {};
+  // Of the coarse code of the unit residual.
+  SlotValues code_squares_ = {};
+  SlotValues code_residual_products_ = {};
+  SlotValues code_center_products_ = {};
+  // Of the code that was written last.
+  SlotValues squared_errors_ = {};
+};
+
+}  // namespace
+
+void EncodeCodeBlock(const Codebook& codebook, std::span<const float> center, const BlockRows& rows,
+                     uint8_t* block, uint8_t* fine_codes) {
+  thread_local EncoderMemory memory;
+  const auto [dimension, group_count] = codebook.layout;
+  memory.residuals.resize(size_t{kBlockSlotCount} * dimension);
+  memory.columns.resize(dimension);
+  memory.squares.resize(size_t{kCodewordCount} * group_count);
+  memory.center_products.resize(memory.squares.size());
+  memory.rotated_center.resize(dimension);
+  memory.feedback_gains.resize(dimension);
+  BlockEncoder encoder(codebook, center, rows, memory);
+  CallVectorized(GetInstructionSet(), [&] { encoder.EncodeBlock(block, fine_codes); });
+}
+
+}  // namespace lockstep::index

@@ -1,0 +1,346 @@
+#include "index/ivf/codes/list_scanner.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cmath>
+#include <cstring>
+#include <limits>
+#include <span>
+
+#include "index/ivf/codes/codeword_search.h"
+#include "index/ivf/codes/row_refiner.h"
+#include "index/ivf/codes/scan_kernels.h"
+
+namespace lockstep::index {
+namespace {
+
+constexpr size_t kMaxKernelRangeCount = 4;
+// The prefetch of blocks leads the scan by at least and at most this much.
+constexpr size_t kMinPrefetchBytes = 8 << 10;
+constexpr size_t kMaxPrefetchBytes = 128 << 10;
+
+struct AddedList {
+  CodeList codes;
+  uint32_t first_range = 0;
+  uint32_t range_count = 0;
+  // The blocks from the first to the last that a range needs.
+  uint32_t begin_block = std::numeric_limits<uint32_t>::max();
+  uint32_t end_block = 0;
+};
+
+uint32_t GetBeginBlock(const ScanRange& range) { return range.begin_slot / kBlockSlotCount; }
+uint32_t GetEndBlock(const ScanRange& range) { return (range.end_slot - 1) / kBlockSlotCount + 1; }
+
+// Yields the blocks of consecutive lists ahead of their scan.
+class BlockPrefetcher {
+ public:
+  // `lists` have one layout.
+  explicit BlockPrefetcher(std::span<const AddedList> lists)
+      : lists_(lists),
+        block_size_(lists.front().codes.layout.GetBlockSizeBytes()),
+        max_lead_(kMaxPrefetchBytes / block_size_ + 1) {
+    for (size_t i = 0; i < kMinPrefetchBytes / block_size_ + 1; ++i) PrefetchBlock();
+  }
+
+  // Returns the next block to prefetch, or `default_block` if the scan is far enough behind.
+  [[gnu::always_inline]] const uint8_t* TakeBlock(const uint8_t* default_block) {
+    if (lead_ >= max_lead_) return default_block;
+    if (next_block_ == end_block_) {
+      if (lists_.empty()) return default_block;
+      const AddedList& list = lists_.front();
+      lists_ = lists_.subspan(1);
+      next_block_ = list.codes.blocks + list.begin_block * block_size_;
+      end_block_ = list.codes.blocks + list.end_block * block_size_;
+      for (size_t i = 0; i < list.codes.center.size(); i += kLaneCount) {
+        PrefetchLine(&list.codes.center[i]);
+      }
+    }
+    ++lead_;
+    return std::exchange(next_block_, next_block_ + block_size_);
+  }
+
+  // Keeps the minimum lead when the scan passes a block, which it may have skipped.
+  [[gnu::always_inline]] void FinishBlock() {
+    if (--lead_ * static_cast<ptrdiff_t>(block_size_) < ptrdiff_t{kMinPrefetchBytes}) {
+      PrefetchBlock();
+    }
+  }
+
+ private:
+  [[gnu::always_inline]] void PrefetchBlock() {
+    const uint8_t* const block = TakeBlock(nullptr);
+    for (size_t i = 0; block != nullptr && i < block_size_; i += 64) PrefetchLine(block + i);
+  }
+
+  std::span<const AddedList> lists_;
+  const size_t block_size_;
+  const ptrdiff_t max_lead_;
+  ptrdiff_t lead_ = 0;
+  const uint8_t* next_block_ = nullptr;
+  const uint8_t* end_block_ = nullptr;
+};
+
+// Up to kTileRangeCount ranges of one list, by descending end.
+struct RangeTile {
+  static constexpr size_t kVectorCount = kTileRangeCount / kRefineLaneCount;
+  template <typename Vector>
+  using Column = std::array<Vector, kVectorCount>;
+
+  Column<LaneIntegers> begin_blocks = {};
+  Column<LaneIntegers> end_blocks = {};
+  Column<LaneFloats> alphas = {};
+  Column<LaneFloats> center_products = {};
+  Column<LaneFloats> coarse_units = {};
+  // Of the code's error of norm 1, in units.
+  Column<LaneFloats> coarse_errors = {};
+  Column<LaneFloats> coarse_margins = {};
+  Column<LaneFloats> thresholds = {};
+  // Into the ranges of the ListScanner.
+  std::array<uint32_t, kTileRangeCount> indexes = {};
+  uint32_t range_count = 0;
+  // One bit per range that has slot masks.
+  uint32_t masked_ranges = 0;
+};
+
+// NaN becomes `minimum`.
+[[gnu::always_inline]] inline LaneIntegers RoundLanes(const LaneFloats& values, float minimum,
+                                                      float maximum) {
+  const LaneFloats raised = values > minimum ? values : minimum;
+  const LaneFloats clamped = raised < maximum ? raised : maximum;
+  return __builtin_convertvector(__builtin_elementwise_roundeven(clamped), LaneIntegers);
+}
+
+[[gnu::always_inline]] inline void StoreRepeatedWords(const LaneIntegers& values, int32_t* output) {
+  const LaneIntegers repeated = (values & 0xFFFF) | values << 16;
+  std::memcpy(output, &repeated, sizeof(repeated));
+}
+
+// Writes the tests of one block for the ranges of `vector`. `rounding_variance` is that of a sum of
+// entries.
+[[gnu::always_inline]] inline void PrepareTests(const RangeTile& tile, size_t vector,
+                                                const BlockFactors& factors,
+                                                float rounding_variance, BlockTests& tests) {
+  // The three terms of a test, whose bytes are at most 255, then have a sum below 2^15.
+  constexpr float kWeightSum = 126;
+  // Covers the rounding of the terms' bytes and of their weights.
+  constexpr float kLimitSlack = 128;
+  const size_t first = vector * kRefineLaneCount;
+  const LaneFloats errors = tile.coarse_errors[vector] * factors.coarse_error;
+  const LaneIntegers margins = RoundLanes(
+      tile.coarse_margins[vector] * __builtin_elementwise_sqrt(errors * errors + rounding_variance),
+      -127, 127);
+  StoreRepeatedWords((margins & 0xFF) | margins << 8, tests.margins + first);
+
+  const LaneFloats sum_steps = tile.coarse_units[vector] * factors.scale_step;
+  const LaneFloats bias_steps = tile.alphas[vector] * factors.bias_step;
+  const LaneFloats weight_steps = tile.center_products[vector] * factors.weight_step;
+  const LaneFloats gains = kWeightSum / (127 * sum_steps + __builtin_elementwise_abs(bias_steps) +
+                                         __builtin_elementwise_abs(weight_steps) + kMinCodeDivisor);
+  StoreRepeatedWords(RoundLanes(sum_steps * gains * 32768, 0, 32767), tests.sum_weights + first);
+  const LaneIntegers bias_weights = RoundLanes(bias_steps * gains, -127, 127);
+  const LaneIntegers weight_weights = RoundLanes(weight_steps * gains, -127, 127);
+  StoreRepeatedWords((bias_weights & 0xFF) | weight_weights << 8, tests.term_weights + first);
+  // The rounded weights are exact for the middle of the bytes' range.
+  const LaneFloats middle_scores =
+      tile.alphas[vector] * (factors.min_bias + 127.5F * factors.bias_step) +
+      tile.center_products[vector] * (factors.min_weight + 127.5F * factors.weight_step);
+  const LaneFloats limits =
+      (tile.thresholds[vector] - middle_scores) * gains +
+      127.5F * __builtin_convertvector(bias_weights + weight_weights, LaneFloats) - kLimitSlack;
+  StoreRepeatedWords(RoundLanes(limits, -32768, 32767), tests.limits + first);
+}
+
+// Returns one bit for each range of the first `vector_count` vectors that includes `block`.
+[[gnu::always_inline]] inline uint32_t FindActiveRanges(const RangeTile& tile, size_t vector_count,
+                                                        int32_t block) {
+  using Booleans = bool __attribute__((ext_vector_type(kRefineLaneCount)));
+  uint32_t bits = 0;
+  for (size_t vector = 0; vector < vector_count; ++vector) {
+    const LaneIntegers is_active =
+        (tile.begin_blocks[vector] <= block) & (tile.end_blocks[vector] > block);
+    bits |= uint32_t{__builtin_bit_cast(uint8_t, __builtin_convertvector(is_active, Booleans))}
+            << (vector * kRefineLaneCount);
+  }
+  return bits;
+}
+
+}  // namespace
+
+struct ListScanner::State {
+  // `same_layout_lists` are not empty.
+  template <typename Kernel>
+  [[gnu::always_inline]] void ScanLists(std::span<const AddedList> same_layout_lists) {
+    BlockPrefetcher prefetcher(same_layout_lists);
+    refiner.StartRefining(same_layout_lists.front().codes.layout, ranges);
+    for (const AddedList& list : same_layout_lists) {
+      SortRanges(list);
+      const float inverse_center_norm = ComputeInverseNorm(list.codes.center);
+      for (size_t first = 0; first < list.range_count; first += kTileRangeCount) {
+        const size_t count = std::min(kTileRangeCount, list.range_count - first);
+        FillTile(list.codes, inverse_center_norm, std::span(order).subspan(first, count));
+        ScanTile<Kernel>(list, first == 0, prefetcher);
+      }
+      counts.loaded_block_count += list.end_block - list.begin_block;
+    }
+    counts.refined_row_count += refiner.FinishRefining<Kernel>();
+  }
+
+  // Sets `order` to the indexes of the list's ranges, by descending end. Counting the greater keys
+  // has no unpredictable branches.
+  [[gnu::always_inline]] void SortRanges(const AddedList& list) {
+    const size_t count = list.range_count;
+    order.resize(count);
+    sort_keys.assign((count + kRefineLaneCount - 1) / kRefineLaneCount, -1);
+    const int index_bits = std::bit_width(count);
+    auto* const keys = reinterpret_cast<int32_t*>(sort_keys.data());
+    for (size_t i = 0; i < count; ++i) {
+      const uint32_t length = GetEndBlock(ranges[list.first_range + i]) - list.begin_block;
+      keys[i] = std::min<uint32_t>(length, INT32_MAX >> index_bits) << index_bits | i;
+    }
+    for (size_t first = 0; first < count; first += kRefineLaneCount) {
+      const LaneIntegers own_keys = sort_keys[first / kRefineLaneCount];
+      LaneIntegers ranks = 0;
+      for (size_t i = 0; i < count; ++i) ranks -= own_keys < keys[i];
+      for (size_t i = first; i < std::min(count, first + kRefineLaneCount); ++i) {
+        order[ranks[i - first]] = list.first_range + i;
+      }
+    }
+  }
+
+  [[gnu::always_inline]] void FillTile(const CodeList& codes, float inverse_center_norm,
+                                       std::span<const uint32_t> indexes) {
+    tile.range_count = indexes.size();
+    tile.masked_ranges = 0;
+    tile.end_blocks = {};
+    for (size_t i = 0; i < indexes.size(); ++i) {
+      const ScanRange& range = ranges[indexes[i]];
+      const QueryTables& tables = *range.tables;
+      const auto set_lane = [i](auto& column, auto value) {
+        std::memcpy(reinterpret_cast<char*>(column.data()) + i * sizeof(value), &value,
+                    sizeof(value));
+      };
+      const float center_product =
+          inverse_center_norm *
+          ComputeLaneProduct(tables.GetVector(), codes.center.data(), codes.center.size());
+      const float cosine = center_product / std::max(tables.norm, kMinCodeDivisor);
+      const float squared_sine = std::max(1 - cosine * cosine, 0.0F);
+      set_lane(tile.begin_blocks, GetBeginBlock(range));
+      set_lane(tile.end_blocks, GetEndBlock(range));
+      set_lane(tile.alphas, tables.alpha);
+      set_lane(tile.center_products, center_product);
+      set_lane(tile.coarse_units, tables.coarse_unit);
+      set_lane(tile.coarse_errors, tables.coarse_error * std::sqrt(squared_sine));
+      set_lane(tile.coarse_margins, range.coarse_margin);
+      set_lane(tile.thresholds, range.threshold);
+      tile.indexes[i] = indexes[i];
+      tile.masked_ranges |= uint32_t{range.slot_masks != nullptr} << i;
+      tests.entries[i] = tables.GetCoarseEntries();
+      refiner.PrepareRange(indexes[i], codes, center_product, squared_sine);
+    }
+  }
+
+  // The first tile of a list has its longest range, and advances the prefetch.
+  template <typename Kernel>
+  [[gnu::always_inline]] void ScanTile(const AddedList& list, bool is_first_tile,
+                                       BlockPrefetcher& prefetcher) {
+    const CodeLayout layout = list.codes.layout;
+    const size_t block_size = layout.GetBlockSizeBytes();
+    const float rounding_variance = static_cast<float>(layout.group_count) / 12;
+    size_t vector_count = (tile.range_count + kRefineLaneCount - 1) / kRefineLaneCount;
+    const int32_t end_block =
+        is_first_tile ? list.end_block : __builtin_reduce_max(tile.end_blocks[0]);
+    for (int32_t block = list.begin_block; block < end_block; ++block) {
+      while (vector_count > 1 && tile.end_blocks[vector_count - 1][0] <= block) --vector_count;
+      uint32_t active_ranges = FindActiveRanges(tile, vector_count, block);
+      for (uint32_t bits = active_ranges & tile.masked_ranges; bits != 0; bits &= bits - 1) {
+        const ScanRange& range = ranges[tile.indexes[std::countr_zero(bits)]];
+        active_ranges ^= range.slot_masks[block - GetBeginBlock(range)] == 0 ? bits & -bits : 0;
+      }
+      const uint8_t* const bytes = list.codes.blocks + block * block_size;
+      for (size_t vector = 0; active_ranges != 0 && vector < vector_count; ++vector) {
+        PrepareTests(tile, vector, *reinterpret_cast<const BlockFactors*>(bytes), rounding_variance,
+                     tests);
+      }
+      size_t count = std::popcount(active_ranges);
+      counts.scanned_block_count += count;
+      const auto match_ranges = [&]<size_t kCount>() __attribute__((always_inline)) {
+        uint32_t lanes[kCount];
+        uint64_t masks[kCount];
+        for (uint32_t& lane : lanes) {
+          lane = std::countr_zero(active_ranges);
+          active_ranges &= active_ranges - 1;
+        }
+        Kernel::template MatchBlock<kCount>(
+            {bytes, layout.group_count / 2, prefetcher.TakeBlock(bytes + block_size)}, tests, lanes,
+            masks);
+        for (size_t i = 0; i < kCount; ++i)
+          refiner.AddMatch(tile.indexes[lanes[i]], block, masks[i]);
+      };
+      for (; count >= kMaxKernelRangeCount; count -= kMaxKernelRangeCount) {
+        match_ranges.template operator()<kMaxKernelRangeCount>();
+      }
+      if (count == 3) match_ranges.template operator()<3>();
+      if (count == 2) match_ranges.template operator()<2>();
+      if (count == 1) match_ranges.template operator()<1>();
+      if (is_first_tile) prefetcher.FinishBlock();
+      if (refiner.IsFull()) refiner.RefineMatches<Kernel>();
+    }
+  }
+
+  RangeTile tile;
+  BlockTests tests = {};
+  RowRefiner refiner;
+  InstructionSet instruction_set = InstructionSet::kPortable;
+  // Only the last one may have no ranges.
+  std::vector<AddedList> lists;
+  std::vector<ScanRange> ranges;
+  std::vector<LaneIntegers> sort_keys;
+  std::vector<uint32_t> order;
+  ScanCounts counts;
+};
+
+ListScanner::ListScanner(InstructionSet instruction_set) : state_(std::make_unique<State>()) {
+  state_->instruction_set = instruction_set;
+}
+
+ListScanner::~ListScanner() = default;
+
+void ListScanner::AddList(const CodeList& list) {
+  std::vector<AddedList>& lists = state_->lists;
+  if (lists.empty() || lists.back().range_count > 0) lists.emplace_back();
+  lists.back().codes = list;
+  lists.back().first_range = state_->ranges.size();
+}
+
+void ListScanner::AddRange(const ScanRange& range) {
+  if (range.begin_slot >= range.end_slot) return;
+  AddedList& list = state_->lists.back();
+  ++list.range_count;
+  list.begin_block = std::min(list.begin_block, GetBeginBlock(range));
+  list.end_block = std::max(list.end_block, GetEndBlock(range));
+  state_->ranges.push_back(range);
+}
+
+ScanCounts ListScanner::ScanLists() {
+  State& state = *state_;
+  if (!state.lists.empty() && state.lists.back().range_count == 0) state.lists.pop_back();
+  for (auto begin = state.lists.begin(); begin != state.lists.end();) {
+    const auto end = std::find_if(begin, state.lists.end(), [&](const AddedList& list) {
+      return list.codes.layout != begin->codes.layout;
+    });
+    const std::span<const AddedList> lists(std::exchange(begin, end), end);
+    if (state.instruction_set == InstructionSet::kAvx512) {
+      CallWithAvx512([&] { state.ScanLists<Avx512ScanKernel>(lists); });
+    } else if (state.instruction_set == InstructionSet::kAvx2) {
+      CallWithAvx2([&] { state.ScanLists<Avx2ScanKernel>(lists); });
+    } else {
+      state.ScanLists<PortableScanKernel>(lists);
+    }
+  }
+  state.lists.clear();
+  state.ranges.clear();
+  return std::exchange(state.counts, {});
+}
+
+}  // namespace lockstep::index
