@@ -66,7 +66,7 @@ class BlockEncoder {
     WriteFactors(factors);
     codebook_.fine_rotation.RotateRows({GetResidual(0), GetResidual(padded_row_count_)});
     for (size_t row = 0; row < row_count_; row += kLaneCount) WriteFineCodes(row, fine_codes);
-    factors.fine_error_step = factors.scale_step * ComputeBlockError(factors);
+    factors.fine_error = ComputeBlockError(factors);
   }
 
  private:

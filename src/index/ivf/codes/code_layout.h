@@ -10,6 +10,7 @@
 
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -31,20 +32,21 @@ struct alignas(32) BlockFactors {
   float scale_step;
   float bias_step;
   float weight_step;
-  // Times a row's scale byte: the norm of its fine code's error, which few rows exceed.
-  float fine_error_step;
-  // The same for the coarse code, but relative to the row's scale.
-  float coarse_error;
   float min_bias;
   float min_weight;
+  // The norms of the two codes' errors in t, which few rows of the block exceed.
+  float coarse_error;
+  float fine_error;
   float padding;
   uint8_t scales[kBlockSlotCount];
   // The bytes of the bias and the weight, at GetTermIndex(slot).
-  uint8_t terms[kBlockSlotCount][2];
+  std::array<uint8_t, 2> terms[kBlockSlotCount];
 };
 
 // The even slots precede the odd ones, because a kernel widens these two sets of bytes separately.
-constexpr uint32_t GetTermIndex(uint32_t slot) { return slot % 2 * kBlockSlotCount / 2 + slot / 2; }
+constexpr uint32_t GetTermIndex(uint32_t slot) {
+  return slot * (kBlockSlotCount + 1) / 2 % kBlockSlotCount;
+}
 
 struct CodeLayout {
   // A multiple of 32.

@@ -16,6 +16,8 @@ namespace lockstep::index {
 namespace {
 
 constexpr size_t kMaxKernelRangeCount = 4;
+// The loops are also compiled for this constant layout, that of the most common dimension.
+constexpr CodeLayout kCommonLayout = {.dimension = 128, .group_count = 32};
 // The prefetch of blocks leads the scan by at least and at most this much.
 constexpr size_t kMinPrefetchBytes = 8 << 10;
 constexpr size_t kMaxPrefetchBytes = 128 << 10;
@@ -31,6 +33,15 @@ struct AddedList {
 
 uint32_t GetBeginBlock(const ScanRange& range) { return range.begin_slot / kBlockSlotCount; }
 uint32_t GetEndBlock(const ScanRange& range) { return (range.end_slot - 1) / kBlockSlotCount + 1; }
+
+// Returns the slots of `range` in one of its blocks.
+[[gnu::always_inline]] inline uint64_t GetSlotMask(const ScanRange& range, uint32_t block) {
+  const uint32_t first_slot = block * kBlockSlotCount;
+  const uint64_t mask =
+      ~uint64_t{0} << (std::max(range.begin_slot, first_slot) - first_slot) &
+      ~uint64_t{0} >> (std::max(range.end_slot, first_slot + kBlockSlotCount) - range.end_slot);
+  return range.slot_masks == nullptr ? mask : mask & range.slot_masks[block - GetBeginBlock(range)];
+}
 
 // Yields the blocks of consecutive lists ahead of their scan.
 class BlockPrefetcher {
@@ -99,16 +110,23 @@ struct RangeTile {
   // Into the ranges of the ListScanner.
   std::array<uint32_t, kTileRangeCount> indexes = {};
   uint32_t range_count = 0;
-  // One bit per range that has slot masks.
+  // One bit per range that has slot masks, or a part of a block.
   uint32_t masked_ranges = 0;
 };
+
+// Adding this to a small float rounds it, and leaves that integer in the lowest bits.
+constexpr float kRoundingOffset = 3 << 22;
+
+// Only the lowest 16 bits of each result are valid.
+[[gnu::always_inline]] inline LaneIntegers RoundLanes(const LaneFloats& values) {
+  return __builtin_bit_cast(LaneIntegers, values + kRoundingOffset);
+}
 
 // NaN becomes `minimum`.
 [[gnu::always_inline]] inline LaneIntegers RoundLanes(const LaneFloats& values, float minimum,
                                                       float maximum) {
   const LaneFloats raised = values > minimum ? values : minimum;
-  const LaneFloats clamped = raised < maximum ? raised : maximum;
-  return __builtin_convertvector(__builtin_elementwise_roundeven(clamped), LaneIntegers);
+  return RoundLanes(raised < maximum ? raised : maximum);
 }
 
 [[gnu::always_inline]] inline void StoreRepeatedWords(const LaneIntegers& values, int32_t* output) {
@@ -137,9 +155,9 @@ struct RangeTile {
   const LaneFloats weight_steps = tile.center_products[vector] * factors.weight_step;
   const LaneFloats gains = kWeightSum / (127 * sum_steps + __builtin_elementwise_abs(bias_steps) +
                                          __builtin_elementwise_abs(weight_steps) + kMinCodeDivisor);
-  StoreRepeatedWords(RoundLanes(sum_steps * gains * 32768, 0, 32767), tests.sum_weights + first);
-  const LaneIntegers bias_weights = RoundLanes(bias_steps * gains, -127, 127);
-  const LaneIntegers weight_weights = RoundLanes(weight_steps * gains, -127, 127);
+  StoreRepeatedWords(RoundLanes(sum_steps * gains * 32768), tests.sum_weights + first);
+  const LaneIntegers bias_weights = RoundLanes(bias_steps * gains);
+  const LaneIntegers weight_weights = RoundLanes(weight_steps * gains);
   StoreRepeatedWords((bias_weights & 0xFF) | weight_weights << 8, tests.term_weights + first);
   // The rounded weights are exact for the middle of the bytes' range.
   const LaneFloats middle_scores =
@@ -147,19 +165,18 @@ struct RangeTile {
       tile.center_products[vector] * (factors.min_weight + 127.5F * factors.weight_step);
   const LaneFloats limits =
       (tile.thresholds[vector] - middle_scores) * gains +
-      127.5F * __builtin_convertvector(bias_weights + weight_weights, LaneFloats) - kLimitSlack;
+      127.5F * (__builtin_bit_cast(LaneFloats, bias_weights) - 2 * kRoundingOffset +
+                __builtin_bit_cast(LaneFloats, weight_weights)) -
+      kLimitSlack;
   StoreRepeatedWords(RoundLanes(limits, -32768, 32767), tests.limits + first);
 }
 
 // Returns one bit for each range of the first `vector_count` vectors that includes `block`.
 [[gnu::always_inline]] inline uint32_t FindActiveRanges(const RangeTile& tile, size_t vector_count,
                                                         int32_t block) {
-  using Booleans = bool __attribute__((ext_vector_type(kRefineLaneCount)));
   uint32_t bits = 0;
   for (size_t vector = 0; vector < vector_count; ++vector) {
-    const LaneIntegers is_active =
-        (tile.begin_blocks[vector] <= block) & (tile.end_blocks[vector] > block);
-    bits |= uint32_t{__builtin_bit_cast(uint8_t, __builtin_convertvector(is_active, Booleans))}
+    bits |= GetLaneMask((tile.begin_blocks[vector] <= block) & (tile.end_blocks[vector] > block))
             << (vector * kRefineLaneCount);
   }
   return bits;
@@ -168,22 +185,36 @@ struct RangeTile {
 }  // namespace
 
 struct ListScanner::State {
-  // `same_layout_lists` are not empty.
+  // `shared_lists` are not empty, and share their layout and arrays.
   template <typename Kernel>
-  [[gnu::always_inline]] void ScanLists(std::span<const AddedList> same_layout_lists) {
-    BlockPrefetcher prefetcher(same_layout_lists);
-    refiner.StartRefining(same_layout_lists.front().codes.layout, ranges);
-    for (const AddedList& list : same_layout_lists) {
-      SortRanges(list);
-      const float inverse_center_norm = ComputeInverseNorm(list.codes.center);
+  void ScanLists(std::span<const AddedList> shared_lists) {
+    const CodeLayout layout = shared_lists.front().codes.layout;
+    if (layout == kCommonLayout)
+      return ScanLists<Kernel>(shared_lists, [] { return kCommonLayout; });
+    ScanLists<Kernel>(shared_lists, [layout] { return layout; });
+  }
+
+  template <typename Kernel>
+  void ScanLists(std::span<const AddedList> shared_lists, const auto& get_layout) {
+    BlockPrefetcher prefetcher(shared_lists);
+    refiner.StartRefining(shared_lists.front().codes, refined_ranges.data());
+    const auto refine_matches = [&] { refiner.RefineMatches<Kernel>(get_layout()); };
+    for (const AddedList& list : shared_lists) {
       for (size_t first = 0; first < list.range_count; first += kTileRangeCount) {
-        const size_t count = std::min(kTileRangeCount, list.range_count - first);
-        FillTile(list.codes, inverse_center_norm, std::span(order).subspan(first, count));
-        ScanTile<Kernel>(list, first == 0, prefetcher);
+        Kernel::CallFunction([&] {
+          if (first == 0) SortRanges(list);
+          const size_t count = std::min(kTileRangeCount, list.range_count - first);
+          FillTile(list.codes.center.first(get_layout().dimension),
+                   std::span(order).subspan(first, count));
+        });
+        Kernel::CallFunction(
+            [&] { ScanTile<Kernel>(get_layout(), list, first == 0, prefetcher, refine_matches); });
       }
       counts.loaded_block_count += list.end_block - list.begin_block;
     }
-    counts.refined_row_count += refiner.FinishRefining<Kernel>();
+    Kernel::CallFunction(refine_matches);
+    Kernel::CallFunction(
+        [&] { counts.refined_row_count += refiner.FinishRefining<Kernel>(get_layout()); });
   }
 
   // Sets `order` to the indexes of the list's ranges, by descending end. Counting the greater keys
@@ -208,8 +239,9 @@ struct ListScanner::State {
     }
   }
 
-  [[gnu::always_inline]] void FillTile(const CodeList& codes, float inverse_center_norm,
+  [[gnu::always_inline]] void FillTile(std::span<const float> center,
                                        std::span<const uint32_t> indexes) {
+    const float inverse_center_norm = ComputeInverseNorm(center);
     tile.range_count = indexes.size();
     tile.masked_ranges = 0;
     tile.end_blocks = {};
@@ -222,7 +254,7 @@ struct ListScanner::State {
       };
       const float center_product =
           inverse_center_norm *
-          ComputeLaneProduct(tables.GetVector(), codes.center.data(), codes.center.size());
+          ComputeLaneProduct(tables.GetVector(), center.data(), center.size());
       const float cosine = center_product / std::max(tables.norm, kMinCodeDivisor);
       const float squared_sine = std::max(1 - cosine * cosine, 0.0F);
       set_lane(tile.begin_blocks, GetBeginBlock(range));
@@ -234,17 +266,19 @@ struct ListScanner::State {
       set_lane(tile.coarse_margins, range.coarse_margin);
       set_lane(tile.thresholds, range.threshold);
       tile.indexes[i] = indexes[i];
-      tile.masked_ranges |= uint32_t{range.slot_masks != nullptr} << i;
+      const bool has_partial_block = (range.begin_slot | range.end_slot) % kBlockSlotCount != 0;
+      tile.masked_ranges |= uint32_t{has_partial_block || range.slot_masks != nullptr} << i;
       tests.entries[i] = tables.GetCoarseEntries();
-      refiner.PrepareRange(indexes[i], codes, center_product, squared_sine);
+      refined_ranges[indexes[i]].PrepareRange(range, center_product, squared_sine);
     }
   }
 
   // The first tile of a list has its longest range, and advances the prefetch.
   template <typename Kernel>
-  [[gnu::always_inline]] void ScanTile(const AddedList& list, bool is_first_tile,
-                                       BlockPrefetcher& prefetcher) {
-    const CodeLayout layout = list.codes.layout;
+  [[gnu::always_inline]] void ScanTile(CodeLayout layout, const AddedList& list, bool is_first_tile,
+                                       BlockPrefetcher& prefetcher, const auto& refine_matches) {
+    std::array<uint64_t, kTileRangeCount> slot_masks;
+    slot_masks.fill(~uint64_t{0});
     const size_t block_size = layout.GetBlockSizeBytes();
     const float rounding_variance = static_cast<float>(layout.group_count) / 12;
     size_t vector_count = (tile.range_count + kRefineLaneCount - 1) / kRefineLaneCount;
@@ -254,9 +288,11 @@ struct ListScanner::State {
       while (vector_count > 1 && tile.end_blocks[vector_count - 1][0] <= block) --vector_count;
       uint32_t active_ranges = FindActiveRanges(tile, vector_count, block);
       for (uint32_t bits = active_ranges & tile.masked_ranges; bits != 0; bits &= bits - 1) {
-        const ScanRange& range = ranges[tile.indexes[std::countr_zero(bits)]];
-        active_ranges ^= range.slot_masks[block - GetBeginBlock(range)] == 0 ? bits & -bits : 0;
+        const int lane = std::countr_zero(bits);
+        slot_masks[lane] = GetSlotMask(ranges[tile.indexes[lane]], block);
+        active_ranges ^= uint32_t{slot_masks[lane] == 0} << lane;
       }
+      RowRefiner::BlockMatch* match = refiner.GetFreeMatches();
       const uint8_t* const bytes = list.codes.blocks + block * block_size;
       for (size_t vector = 0; active_ranges != 0 && vector < vector_count; ++vector) {
         PrepareTests(tile, vector, *reinterpret_cast<const BlockFactors*>(bytes), rounding_variance,
@@ -265,17 +301,21 @@ struct ListScanner::State {
       size_t count = std::popcount(active_ranges);
       counts.scanned_block_count += count;
       const auto match_ranges = [&]<size_t kCount>() __attribute__((always_inline)) {
-        uint32_t lanes[kCount];
-        uint64_t masks[kCount];
+        std::array<uint32_t, kCount> lanes;
+#pragma unroll
         for (uint32_t& lane : lanes) {
           lane = std::countr_zero(active_ranges);
           active_ranges &= active_ranges - 1;
         }
-        Kernel::template MatchBlock<kCount>(
-            {bytes, layout.group_count / 2, prefetcher.TakeBlock(bytes + block_size)}, tests, lanes,
-            masks);
-        for (size_t i = 0; i < kCount; ++i)
-          refiner.AddMatch(tile.indexes[lanes[i]], block, masks[i]);
+        const auto masks = Kernel::MatchBlock(
+            {bytes, layout.group_count / 2, prefetcher.TakeBlock(bytes + block_size)}, tests,
+            lanes);
+#pragma unroll
+        for (size_t i = 0; i < kCount; ++i) {
+          const uint64_t slots = masks[i] & slot_masks[lanes[i]];
+          *match = {slots, static_cast<uint32_t>(block), tile.indexes[lanes[i]]};
+          match += slots != 0;
+        }
       };
       for (; count >= kMaxKernelRangeCount; count -= kMaxKernelRangeCount) {
         match_ranges.template operator()<kMaxKernelRangeCount>();
@@ -284,7 +324,7 @@ struct ListScanner::State {
       if (count == 2) match_ranges.template operator()<2>();
       if (count == 1) match_ranges.template operator()<1>();
       if (is_first_tile) prefetcher.FinishBlock();
-      if (refiner.IsFull()) refiner.RefineMatches<Kernel>();
+      if (refiner.AcceptMatches(match)) Kernel::CallFunction(refine_matches);
     }
   }
 
@@ -295,6 +335,8 @@ struct ListScanner::State {
   // Only the last one may have no ranges.
   std::vector<AddedList> lists;
   std::vector<ScanRange> ranges;
+  // At least one per range.
+  std::vector<RefinedRange> refined_ranges;
   std::vector<LaneIntegers> sort_keys;
   std::vector<uint32_t> order;
   ScanCounts counts;
@@ -325,15 +367,17 @@ void ListScanner::AddRange(const ScanRange& range) {
 ScanCounts ListScanner::ScanLists() {
   State& state = *state_;
   if (!state.lists.empty() && state.lists.back().range_count == 0) state.lists.pop_back();
+  state.refined_ranges.resize(std::max(state.refined_ranges.size(), state.ranges.size()));
   for (auto begin = state.lists.begin(); begin != state.lists.end();) {
     const auto end = std::find_if(begin, state.lists.end(), [&](const AddedList& list) {
-      return list.codes.layout != begin->codes.layout;
+      return list.codes.layout != begin->codes.layout || list.codes.blocks != begin->codes.blocks ||
+             list.codes.fine_codes != begin->codes.fine_codes;
     });
     const std::span<const AddedList> lists(std::exchange(begin, end), end);
     if (state.instruction_set == InstructionSet::kAvx512) {
-      CallWithAvx512([&] { state.ScanLists<Avx512ScanKernel>(lists); });
+      state.ScanLists<Avx512ScanKernel>(lists);
     } else if (state.instruction_set == InstructionSet::kAvx2) {
-      CallWithAvx2([&] { state.ScanLists<Avx2ScanKernel>(lists); });
+      state.ScanLists<Avx2ScanKernel>(lists);
     } else {
       state.ScanLists<PortableScanKernel>(lists);
     }

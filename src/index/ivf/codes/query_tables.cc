@@ -95,6 +95,7 @@ void QueryTables::BuildTables(const Codebook& codebook, float query_alpha,
                             chunk + i / code_size * kFineChunkBytes + byte % kFineChunkBytes);
     }
     fine_unit = weight_step * codebook.fine_step;
+    fine_error = norm / std::sqrt(static_cast<float>(dimension)) / fine_unit;
     fine_offset = -kFineCodeCenter * static_cast<float>(__builtin_reduce_add(weight_sums));
   });
 }

@@ -39,6 +39,8 @@ struct QueryTables {
   // The product of p and t is `fine_unit` times the sum of the weighted codes plus `fine_offset`.
   float fine_unit = 0;
   float fine_offset = 0;
+  // The standard deviation of the product of p with a fine code's error of norm 1, in units.
+  float fine_error = 0;
   uint32_t fine_weight_line = 0;
   uint32_t vector_line = 0;
   std::vector<CacheLine> lines;

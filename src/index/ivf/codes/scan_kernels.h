@@ -5,6 +5,7 @@
 #include <immintrin.h>
 
 #include <algorithm>
+#include <array>
 #include <cstddef>
 #include <cstdint>
 
@@ -23,6 +24,12 @@ inline constexpr int8_t kMaxUnsaturatedSum = 111;
 
 using LaneIntegers = int32_t __attribute__((ext_vector_type(kRefineLaneCount)));
 using LaneFloats = float __attribute__((ext_vector_type(kRefineLaneCount)));
+
+// Returns bit i set for each true lane i of a comparison's result.
+[[gnu::always_inline]] inline uint32_t GetLaneMask(const LaneIntegers& comparison) {
+  using Booleans = bool __attribute__((ext_vector_type(kRefineLaneCount)));
+  return __builtin_bit_cast(uint8_t, __builtin_convertvector(comparison, Booleans));
+}
 
 // The test of one block's rows, by range of a tile. With `sum` a row's saturated sum of the entries
 // and the margin, the row matches if
@@ -56,17 +63,21 @@ struct BlockScan {
   for (size_t i = 0; i < sizeof(BlockFactors); i += 64) PrefetchLine(block + i);
 }
 
-// A kernel has two functions:
-// - MatchBlock writes the matching slots of a block for each of kCount <= 4 `ranges` of a tile.
-// - MultiplyFineCodes returns the products of kRefineLaneCount fine codes with their weights.
+// A kernel has four functions:
+// - CallFunction compiles a function for the instruction set, and never inlines it.
+// - MatchBlock returns the matching slots of a block for each of kCount <= 4 `ranges` of a tile.
+// - MultiplyFineCode writes integers whose sum is the product of a fine code with its weights.
+// - AddLanes writes the sum of each of kRefineLaneCount vectors.
 struct PortableScanKernel {
+  static void CallFunction(const auto& function) { function(); }
+
   template <size_t kCount>
-  static void MatchBlock(const BlockScan& scan, const BlockTests& tests, const uint32_t* ranges,
-                         uint64_t* masks) {
+  static std::array<uint64_t, kCount> MatchBlock(const BlockScan& scan, const BlockTests& tests,
+                                                 const std::array<uint32_t, kCount>& ranges) {
     const auto& factors = *reinterpret_cast<const BlockFactors*>(scan.block);
+    std::array<uint64_t, kCount> masks = {};
     for (size_t i = 0; i < kCount; ++i) {
       const uint32_t range = ranges[i];
-      masks[i] = 0;
       for (uint32_t slot = 0; slot < kBlockSlotCount; ++slot) {
         int sum = 0;
         for (size_t line = 0; line < scan.line_count; ++line) {
@@ -75,7 +86,7 @@ struct PortableScanKernel {
           sum = std::clamp(sum + entries[codes & 15] + entries[16 + (codes >> 4)], -128, 127);
         }
         sum = std::clamp(sum + static_cast<int8_t>(tests.margins[range]), -128, 127);
-        const uint8_t* const terms = factors.terms[GetTermIndex(slot)];
+        const std::array<uint8_t, 2> terms = factors.terms[GetTermIndex(slot)];
         const int product =
             factors.scales[slot] * sum * static_cast<int16_t>(tests.sum_weights[range]);
         const int value = ((product + (1 << 14)) >> 15) +
@@ -86,31 +97,44 @@ struct PortableScanKernel {
         }
       }
     }
+    return masks;
   }
 
-  static void MultiplyFineCodes(const uint8_t* const* codes, const int8_t* const* weights,
-                                size_t chunk_count, LaneIntegers& products) {
-    for (size_t lane = 0; lane < kRefineLaneCount; ++lane) {
-      int32_t sum = 0;
-      for (size_t chunk = 0; chunk < chunk_count; ++chunk) {
-        const uint8_t* const bytes = codes[lane] + chunk * kFineChunkBytes;
-        const int8_t* const chunk_weights = weights[lane] + 2 * chunk * kFineChunkBytes;
-        for (size_t i = 0; i < kFineChunkBytes; ++i) {
-          sum += (bytes[i] & 15) * chunk_weights[i] +
-                 (bytes[i] >> 4) * chunk_weights[kFineChunkBytes + i];
-        }
+  static void MultiplyFineCode(const uint8_t* code, const int8_t* weights, size_t chunk_count,
+                               LaneIntegers& products) {
+    int32_t sum = 0;
+    for (size_t first = 0; first < chunk_count * kFineChunkBytes; first += kFineChunkBytes) {
+      for (size_t i = 0; i < kFineChunkBytes; ++i) {
+        sum += (code[first + i] & 15) * weights[2 * first + i] +
+               (code[first + i] >> 4) * weights[2 * first + kFineChunkBytes + i];
       }
-      products[lane] = sum;
     }
+    products = LaneIntegers{sum, 0, 0, 0, 0, 0, 0, 0};
+  }
+
+  static void AddLanes(const LaneIntegers* vectors, LaneIntegers& sums) {
+    for (size_t i = 0; i < kRefineLaneCount; ++i) sums[i] = __builtin_reduce_add(vectors[i]);
   }
 };
 
 struct Avx2ScanKernel {
+  [[gnu::flatten, gnu::noinline]] LOCKSTEP_TARGET_AVX2 static void CallFunction(
+      const auto& function) {
+    function();
+  }
+
   LOCKSTEP_TARGET_AVX2 static __m256i LoadBytes(const void* bytes) {
     return _mm256_loadu_si256(static_cast<const __m256i*>(bytes));
   }
   LOCKSTEP_TARGET_AVX2 static __m256i BroadcastEntries(const int8_t* entries) {
     return _mm256_broadcastsi128_si256(_mm_load_si128(reinterpret_cast<const __m128i*>(entries)));
+  }
+
+  // Takes the mask from memory, because MatchBlock needs all 16 registers for other values.
+  LOCKSTEP_TARGET_AVX2 static __m256i KeepLowBits(__m256i bytes) {
+    static constexpr __v32qi kMask = __v32qi{} + 15;
+    asm("vpand %2, %1, %0" : "=x"(bytes) : "x"(bytes), "m"(kMask));
+    return bytes;
   }
 
   // Returns the matches among the 32 slots of `half` of a block.
@@ -125,7 +149,7 @@ struct Avx2ScanKernel {
       const __m256i products = _mm256_mulhrs_epi16(
           _mm256_maddubs_epi16(scales & (parity == 0 ? even_bytes : ~even_bytes), sums),
           _mm256_set1_epi32(tests.sum_weights[range]));
-      const __m256i terms = _mm256_maddubs_epi16(LoadBytes(factors.terms[32 * parity + 16 * half]),
+      const __m256i terms = _mm256_maddubs_epi16(LoadBytes(&factors.terms[32 * parity + 16 * half]),
                                                  _mm256_set1_epi32(tests.term_weights[range]));
       matches[parity] = _mm256_cmpgt_epi16(_mm256_add_epi16(products, terms),
                                            _mm256_set1_epi32(tests.limits[range]));
@@ -135,70 +159,93 @@ struct Avx2ScanKernel {
   }
 
   template <size_t kCount>
-  LOCKSTEP_TARGET_AVX2 static void MatchBlock(const BlockScan& scan, const BlockTests& tests,
-                                              const uint32_t* ranges, uint64_t* masks) {
-    const __m256i low_bits = _mm256_set1_epi8(15);
+  LOCKSTEP_TARGET_AVX2 static std::array<uint64_t, kCount> MatchBlock(
+      const BlockScan& scan, const BlockTests& tests, const std::array<uint32_t, kCount>& ranges) {
+    const auto [block, line_count, prefetched_block] = scan;
+    const int8_t* entries[kCount];
+#pragma unroll
+    for (size_t i = 0; i < kCount; ++i) entries[i] = tests.entries[ranges[i]];
     __m256i sums[kCount][2] = {};
-    PrefetchFactors(scan.prefetched_block);
-    const size_t entry_count = scan.line_count * 2 * kCodewordCount;
+    PrefetchFactors(prefetched_block);
+    size_t entry = 0;
 #pragma nounroll
-    for (size_t entry = 0; entry < entry_count; entry += 2 * kCodewordCount) {
+    do {
       const size_t offset = sizeof(BlockFactors) + 2 * entry;
-      PrefetchLine(scan.prefetched_block + offset);
+      PrefetchLine(prefetched_block + offset);
       __m256i low_codes[2];
       __m256i high_codes[2];
       for (size_t half = 0; half < 2; ++half) {
-        const __m256i codes = LoadBytes(scan.block + offset + 32 * half);
-        low_codes[half] = codes & low_bits;
-        high_codes[half] = _mm256_srli_epi16(codes, 4) & low_bits;
+        const __m256i codes = LoadBytes(block + offset + 32 * half);
+        low_codes[half] = KeepLowBits(codes);
+        high_codes[half] = KeepLowBits(_mm256_srli_epi16(codes, 4));
       }
+#pragma unroll
       for (size_t i = 0; i < kCount; ++i) {
-        const int8_t* const entries = tests.entries[ranges[i]] + entry;
-        const __m256i low_entries = BroadcastEntries(entries);
-        const __m256i high_entries = BroadcastEntries(entries + kCodewordCount);
+        const __m256i low_entries = BroadcastEntries(entries[i] + entry);
+        const __m256i high_entries = BroadcastEntries(entries[i] + entry + kCodewordCount);
         for (size_t half = 0; half < 2; ++half) {
           sums[i][half] = _mm256_adds_epi8(
               sums[i][half], _mm256_add_epi8(_mm256_shuffle_epi8(low_entries, low_codes[half]),
                                              _mm256_shuffle_epi8(high_entries, high_codes[half])));
+          // Fixes the order, in which no register is spilled.
+          asm volatile("" : "+x"(sums[i][half]));
         }
       }
-    }
-    const auto& factors = *reinterpret_cast<const BlockFactors*>(scan.block);
+      entry += 2 * kCodewordCount;
+    } while (entry < line_count * 2 * kCodewordCount);
+    const auto& factors = *reinterpret_cast<const BlockFactors*>(block);
+    std::array<uint64_t, kCount> masks = {};
 #pragma unroll
     for (size_t i = 0; i < kCount; ++i) {
-      masks[i] = TestSums(sums[i][0], factors, 0, tests, ranges[i]) |
-                 uint64_t{TestSums(sums[i][1], factors, 1, tests, ranges[i])} << 32;
+#pragma unroll
+      for (size_t half = 0; half < 2; ++half) {
+        masks[i] |= uint64_t{TestSums(sums[i][half], factors, half, tests, ranges[i])} << 32 * half;
+      }
+    }
+    return masks;
+  }
+
+  LOCKSTEP_TARGET_AVX2 static __m256i MultiplyChunk(const uint8_t* code, const int8_t* weights,
+                                                    size_t chunk) {
+    const __m256i low_bits = _mm256_set1_epi8(15);
+    const __m256i bytes = LoadBytes(code + chunk * kFineChunkBytes);
+    weights += 2 * chunk * kFineChunkBytes;
+    return _mm256_add_epi16(_mm256_maddubs_epi16(bytes & low_bits, LoadBytes(weights)),
+                            _mm256_maddubs_epi16(_mm256_srli_epi16(bytes, 4) & low_bits,
+                                                 LoadBytes(weights + kFineChunkBytes)));
+  }
+
+  LOCKSTEP_TARGET_AVX2 static void MultiplyFineCode(const uint8_t* code, const int8_t* weights,
+                                                    size_t chunk_count, LaneIntegers& products) {
+    products = 0;
+    for (size_t chunk = 0; chunk < chunk_count; chunk += 2) {
+      __m256i words = MultiplyChunk(code, weights, chunk);
+      if (chunk + 1 < chunk_count)
+        words = _mm256_add_epi16(words, MultiplyChunk(code, weights, chunk + 1));
+      products += __builtin_bit_cast(LaneIntegers, _mm256_madd_epi16(words, _mm256_set1_epi16(1)));
     }
   }
 
-  LOCKSTEP_TARGET_AVX2 static void MultiplyFineCodes(const uint8_t* const* codes,
-                                                     const int8_t* const* weights,
-                                                     size_t chunk_count, LaneIntegers& products) {
-    const __m256i low_bits = _mm256_set1_epi8(15);
-    __m256i sums[kRefineLaneCount] = {};
-    for (size_t i = 0; i < chunk_count * kFineChunkBytes; i += kFineChunkBytes) {
-#pragma unroll
-      for (size_t lane = 0; lane < kRefineLaneCount; ++lane) {
-        const __m256i bytes = LoadBytes(codes[lane] + i);
-        const __m256i words = _mm256_add_epi16(
-            _mm256_maddubs_epi16(bytes & low_bits, LoadBytes(weights[lane] + 2 * i)),
-            _mm256_maddubs_epi16(_mm256_srli_epi16(bytes, 4) & low_bits,
-                                 LoadBytes(weights[lane] + 2 * i + kFineChunkBytes)));
-        sums[lane] = _mm256_add_epi32(sums[lane], _mm256_madd_epi16(words, _mm256_set1_epi16(1)));
-      }
+  LOCKSTEP_TARGET_AVX2 static void AddLanes(const LaneIntegers* vectors, LaneIntegers& sums) {
+    __m256i halves[2];
+    for (size_t i = 0; i < 2; ++i, vectors += 4) {
+      halves[i] =
+          _mm256_hadd_epi32(_mm256_hadd_epi32(LoadBytes(vectors), LoadBytes(vectors + 1)),
+                            _mm256_hadd_epi32(LoadBytes(vectors + 2), LoadBytes(vectors + 3)));
     }
-    const __m256i first =
-        _mm256_hadd_epi32(_mm256_hadd_epi32(sums[0], sums[1]), _mm256_hadd_epi32(sums[2], sums[3]));
-    const __m256i second =
-        _mm256_hadd_epi32(_mm256_hadd_epi32(sums[4], sums[5]), _mm256_hadd_epi32(sums[6], sums[7]));
-    products = __builtin_bit_cast(LaneIntegers,
-                                  _mm256_add_epi32(_mm256_blend_epi32(first, second, 0xF0),
-                                                   _mm256_permute2x128_si256(first, second, 0x21)));
+    sums = __builtin_bit_cast(
+        LaneIntegers, _mm256_add_epi32(_mm256_blend_epi32(halves[0], halves[1], 0xF0),
+                                       _mm256_permute2x128_si256(halves[0], halves[1], 0x21)));
   }
 };
 
 // Refining is limited by loads, so it is the same as with AVX2.
 struct Avx512ScanKernel : Avx2ScanKernel {
+  [[gnu::flatten, gnu::noinline]] LOCKSTEP_TARGET_AVX512 static void CallFunction(
+      const auto& function) {
+    function();
+  }
+
   LOCKSTEP_TARGET_AVX512 static __m512i BroadcastEntries(const int8_t* entries) {
     return _mm512_broadcast_i32x4(_mm_load_si128(reinterpret_cast<const __m128i*>(entries)));
   }
@@ -214,7 +261,7 @@ struct Avx512ScanKernel : Avx2ScanKernel {
       const __m512i products = _mm512_mulhrs_epi16(
           _mm512_maddubs_epi16(scales & (parity == 0 ? even_bytes : ~even_bytes), sums),
           _mm512_set1_epi32(tests.sum_weights[range]));
-      const __m512i terms = _mm512_maddubs_epi16(_mm512_loadu_si512(factors.terms[32 * parity]),
+      const __m512i terms = _mm512_maddubs_epi16(_mm512_loadu_si512(&factors.terms[32 * parity]),
                                                  _mm512_set1_epi32(tests.term_weights[range]));
       deficits[parity] = _mm512_subs_epi16(_mm512_set1_epi32(tests.limits[range]),
                                            _mm512_add_epi16(products, terms));
@@ -226,8 +273,8 @@ struct Avx512ScanKernel : Avx2ScanKernel {
   }
 
   template <size_t kCount>
-  LOCKSTEP_TARGET_AVX512 static void MatchBlock(const BlockScan& scan, const BlockTests& tests,
-                                                const uint32_t* ranges, uint64_t* masks) {
+  LOCKSTEP_TARGET_AVX512 static std::array<uint64_t, kCount> MatchBlock(
+      const BlockScan& scan, const BlockTests& tests, const std::array<uint32_t, kCount>& ranges) {
     const __m512i low_bits = _mm512_set1_epi8(15);
     __m512i sums[kCount] = {};
     PrefetchFactors(scan.prefetched_block);
@@ -239,6 +286,7 @@ struct Avx512ScanKernel : Avx2ScanKernel {
       const __m512i codes = _mm512_loadu_si512(scan.block + offset);
       const __m512i low_codes = codes & low_bits;
       const __m512i high_codes = _mm512_srli_epi16(codes, 4) & low_bits;
+#pragma unroll
       for (size_t i = 0; i < kCount; ++i) {
         const int8_t* const entries = tests.entries[ranges[i]] + entry;
         sums[i] = _mm512_adds_epi8(
@@ -248,8 +296,10 @@ struct Avx512ScanKernel : Avx2ScanKernel {
       }
     }
     const auto& factors = *reinterpret_cast<const BlockFactors*>(scan.block);
+    std::array<uint64_t, kCount> masks;
 #pragma unroll
     for (size_t i = 0; i < kCount; ++i) masks[i] = TestSums(sums[i], factors, tests, ranges[i]);
+    return masks;
   }
 };
 
