@@ -32,6 +32,23 @@ Only the choices were built. One million items of dimension 128 in 48 `ivf` shar
 
 The third row is why the manual tells users to run the old `gc` first: a day of upserts is hundreds of whole versions.
 
+## Upserts as writes
+
+Folding alone lost data: `rollback --from` an upsert returned its deleted items. The objection to a replay, that a delta does
+not say which fields changed, overlooked the upsert log of 0.3.0, which names every changed id and field, and survives both
+merges and the old `gc`. `migrate` now also appends those fields as changes.
+
+| Question | Option | Result |
+|---|---|---|
+| Values | Those of each upsert, in order | Needs every intermediate version, which the old `gc` deletes |
+| | Those of the active version (chosen) | Right for every older version, so no version's age has to be guessed |
+| Positions | By activation order | The history is short, and deleted manifests break the chain of bases |
+| | The end for the active version and its upserts, else 0 (chosen) | A position only saves the replay's memory; answers do not depend on it |
+| Vectors of an earlier space | Only the active version's | The rollback target loses the items that its own upserts wrote |
+| | Those of that space's last upsert, then `add_vector` (chosen) | Each space keeps its latest vector |
+
+A later run sets every logged field again, which also withdraws an upsert that the old cluster has rolled back since.
+
 ## Repeating it
 
 The old cluster keeps running, so its state may change after a run. The first design refused every second run that found a
@@ -40,7 +57,7 @@ is the log's only writer. So the entry of `migrate` carries a receipt derived fr
 that receipt, no leader has appended, and a run may append the newer state. Afterwards it only reports what is missing.
 The same receipt identifies the entry if a run is killed before it has stored its record.
 
-Converted versions have log position 0, instead of being listed as accepted in the first entry. A version that a later run
+Converted versions have a log position, instead of being listed as accepted in the first entry. A version that a later run
 converts could not be added to that list, and would be refused after the first write.
 
 ## Wrong guesses

@@ -82,6 +82,13 @@ def build_previous_upsert(store, name, base, seed):
     return store.versions[name]
 
 
+def list_changed_ids(base, upsert):
+    """Returns the ids of base that the upsert has deleted, or given another vector."""
+    vectors = dict(zip(upsert.catalog.ids.tolist(), upsert.catalog.vectors, strict=True))
+    rows = zip(base.catalog.ids.tolist(), base.catalog.vectors, strict=True)
+    return [item_id for item_id, vector in rows if not np.array_equal(vectors.get(item_id), vector)]
+
+
 def check_version(cluster, version, blocked_ids=()):
     space = version.catalog.space
     recalls = []
@@ -177,6 +184,8 @@ def test_move_to_a_new_cluster_beside_the_old_one_fails_no_query(store, start_cl
     run_previous_command(old, "blocklist", "add", *INITIAL_BLOCKED_IDS)
     run_previous_command(old, "blocklist", "add", best_id)
     epoch = int(old.get_epoch()["epoch"])
+    # The upsert is a write, so other spaces lack the items whose vectors it has replaced.
+    other_space_ids = [*blocked_ids, *list_changed_ids(second, upsert)]
 
     def make_load(cluster, version):
         queries = {version.catalog.space: QUERIES[:8]}
@@ -205,14 +214,15 @@ def test_move_to_a_new_cluster_beside_the_old_one_fails_no_query(store, start_cl
         assert not load.list_errors()
         for record in load.records:
             query = record.vectors[version.catalog.space]
-            check_answer(record.answer, version, query, K, exclude_ids=blocked_ids)
+            absent_ids = other_space_ids if version is first else blocked_ids
+            check_answer(record.answer, version, query, K, exclude_ids=absent_ids)
     for directory in ("blobs", "control", "digests", "versions"):
         shutil.rmtree(store.path / directory)
     new.run_command("rollback", "--from", "v2-1")
     assert new.get_status()["epoch"] == epoch + 1
-    check_version(new, first, blocked_ids)
+    check_version(new, first, other_space_ids)
     new.run_command("rollout", "unused", "--force")
-    check_version(new, store.versions["unused"], blocked_ids)
+    check_version(new, store.versions["unused"], other_space_ids)
 
 
 def test_repeated_migration_adopts_or_reports_changes_of_the_old_cluster(store, start_cluster):
@@ -241,6 +251,49 @@ def test_repeated_migration_adopts_or_reports_changes_of_the_old_cluster(store, 
     new.run_command("rollout", "late")
     run_migrate(store)
     check_version(new, late, [2, 3, 4])
+
+
+def test_versions_of_each_space_get_the_upserts(store, start_cluster):
+    build_previous_versions(store, "a")
+    first = store.versions["a"]
+    first_upsert = build_previous_upsert(store, "a-1", first, 1)
+    catalog = replace(first_upsert.catalog, space="model-b", vectors=-first_upsert.catalog.vectors)
+    with use_previous_binary():
+        second = store.build_version("b", catalog)
+    middle = build_previous_upsert(store, "b-1", second, 2)
+    last = build_previous_upsert(store, "b-2", middle, 3)
+    start_previous_cluster(start_cluster, "a", "a-1", "b", "b-1", "b-2").stop()
+    (store.path / "versions/b-1.json").unlink()
+    run_migrate(store)
+
+    new = start_cluster(**SMALL_CLUSTER)
+    wait_until(lambda: new.try_search(QUERIES[0], space="model-b"), "an answer")
+    assert new.get_status()["active"]["export_log_position"] > 0
+    check_version(new, last)
+    new.run_command("rollout", "b")
+    check_version(new, replace(last, name="b"))
+    for name in ("a-1", "a"):
+        new.run_command("rollout", name, "--force", "--max-missing-vectors=100")
+        check_version(new, replace(first_upsert, name=name), list_changed_ids(second, last))
+
+
+def test_repeated_migration_withdraws_the_upsert_that_the_old_cluster_did(store, start_cluster):
+    build_previous_versions(store, "v1")
+    kept = build_previous_upsert(store, "kept", store.versions["v1"], 1)
+    build_previous_upsert(store, "withdrawn", kept, 2)
+    old = start_previous_cluster(start_cluster, "v1", "kept", "withdrawn")
+    run_migrate(store)
+    run_previous_command(old, "rollback")
+    run_migrate(store)
+    files = read_files(store.path / "clusters")
+    run_migrate(store)
+    assert read_files(store.path / "clusters") == files
+
+    new = start_cluster(**SMALL_CLUSTER)
+    wait_until(lambda: new.try_search(QUERIES[0], space="model-v1"), "an answer")
+    check_version(new, kept)
+    new.run_command("rollout", "v1")
+    check_version(new, replace(kept, name="v1"))
 
 
 def test_store_of_two_clusters_needs_the_id_of_one(store, start_cluster):

@@ -7,10 +7,7 @@
 namespace lockstep::change_log {
 
 void EntryBuilder::AddAppend(PendingAppend& append) {
-  if (append.commands) {
-    entry_.mutable_commands()->MergeFrom(*append.commands);
-    return;
-  }
+  if (append.commands) entry_.mutable_commands()->MergeFrom(*append.commands);
   if (!append.producer_id.empty()) {
     const auto queued = sequences_.find(append.producer_id);
     if (append.sequence <=

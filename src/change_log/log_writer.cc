@@ -84,6 +84,13 @@ class StoreLogWriter final : public LogWriter {
     return Append(std::make_shared<PendingAppend>(std::move(commands)));
   }
 
+  absl::StatusOr<internal::LogPoint> AppendChanges(std::vector<v1::Change> changes,
+                                                   internal::LogCommands commands) override {
+    ValidatedWrite write = {.changes = std::move(changes)};
+    for (const v1::Change& change : write.changes) write.size_bytes += change.ByteSizeLong();
+    return Append(std::make_shared<PendingAppend>(std::move(commands), std::move(write)));
+  }
+
   std::optional<uint64_t> FindReceipt(uint64_t request_hash) const override {
     const absl::MutexLock lock(&mutex_);
     return fold_.FindReceipt(request_hash);

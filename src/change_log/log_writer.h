@@ -60,6 +60,9 @@ class LogWriter : public LogSource {
 
   // Returns the entry once it is durable. A full queue never refuses commands.
   virtual absl::StatusOr<internal::LogPoint> AppendCommands(internal::LogCommands commands) = 0;
+  // The same with `changes`, which are unconditional and are not validated.
+  virtual absl::StatusOr<internal::LogPoint> AppendChanges(std::vector<v1::Change> changes,
+                                                           internal::LogCommands commands) = 0;
   // Returns the rollout id of a durable receipt among the last 100,000.
   virtual std::optional<uint64_t> FindReceipt(uint64_t request_hash) const = 0;
 

@@ -66,4 +66,12 @@ absl::StatusOr<std::vector<ShardLayer>> ReadShardLayers(store::Store& store,
                                          shard.blob().digest(), row_count, expected_count));
 }
 
+absl::StatusOr<std::vector<uint64_t>> ReadDeltaIds(store::Store& store,
+                                                   const legacy::Shard& shard) {
+  absl::flat_hash_set<uint64_t> ids;
+  for (const legacy::Delta& delta : shard.changes().deltas())
+    LOCKSTEP_RETURN_IF_ERROR(ReadLayer(store, delta.blob(), /*is_delta=*/true, ids).status());
+  return std::vector(ids.begin(), ids.end());
+}
+
 }  // namespace lockstep::migration

@@ -21,4 +21,7 @@ struct ShardLayer {
 absl::StatusOr<std::vector<ShardLayer>> ReadShardLayers(store::Store& store,
                                                         const legacy::Shard& shard);
 
+// Returns the ids that the shard's deltas have or delete.
+absl::StatusOr<std::vector<uint64_t>> ReadDeltaIds(store::Store& store, const legacy::Shard& shard);
+
 }  // namespace lockstep::migration

@@ -43,7 +43,7 @@ absl::Status ReadLatestRecord(store::Store& store, const std::string& cluster_id
   return absl::DataLossError(fmt::format("{} in store {} is corrupt", latest->key, store.GetUri()));
 }
 
-absl::StatusOr<std::string> SelectClusterId(store::Store& store, const std::string& cluster_id) {
+absl::StatusOr<LegacyCluster> SelectCluster(store::Store& store, const std::string& cluster_id) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto objects,
                             store.ListObjects(std::string(store::kLegacyControlPrefix)));
   std::set<std::string> ids;
@@ -52,8 +52,10 @@ absl::StatusOr<std::string> SelectClusterId(store::Store& store, const std::stri
     if (directory.filename() == "tables" || directory.filename() == "blocklist")
       ids.insert(directory.parent_path().filename());
   }
-  if (ids.contains(cluster_id)) return cluster_id;
-  if (cluster_id.empty() && ids.size() <= 1) return ids.empty() ? "" : *ids.begin();
+  if (ids.contains(cluster_id))
+    return LegacyCluster{.id = cluster_id, .is_only_cluster = ids.size() == 1};
+  if (cluster_id.empty() && ids.size() <= 1)
+    return LegacyCluster{.id = ids.empty() ? "" : *ids.begin()};
   return absl::FailedPreconditionError(
       fmt::format("store {} has the state of the clusters [{}]; --from-cluster-id must name the "
                   "one to continue, whose `lockstep status` shows its id",
@@ -151,8 +153,7 @@ absl::StatusOr<std::map<std::string, internal::BlobReference>> ListLegacyVersion
 
 absl::StatusOr<LegacyCluster> ReadLegacyCluster(store::Store& store,
                                                 const std::string& cluster_id) {
-  LegacyCluster cluster;
-  LOCKSTEP_ASSIGN_OR_RETURN(cluster.id, SelectClusterId(store, cluster_id));
+  LOCKSTEP_ASSIGN_OR_RETURN(LegacyCluster cluster, SelectCluster(store, cluster_id));
   if (cluster.id.empty()) return cluster;
   LOCKSTEP_RETURN_IF_ERROR(ReadLatestRecord(store, cluster.id, "tables", cluster.table));
   legacy::BlocklistRecord record;

@@ -26,6 +26,7 @@ absl::StatusOr<std::map<std::string, internal::BlobReference>> ListLegacyVersion
 struct LegacyCluster {
   // Empty if no cluster has used the store.
   std::string id;
+  bool is_only_cluster = true;
   legacy::RoutingTable table;
   uint64_t blocklist_sequence = 0;
   // Adds the whole blocklist, with both lists ascending.

@@ -3,12 +3,17 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cstring>
+#include <limits>
 #include <optional>
 
+#include "change_log/history.h"
 #include "change_log/log_writer.h"
+#include "common/digest.h"
 #include "controller/core/versions.h"
 #include "lockstep/internal/table.pb.h"
 #include "migration/legacy_store.h"
+#include "migration/upsert_converter.h"
 #include "migration/version_converter.h"
 #include "net/json.h"
 #include "store/migration_check.h"
@@ -23,6 +28,47 @@ constexpr size_t kMaxListedIdCount = 20;
 // The receipt by which a later run recognizes the entry that `migrate` appended at `log_position`.
 uint64_t GetReceiptHash(uint64_t log_position) { return 0x6d69677261746500 + log_position; }
 
+// The rollout id in that receipt, once the log has the upserts of the active version. Otherwise 0.
+uint64_t GetUpsertMarker(const LegacyCluster& cluster) {
+  const auto digest = ComputeBinaryDigest(cluster.table.active().manifest().digest());
+  uint64_t marker = 0;
+  std::memcpy(&marker, digest.data(), sizeof(marker));
+  return marker;
+}
+
+uint64_t GetEndPosition(const change_log::LogWriter& writer) {
+  return writer.GetState()->history().end().position();
+}
+
+// Returns the position of the last entry of `migrate`. If it is the end, no leader has appended.
+uint64_t FindMigratedPosition(const change_log::LogWriter& writer) {
+  uint64_t position = 0;
+  while (writer.FindReceipt(GetReceiptHash(position + 1))) ++position;
+  return position;
+}
+
+absl::Status AppendEntry(std::vector<v1::Change> changes, internal::LogCommands commands,
+                         uint64_t upsert_marker, change_log::LogWriter& writer) {
+  internal::CommandReceipt& receipt = *commands.add_receipts();
+  receipt.set_request_hash(GetReceiptHash(GetEndPosition(writer) + 1));
+  receipt.set_rollout_id(upsert_marker);
+  return writer.AppendChanges(std::move(changes), std::move(commands)).status();
+}
+
+absl::Status AppendUpserts(store::Store& store, const LegacyCluster& cluster,
+                           change_log::LogWriter& writer) {
+  const uint64_t marker = GetUpsertMarker(cluster);
+  if (!cluster.table.has_active() ||
+      writer.FindReceipt(GetReceiptHash(GetEndPosition(writer))) == marker) {
+    return absl::OkStatus();
+  }
+  const auto append_changes = [&](std::vector<v1::Change> changes, bool is_last) {
+    return AppendEntry(std::move(changes), {}, is_last ? marker : 0, writer);
+  };
+  return AddContext(ConvertUpserts(store, cluster.table, writer, append_changes),
+                    "cannot convert the upserts");
+}
+
 absl::StatusOr<std::optional<legacy::MigrationRecord>> ReadRecord(store::Store& store,
                                                                   const std::string& key) {
   const auto bytes = store::ReadWholeObject(store, key, kMaxRecordBytes);
@@ -35,12 +81,20 @@ absl::StatusOr<std::optional<legacy::MigrationRecord>> ReadRecord(store::Store& 
 
 // Also adds the version's space to `commands`.
 absl::StatusOr<internal::VersionEntry> ConvertEntry(VersionConverter& converter,
+                                                    const std::string& log_cluster_id,
                                                     const legacy::VersionEntry& source,
                                                     internal::LogCommands& commands) {
   const absl::StatusOr<manifest::StoredManifest> stored =
       converter.GetConversion(source.manifest());
   LOCKSTEP_RETURN_IF_ERROR(AddContext(
       stored.status(), fmt::format("the old cluster uses version \"{}\"", source.name())));
+  if (const std::string& id = stored->manifest.log_cluster_id();
+      !id.empty() && id != log_cluster_id) {
+    return absl::FailedPreconditionError(
+        fmt::format("version \"{}\" was converted for the new cluster {}; migrate a copy of the "
+                    "old directories for a second one",
+                    source.name(), id));
+  }
   internal::VersionEntry entry = controller::MakeVersionEntry(stored->manifest, stored->blob);
   entry.set_activation_epoch(source.activation_epoch());
   if (std::ranges::count(commands.spaces(), entry.space(), &internal::Space::name) == 0) {
@@ -52,18 +106,18 @@ absl::StatusOr<internal::VersionEntry> ConvertEntry(VersionConverter& converter,
 }
 
 // The epoch stays, so a client that sends its highest epoch can use both clusters.
-absl::Status AddTable(VersionConverter& converter, const legacy::RoutingTable& source,
-                      internal::LogCommands& commands) {
+absl::Status AddTable(VersionConverter& converter, const std::string& log_cluster_id,
+                      const legacy::RoutingTable& source, internal::LogCommands& commands) {
   internal::RoutingTable table;
   table.set_number(source.number());
   table.set_epoch(source.epoch());
   LOCKSTEP_ASSIGN_OR_RETURN(*table.mutable_active(),
-                            ConvertEntry(converter, source.active(), commands));
+                            ConvertEntry(converter, log_cluster_id, source.active(), commands));
   const legacy::ControllerState& source_state = source.controller();
   internal::ControllerState& state = *table.mutable_controller();
   if (source.has_previous()) {
     LOCKSTEP_ASSIGN_OR_RETURN(*table.mutable_previous(),
-                              ConvertEntry(converter, source.previous(), commands));
+                              ConvertEntry(converter, log_cluster_id, source.previous(), commands));
     const legacy::Retention& retention = source_state.retention();
     if (retention.has_earliest_time_ms())
       state.mutable_retention()->set_earliest_time_ms(retention.earliest_time_ms());
@@ -75,7 +129,7 @@ absl::Status AddTable(VersionConverter& converter, const legacy::RoutingTable& s
                                             : source_state.upsert_rollback_target();
   if (target.has_version()) {
     LOCKSTEP_ASSIGN_OR_RETURN(*state.mutable_rollback_target()->mutable_version(),
-                              ConvertEntry(converter, target.version(), commands));
+                              ConvertEntry(converter, log_cluster_id, target.version(), commands));
   }
   for (const legacy::Activation& source_activation : source_state.history()) {
     v1::Activation& activation = *state.add_history();
@@ -95,11 +149,11 @@ absl::Status AppendState(VersionConverter& converter, const LegacyCluster& clust
   internal::LogCommands commands;
   internal::Takedown& takedown = *commands.add_takedowns() = cluster.blocklist;
   takedown.set_clears_list(true);
-  if (cluster.table.has_active())
-    LOCKSTEP_RETURN_IF_ERROR(AddTable(converter, cluster.table, commands));
-  commands.add_receipts()->set_request_hash(
-      GetReceiptHash(writer.GetState()->history().end().position() + 1));
-  return writer.AppendCommands(std::move(commands)).status();
+  if (cluster.table.has_active()) {
+    LOCKSTEP_RETURN_IF_ERROR(
+        AddTable(converter, writer.GetState()->history().cluster_id(), cluster.table, commands));
+  }
+  return AppendEntry({}, std::move(commands), GetUpsertMarker(cluster), writer);
 }
 
 absl::StatusOr<std::vector<std::string>> ListMissingTakedowns(const LegacyCluster& cluster,
@@ -144,7 +198,7 @@ absl::Status CheckChangesAreRepeated(const LegacyCluster& cluster,
       std::ranges::none_of(table.controller().history(), is_repetition)) {
     steps.push_back(
         fmt::format("it activated version \"{0}\", which is now converted: run "
-                    "`lockstep rollout {0}`",
+                    "`lockstep rollout {0}`, and repeat its new upserts with `lockstep write`",
                     name));
   }
   if (steps.empty()) return absl::OkStatus();
@@ -154,44 +208,55 @@ absl::Status CheckChangesAreRepeated(const LegacyCluster& cluster,
                   cluster.id, fmt::join(steps, "; ")));
 }
 
-// Returns whether the old cluster has changed since an earlier run.
-absl::StatusOr<bool> MigrateCluster(store::Store& store, const std::string& cluster_name,
-                                    VersionConverter& converter, const LegacyCluster& cluster) {
-  const std::string key =
-      fmt::format("{}{}.json", store::kMigratedClusterPrefix, manifest::EscapeName(cluster_name));
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto earlier, ReadRecord(store, key));
+// Fails unless the log of `cluster_name` is empty, or continues `cluster`.
+absl::Status CheckClusterName(const std::string& cluster_name, const LegacyCluster& cluster,
+                              const std::optional<legacy::MigrationRecord>& earlier,
+                              const change_log::LogWriter& writer) {
   if (earlier && !earlier->cluster_id().empty() && earlier->cluster_id() != cluster.id) {
     return absl::FailedPreconditionError(
         fmt::format("cluster \"{}\" continues cluster {}; choose another --cluster-name",
                     cluster_name, earlier->cluster_id()));
   }
-  legacy::MigrationRecord record;
-  record.set_cluster_id(cluster.id);
-  record.set_epoch(cluster.table.epoch());
-  record.set_blocklist_sequence(cluster.blocklist_sequence);
-  if (earlier && earlier->epoch() == record.epoch() &&
-      earlier->blocklist_sequence() == record.blocklist_sequence()) {
-    return false;
+  if (earlier || cluster.id.empty() || GetEndPosition(writer) == 0 ||
+      FindMigratedPosition(writer) > 0) {
+    return absl::OkStatus();
   }
-  if (!cluster.id.empty()) {
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        const auto writer,
-        change_log::LogWriter::Open(
-            {.scheduler = GetThreadScheduler(), .store = store, .cluster_name = cluster_name}));
-    const uint64_t end_position = writer->GetState()->history().end().position();
-    if (end_position == 0 || writer->FindReceipt(GetReceiptHash(end_position))) {
-      LOCKSTEP_RETURN_IF_ERROR(AppendState(converter, cluster, *writer));
-    } else if (earlier || writer->FindReceipt(GetReceiptHash(1))) {
-      LOCKSTEP_RETURN_IF_ERROR(
-          CheckChangesAreRepeated(cluster, earlier.value_or(legacy::MigrationRecord()), *writer));
-    } else {
-      return absl::FailedPreconditionError(
-          fmt::format("cluster \"{}\" already has a log of its own; choose another --cluster-name",
-                      cluster_name));
-    }
+  return absl::FailedPreconditionError(fmt::format(
+      "cluster \"{}\" already has a log of its own; choose another --cluster-name", cluster_name));
+}
+
+// Precedes the conversion of the active version, whose manifest has the position of the upserts.
+absl::Status MigrateUpserts(store::Store& store, const LegacyCluster& cluster,
+                            change_log::LogWriter& writer, VersionConverter& converter) {
+  if (FindMigratedPosition(writer) == GetEndPosition(writer))
+    LOCKSTEP_RETURN_IF_ERROR(AppendUpserts(store, cluster, writer));
+  const change_log::StatePointer state = writer.GetState();
+  // A position is valid in one log only, and other clusters of the store may use the version.
+  if (state->change_position() > 0 && cluster.is_only_cluster) {
+    converter.SetExportPoint(cluster.table.active().manifest().digest(),
+                             state->history().cluster_id(),
+                             change_log::GetPoint(state->history(), FindMigratedPosition(writer)));
   }
-  LOCKSTEP_RETURN_IF_ERROR(store.PutObject(key, FormatJson(record), store::PutMode::kReplace));
-  return earlier.has_value();
+  return absl::OkStatus();
+}
+
+absl::Status MigrateState(const LegacyCluster& cluster, const legacy::MigrationRecord& earlier,
+                          change_log::LogWriter& writer, VersionConverter& converter) {
+  if (cluster.id.empty()) return absl::OkStatus();
+  if (FindMigratedPosition(writer) == GetEndPosition(writer))
+    return AppendState(converter, cluster, writer);
+  return CheckChangesAreRepeated(cluster, earlier, writer);
+}
+
+absl::StatusOr<std::shared_ptr<change_log::LogWriter>> OpenLog(store::Store& store,
+                                                               const std::string& cluster_name) {
+  // The entry that announces a checkpoint would have no receipt.
+  return change_log::LogWriter::Open(
+      {.scheduler = GetThreadScheduler(),
+       .store = store,
+       .cluster_name = cluster_name,
+       .checkpoint_entry_count = std::numeric_limits<uint32_t>::max(),
+       .checkpoint_bytes = std::numeric_limits<uint64_t>::max()});
 }
 
 }  // namespace
@@ -202,14 +267,34 @@ absl::StatusOr<MigrationResult> MigrateStore(store::Store& store, const Migratio
   LOCKSTEP_RETURN_IF_ERROR(store.CreateIfAbsent());
   // The `gc` of every release respects this lock.
   LOCKSTEP_ASSIGN_OR_RETURN(const auto locked, store::LockStore(store, store::LockRole::kBuild));
+  const std::string key = fmt::format("{}{}.json", store::kMigratedClusterPrefix,
+                                      manifest::EscapeName(options.cluster_name));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto earlier, ReadRecord(*locked, key));
   VersionConverter converter(*locked, options.memory_limit_bytes);
+  LegacyCluster cluster;
+  std::shared_ptr<change_log::LogWriter> writer;
+  const auto migrate_upserts = [&]() -> absl::Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(cluster, ReadLegacyCluster(*locked, options.from_cluster_id));
+    LOCKSTEP_ASSIGN_OR_RETURN(writer, OpenLog(*locked, options.cluster_name));
+    LOCKSTEP_RETURN_IF_ERROR(CheckClusterName(options.cluster_name, cluster, earlier, *writer));
+    return MigrateUpserts(*locked, cluster, *writer, converter);
+  };
+  LOCKSTEP_RETURN_IF_ERROR(migrate_upserts());
   MigrationResult result;
   LOCKSTEP_ASSIGN_OR_RETURN(result.converted_versions, converter.ConvertNewVersions());
-  // The old cluster may have changed during the conversion.
-  LOCKSTEP_ASSIGN_OR_RETURN(const LegacyCluster cluster,
-                            ReadLegacyCluster(*locked, options.from_cluster_id));
-  LOCKSTEP_ASSIGN_OR_RETURN(result.has_changed,
-                            MigrateCluster(*locked, options.cluster_name, converter, cluster));
+  // Either cluster may have changed during the conversion.
+  LOCKSTEP_RETURN_IF_ERROR(migrate_upserts());
+  legacy::MigrationRecord record;
+  record.set_cluster_id(cluster.id);
+  record.set_epoch(cluster.table.epoch());
+  record.set_blocklist_sequence(cluster.blocklist_sequence);
+  if (!earlier || earlier->epoch() != record.epoch() ||
+      earlier->blocklist_sequence() != record.blocklist_sequence()) {
+    LOCKSTEP_RETURN_IF_ERROR(
+        MigrateState(cluster, earlier.value_or(legacy::MigrationRecord()), *writer, converter));
+    LOCKSTEP_RETURN_IF_ERROR(locked->PutObject(key, FormatJson(record), store::PutMode::kReplace));
+    result.has_changed = earlier.has_value();
+  }
   result.cluster_id = cluster.id;
   result.active_version = cluster.table.active().name();
   result.epoch = cluster.table.epoch();

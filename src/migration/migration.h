@@ -32,8 +32,8 @@ struct MigrationResult {
   bool has_changed = false;
 };
 
-// Converts every version, and starts the new cluster's log with the old one's blocklist, epoch,
-// active version and rollback target. It can be interrupted and repeated.
+// Converts every version, and starts the new cluster's log with the old one's upserts, blocklist,
+// epoch, active version and rollback target. It can be interrupted and repeated.
 //
 // Once the new cluster has appended to its log, only its leader may. A run that then finds a
 // takedown or an activation that the new cluster lacks fails with FAILED_PRECONDITION.

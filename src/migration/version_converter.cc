@@ -176,11 +176,20 @@ absl::StatusOr<manifest::StoredManifest> VersionConverter::ConvertVersion(
   spdlog::info("converting version \"{}\"", source.name());
   LOCKSTEP_ASSIGN_OR_RETURN(builder::ManifestBuilder builder, ConvertContent(source));
   internal::Manifest& manifest = builder.manifest;
-  // The version has no write of the new cluster, so the whole log applies to it.
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto base, FindConversion(source.base_manifest_digest()));
+  ExportPoint exported;
+  if (const auto found = export_points_.find(legacy_digest); found != export_points_.end()) {
+    exported = found->second;
+  } else if (base.has_value() && source.has_upsert()) {
+    exported = {base->manifest.log_cluster_id(), base->manifest.log_point()};
+  }
   manifest.set_has_log_position(true);
+  manifest.set_log_cluster_id(exported.log_cluster_id);
+  if (exported.point.position() > 0) *manifest.mutable_log_point() = exported.point;
+  for (internal::SegmentReference& segment : *manifest.mutable_segments())
+    segment.set_log_position(exported.point.position());
   LOCKSTEP_RETURN_IF_ERROR(
       manifest::SetIdOverrides(store_, /*has_assigned_shards=*/true, manifest));
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto base, FindConversion(source.base_manifest_digest()));
   if (base.has_value()) {
     manifest.set_base_name(base->manifest.name());
     manifest.set_base_manifest_digest(base->blob.digest());

@@ -23,6 +23,13 @@ class VersionConverter {
   VersionConverter(store::Store& store, uint64_t memory_limit_bytes)
       : store_(store), memory_limit_bytes_(memory_limit_bytes) {}
 
+  // The manifest `legacy_digest` includes the log `log_cluster_id` up to `point`, and so do its
+  // upserts. That spares them the replay. Every other version has the export position 0.
+  void SetExportPoint(std::string legacy_digest, std::string log_cluster_id,
+                      internal::LogPoint point) {
+    export_points_[std::move(legacy_digest)] = {std::move(log_cluster_id), std::move(point)};
+  }
+
   // Converts the versions below versions/ that no earlier run has, each after its base. Returns
   // their names.
   absl::StatusOr<std::vector<std::string>> ConvertNewVersions();
@@ -35,6 +42,11 @@ class VersionConverter {
   struct ConvertedShard {
     internal::SegmentReference segment;
     internal::SegmentAnswers answers;
+  };
+
+  struct ExportPoint {
+    std::string log_cluster_id;
+    internal::LogPoint point;
   };
 
   // Returns nothing if the version is not converted, or its conversion was deleted.
@@ -50,6 +62,8 @@ class VersionConverter {
   // By the digest of all that a shard's conversion depends on. Refreshes share most of their
   // shards.
   std::map<std::string, ConvertedShard> converted_shards_;
+  // By the digest of the old manifest.
+  std::map<std::string, ExportPoint> export_points_;
 };
 
 }  // namespace lockstep::migration

@@ -13,7 +13,6 @@ import pytest
 from harness import Store, check_answer, make_catalog, measure_recall, wait_until
 from harness.binary import start_lockstep
 from harness.catalog import DEFAULT_SPACE
-from harness.known_issues import check_guarantee, mark_known_issue
 from harness.migration import read_files, run_migrate
 from harness.store import read_manifest
 
@@ -70,8 +69,8 @@ def check_version(cluster, directory, name, blocked_ids):
     assert sorted(everything + blocked_ids) == version.catalog.ids.tolist()
 
 
-def check_shop_version(cluster, directory, name):
-    shop, rows = make_shop_versions(np.load(directory / "vectors.npy"))[name]
+def check_shop_version(cluster, directory, name, content_name=None):
+    shop, rows = make_shop_versions(np.load(directory / "vectors.npy"))[content_name or name]
     blocked_ids = set(INITIAL_BLOCKED_IDS + ADDED_BLOCKED_IDS)
     rows_by_id = {shop.ids[row]: row for row in rows if shop.ids[row] not in blocked_ids}
     exclude_ids = set(shop.ids) - set(rows_by_id)
@@ -168,10 +167,9 @@ def test_string_ids_attributes_and_deltas_resume(fixture_directory, store, start
     listed_ids = cluster.run_command("blocklist", "list").stdout.splitlines()
     assert sorted(listed_ids) == sorted(INITIAL_BLOCKED_IDS + ADDED_BLOCKED_IDS)
     cluster.run_command("rollback", "--from", "upsert")
-    check_shop_version(cluster, fixture_directory, "base")
+    check_shop_version(cluster, fixture_directory, "base", content_name="upsert")
 
 
-@mark_known_issue("`migrate` does not record the changes of upserts in the log")
 @pytest.mark.parametrize("fixture_directory", ARCHIVES[2:3], indirect=True, ids=["0.3.0"])
 def test_rollback_of_a_migrated_upsert_returns_no_deleted_item(
     fixture_directory, store, start_cluster
@@ -180,11 +178,10 @@ def test_rollback_of_a_migrated_upsert_returns_no_deleted_item(
     run_migrate(store)
     cluster = start_cluster(**CLUSTER_FLAGS)
     check_shop_version(cluster, fixture_directory, "upsert")
-    cluster.run_command("rollback", "--from", "upsert", expected_status=None)
+    cluster.run_command("rollback", "--from", "upsert")
     request = {"string_item_id": f"SKU-{DELETED_ROWS[0]}", "k": 1}
     response = cluster.routers[0].request_http("POST", "/v1/search", json=request)
-    assert response.status_code in (200, 404)
-    check_guarantee(response.status_code == 404, "a deleted item has returned")
+    assert response.status_code == 404
 
 
 @pytest.mark.parametrize("fixture_directory", ARCHIVES[2:3], indirect=True, ids=["0.3.0"])
