@@ -79,7 +79,8 @@ void MeasureMemory(const std::filesystem::path& store_path, const node::LoadedVe
     for (size_t i = begin; i < end; ++i) {
       const index::SearchQuery query{.segments = segments,
                                      .vector = version.GetSampleQueries().GetRow(i),
-                                     .plan = version.warm_up_plans[i].bytes,
+                                     .calibration = version.calibration.get(),
+                                     .k = node::LoadedVersion::kWarmUpK,
                                      .limit = kLimit};
       LOCKSTEP_CHECK(searcher.Search({&query, 1}, version.quantizer.get()).front().ok());
     }
@@ -87,7 +88,7 @@ void MeasureMemory(const std::filesystem::path& store_path, const node::LoadedVe
                1e6 * ToSeconds(Clock::now() - start_time) / (end - begin),
                static_cast<double>(CountPageFaults() - start_fault_count) / (end - begin));
   };
-  const size_t query_count = version.warm_up_plans.size();
+  const size_t query_count = version.GetSampleQueries().GetRowCount();
   measure_queries(0, kFirstQueryCount);
   measure_queries(kFirstQueryCount, query_count);
   measure_queries(0, query_count);
@@ -107,7 +108,7 @@ absl::Status MeasureVersion(const std::string& store_path, const std::string& na
   LOCKSTEP_ASSIGN_OR_RETURN(const auto samples, store::ReadBlob(*store, stored.manifest.samples()));
   LOCKSTEP_ASSIGN_OR_RETURN(const auto version, node::MakeLoadedVersion(manifest, samples));
   fmt::print("Per query: the first {}, the other {}, and all of them again\n", kFirstQueryCount,
-             version->warm_up_plans.size() - kFirstQueryCount);
+             version->GetSampleQueries().GetRowCount() - kFirstQueryCount);
   // The first row also grows the searcher's scratch memory, so it is repeated.
   index::Searcher searcher;
   for (const auto& [label, memory] : {std::pair{"(discard)", Memory::kHugePages},

@@ -23,7 +23,6 @@ using internal::RequestFrame;
 // One of four sub-queries of an ivf query for the top 300.
 constexpr int kDimension = 128;
 constexpr int kShardCount = 12;
-constexpr int kPlanBytes = 300;
 constexpr int kHitCount = 100;
 
 RequestFrame MakeRequest(int64_t query_count) {
@@ -34,7 +33,6 @@ RequestFrame MakeRequest(int64_t query_count) {
     query.set_manifest_digest(std::string(64, 'd'));
     query.mutable_shards()->Resize(kShardCount, 1);
     query.mutable_vector()->Resize(kDimension, 1);
-    query.set_plan(std::string(kPlanBytes, 'p'));
   }
   return frame;
 }

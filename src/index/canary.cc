@@ -20,19 +20,11 @@ bool IsTrueHit(const Segment& segment, std::span<const float> query, const Hit& 
 
 }  // namespace
 
-Canary::Canary(const QueryPlanner& planner, MatrixView queries, uint32_t k)
-    : queries_(queries), k_(k) {
-  std::vector<PlanRequest> requests(queries.GetRowCount());
-  for (size_t i = 0; i < requests.size(); ++i) {
-    requests[i] = {.vector = queries.GetRow(i), .k = k, .search_depth_factor = kSearchDepthFactor};
-  }
-  plans_ = planner.PlanQueries(requests);
-}
-
 absl::Status Canary::CheckSegment(Searcher& searcher, const Segment& segment,
                                   const Quantizer* quantizer,
                                   std::span<const std::vector<Hit>> expected_answers) const {
-  if (expected_answers.size() > plans_.size()) {
+  if (expected_answers.size() * queries_.dimension > queries_.values.size() ||
+      (queries_.values.empty() && !expected_answers.empty())) {
     return absl::DataLossError("an expected answer has no sample query");
   }
   const Segment* const searched = &segment;
@@ -41,7 +33,8 @@ absl::Status Canary::CheckSegment(Searcher& searcher, const Segment& segment,
   for (size_t i = 0; i < expected_answers.size(); ++i) {
     queries.push_back({.segments = {&searched, 1},
                        .vector = queries_.GetRow(i),
-                       .plan = plans_[i].bytes,
+                       .calibration = calibration_,
+                       .search_depth_factor = kSearchDepthFactor,
                        .limit = k_});
   }
   const auto results = searcher.Search(queries, quantizer);

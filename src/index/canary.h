@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "common/status.h"
-#include "index/query_planner.h"
 #include "index/searcher.h"
 
 namespace lockstep::index {
@@ -14,8 +13,9 @@ namespace lockstep::index {
 class Canary {
  public:
   Canary() = default;
-  // Each answer has the best `k` hits of one of `queries`, which outlive the canary.
-  Canary(const QueryPlanner& planner, MatrixView queries, uint32_t k);
+  // Each answer has the best `k` hits of one of `queries`. The arguments outlive the canary.
+  Canary(const CalibratedParameters* calibration, MatrixView queries, uint32_t k)
+      : calibration_(calibration), queries_(queries), k_(k) {}
 
   // `expected_answers` belong to the first queries. Fails with DATA_LOSS unless an exact index
   // reproduces them, or an approximate one has their scores and finds at least half of their hits.
@@ -23,9 +23,9 @@ class Canary {
                             std::span<const std::vector<Hit>> expected_answers) const;
 
  private:
+  const CalibratedParameters* calibration_ = nullptr;
   MatrixView queries_;
   uint32_t k_ = 0;
-  std::vector<QueryPlan> plans_;
 };
 
 }  // namespace lockstep::index

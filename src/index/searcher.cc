@@ -9,14 +9,13 @@
 #include "absl/synchronization/mutex.h"
 #include "index/brute_force.h"
 #include "index/exact/exact_searcher.h"
+#include "index/ivf/planning/ivf_planner.h"
 #include "index/ivf/search/ivf_search.h"
 #include "index/kernels/score.h"
 #include "index/segment/segment.h"
 
 namespace lockstep::index {
-namespace {
 
-// `query` has at least one segment.
 absl::Status ValidateQuery(const SearchQuery& query, const Schema& schema,
                            const Quantizer* quantizer) {
   const bool needs_quantizer = schema.type == IndexType::kIvf && !query.is_brute_force;
@@ -41,6 +40,8 @@ absl::Status ValidateQuery(const SearchQuery& query, const Schema& schema,
   if (std::isnan(query.minimum_score)) return absl::InvalidArgumentError("minimum_score is NaN");
   return ValidateVector(schema.metric, query.vector);
 }
+
+namespace {
 
 // A paused search takes its thread's memory along, and displaces that of the thread that continues
 // it. Returning that to the first spares the ordinary queries its page faults. Thread-safe.
@@ -100,7 +101,8 @@ uint64_t EstimateExactCost(std::span<const Segment* const> segments) {
   return cost;
 }
 
-// `other` is the result of `query` for other segments.
+}  // namespace
+
 void MergeResults(const SearchQuery& query, const SearchResult& other, SearchResult& result) {
   std::vector<Hit> hits(result.hits.size() + other.hits.size());
   std::ranges::merge(result.hits, other.hits, hits.begin(), query.rank_order);
@@ -109,8 +111,6 @@ void MergeResults(const SearchQuery& query, const SearchResult& other, SearchRes
   result.hits = std::move(hits);
   result.scanned_row_count += other.scanned_row_count;
 }
-
-}  // namespace
 
 Searcher::Searcher(InstructionSet instruction_set)
     : instruction_set_(instruction_set),
@@ -136,11 +136,14 @@ std::vector<absl::StatusOr<SearchResult>> Searcher::Search(std::span<const Searc
       results[i] = ScoreAllRows(queries[i], instruction_set_);
     } else if (ScoresAllRowsZero(schema->metric, queries[i].vector)) {
       results[i] = ScoreLowestIds(queries[i], instruction_set_);
-    } else if (std::ranges::all_of(queries[i].segments, &Segment::HasLists)) {
-      results[i] = SearchIvf(queries[i], *quantizer, {});
     } else if (schema->type == IndexType::kIvf) {
+      SearchQuery query = queries[i];
+      const std::string plan = query.calibration != nullptr ? PlanSearch(query, *quantizer) : "";
+      if (query.calibration != nullptr) query.plan = plan;
       results[i] =
-          SearchLiveIvf(queries[i], *quantizer, ordered_segments.emplace_back(), exact_queries);
+          std::ranges::all_of(query.segments, &Segment::HasLists)
+              ? SearchIvf(query, *quantizer, {})
+              : SearchLiveIvf(query, *quantizer, ordered_segments.emplace_back(), exact_queries);
     } else {
       exact_queries.push_back(MakeExactQuery(queries[i], queries[i].segments));
     }

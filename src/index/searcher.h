@@ -47,4 +47,11 @@ class Searcher {
   std::shared_ptr<IvfSearch> ivf_search_;
 };
 
+// Returns INVALID_ARGUMENT unless `query`, which has a segment, can be searched.
+absl::Status ValidateQuery(const SearchQuery& query, const Schema& schema,
+                           const Quantizer* quantizer);
+
+// Adds `other`, which is the result of `query` for other segments, to `result`.
+void MergeResults(const SearchQuery& query, const SearchResult& other, SearchResult& result);
+
 }  // namespace lockstep::index

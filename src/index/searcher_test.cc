@@ -16,6 +16,7 @@
 #include "index/filter/id_set.h"
 #include "index/kernels/score.h"
 #include "index/query_planner.h"
+#include "index/query_search.h"
 #include "index/testing/test_segment.h"
 
 namespace lockstep::index {
@@ -65,6 +66,12 @@ class ExactSearchTest : public ::testing::TestWithParam<Metric> {
         ASSERT_EQ(results[i]->truncated, expected[i].truncated);
       }
     }
+    SearchScratch scratch;
+    QuerySearch search;
+    ASSERT_OK(search.StartSearch(queries.front(), nullptr, scratch));
+    for (size_t i = 0; i < kPartitionCount; ++i) ScanPartition({{&search}}, i, scratch);
+    search.FinishPass(scratch);
+    ASSERT_EQ(search.TakeResult().hits, expected.front().hits);
   }
 
   // Searches all shards for each of `vectors`, with the other fields of `query`.

@@ -18,6 +18,7 @@ namespace lockstep::index {
 inline constexpr uint32_t kMaxDimension = 4096;
 inline constexpr uint32_t kMaxK = 10'000;
 
+struct CalibratedParameters;
 class IdSet;
 class IvfSearch;
 class MergedLists;
@@ -111,7 +112,15 @@ struct SearchQuery {
   std::span<const Segment* const> segments;
   // As the client sent it: finite, and of the schema's dimension.
   std::span<const float> vector;
-  // From QueryPlanner. It may have crossed a network, so the search validates it.
+  // That of the version, for `ivf`.
+  const CalibratedParameters* calibration = nullptr;
+  // The number of hits that the query needs from all shards of the version. 0 means `limit`.
+  uint32_t k = 0;
+  // Above 1, asks for a more thorough search than the calibrated one.
+  float search_depth_factor = 1;
+  // `vector` is that of an item, and not from the encoder of the sample queries.
+  bool is_item_vector = false;
+  // From QueryPlanner, for a query without `calibration`.
   std::string_view plan;
   // The maximum number of hits over all segments.
   uint32_t limit = 0;

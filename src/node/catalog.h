@@ -16,7 +16,6 @@
 #include "cluster/blocklist/blocklist.h"
 #include "common/time.h"
 #include "index/canary.h"
-#include "index/query_planner.h"
 #include "index/segment/segment.h"
 #include "node/live/log_window.h"
 #include "node/live/version_snapshots.h"
@@ -36,11 +35,11 @@ struct Replica {
 
 // A manifest with its sample queries. Immutable, apart from the atomic members.
 struct LoadedVersion : cluster::LoadedManifest {
+  // Null for `exact`.
+  std::shared_ptr<const index::CalibratedParameters> calibration;
   internal::SampleSet samples;
   // Of the sample queries that have expected answers.
   index::Canary canary;
-  // The plans of the first sample queries, at kWarmUpK.
-  std::vector<index::QueryPlan> warm_up_plans;
   mutable std::atomic<TimePoint> last_use_time = Clock::now();
   // The same without bulk sub-queries.
   mutable std::atomic<TimePoint> last_ordinary_use_time = TimePoint();

@@ -7,11 +7,12 @@
 #include "cluster/membership/member.h"
 #include "common/metrics.h"
 #include "common/process.h"
+#include "manifest/manifest.h"
 
 namespace lockstep::router {
 namespace {
 
-// Space for the quantizer of the retired version, which a rollback needs.
+// Space for the manifest of the retired version, which a rollback needs.
 constexpr uint64_t kSpareCacheBytes = 64 << 20;
 
 absl::Status MakeLoadingError(const VersionRoutes& version) {
@@ -105,12 +106,12 @@ bool RoutesSource::LoadVersions(const internal::RoutingTable& table) {
   for (const internal::VersionEntry* entry : cluster::ListVersions(table)) {
     const std::string& digest = entry->manifest().digest();
     listed_digests.insert(digest);
-    if (loaded_versions_.contains(digest)) continue;
-    const absl::StatusOr<LoadedVersion> loaded = LoadVersion(*entry, table);
+    if (loaded_digests_.contains(digest)) continue;
+    const absl::StatusOr<PreparedVersion> loaded = LoadVersion(*entry, table);
     if (loaded.ok()) {
-      loaded_versions_[digest] = *loaded;
+      loaded_digests_.insert(digest);
       UpdateRoutes([&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-        prepared_versions_[digest] = loaded->prepared;
+        prepared_versions_[digest] = std::make_shared<const PreparedVersion>(*loaded);
       });
     } else {
       spdlog::warn("cannot load version {:?}: {}", entry->name(), loaded.status());
@@ -127,34 +128,28 @@ bool RoutesSource::LoadVersions(const internal::RoutingTable& table) {
     if (table_.get() != &table) return has_loaded_all;
     std::erase_if(prepared_versions_, is_unlisted);
   }
-  std::erase_if(loaded_versions_, is_unlisted);
+  std::erase_if(loaded_digests_,
+                [&](const std::string& digest) { return !listed_digests.contains(digest); });
   if (trims_cache_) TrimCache();
   return has_loaded_all;
 }
 
-absl::StatusOr<RoutesSource::LoadedVersion> RoutesSource::LoadVersion(
-    const internal::VersionEntry& entry, const internal::RoutingTable& table) {
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      const std::shared_ptr<const cluster::LoadedManifest> loaded,
-      cluster::LoadManifest(cache_, entry.manifest(), cluster::ChoosePeers(table, "")));
+absl::StatusOr<PreparedVersion> RoutesSource::LoadVersion(const internal::VersionEntry& entry,
+                                                          const internal::RoutingTable& table) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const cluster::LoadedBlob bytes,
+                            cache_.LoadBlob({entry.manifest(), cluster::ChoosePeers(table, "")}));
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest manifest,
+                            manifest::ParseManifest(bytes.buffer.GetStringView()));
   PreparedVersion prepared;
-  for (const internal::SegmentReference& segment : loaded->manifest.segments()) {
+  for (const internal::SegmentReference& segment : manifest.segments()) {
     prepared.row_counts.push_back(segment.row_count());
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(prepared.planner,
-                            index::QueryPlanner::Create(loaded->schema, loaded->quantizer,
-                                                        loaded->manifest.calibration()));
-  return LoadedVersion{std::make_shared<const PreparedVersion>(std::move(prepared)),
-                       loaded->manifest.quantizer().digest()};
+  return prepared;
 }
 
 void RoutesSource::TrimCache() {
-  std::set<std::string> digests;
-  for (const auto& [manifest_digest, version] : loaded_versions_) {
-    digests.insert({manifest_digest, version.quantizer_digest});
-  }
-  if (digests == cached_digests_) return;
-  cached_digests_ = std::move(digests);
+  if (loaded_digests_ == cached_digests_) return;
+  cached_digests_ = loaded_digests_;
   cache_.TrimCache(cached_digests_, kSpareCacheBytes);
 }
 

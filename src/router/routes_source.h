@@ -48,17 +48,12 @@ class RoutesSource {
   uint64_t GetRevision() const { return revision_.load(std::memory_order_acquire); }
 
  private:
-  struct LoadedVersion {
-    std::shared_ptr<const PreparedVersion> prepared;
-    std::string quantizer_digest;
-  };
-
   // Applies `change` under the lock, and publishes a snapshot.
   void UpdateRoutes(const std::function<void()>& change);
   // Returns false if a load failed.
   bool LoadVersions(const internal::RoutingTable& table);
-  absl::StatusOr<LoadedVersion> LoadVersion(const internal::VersionEntry& entry,
-                                            const internal::RoutingTable& table);
+  absl::StatusOr<PreparedVersion> LoadVersion(const internal::VersionEntry& entry,
+                                              const internal::RoutingTable& table);
   void TrimCache();
 
   cluster::BlobCache& cache_;
@@ -73,8 +68,8 @@ class RoutesSource {
       std::make_shared<const cluster::Blocklist>();
   Snapshot snapshot_ ABSL_GUARDED_BY(mutex_);
 
-  // Used by `version_loader_` only. Keyed by manifest digest.
-  std::map<std::string, LoadedVersion> loaded_versions_;
+  // Used by `version_loader_` only. Both hold manifest digests.
+  std::set<std::string> loaded_digests_;
   std::set<std::string> cached_digests_;
   Backoff backoff_{std::chrono::milliseconds(100), std::chrono::milliseconds(400)};
 

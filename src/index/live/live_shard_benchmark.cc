@@ -153,7 +153,10 @@ void MeasureQuery(benchmark::State& state) {
   const auto search_batch = [&] {
     for (SearchQuery& query : queries) {
       const size_t index = query_count++ % requests.size();
-      query = {segments, requests[index].vector, plans[index].bytes, kLimit};
+      query = {.segments = segments,
+               .vector = requests[index].vector,
+               .plan = plans[index].bytes,
+               .limit = kLimit};
       query.filter = &filter;
       query.merged_lists = catalog.version.merged_lists;
     }

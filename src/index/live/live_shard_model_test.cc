@@ -95,8 +95,10 @@ class LiveShardModelTest : public ::testing::TestWithParam<std::tuple<IndexType,
     const bool is_brute_force = random.DrawIndex(4) == 0;
     std::vector<SearchQuery> queries;
     for (const RecordedState* state : states) {
-      SearchQuery& query =
-          queries.emplace_back(SearchQuery{state->snapshot->segments, vector, plan, request.k});
+      SearchQuery& query = queries.emplace_back(SearchQuery{.segments = state->snapshot->segments,
+                                                            .vector = vector,
+                                                            .plan = plan,
+                                                            .limit = request.k});
       query.filter = &filter;
       query.exclude_ids = exclude_ids;
       query.is_brute_force = is_brute_force;

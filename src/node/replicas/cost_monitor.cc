@@ -73,12 +73,11 @@ absl::Status TimeParts(const std::shared_ptr<const Catalog>& catalog, std::span<
     }
     scales.push_back(weight / part.GetWeight());
     const size_t query_count = part.IsScanned() ? kScanBatchSize : kSampleQueryCount;
-    for (size_t i = 0; i < query_count && !loaded.warm_up_plans.empty(); ++i) {
-      const size_t row = (first_row + i) % loaded.warm_up_plans.size();
-      const std::span<const float> vector = loaded.GetSampleQueries().GetRow(row);
+    const index::MatrixView queries = loaded.GetSampleQueries();
+    for (size_t i = 0; i < query_count && !queries.values.empty(); ++i) {
+      const std::span<const float> vector = queries.GetRow((first_row + i) % queries.GetRowCount());
       internal::SubQuery query;
       query.mutable_vector()->Add(vector.begin(), vector.end());
-      query.set_plan(loaded.warm_up_plans[row].bytes);
       query.set_limit(LoadedVersion::kWarmUpK);
       AddSubQuery(catalog, part.version, part.shards, std::move(query), sample);
     }

@@ -84,11 +84,12 @@ void ReplaySamples(const LoadedVersion& version, const Replica& replica,
                    const FaultInjector& faults) {
   absl::InsecureBitGen random;
   std::vector<index::SearchQuery> queries;
-  while (queries.size() < kReplayQueryCount && !version.warm_up_plans.empty()) {
-    const size_t row = random() % version.warm_up_plans.size();
+  while (queries.size() < kReplayQueryCount && !version.GetSampleQueries().values.empty()) {
+    const size_t row = random() % version.GetSampleQueries().GetRowCount();
     queries.push_back({.segments = {&replica.segment, 1},
                        .vector = version.GetSampleQueries().GetRow(row),
-                       .plan = version.warm_up_plans[row].bytes,
+                       .calibration = version.calibration.get(),
+                       .k = LoadedVersion::kWarmUpK,
                        .limit = kHitsPerShard});
   }
   const SlowdownScope scope(faults.ChargeReplica(replica, kReplayQueryCount, Clock::now()));

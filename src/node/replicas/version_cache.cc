@@ -5,14 +5,13 @@
 #include <algorithm>
 #include <set>
 
+#include "index/ivf/planning/search_parameters.h"
 #include "index/kernels/score.h"
-#include "index/query_planner.h"
+#include "index/quantizer.h"
 #include "node/core/assigned_segments.h"
 
 namespace lockstep::node {
 namespace {
-
-constexpr size_t kMaxWarmUpQueryCount = 256;
 
 // Returns the number of sample queries that have an expected answer for some shard.
 absl::StatusOr<size_t> ValidateSamples(const LoadedVersion& version) {
@@ -46,15 +45,6 @@ absl::StatusOr<size_t> ValidateSamples(const LoadedVersion& version) {
   return answered_count;
 }
 
-std::vector<index::QueryPlan> PlanWarmUp(const index::QueryPlanner& planner,
-                                         index::MatrixView queries) {
-  std::vector<index::PlanRequest> requests(std::min(kMaxWarmUpQueryCount, queries.GetRowCount()));
-  for (size_t i = 0; i < requests.size(); ++i) {
-    requests[i] = {.vector = queries.GetRow(i), .k = LoadedVersion::kWarmUpK};
-  }
-  return planner.PlanQueries(requests);
-}
-
 }  // namespace
 
 absl::StatusOr<std::shared_ptr<const LoadedVersion>> MakeLoadedVersion(
@@ -66,14 +56,21 @@ absl::StatusOr<std::shared_ptr<const LoadedVersion>> MakeLoadedVersion(
     return absl::DataLossError("the sample set does not parse");
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const size_t answered_count, ValidateSamples(*version));
-  const auto planner = index::QueryPlanner::Create(manifest.schema, manifest.quantizer,
-                                                   manifest.manifest.calibration());
-  if (!planner.ok()) return absl::DataLossError(planner.status().message());
+  if (manifest.schema.type == index::IndexType::kIvf) {
+    if (const absl::Status status =
+            index::CheckQuantizer(manifest.quantizer.get(), manifest.schema);
+        !status.ok()) {
+      return absl::DataLossError(status.message());
+    }
+    const auto calibration = index::ParseCalibration(manifest.manifest.calibration());
+    if (!calibration.ok()) return absl::DataLossError(calibration.status().message());
+    version->calibration = std::make_shared<const index::CalibratedParameters>(*calibration);
+  }
   const index::MatrixView queries = version->GetSampleQueries();
-  version->canary = index::Canary(
-      **planner, {queries.values.first(answered_count * queries.dimension), queries.dimension},
-      version->samples.answer_k());
-  version->warm_up_plans = PlanWarmUp(**planner, queries);
+  version->canary =
+      index::Canary(version->calibration.get(),
+                    {queries.values.first(answered_count * queries.dimension), queries.dimension},
+                    version->samples.answer_k());
   return version;
 }
 

@@ -210,7 +210,9 @@ index::SearchQuery MakeSearchQuery(const SearchTask& task,
   const cluster::Blocklist& blocklist = *task.catalog->blocklist;
   index::SearchQuery search{.segments = segments,
                             .vector = MakeSpan(query.vector()),
-                            .plan = query.plan(),
+                            .calibration = task.version->loaded->calibration.get(),
+                            .k = std::min(query.k(), index::kMaxK),
+                            .is_item_vector = query.is_item_vector(),
                             .limit = query.limit(),
                             .filter = query.has_filter() ? &task.filter : nullptr,
                             .exclude_ids = MakeSpan(query.exclude_ids())};

@@ -14,7 +14,6 @@
 #include "cluster/blocklist/blocklist.h"
 #include "cluster/table.h"
 #include "common/time.h"
-#include "index/query_planner.h"
 #include "lockstep/v1/search.pb.h"
 
 namespace lockstep::router {
@@ -30,8 +29,6 @@ inline constexpr Duration kSlowStartDuration = std::chrono::seconds(2);
 struct PreparedVersion {
   // Indexed by shard.
   std::vector<uint64_t> row_counts;
-  // Null gives empty plans.
-  std::shared_ptr<const index::QueryPlanner> planner;
 };
 
 // Keyed by manifest digest.

@@ -9,6 +9,7 @@
 #include "common/page_buffer.h"
 #include "common/parallel.h"
 #include "common/process.h"
+#include "index/ivf/planning/search_parameters.h"
 #include "index/merged_lists.h"
 #include "index/quantizer.h"
 #include "manifest/manifest.h"
@@ -49,10 +50,10 @@ class CostMeter {
       LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes,
                                 store::ReadBlob(store, manifest.quantizer()));
       LOCKSTEP_ASSIGN_OR_RETURN(loaded->quantizer, index::Quantizer::Parse(bytes));
+      LOCKSTEP_ASSIGN_OR_RETURN(const auto calibration,
+                                index::ParseCalibration(manifest.calibration()));
+      loaded->calibration = std::make_shared<const index::CalibratedParameters>(calibration);
     }
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        planner_,
-        index::QueryPlanner::Create(loaded->schema, loaded->quantizer, manifest.calibration()));
     catalog_->blocklist = std::make_shared<cluster::Blocklist>();
     version_.loaded = loaded;
     version_.replicas.resize(manifest.segments_size());
@@ -104,7 +105,6 @@ class CostMeter {
     }));
     BatchCost mean{.batch_size = batch_size};
     for (const BatchCost& cost : costs) {
-      mean.plan_time += cost.plan_time / options_.thread_count;
       mean.search_time += cost.search_time / options_.thread_count;
     }
     return mean;
@@ -126,27 +126,15 @@ class CostMeter {
 
   absl::StatusOr<BatchCost> TimeQueries(size_t first_row, int64_t query_count,
                                         uint32_t batch_size) const {
-    const index::TagFilter filter = cluster::MakeIndexFilter(
-        cluster::NormalizeFilterTags(sub_query_.filter()), sub_query_.attribute_query());
     BatchCost cost;
     std::vector<node::SearchSample> samples(hosts_.size());
-    std::vector<index::PlanRequest> requests(
-        batch_size,
-        {.k = sub_query_.limit(), .filter = sub_query_.has_filter() ? &filter : nullptr});
-    for (size_t row = first_row; row < first_row + query_count;) {
-      for (auto& request : requests)
-        request.vector = queries_.GetRow(row++ % queries_.GetRowCount());
-      const Duration start_time = GetThreadCpuTime();
-      const std::vector<index::QueryPlan> plans = planner_->PlanQueries(requests);
-      cost.plan_time += (GetThreadCpuTime() - start_time) / query_count;
-      for (size_t i = 0; i < batch_size; ++i) {
-        internal::SubQuery query = sub_query_;
-        query.mutable_vector()->Add(requests[i].vector.begin(), requests[i].vector.end());
-        query.set_plan(plans[i].bytes);
-        for (size_t host = 0; host < hosts_.size(); ++host) {
-          samples[host].batch_size = batch_size;
-          node::AddSubQuery(catalog_, version_, hosts_[host], query, samples[host]);
-        }
+    for (size_t row = first_row; row < first_row + query_count; ++row) {
+      const std::span<const float> vector = queries_.GetRow(row % queries_.GetRowCount());
+      internal::SubQuery query = sub_query_;
+      query.mutable_vector()->Add(vector.begin(), vector.end());
+      for (size_t host = 0; host < hosts_.size(); ++host) {
+        samples[host].batch_size = batch_size;
+        node::AddSubQuery(catalog_, version_, hosts_[host], query, samples[host]);
       }
     }
     LOCKSTEP_ASSIGN_OR_RETURN(const auto results,
@@ -159,7 +147,6 @@ class CostMeter {
   const index::MatrixView queries_;
   const CostOptions& options_;
   internal::SubQuery sub_query_;
-  std::unique_ptr<index::QueryPlanner> planner_;
   // By shard.
   std::vector<PageBuffer> buffers_;
   std::vector<std::unique_ptr<index::Segment>> segments_;

@@ -26,10 +26,9 @@ struct CostOptions {
 struct BatchCost {
   uint32_t batch_size = 0;
   // CPU time per query.
-  Duration plan_time{};
   Duration search_time{};
 
-  Duration GetQueryTime() const { return plan_time + search_time; }
+  Duration GetQueryTime() const { return search_time; }
 };
 
 struct VersionCost {

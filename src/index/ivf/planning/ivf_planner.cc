@@ -165,4 +165,14 @@ absl::StatusOr<std::unique_ptr<QueryPlanner>> CreateIvfPlanner(
   return std::make_unique<IvfPlanner>(std::move(quantizer), parameters);
 }
 
+std::string PlanSearch(const SearchQuery& query, const Quantizer& quantizer) {
+  const PlanRequest request = {.vector = query.vector,
+                               .k = std::max(query.k, query.limit),
+                               .filter = query.filter,
+                               .search_depth_factor = query.search_depth_factor,
+                               .is_item_vector = query.is_item_vector};
+  const IvfPlanner planner({std::shared_ptr<void>(), &quantizer}, *query.calibration);
+  return planner.PlanQueries({&request, 1}).front().bytes;
+}
+
 }  // namespace lockstep::index

@@ -12,4 +12,7 @@ namespace lockstep::index {
 absl::StatusOr<std::unique_ptr<QueryPlanner>> CreateIvfPlanner(
     std::shared_ptr<const Quantizer> quantizer, std::string_view calibration);
 
+// Returns SearchQuery::plan for a query with a calibration.
+std::string PlanSearch(const SearchQuery& query, const Quantizer& quantizer);
+
 }  // namespace lockstep::index

@@ -25,7 +25,7 @@ constexpr Duration kMinEarlyHedgeAge = std::chrono::milliseconds(2);
 size_t EstimateSubQueryBytes(const Query& query) {
   constexpr size_t kFixedBytes = 128;
   const v1::SearchRequest& request = *query.task.request;
-  return kFixedBytes + query.task.vector.size_bytes() + query.plan.bytes.size() +
+  return kFixedBytes + query.task.vector.size_bytes() +
          query.exclude_ids.size() * sizeof(uint64_t) +
          (request.has_filter() ? request.filter().ByteSizeLong() : 0);
 }

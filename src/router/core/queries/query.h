@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "cluster/query_filter.h"
-#include "index/query_planner.h"
 #include "index/types.h"
 #include "lockstep/v1/search.pb.h"
 #include "router/core/queries/attempt_tree.h"
@@ -65,7 +64,6 @@ struct Query {
   std::unique_ptr<HitSelector> selector;
   // How often the query was planned again.
   int replan_count = 0;
-  index::QueryPlan plan;
 
   // Every sub-query reads the log up to this entry.
   uint64_t log_position = 0;

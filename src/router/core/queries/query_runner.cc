@@ -15,21 +15,6 @@ namespace {
 constexpr int kMaxOrdinaryReplanCount = 3;
 // Larger arrays are freed when their query ends, so that a burst does not keep its memory.
 constexpr size_t kMaxRetainedHitCount = 2048;
-// Of the catalog's rows, and of k. More omitted ids lower the k-th score below the planner's.
-constexpr double kMaxOmittedFraction = 0.01;
-
-// See PlanRequest::node_count.
-float GetPlannedNodeCount(const Query& query) {
-  const VersionRoutes& version = *query.task.version;
-  const index::IdSet* blocked_ids = query.task.routes->blocklist->GetIdSet();
-  if (query.task.request->has_group_limit() ||
-      static_cast<double>(query.exclude_ids.size()) > kMaxOmittedFraction * query.GetK() ||
-      static_cast<double>(blocked_ids != nullptr ? blocked_ids->GetSize() : 0) >
-          kMaxOmittedFraction * static_cast<double>(version.row_count)) {
-    return 1;
-  }
-  return static_cast<float>(version.replicas.size()) / static_cast<float>(version.max_shard_count);
-}
 
 // See SearchResponse.was_forwarded.
 bool WasForwarded(const Query& query, const NodeMonitor& monitor) {
@@ -78,7 +63,6 @@ void QueryRunner::StartPinnedQuery(Query& query, absl::Status status, TimePoint 
     const bool is_list_newer =
         blocklist_ != nullptr && blocklist_->GetPosition() > query.log_position;
     query.blocklist = is_list_newer ? blocklist_ : nullptr;
-    query.plan = {};
     query.excluded_replicas.clear();
     status = ApplyRequest(query);
   }
@@ -94,31 +78,11 @@ void QueryRunner::RunDueWork(TimePoint now) {
   if (!planned_queries_.empty() && planned_queries_.front()->plan_time != now)
     planned_queries_.clear();
   pinner_.RetryWaitingQueries(now);
-  PlanQueries(now);
+  ScatterQueries(now);
   rounds_.HandleTimers(now);
 }
 
-// Consecutive queries of one version are planned together, which shares the reads of its quantizer.
-void QueryRunner::PlanQueries(TimePoint now) {
-  const auto get_planner = [](const Query* query) {
-    return query->is_lookup ? nullptr : query->task.version->prepared->planner.get();
-  };
-  for (size_t first = 0; first < unsent_queries_.size(); first += plan_requests_.size()) {
-    const index::QueryPlanner* planner = get_planner(unsent_queries_[first]);
-    plan_requests_.clear();
-    for (const Query* query : std::span(unsent_queries_).subspan(first)) {
-      if (get_planner(query) != planner) break;
-      plan_requests_.push_back(
-          {query->task.vector, query->GetK(), query->has_filter ? &query->filter : nullptr});
-      plan_requests_.back().is_item_vector = IsItemSearch(*query->task.request);
-      plan_requests_.back().node_count = GetPlannedNodeCount(*query);
-    }
-    if (planner == nullptr) continue;
-    std::vector<index::QueryPlan> plans = planner->PlanQueries(plan_requests_);
-    for (size_t offset = 0; offset < plans.size(); ++offset) {
-      unsent_queries_[first + offset]->plan = std::move(plans[offset]);
-    }
-  }
+void QueryRunner::ScatterQueries(TimePoint now) {
   // A query that has just been scattered has no reply, so it cannot join this list again.
   dispatcher_.EndSharedChoice();
   for (Query* query : unsent_queries_) ScatterQuery(*query, now);
@@ -140,7 +104,6 @@ void QueryRunner::ScatterQuery(Query& query, TimePoint now) {
   query.hits.clear();
   query.attempts.ResetTree(query.task.version->replicas.size());
   query.first_attempt = AttemptTree::kRoot;
-  query.attempts[AttemptTree::kRoot].minimum_score = query.plan.minimum_score;
   rounds_.DispatchLeaves(query, now);
 }
 

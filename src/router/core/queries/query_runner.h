@@ -63,7 +63,7 @@ class QueryRunner {
  private:
   // Starts the query from its request, at the position that it has just been given.
   void StartPinnedQuery(Query& query, absl::Status status, TimePoint now);
-  void PlanQueries(TimePoint now);
+  void ScatterQueries(TimePoint now);
   void ScatterQuery(Query& query, TimePoint now);
   // Continues the query as bulk work.
   void DemoteQuery(Query& query);
@@ -91,7 +91,6 @@ class QueryRunner {
   // The queries that were first planned since the last RecordPlanDuration.
   std::vector<Query*> planned_queries_;
   std::deque<QueryOutcome> outcomes_;
-  std::vector<index::PlanRequest> plan_requests_;
 };
 
 }  // namespace lockstep::router

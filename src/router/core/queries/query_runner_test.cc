@@ -46,40 +46,15 @@ TEST_F(QueryRunnerTest, AsksAgainWhenOneShardHoldsTheWholeAnswer) {
   EXPECT_EQ(statistics.sub_query_count, 5);
 }
 
-class MinimumScorePlanner final : public index::QueryPlanner {
- public:
-  std::vector<index::QueryPlan> PlanQueries(
-      std::span<const index::PlanRequest> requests) const override {
-    if (requests.front().node_count == 1) return {{"ranking"}};
-    return {{"ranking", "lists", minimum_score}};
-  }
-
-  float minimum_score = -1e9;
-};
-
-TEST_F(QueryRunnerTest, RepeatsAQueryWhoseChosenListsMissTheMinimumScore) {
-  const auto planner = std::make_shared<MinimumScorePlanner>();
-  cluster_.prepared_versions["v1"] = std::make_shared<PreparedVersion>(
-      PreparedVersion{cluster_.prepared_versions["v1"]->row_counts, planner});
-  cluster_.PublishTable();
-  std::map<std::string, int> plan_counts;
+TEST_F(QueryRunnerTest, SendsTheWholeKWithEachPartialLimit) {
+  int sub_query_count = 0;
   EditAllReplies([&](const SubQuery& query, SubReply&) {
-    ++plan_counts[query.plan()];
+    ++sub_query_count;
+    EXPECT_EQ(query.k(), 100);
     EXPECT_LT(query.limit(), 50);
   });
-  using ::testing::ElementsAre;
-  using ::testing::Pair;
   ExpectTrueAnswer(100);
-  EXPECT_THAT(std::exchange(plan_counts, {}), ElementsAre(Pair("lists", 4)));
-
-  planner->minimum_score = 1e9;
-  ExpectTrueAnswer(100);
-  EXPECT_THAT(std::exchange(plan_counts, {}), ElementsAre(Pair("lists", 4), Pair("ranking", 4)));
-
-  for (uint64_t id = 0; id < 100; ++id) cluster_.blocked_ids.insert(1'000'000 + id);
-  cluster_.PublishTable();
-  ExpectTrueAnswer(100);
-  EXPECT_THAT(plan_counts, ElementsAre(Pair("ranking", 4)));
+  EXPECT_EQ(sub_query_count, 4);
 }
 
 TEST_F(QueryRunnerTest, DropsIdsThatTheNodesHaveNotBlockedYet) {

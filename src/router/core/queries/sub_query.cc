@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "cluster/blocklist/blocklist.h"
+#include "router/core/calls/request_checks.h"
 
 namespace lockstep::router {
 namespace {
@@ -50,13 +51,9 @@ void WriteSubQuery(Query& query, AttemptIndex index, double truncation_margin, T
   const QueryTask& task = query.task;
   Attempt& attempt = query.attempts[index];
   const std::span<const uint32_t> shards = query.attempts.GetShards(index);
-  // A minimum score that proved too high says nothing about a hashed shard's share of the hits.
-  const bool repeats_first_round = attempt.round == 1 && attempt.minimum_score == kNoMinimumScore &&
-                                   query.plan.minimum_score != kNoMinimumScore;
-  attempt.limit =
-      attempt.round > 0 && !repeats_first_round
-          ? query.GetK()
-          : ComputeLimit(query.GetK(), EstimateHitShare(query, shards), truncation_margin);
+  attempt.limit = attempt.round > 0 ? query.GetK()
+                                    : ComputeLimit(query.GetK(), EstimateHitShare(query, shards),
+                                                   truncation_margin);
   message.set_request_id(attempt.request_id);
   message.set_manifest_digest(task.version->entry->manifest().digest());
   AppendValues(*message.mutable_shards(), shards);
@@ -86,10 +83,8 @@ void WriteSubQuery(Query& query, AttemptIndex index, double truncation_margin, T
     message.set_max_value_bytes(HitSelector::kMaxPartBytes * attempt.limit / query.GetK());
   }
   AppendValues(*message.mutable_vector(), task.vector);
-  const std::string& plan = attempt.round == 0 && !query.plan.first_round_bytes.empty()
-                                ? query.plan.first_round_bytes
-                                : query.plan.bytes;
-  if (!plan.empty()) message.set_plan(plan);
+  message.set_k(query.GetK());
+  message.set_is_item_vector(IsItemSearch(*task.request));
   if (attempt.minimum_score != kNoMinimumScore) message.set_minimum_score(attempt.minimum_score);
   if (query.has_filter) *message.mutable_filter() = task.request->filter();
   if (query.selector != nullptr)
