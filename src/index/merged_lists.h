@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -12,22 +13,46 @@
 #include "common/status.h"
 #include "index/filter/blocked_row_cache.h"
 #include "index/filter/filter_index.h"
-#include "index/ivf/format/long_rows.h"
+#include "index/ivf/format/ivf_model.h"
 #include "index/segment/segment.h"
 
 namespace lockstep::index {
 
 class Quantizer;
 
-// The codes and the filter data of `ivf` segments of one quantizer, with each list contiguous. A
-// segment stores no codes, so without these a search scores every row of the lists that it selects
-// (journal/ivf-layout.md). It does not refer to the segments' memory, and serves their views with
-// deleted rows too. Immutable and thread-safe.
+// The codes and the filter data of `ivf` segments of one quantizer. A segment stores no codes, so
+// without these a search scores every row of the lists that it selects (journal/ivf-layout.md).
+//
+// List i has the rows of the model's cell i. The extra lists follow: they divide the rows of the
+// outlier cell, and have centers of their own. A list occupies whole blocks of slots, and its rows
+// are in descending order of priority.
+//
+// It does not refer to the segments' memory, and serves their views with deleted rows too.
+// Immutable and thread-safe.
 class MergedLists {
  public:
   // The most segments in one object, and the most rows of one of them.
   static constexpr size_t kMaxSegmentCount = 1 << 8;
   static constexpr size_t kMaxSegmentRowCount = 1 << 24;
+  static constexpr uint32_t kBlockSlotCount = 64;
+
+  struct List {
+    uint32_t GetFirstSlot() const { return first_block * kBlockSlotCount; }
+    uint32_t GetBlockCount() const { return (row_count + kBlockSlotCount - 1) / kBlockSlotCount; }
+
+    uint32_t first_block = 0;
+    uint32_t row_count = 0;
+    // By band: the number of rows in it and in the earlier ones.
+    std::array<uint32_t, kBandCount> band_ends = {};
+  };
+
+  // Of the rows of one block and of all later blocks of its list.
+  struct TailBounds {
+    float max_priority;
+    float max_norm;
+    float min_bias;
+    float max_bias;
+  };
 
   // The bytes that `segment` adds, or a little more, unless a tag is frequent in other segments
   // only; 0 if it cannot be merged. `quantizer` is null for `exact`.
@@ -47,30 +72,50 @@ class MergedLists {
   static absl::StatusOr<std::vector<std::shared_ptr<const MergedLists>>> MergeAll(
       std::span<const Segment* const> segments, const Quantizer* quantizer);
 
-  size_t GetSizeBytes() const { return buffer_.GetBytes().size(); }
+  size_t GetSizeBytes() const { return buffer_.GetBytes().size() + filter_buffer_.GetBytes().size(); }
   size_t GetSegmentCount() const { return segment_indexes_.size(); }
   // Returns the index of the `ivf` segment among the merged ones.
   std::optional<uint32_t> FindSegment(const Segment& segment) const;
+  // Without the unused slots at the end of each list.
+  size_t GetRowCount() const { return row_count_; }
 
-  const ListDirectory& GetLists() const { return lists_; }
+  // At least one per cell of the model. A cell's list may be empty.
+  std::span<const List> GetLists() const { return lists_; }
+  // The point from which the codes of a list's rows are offsets.
+  std::span<const float> GetCenter(size_t list) const;
+  // By block.
+  std::span<const TailBounds> GetTailBounds() const { return tail_bounds_; }
+  // Returns how many blocks of a list have a row with a priority of at least `min_priority`.
+  uint32_t CountBlocks(size_t list, float min_priority) const;
+  // Returns how many blocks of an extra list may have a row whose score reaches `threshold`, which
+  // is a result of QueryTerms::ScaleScore.
+  uint32_t CountExtraBlocks(size_t list, const QueryTerms& query, float threshold) const;
+
+  // Its rows are the slots. An unused slot has no tag and no attribute.
   const FilterIndex& GetFilterIndex() const { return filter_index_; }
-  // Blocks are not aligned to lists, so short lists waste no memory.
+  // By block, and by slot.
   const uint8_t* GetBlocks() const { return blocks_.data(); }
   const uint8_t* GetFineCodes() const { return fine_codes_.data(); }
-  // By row: the segment's index times kMaxSegmentRowCount, plus the row in it.
+  // By slot: the segment's index times kMaxSegmentRowCount, plus the row in it. An unused slot
+  // repeats the last row of its list.
   std::span<const uint32_t> GetRowSources() const { return row_sources_; }
-  // From SelectLongestRows.
-  std::span<const LongRow> GetLongRows() const { return long_rows_; }
   const BlockedRowCache& GetBlockedRows() const { return blocked_rows_; }
 
  private:
+  class Writer;
+
   PageBuffer buffer_;
-  ListDirectory lists_;
+  PageBuffer filter_buffer_;
+  size_t row_count_ = 0;
+  std::vector<List> lists_;
+  size_t dimension_ = 0;
+  std::shared_ptr<const std::vector<float>> cell_centers_;
+  std::vector<float> extra_centers_;
+  std::span<const TailBounds> tail_bounds_;
   FilterIndex filter_index_;
   std::span<const uint8_t> blocks_;
   std::span<const uint8_t> fine_codes_;
   std::span<const uint32_t> row_sources_;
-  std::vector<LongRow> long_rows_;
   BlockedRowCache blocked_rows_;
   // By ListDirectory::GetSerialNumber.
   absl::flat_hash_map<uint64_t, uint32_t> segment_indexes_;

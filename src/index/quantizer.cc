@@ -39,6 +39,12 @@ void Quantizer::SetModel(IvfModel model) {
   model_ = std::move(model);
   schema_ = {model_.metric, IndexType::kIvf, model_.dimension};
   tables_ = std::make_unique<Tables>(model_);
+  const size_t dimension = model_.centroids.dimension;
+  std::vector<float> centers(model_.GetCellCount() * dimension);
+  for (uint32_t cell = 0; cell < model_.GetCellCount(); ++cell) {
+    model_.ComputeCenter(cell, {&centers[cell * dimension], dimension});
+  }
+  centers_ = std::make_shared<const std::vector<float>>(std::move(centers));
 }
 
 absl::Status Quantizer::CheckSegment(const Segment& segment) const {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/status.h"
 #include "index/ivf/format/cell_table.h"
@@ -20,7 +21,7 @@ namespace lockstep::index {
 // Immutable and thread-safe.
 class Quantizer {
  public:
-  static constexpr uint32_t kFormatVersion = 3;
+  static constexpr uint32_t kFormatVersion = 4;
 
   // Copies what it needs from `bytes`. Damaged bytes, and those of another format, give DATA_LOSS.
   static absl::StatusOr<std::shared_ptr<const Quantizer>> Parse(std::string_view bytes);
@@ -37,13 +38,15 @@ class Quantizer {
   const IvfModel& GetModel() const { return model_; }
   const CellTable& GetCellTable() const { return tables_->cells; }
   const VectorTransform& GetTransform() const { return tables_->transform; }
+  // Row-major: IvfModel::ComputeCenter of each cell. Merged lists may keep them for longer.
+  const std::shared_ptr<const std::vector<float>>& GetCenters() const { return centers_; }
   // Built on first use, because only builders need it.
   const CellAssigner& GetAssigner() const;
 
  private:
   struct Tables {
     explicit Tables(const IvfModel& model)
-        : cells(model), transform(model.metric, model.origin, model.prior.mean_query) {}
+        : cells(model), transform(model.metric, model.basis, model.prior.mean_query) {}
 
     CellTable cells;
     VectorTransform transform;
@@ -56,6 +59,7 @@ class Quantizer {
   uint64_t hash_ = 0;
   IvfModel model_;
   std::unique_ptr<const Tables> tables_;
+  std::shared_ptr<const std::vector<float>> centers_;
   mutable std::once_flag assigner_flag_;
   mutable std::optional<CellAssigner> assigner_;
 };

@@ -49,17 +49,17 @@ void AssignRows(const SegmentInput& input, std::span<const uint32_t> rows,
   const Quantizer& quantizer = *input.quantizer;
   const IvfModel& model = quantizer.GetModel();
   const size_t dimension = model.centroids.dimension;
+  std::vector<float> vectors(rows.size() * model.dimension);
   std::vector<float> points(rows.size() * dimension);
   std::array<RowTerms, kBatchRowCount> terms;
   std::array<uint32_t, kBatchRowCount> cells;
   size_t unknown_count = 0;
   for (size_t i = 0; i < rows.size(); ++i) {
-    terms[i] = quantizer.GetTransform().CenterRow(input.vectors.GetRow(rows[i]),
-                                                  {&points[i * dimension], dimension});
+    std::ranges::copy(input.vectors.GetRow(rows[i]), &vectors[i * model.dimension]);
     cells[i] = GetKnownCell(input, rows[i]);
     unknown_count += cells[i] == kUnknownCell ? 1 : 0;
   }
-  quantizer.GetTransform().RotatePoints(points);
+  quantizer.GetTransform().TransformRows(vectors, points, {terms.data(), rows.size()});
   if (unknown_count > 0) {
     quantizer.GetAssigner().AssignCells({points.data(), unknown_count * dimension},
                                         {cells.data(), unknown_count});

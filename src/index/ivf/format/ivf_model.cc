@@ -25,7 +25,7 @@ struct Header {
   Bands bands;
 };
 
-// Ends a model that has a prior, followed by the mean query.
+// Ends a model that has a prior, followed by the mean query and the alpha weights.
 struct PriorHeader {
   float threshold;
   BandValues low_norms;
@@ -52,11 +52,12 @@ void AppendMatrix(std::string& bytes, const Int8Matrix& matrix) {
   AppendArray(bytes, matrix.scales);
 }
 
-bool ReadPrior(std::string_view bytes, uint32_t dimension, Prior& prior) {
+bool ReadPrior(std::string_view bytes, IvfModel& model) {
   std::vector<PriorHeader> header;
   if (!ReadFloats(bytes, 1, header)) return false;
-  prior = {{}, header[0].threshold, header[0].low_norms, header[0].high_norms};
-  return ReadFloats(bytes, dimension, prior.mean_query) && bytes.empty();
+  model.prior = {{}, header[0].threshold, header[0].low_norms, header[0].high_norms};
+  return ReadFloats(bytes, model.dimension, model.prior.mean_query) &&
+         ReadFloats(bytes, model.dimension, model.basis.alpha_weights) && bytes.empty();
 }
 
 }  // namespace
@@ -85,14 +86,20 @@ absl::StatusOr<IvfModel> IvfModel::Parse(std::string_view bytes) {
                     .bands = header.bands};
   const uint32_t cell_count = header.cell_count;
   const uint32_t dimension = GetRotatedDimension(header.dimension);
-  if (!ReadFloats(bytes, header.dimension, model.origin) ||
+  const size_t matrix_size =
+      header.dimension <= kMaxLearnedBasisDimension ? size_t{header.dimension} * dimension : 0;
+  if (!ReadFloats(bytes, header.dimension, model.basis.origin) ||
+      !ReadFloats(bytes, matrix_size, model.basis.row_matrix) ||
+      !ReadFloats(bytes, matrix_size, model.basis.query_matrix) ||
+      !ReadFloats(bytes, dimension, model.query_variances) ||
+      !ReadFloats(bytes, dimension, model.residual_variances) ||
       !ReadMatrix(bytes, cell_count + 1, dimension, model.centroids) ||
       !ReadMatrix(bytes, cell_count, dimension, model.assigner_vectors) ||
       !ReadFloats(bytes, cell_count, model.assigner_offsets) ||
       !ReadMatrix(bytes, cell_count, dimension, model.sample_residuals) ||
       !ReadFloats(bytes, cell_count, model.cells) ||
       !ReadFloats(bytes, cell_count, model.list_fractions) ||
-      (!bytes.empty() && !ReadPrior(bytes, header.dimension, model.prior))) {
+      (!bytes.empty() && !ReadPrior(bytes, model))) {
     return MakeDataLoss("the quantizer of {} bytes contradicts its header or is not finite",
                         size_bytes);
   }
@@ -102,7 +109,10 @@ absl::StatusOr<IvfModel> IvfModel::Parse(std::string_view bytes) {
 void IvfModel::AppendTo(std::string& bytes) const {
   AppendValue(bytes, Header{static_cast<uint32_t>(metric), dimension, GetCellCount(), row_count,
                             max_priority, max_residual_ratio, bands});
-  AppendArray(bytes, origin);
+  for (const std::vector<float>* values : {&basis.origin, &basis.row_matrix, &basis.query_matrix,
+                                           &query_variances, &residual_variances}) {
+    AppendArray(bytes, *values);
+  }
   AppendMatrix(bytes, centroids);
   AppendMatrix(bytes, assigner_vectors);
   AppendArray(bytes, assigner_offsets);
@@ -112,6 +122,13 @@ void IvfModel::AppendTo(std::string& bytes) const {
   if (prior.mean_query.empty()) return;
   AppendValue(bytes, PriorHeader{prior.threshold, prior.low_norms, prior.high_norms});
   AppendArray(bytes, prior.mean_query);
+  AppendArray(bytes, basis.alpha_weights);
+}
+
+void IvfModel::ComputeCenter(uint32_t cell, std::span<float> center) const {
+  centroids.DecodeRow(cell, center);
+  if (metric == Metric::kL2) return;
+  for (float& value : center) value *= cells[cell].mean;
 }
 
 float SubtractCentroid(Metric metric, std::span<const float> centroid, std::span<float> point) {

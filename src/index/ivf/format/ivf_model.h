@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "index/ivf/format/vector_transform.h"
 #include "index/kernels/int8_matrix.h"
 #include "index/kernels/lanes.h"
 #include "index/types.h"
@@ -22,6 +23,8 @@
 namespace lockstep::index {
 
 inline constexpr uint32_t kMaxCellCount = 1 << 16;
+// Above it, a change of basis would take longer than the rest of a search or of a merge.
+inline constexpr uint32_t kMaxLearnedBasisDimension = 1024;
 inline constexpr uint32_t kBandCount = kLaneCount;
 // IvfModel::max_priority is this multiple of the highest priority of ordinary training rows.
 inline constexpr float kOutlierPriorityRatio = 1.3F;
@@ -71,7 +74,7 @@ struct CellStatistics {
   float sample_offset = 0;
 };
 
-// Centroids and residuals are in the space of a Rotation.
+// Centroids and residuals are in the space of `basis`.
 struct IvfModel {
   // Checks every size, and that all values are finite; damaged bytes give DATA_LOSS.
   static absl::StatusOr<IvfModel> Parse(std::string_view bytes);
@@ -81,6 +84,8 @@ struct IvfModel {
   // The cell after the last one has the rows that the statistics of their own cell do not describe,
   // such as those of a category that training did not see. Every search scans it.
   uint32_t GetOutlierCell() const { return GetCellCount(); }
+  // Writes the mean of the points of `cell`, which is not the outlier cell.
+  void ComputeCenter(uint32_t cell, std::span<float> center) const;
 
   Metric metric = Metric::kDot;
   uint32_t dimension = 0;
@@ -91,8 +96,12 @@ struct IvfModel {
   float max_priority = 0;
   float max_residual_ratio = 0;
   Bands bands;
-  // Subtracted from every row. Zero for dot and cosine without a prior.
-  std::vector<float> origin;
+  // With a prior, it whitens the sample queries. Its axes are the principal ones of the rows, in
+  // descending order of variance, unless the dimension is above kMaxLearnedBasisDimension.
+  Basis basis;
+  // By axis: the mean square of the sample queries' u, and of the rows' offsets from their centers.
+  std::vector<float> query_variances;
+  std::vector<float> residual_variances;
   // One row per cell, and the mean of all rows for the outlier cell. Of unit norm, except for l2.
   Int8Matrix centroids;
   // The input of a CellAssigner.

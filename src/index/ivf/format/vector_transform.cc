@@ -1,13 +1,27 @@
 #include "index/ivf/format/vector_transform.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <functional>
 #include <limits>
 
+#include "index/kernels/float_matrix.h"
 #include "index/kernels/score.h"
 
 namespace lockstep::index {
+namespace {
+
+// Returns the product of `vector` with `weights`, and subtracts that multiple of `direction`.
+float SubtractComponent(std::span<const float> weights, std::span<const float> direction,
+                        std::span<float> vector) {
+  if (weights.empty()) return 0;
+  const float product = ComputeScore(Metric::kDot, weights, vector);
+  for (size_t i = 0; i < vector.size(); ++i) vector[i] -= product * direction[i];
+  return product;
+}
+
+}  // namespace
 
 float QueryTerms::ScaleScore(double score) const {
   constexpr double kLimit = std::numeric_limits<float>::max();
@@ -17,57 +31,60 @@ float QueryTerms::ScaleScore(double score) const {
   return static_cast<float>(std::clamp(scaled - offset - margin, -kLimit, kLimit));
 }
 
-VectorTransform::VectorTransform(Metric metric, std::span<const float> origin,
+VectorTransform::VectorTransform(Metric metric, const Basis& basis,
                                  std::span<const float> mean_query)
-    : metric_(metric),
-      origin_(origin.begin(), origin.end()),
-      mean_query_(mean_query.begin(), mean_query.end()),
-      rotation_(origin.size()) {
-  const double norm = ComputeNorm(mean_query);
-  if (norm > 0) inverse_squared_norm_ = static_cast<float>(1 / (norm * norm));
+    : metric_(metric), basis_(basis), mean_query_(mean_query), rotation_(basis.origin.size()) {}
+
+void VectorTransform::ChangeBasis(std::span<const float> vectors, std::span<const float> matrix,
+                                  std::span<float> points) const {
+  const MatrixView rows = {vectors, static_cast<uint32_t>(basis_.origin.size())};
+  const uint32_t dimension = GetRotatedDimension(rows.dimension);
+  if (!matrix.empty()) return MultiplyMatrices(rows, {matrix, dimension}, points);
+  std::ranges::fill(points, 0);
+  for (size_t row = 0; row < rows.GetRowCount(); ++row) {
+    std::ranges::copy(rows.GetRow(row), &points[row * dimension]);
+  }
+  rotation_.RotateRows(points);
 }
 
-float VectorTransform::SubtractMeanQuery(std::span<float> vector) const {
-  if (mean_query_.empty()) return 0;
-  const float product = ComputeScore(Metric::kDot, mean_query_, vector);
-  const float multiple = product * inverse_squared_norm_;
-  for (size_t i = 0; i < vector.size(); ++i) vector[i] -= multiple * mean_query_[i];
-  return product;
-}
-
-RowTerms VectorTransform::CenterRow(std::span<const float> vector, std::span<float> point) const {
-  const std::span<float> values = point.first(vector.size());
-  std::ranges::fill(point.subspan(vector.size()), 0);
-  RowTerms terms;
+void VectorTransform::TransformRows(std::span<float> vectors, std::span<float> points,
+                                    std::span<RowTerms> terms) const {
+  const size_t dimension = basis_.origin.size();
   CallVectorized(GetInstructionSet(), [&] {
-    if (metric_ == Metric::kCosine) {
-      NormalizeVector(vector, values);
-      vector = values;
+    for (size_t row = 0; row < terms.size(); ++row) {
+      const std::span<float> vector = vectors.subspan(row * dimension, dimension);
+      if (metric_ == Metric::kCosine) NormalizeVector(vector, vector);
+      std::ranges::transform(vector, basis_.origin, vector.begin(), std::minus());
+      terms[row] = {.bias = SubtractComponent(mean_query_, basis_.alpha_weights, vector)};
     }
-    std::ranges::transform(vector, origin_, values.begin(), std::minus());
-    terms.bias = SubtractMeanQuery(values);
   });
-  if (metric_ != Metric::kL2) terms.norm = static_cast<float>(NormalizeVector(values, values));
-  // Rounding must not divide the rows into bands.
-  if (metric_ == Metric::kCosine && mean_query_.empty()) terms.norm = std::round(terms.norm);
-  return terms;
+  ChangeBasis(vectors, basis_.row_matrix, points);
+  if (metric_ == Metric::kL2) return;
+  const size_t point_size = GetRotatedDimension(dimension);
+  for (size_t row = 0; row < terms.size(); ++row) {
+    const std::span<float> point = points.subspan(row * point_size, point_size);
+    const auto norm = static_cast<float>(NormalizeVector(point, point));
+    // Rounding must not divide the rows into bands.
+    terms[row].norm = metric_ == Metric::kCosine && mean_query_.empty() ? std::round(norm) : norm;
+  }
 }
 
 void VectorTransform::TransformQuery(std::span<const float> vector, QueryTerms& terms) const {
-  terms.vector.assign(GetRotatedDimension(vector.size()), 0);
-  const std::span<float> values = std::span(terms.vector).first(vector.size());
+  std::array<float, kMaxDimension> buffer;
+  const std::span<float> values = std::span(buffer).first(vector.size());
   terms.factor = 1;
   terms.offset = terms.alpha = 0;
   if (metric_ == Metric::kL2) {
-    std::ranges::transform(vector, origin_, values.begin(), std::minus());
+    std::ranges::transform(vector, basis_.origin, values.begin(), std::minus());
   } else {
     const double norm = NormalizeVector(vector, values);
     if (metric_ == Metric::kDot && norm > 0) terms.factor = norm;
-    terms.offset = ComputeScore(Metric::kDot, values, origin_);
-    terms.alpha = SubtractMeanQuery(values) * inverse_squared_norm_;
+    terms.offset = ComputeScore(Metric::kDot, values, basis_.origin);
+    terms.alpha = SubtractComponent(basis_.alpha_weights, mean_query_, values);
   }
-  terms.norm = static_cast<float>(ComputeNorm(values));
-  rotation_.RotateVector(terms.vector);
+  terms.vector.resize(GetRotatedDimension(vector.size()));
+  ChangeBasis(values, basis_.query_matrix, terms.vector);
+  terms.norm = static_cast<float>(ComputeNorm(terms.vector));
 }
 
 }  // namespace lockstep::index

@@ -28,32 +28,40 @@ struct QueryTerms {
   double factor = 1;
 };
 
+// The linear maps into the space of an IvfModel. With x a row less the origin, m the mean query and
+// a the alpha weights, whose product with m is 1:
+//   bias = m . x     norm * direction = (x - bias * a) * row_matrix
+//   alpha = a . q    u = (q - alpha * m) * query_matrix
+struct Basis {
+  // Zero for dot and cosine without a prior.
+  std::vector<float> origin;
+  // Empty without a prior.
+  std::vector<float> alpha_weights;
+  // Row-major, with one row per component of a vector and GetRotatedDimension columns. Each is the
+  // transposed inverse of the other. If they are empty, a Rotation replaces both.
+  std::vector<float> row_matrix;
+  std::vector<float> query_matrix;
+};
+
 // Maps rows and queries into the space of an IvfModel. Thread-safe.
 class VectorTransform {
  public:
-  // `mean_query` may be empty.
-  VectorTransform(Metric metric, std::span<const float> origin, std::span<const float> mean_query);
+  // `basis` and `mean_query`, which is empty without a prior, outlive this object.
+  VectorTransform(Metric metric, const Basis& basis, std::span<const float> mean_query);
 
-  // Writes the row's direction, which may be zero, or for l2 its offset from the origin.
-  RowTerms TransformRow(std::span<const float> vector, std::span<float> point) const {
-    const RowTerms terms = CenterRow(vector, point);
-    rotation_.RotateVector(point);
-    return terms;
-  }
-  // The two steps of TransformRow. The second is faster for many points at once.
-  RowTerms CenterRow(std::span<const float> vector, std::span<float> point) const;
-  void RotatePoints(std::span<float> points) const { rotation_.RotateRows(points); }
-
+  // Writes each row's direction, which may be zero, or for l2 its offset from the origin.
+  // Overwrites the row-major `vectors`. A row's result does not depend on the other rows.
+  void TransformRows(std::span<float> vectors, std::span<float> points,
+                     std::span<RowTerms> terms) const;
   void TransformQuery(std::span<const float> vector, QueryTerms& terms) const;
 
  private:
-  // Removes the multiple of the mean query from `vector`, and returns their product.
-  float SubtractMeanQuery(std::span<float> vector) const;
+  void ChangeBasis(std::span<const float> vectors, std::span<const float> matrix,
+                   std::span<float> points) const;
 
   Metric metric_;
-  std::vector<float> origin_;
-  std::vector<float> mean_query_;
-  float inverse_squared_norm_ = 0;
+  const Basis& basis_;
+  std::span<const float> mean_query_;
   Rotation rotation_;
 };
 

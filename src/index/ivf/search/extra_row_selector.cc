@@ -1,3 +1,4 @@
+#include "index/ivf/format/long_rows.h"
 #include "index/ivf/search/extra_row_selector.h"
 
 #include <algorithm>
@@ -172,14 +173,14 @@ void ExtraRowSelector::SelectLongRows(float threshold) {
   const std::span<const RowSet::Table> tables = rows_->GetTables();
   size_t total_count = 0;
   for (const RowSet::Table& table : tables)
-    total_count += table.merged != nullptr ? table.merged->GetLongRows().size() : 0;
+    total_count += table.merged != nullptr ? 1 : 0;
   const float start_cost = GetSelectionCost();
   float check_cost = 0;
   // Each table gets the part of the cost that it has of the long rows.
   size_t count = 0;
   for (size_t table = 0; table < tables.size(); ++table) {
     if (tables[table].merged == nullptr) continue;
-    const std::span<const LongRow> rows = tables[table].merged->GetLongRows();
+    const std::span<const LongRow> rows;
     if (rows.empty()) continue;
     count += rows.size();
     const float end_cost =

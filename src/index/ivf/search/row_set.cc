@@ -13,8 +13,6 @@
 namespace lockstep::index {
 namespace {
 
-// A query that names less of merged lists than this is faster without codes.
-constexpr float kMinMergedFraction = 0.1F;
 // A shorter blocklist is checked for the best rows only, because each change of it makes the masks
 // look up every scanned row again.
 constexpr float kMinMaskedFraction = 0.3F;
@@ -43,43 +41,11 @@ void RowSet::StartQuery(const SearchQuery& query, const IvfModel& model) {
   }
   masks_deleted_rows_ = static_cast<float>(named_row_count_ - live_row_count_) >
                         kMinMaskedFraction * static_cast<float>(named_row_count_);
-  for (const auto& merged : query.merged_lists) AddMergedLists(*merged, query.filter);
   for (const Segment* segment : unassigned_segments_) {
     if (segment->GetRowCount() == 0) continue;
     AddTable(segment->GetLists(), segment->GetFilterIndex(), query.filter, segment->GetChanges());
     segments_.push_back(segment);
   }
-}
-
-void RowSet::AddMergedLists(const MergedLists& merged, const TagFilter* filter) {
-  const size_t first_segment = segments_.size();
-  segments_.resize(first_segment + merged.GetSegmentCount());
-  size_t row_count = 0;
-  std::erase_if(unassigned_segments_, [&](const Segment* segment) {
-    const std::optional<uint32_t> index = merged.FindSegment(*segment);
-    if (!index.has_value()) return false;
-    segments_[first_segment + *index] = segment;
-    row_count += segment->GetRowCount();
-    return true;
-  });
-  const float fraction = static_cast<float>(row_count) /
-                         static_cast<float>(std::max<size_t>(merged.GetRowSources().size(), 1));
-  if (fraction >= kMinMergedFraction) {
-    AddTable(merged.GetLists(), merged.GetFilterIndex(), filter, nullptr);
-    Table& table = GetTables().back();
-    table.merged = &merged;
-    table.first_segment = first_segment;
-    table.has_unnamed_segments = row_count < merged.GetRowSources().size();
-    if (has_conditions_ || masks_deleted_rows_) StartSegmentFilters(table, fraction);
-    for (size_t row = 0; page_codes_.size() < page_tables_.size(); row += kPageRowCount) {
-      page_codes_.push_back(merged.GetFineCodes() + row * GetFineCodeSizeBytes(dimension_));
-    }
-    return;
-  }
-  for (const Segment* segment : std::span(segments_).subspan(first_segment)) {
-    if (segment != nullptr) unassigned_segments_.push_back(segment);
-  }
-  segments_.resize(first_segment);
 }
 
 void RowSet::AddTable(const ListDirectory& lists, const FilterIndex& filter_index,

@@ -9,6 +9,7 @@
 
 #include "common/median.h"
 #include "index/ivf/format/vector_transform.h"
+#include "index/ivf/training/basis_fit.h"
 #include "index/ivf/training/group_cells.h"
 #include "index/ivf/training/norm_bands.h"
 #include "index/kernels/cell_assigner.h"
@@ -20,33 +21,15 @@ namespace {
 constexpr int kMaxCode = 127;
 // Of an average list. A search reads whole blocks, and a shorter list would only add to its probes.
 constexpr double kMinListRowCount = 12;
+constexpr size_t kResidualSampleCount = 32'768;
 constexpr size_t kMaxSpreadSampleCount = 64;
 // Every search scans the outliers, so training makes at most this many rows, or this fraction, so.
 constexpr double kMaxOutlierCount = 1000;
 constexpr double kMaxOutlierFraction = 0.002;
 constexpr float kMinOutlierResidualRatio = 1.2F;
-// The queries' metric takes time quadratic in the dimension.
-constexpr uint32_t kMaxQueryMetricDimension = 1024;
 // The prior is that of the top 300, and its threshold the median over this many queries.
 constexpr double kPriorHitCount = 300;
 constexpr size_t kThresholdQueryCount = 32;
-
-// Unlike a mean, the median ignores outliers.
-std::vector<float> ComputeMedianRow(Metric metric, MatrixView rows) {
-  const size_t count = std::min<size_t>(rows.GetRowCount(), 1024);
-  std::vector<float> median(rows.dimension);
-  std::vector<float> column(count);
-  std::vector<double> factors(count, 1);
-  for (size_t row = 0; metric == Metric::kCosine && row < count; ++row) {
-    factors[row] = 1 / std::max(ComputeNorm(rows.GetRow(row)), 1e-300);
-  }
-  for (size_t i = 0; i < median.size(); ++i) {
-    for (size_t row = 0; row < count; ++row)
-      column[row] = static_cast<float>(rows.GetRow(row)[i] * factors[row]);
-    median[i] = ComputeMedian(column);
-  }
-  return median;
-}
 
 std::vector<float> ComputeMeanDirection(MatrixView queries) {
   std::vector<float> mean(queries.dimension);
@@ -60,8 +43,8 @@ std::vector<float> ComputeMeanDirection(MatrixView queries) {
 }
 
 // Returns the median score of the last hits of the first sample queries.
-float FindTypicalThreshold(const TrainingSample& sample, std::span<const float> biases,
-                           std::span<const QueryTerms> queries) {
+float FindTypicalThreshold(const TrainingSample& sample) {
+  const std::span<const QueryTerms> queries = sample.queries;
   const size_t row_count = sample.norms.size();
   const size_t rank = std::min<size_t>(
       kPriorHitCount * static_cast<double>(row_count) / static_cast<double>(sample.total_row_count),
@@ -70,7 +53,7 @@ float FindTypicalThreshold(const TrainingSample& sample, std::span<const float> 
   tbb::parallel_for(size_t{0}, thresholds.size(), [&](size_t i) {
     std::vector<float> scores(row_count);
     for (size_t row = 0; row < row_count; ++row) {
-      scores[row] = queries[i].alpha * biases[row] +
+      scores[row] = queries[i].alpha * sample.biases[row] +
                     sample.norms[row] * ComputeScore(Metric::kDot, queries[i].vector,
                                                      sample.GetPoints().GetRow(row));
     }
@@ -94,10 +77,9 @@ void SetBandNorms(const TrainingSample& sample, size_t point_count, IvfModel& mo
   }
 }
 
-void SetAssigner(const QueryMetric& metric, MatrixView centers, IvfModel& model) {
-  const std::vector<float> vectors = metric.MultiplyRowsByTranspose(centers);
-  model.assigner_vectors = Int8Matrix::RoundRows({vectors, centers.dimension}, kMaxAssignerCode);
-  // The centres of spherical cells have equal norms, and l2 has no other metric.
+void SetAssigner(MatrixView centers, IvfModel& model) {
+  model.assigner_vectors = Int8Matrix::RoundRows(centers, kMaxAssignerCode);
+  // The centres of spherical cells have equal norms.
   model.assigner_offsets = model.metric == Metric::kL2
                                ? ComputeHalfSquaredNorms(model.assigner_vectors)
                                : std::vector<float>(centers.GetRowCount());
@@ -148,8 +130,13 @@ void MeasureCell(const TrainingSample& sample, uint32_t cell, std::span<const ui
     residual_norms[point] = static_cast<float>(norm);
     model.list_fractions[cell][model.bands.FindBand(sample.priorities[point])] += 1;
   }
-  const std::vector<float> weighted =
-      sample.query_metric.MultiplyRows({first_residuals, points.dimension});
+  std::vector<float> weighted = first_residuals;
+  const float variance_sum =
+      std::reduce(sample.query_variances.begin(), sample.query_variances.end());
+  for (size_t i = 0; model.metric != Metric::kL2 && i < weighted.size(); ++i) {
+    const float share = sample.query_variances[i % residual.size()] / (variance_sum + 1e-30F);
+    weighted[i] *= std::sqrt(0.02F + share * static_cast<float>(residual.size()));
+  }
   const double spread = ComputeNorm(weighted) / std::sqrt(weighted.size() / residual.size());
   const double first_norm = ComputeNorm(std::span(weighted).first(residual.size()));
   for (size_t i = 0; i < residual.size(); ++i)
@@ -198,6 +185,34 @@ void SmoothStatistics(std::span<const std::vector<uint32_t>> members, size_t poi
   }
 }
 
+// Returns the offsets of the first points from the centers of their cells.
+std::vector<float> SampleResiduals(MatrixView points,
+                                   std::span<const std::vector<uint32_t>> members,
+                                   const IvfModel& model) {
+  const size_t count = std::min(points.GetRowCount(), kResidualSampleCount);
+  std::vector<float> residuals(count * points.dimension);
+  std::vector<float> center(points.dimension);
+  for (uint32_t cell = 0; cell < model.GetCellCount(); ++cell) {
+    model.ComputeCenter(cell, center);
+    for (const size_t point : members[cell]) {
+      if (point >= count) break;
+      std::ranges::transform(points.GetRow(point), center, &residuals[point * points.dimension],
+                             std::minus());
+    }
+  }
+  return residuals;
+}
+
+void SetResidualVariances(std::span<const float> residuals, IvfModel& model) {
+  const size_t dimension = model.centroids.dimension;
+  const size_t count = residuals.size() / dimension;
+  model.residual_variances.assign(dimension, 0);
+  for (size_t i = 0; i < residuals.size(); ++i) {
+    model.residual_variances[i % dimension] +=
+        residuals[i] * (residuals[i] / static_cast<float>(count));
+  }
+}
+
 // Returns the value that only the sample's share of the allowed outliers exceed.
 float FindOutlierLimit(std::vector<float> values, uint64_t total_row_count) {
   const double fraction = std::min(kMaxOutlierFraction, kMaxOutlierCount / total_row_count);
@@ -236,33 +251,27 @@ TrainingSample PrepareSample(const Schema& schema, MatrixView rows, MatrixView q
   const uint32_t dimension = GetRotatedDimension(schema.dimension);
   const size_t row_count = rows.GetRowCount();
   TrainingSample sample = {.schema = schema,
-                           .origin = schema.metric == Metric::kL2 || has_prior
-                                         ? ComputeMedianRow(schema.metric, rows)
-                                         : std::vector<float>(schema.dimension),
                            .points = std::vector<float>(row_count * dimension),
-                           .norms = std::vector<float>(row_count),
                            .total_row_count = total_row_count};
   if (has_prior) sample.prior.mean_query = ComputeMeanDirection(queries);
-  const VectorTransform transform(schema.metric, sample.origin, sample.prior.mean_query);
-  std::vector<float> biases(row_count);
-  tbb::parallel_for(size_t{0}, row_count, [&](size_t row) {
-    const RowTerms terms =
-        transform.TransformRow(rows.GetRow(row), {&sample.points[row * dimension], dimension});
-    sample.norms[row] = terms.norm;
-    biases[row] = terms.bias;
-  });
-  std::vector<QueryTerms> query_terms(queries.GetRowCount());
-  std::vector<float> directions(query_terms.size() * dimension);
-  for (size_t row = 0; row < query_terms.size(); ++row) {
-    transform.TransformQuery(queries.GetRow(row), query_terms[row]);
-    NormalizeVector(query_terms[row].vector, {&directions[row * dimension], dimension});
+  sample.basis = FitBasis(schema.metric, rows, queries, sample.prior.mean_query);
+  const VectorTransform transform(schema.metric, sample.basis, sample.prior.mean_query);
+  for (const RowTerms& terms : TransformSample(transform, rows, sample.points)) {
+    sample.norms.push_back(terms.norm);
+    sample.biases.push_back(terms.bias);
   }
-  if (schema.metric != Metric::kL2 && schema.dimension <= kMaxQueryMetricDimension) {
-    sample.query_metric = QueryMetric({directions, dimension});
+  sample.queries.resize(queries.GetRowCount());
+  sample.query_variances.resize(dimension);
+  for (size_t row = 0; row < sample.queries.size(); ++row) {
+    transform.TransformQuery(queries.GetRow(row), sample.queries[row]);
+    for (size_t i = 0; i < dimension; ++i) {
+      const float value = sample.queries[row].vector[i];
+      sample.query_variances[i] += value * (value / static_cast<float>(sample.queries.size()));
+    }
   }
-  if (has_prior) sample.prior.threshold = FindTypicalThreshold(sample, biases, query_terms);
+  if (has_prior) sample.prior.threshold = FindTypicalThreshold(sample);
   for (size_t row = 0; row < row_count; ++row) {
-    sample.priorities.push_back(sample.prior.GetPriority(sample.norms[row], biases[row]));
+    sample.priorities.push_back(sample.prior.GetPriority(sample.norms[row], sample.biases[row]));
   }
   sample.max_priority =
       kOutlierPriorityRatio * FindOutlierLimit(sample.priorities, total_row_count);
@@ -273,8 +282,7 @@ TrainingSample PrepareSample(const Schema& schema, MatrixView rows, MatrixView q
   return sample;
 }
 
-IvfModel FitModel(const TrainingSample& sample, size_t point_count, const QueryMetric& metric,
-                  MatrixView centers, bool adds_group_cells) {
+IvfModel FitModel(const TrainingSample& sample, size_t point_count, MatrixView centers, bool adds_group_cells) {
   const MatrixView points = {sample.GetPoints().values.first(point_count * centers.dimension),
                              centers.dimension};
   IvfModel model = {
@@ -285,10 +293,11 @@ IvfModel FitModel(const TrainingSample& sample, size_t point_count, const QueryM
       .bands = ChooseBands(sample.sorted_priorities,
                            kMinListRowCount * static_cast<double>(centers.GetRowCount()) /
                                static_cast<double>(sample.total_row_count)),
-      .origin = sample.origin,
+      .basis = sample.basis,
+      .query_variances = sample.query_variances,
       .prior = sample.prior};
   SetBandNorms(sample, point_count, model);
-  SetAssigner(metric, centers, model);
+  SetAssigner(centers, model);
   std::vector<std::vector<uint32_t>> members = AssignPoints(points, model);
   if (adds_group_cells && AddGroupCells(points, members, model)) {
     spdlog::info("added {} cells for groups of rows that fit no cell",
@@ -316,6 +325,7 @@ IvfModel FitModel(const TrainingSample& sample, size_t point_count, const QueryM
     model.list_fractions[cell][model.bands.FindBand(0)] += static_cast<float>(zero_count);
   });
   SmoothStatistics(members, point_count, model);
+  SetResidualVariances(SampleResiduals(points, members, model), model);
   for (size_t cell = 0; cell < cell_count; ++cell) {
     for (const uint32_t point : members[cell]) {
       ratios[point] /= std::max(model.cells[cell].residual_norm, 1e-30F);

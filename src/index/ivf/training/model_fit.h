@@ -7,7 +7,6 @@
 
 #include "index/ivf/format/ivf_model.h"
 #include "index/ivf/format/rotation.h"
-#include "index/ivf/training/query_metric.h"
 #include "index/types.h"
 
 namespace lockstep::index {
@@ -17,10 +16,11 @@ struct TrainingSample {
   MatrixView GetPoints() const { return {points, GetRotatedDimension(schema.dimension)}; }
 
   Schema schema;
-  std::vector<float> origin;
+  Basis basis;
   std::vector<float> points;
-  // The results of TransformRow, and of Prior::GetPriority.
+  // The results of TransformRows, and of Prior::GetPriority.
   std::vector<float> norms;
+  std::vector<float> biases;
   std::vector<float> priorities;
   // Without the norms of the bands.
   Prior prior;
@@ -28,8 +28,9 @@ struct TrainingSample {
   float max_priority = 0;
   // Descending, and without the outliers.
   std::vector<float> sorted_priorities;
-  // The identity for l2, and for a dimension at which it would take too long.
-  QueryMetric query_metric;
+  // The sample queries, and IvfModel::query_variances.
+  std::vector<QueryTerms> queries;
+  std::vector<float> query_variances;
   uint64_t total_row_count = 0;
 };
 
@@ -38,9 +39,9 @@ struct TrainingSample {
 TrainingSample PrepareSample(const Schema& schema, MatrixView rows, MatrixView queries,
                              uint64_t total_row_count, bool has_prior);
 
-// `centers` are those of cells of the sample's points times `metric`. The statistics come from the
-// first `point_count` points. `adds_group_cells` applies AddGroupCells. Uses oneTBB.
-IvfModel FitModel(const TrainingSample& sample, size_t point_count, const QueryMetric& metric,
-                  MatrixView centers, bool adds_group_cells);
+// `centers` are those of cells of the sample's points. The statistics come from the first
+// `point_count` points. `adds_group_cells` applies AddGroupCells. Uses oneTBB.
+IvfModel FitModel(const TrainingSample& sample, size_t point_count, MatrixView centers,
+                  bool adds_group_cells);
 
 }  // namespace lockstep::index
