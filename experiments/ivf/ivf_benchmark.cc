@@ -283,7 +283,6 @@ int RunBenchmark(int argc, char** argv) {
   app.add_option("--depth-factor", options.search_depth_factor);
   app.add_option("--cells", options.catalog.training.cell_count);
   app.add_option("--prior", options.catalog.training.has_prior);
-  app.add_option("--query-metric", options.catalog.training.uses_query_metric);
   app.add_option("--total-items", options.catalog.training.total_row_count,
                  "Trains as for a larger catalog");
   app.add_option("--calibrated-shards", options.calibrated_shard_count);

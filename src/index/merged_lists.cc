@@ -1,173 +1,230 @@
 #include "index/merged_lists.h"
 
+#include <oneapi/tbb/enumerable_thread_specific.h>
 #include <oneapi/tbb/parallel_for.h>
 
 #include <algorithm>
-#include <iterator>
+#include <numeric>
 #include <utility>
 #include <vector>
 
+#include "index/ivf/codes/block_encoder.h"
 #include "index/quantizer.h"
 
 namespace lockstep::index {
 namespace {
 
-// Of one task; a multiple of kBlockRowCount.
-constexpr size_t kBatchRowCount = 4096;
+// A list is sorted in runs of rows whose points have about this many values. The rows arrive in the
+// order of their bands, so those of a longer list are only nearly in order within a band.
+constexpr size_t kRunValueCount = 1 << 21;
 constexpr size_t kPrefetchDistance = 8;
+constexpr uint32_t kSourceModulus = MergedLists::kMaxSegmentRowCount;
 
 bool CanMerge(const Segment& segment, const Quantizer* quantizer) {
   return quantizer != nullptr && quantizer->CheckSegment(segment).ok() &&
          segment.GetRowCount() < MergedLists::kMaxSegmentRowCount;
 }
 
-// The order of the merged rows: by list, then by segment, then as in the segment.
-struct MergedOrder {
-  // By merged row.
-  std::vector<uint32_t> list_keys;
-  // By segment and row.
-  std::vector<std::vector<uint32_t>> merged_rows;
+// Of the codes and the row sources of one block.
+size_t GetSlotBlockSizeBytes(const CodeLayout& layout) {
+  return layout.GetBlockSizeBytes() +
+         kBlockSlotCount * (layout.GetFineCodeSizeBytes() + sizeof(uint32_t));
+}
+
+// Some rows in the space of the model.
+struct TransformedRows {
+  std::vector<float> points;
+  std::vector<RowTerms> terms;
 };
-
-// Calls `visit(key, first_row, end_row)` for the lists of the cells that have rows.
-template <typename Visit>
-void VisitLists(const Segment& segment, Visit visit) {
-  const ListDirectory& lists = segment.GetLists();
-  for (const uint32_t cell : lists.ListCells()) {
-    const uint32_t* const offsets = lists.FindOffsets(cell);
-    for (uint32_t band = 0; band < lists.GetBandCount(); ++band) {
-      visit(GetListKey(cell, band), offsets[band], offsets[band + 1]);
-    }
-  }
-}
-
-MergedOrder OrderRows(std::span<const Segment* const> segments) {
-  // By key: first the row count of each list, and then its next free row.
-  std::vector<uint32_t> next_rows;
-  for (const Segment* segment : segments) {
-    VisitLists(*segment, [&](uint32_t key, uint32_t first_row, uint32_t end_row) {
-      if (key >= next_rows.size()) next_rows.resize(key + 1);
-      next_rows[key] += end_row - first_row;
-    });
-  }
-  MergedOrder order;
-  for (uint32_t key = 0; key < next_rows.size(); ++key) {
-    const uint32_t row_count = std::exchange(next_rows[key], order.list_keys.size());
-    order.list_keys.insert(order.list_keys.end(), row_count, key);
-  }
-  for (const Segment* segment : segments) {
-    std::vector<uint32_t>& merged_rows = order.merged_rows.emplace_back(segment->GetRowCount());
-    VisitLists(*segment, [&](uint32_t key, uint32_t first_row, uint32_t end_row) {
-      for (uint32_t row = first_row; row < end_row; ++row) merged_rows[row] = next_rows[key]++;
-    });
-  }
-  return order;
-}
-
-// Writes the codes of the rows with `sources` and `list_keys`, the first of which begins a block
-// and has the number `first_row`. Returns the long ones.
-std::vector<LongRow> EncodeRows(std::span<const Segment* const> segments,
-                                const Quantizer& quantizer, size_t first_row,
-                                std::span<const uint32_t> sources, const uint32_t* list_keys,
-                                uint8_t* blocks, uint8_t* fine_codes) {
-  constexpr uint32_t kRowCount = MergedLists::kMaxSegmentRowCount;
-  const IvfModel& model = quantizer.GetModel();
-  const size_t dimension = model.centroids.dimension;
-  std::vector<float> vector(model.dimension);
-  std::vector<float> points(kBlockRowCount * dimension);
-  std::vector<float> centroids(points.size());
-  std::vector<UncodedRow> rows;
-  std::vector<LongRow> long_rows;
-  for (size_t i = 0; i < sources.size(); ++i) {
-    const uint32_t later = sources[std::min(i + kPrefetchDistance, sources.size() - 1)];
-    segments[later / kRowCount]->PrefetchVector(later % kRowCount);
-    segments[sources[i] / kRowCount]->ReadVectors(sources[i] % kRowCount, vector);
-    const std::span<float> point(&points[rows.size() * dimension], dimension);
-    std::span<const float> centroid;
-    if (!rows.empty() && list_keys[i] / kBandCount == list_keys[i - 1] / kBandCount) {
-      centroid = rows.back().centroid;
-    } else {
-      const std::span<float> decoded(&centroids[rows.size() * dimension], dimension);
-      model.centroids.DecodeRow(list_keys[i] / kBandCount, decoded);
-      centroid = decoded;
-    }
-    rows.push_back({point, quantizer.GetTransform().CenterRow(vector, point), centroid});
-    const LongRow row = {static_cast<uint32_t>(first_row + i), list_keys[i], rows.back().terms};
-    if (IsLongRow(model, row)) long_rows.push_back(row);
-    if (rows.size() < kBlockRowCount && i + 1 < sources.size()) continue;
-    quantizer.GetTransform().RotatePoints({points.data(), rows.size() * dimension});
-    const size_t block = i / kBlockRowCount;
-    EncodeBlock(model.metric, rows, blocks + block * GetBlockSizeBytes(dimension),
-                fine_codes + block * kBlockRowCount * GetFineCodeSizeBytes(dimension));
-    rows.clear();
-  }
-  return long_rows;
-}
-
-absl::StatusOr<PageBuffer> WriteMergedFile(std::span<const Segment* const> segments,
-                                           const Quantizer& quantizer,
-                                           const ZeroedAllocator& allocate,
-                                           std::vector<LongRow>& long_rows) {
-  const MergedOrder order = OrderRows(segments);
-  const size_t row_count = order.list_keys.size();
-  const uint32_t outlier_cell = quantizer.GetModel().GetOutlierCell();
-  if (row_count > 0 && order.list_keys.back() / kBandCount > outlier_cell) {
-    return MakeDataLoss("a segment has rows in cell {}, but the quantizer has {} cells",
-                        order.list_keys.back() / kBandCount, outlier_cell);
-  }
-  std::vector<MergeSource> sources;
-  sources.reserve(segments.size());
-  for (size_t i = 0; i < segments.size(); ++i) {
-    sources.push_back({&segments[i]->GetFilterIndex(), order.merged_rows[i]});
-  }
-  std::vector<Section> sections = MergeFilterIndexes(sources, row_count);
-  std::ranges::move(ListDirectory::EncodeSections(quantizer.GetHash(), order.list_keys),
-                    std::back_inserter(sections));
-  const size_t block_size = GetBlockSizeBytes(quantizer.GetModel().centroids.dimension);
-  const size_t fine_code_size = GetFineCodeSizeBytes(quantizer.GetModel().centroids.dimension);
-  std::vector<SectionSize> sizes = {
-      {SectionKind::kIvfCodeBlocks, GetBlockCount(row_count) * block_size},
-      {SectionKind::kIvfFineCodes, row_count * fine_code_size + kFineCodePaddingBytes},
-      {SectionKind::kIvfRowSources, row_count * sizeof(uint32_t)}};
-  for (const Section& section : sections) sizes.push_back({section.kind, section.bytes.size()});
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      SegmentFileWriter writer,
-      SegmentFileWriter::Create(
-          {.schema = quantizer.GetSchema(), .row_count = static_cast<uint32_t>(row_count)}, sizes,
-          allocate));
-  for (size_t i = 0; i < sections.size(); ++i) {
-    std::ranges::copy(sections[i].bytes, writer.GetSectionBytes(i + 3).begin());
-  }
-  auto* const blocks = reinterpret_cast<uint8_t*>(writer.GetSectionBytes(0).data());
-  auto* const fine_codes = reinterpret_cast<uint8_t*>(writer.GetSectionBytes(1).data());
-  auto* const row_sources = reinterpret_cast<uint32_t*>(writer.GetSectionBytes(2).data());
-  for (size_t i = 0; i < segments.size(); ++i) {
-    for (size_t row = 0; row < order.merged_rows[i].size(); ++row) {
-      row_sources[order.merged_rows[i][row]] = i * MergedLists::kMaxSegmentRowCount + row;
-    }
-  }
-  std::vector<std::vector<LongRow>> batch_rows(row_count / kBatchRowCount + 1);
-  tbb::parallel_for(size_t{0}, row_count, kBatchRowCount, [&](size_t first) {
-    batch_rows[first / kBatchRowCount] = EncodeRows(
-        segments, quantizer, first,
-        {row_sources + first, std::min(kBatchRowCount, row_count - first)}, &order.list_keys[first],
-        blocks + first / kBlockRowCount * block_size, fine_codes + first * fine_code_size);
-  });
-  long_rows = SelectLongestRows(quantizer.GetModel(), batch_rows, row_count);
-  return writer.FinishFile();
-}
 
 }  // namespace
 
+class MergedLists::Writer {
+ public:
+  Writer(std::span<const Segment* const> segments, const Quantizer& quantizer, MergedLists& merged)
+      : segments_(segments),
+        quantizer_(quantizer),
+        model_(quantizer.GetModel()),
+        dimension_(model_.centroids.dimension),
+        merged_(merged) {}
+
+  absl::Status WriteLists(const ZeroedAllocator& allocate) {
+    LOCKSTEP_RETURN_IF_ERROR(CountRows());
+    LOCKSTEP_RETURN_IF_ERROR(AllocateSlots(allocate));
+    merged_.cell_centers_ = quantizer_.GetCenters();
+    merged_.own_centers_.resize(dimension_);
+    model_.centroids.DecodeRow(model_.GetOutlierCell(), merged_.own_centers_);
+    tbb::parallel_for(size_t{0}, merged_.lists_.size(), [this](size_t list) { WriteList(list); });
+    return WriteFilterIndex();
+  }
+
+ private:
+  // Calls `visit(band, first_source, row_count)` for the rows of `cell`, by band and then segment.
+  template <typename Visit>
+  void VisitRanges(uint32_t cell, Visit visit) const {
+    for (uint32_t band = 0; band < kBandCount; ++band) {
+      for (uint32_t i = 0; i < segments_.size(); ++i) {
+        const ListDirectory& lists = segments_[i]->GetLists();
+        const uint32_t* const offsets = lists.FindOffsets(cell);
+        if (offsets == nullptr || band >= lists.GetBandCount()) continue;
+        visit(band, i * kSourceModulus + offsets[band], offsets[band + 1] - offsets[band]);
+      }
+    }
+  }
+
+  absl::Status CountRows() {
+    merged_.lists_.resize(model_.GetOutlierCell() + 1);
+    merged_.list_sizes_.resize(merged_.lists_.size());
+    for (uint32_t cell = 0; cell < merged_.lists_.size(); ++cell) {
+      List& list = merged_.lists_[cell];
+      VisitRanges(cell, [&](uint32_t band, uint32_t, uint32_t count) { list.band_ends[band] += count; });
+      std::ranges::copy(list.band_ends, merged_.list_sizes_[cell].begin());
+      std::partial_sum(list.band_ends.begin(), list.band_ends.end(), list.band_ends.begin());
+      list.row_count = list.band_ends.back();
+      merged_.row_count_ += list.row_count;
+    }
+    size_t row_count = 0;
+    for (const Segment* segment : segments_) row_count += segment->GetRowCount();
+    if (merged_.row_count_ == row_count) return absl::OkStatus();
+    return MakeDataLoss("{} rows of the segments are in none of the quantizer's {} cells",
+                        row_count - merged_.row_count_, model_.GetCellCount());
+  }
+
+  absl::Status AllocateSlots(const ZeroedAllocator& allocate) {
+    size_t block_count = 0;
+    for (List& list : merged_.lists_) {
+      list.first_block = block_count;
+      block_count += list.GetBlockCount();
+    }
+    const CodeLayout& layout = merged_.layout_ = model_.codebook.layout;
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        merged_.buffer_,
+        allocate(block_count * GetSlotBlockSizeBytes(layout) + kFineCodeOverreadBytes));
+    const size_t slot_count = block_count * kBlockSlotCount;
+    merged_.fine_codes_ = reinterpret_cast<uint8_t*>(merged_.buffer_.GetBytes().data());
+    merged_.blocks_ = merged_.fine_codes_ + slot_count * layout.GetFineCodeSizeBytes();
+    merged_.row_sources_ = {
+        reinterpret_cast<uint32_t*>(merged_.blocks_ + block_count * layout.GetBlockSizeBytes()),
+        slot_count};
+    merged_.blocked_rows_ = BlockedRowCache(slot_count);
+    return absl::OkStatus();
+  }
+
+  std::span<uint32_t> GetSources(const List& list) const {
+    return merged_.row_sources_.subspan(list.GetFirstSlot(), list.row_count);
+  }
+
+  void TransformRows(std::span<const uint32_t> sources, TransformedRows& rows) const {
+    rows.points.resize(std::max(rows.points.size(), sources.size() * dimension_));
+    rows.terms.resize(sources.size());
+    std::vector<float> vectors(kBlockSlotCount * model_.dimension);
+    for (size_t first = 0; first < sources.size(); first += kBlockSlotCount) {
+      const size_t count = std::min<size_t>(kBlockSlotCount, sources.size() - first);
+      for (size_t i = 0; i < count; ++i) {
+        const uint32_t later = sources[std::min(first + i + kPrefetchDistance, sources.size() - 1)];
+        segments_[later / kSourceModulus]->PrefetchVector(later % kSourceModulus);
+        const uint32_t source = sources[first + i];
+        segments_[source / kSourceModulus]->ReadVectors(
+            source % kSourceModulus, {&vectors[i * model_.dimension], model_.dimension});
+      }
+      quantizer_.GetTransform().TransformRows({vectors.data(), count * model_.dimension},
+                                              {&rows.points[first * dimension_], count * dimension_},
+                                              {&rows.terms[first], count});
+    }
+  }
+
+  void WriteList(size_t index) const {
+    const List& list = merged_.lists_[index];
+    if (list.row_count == 0) return;
+    const std::span<uint32_t> sources = GetSources(list);
+    uint32_t* end = sources.data();
+    VisitRanges(index, [&](uint32_t, uint32_t first_source, uint32_t count) {
+      std::iota(end, end + count, first_source);
+      end += count;
+    });
+    const size_t run_size = kRunValueCount / dimension_ / kBlockSlotCount * kBlockSlotCount;
+    TransformedRows& rows = scratch_.local();
+    for (size_t first = 0; first < sources.size(); first += run_size) {
+      const std::span run = sources.subspan(first, std::min(run_size, sources.size() - first));
+      TransformRows(run, rows);
+      EncodeRun(merged_.GetCodes(index).center, rows, list.GetFirstSlot() + first);
+    }
+    std::fill_n(end, list.GetBlockCount() * kBlockSlotCount - list.row_count, sources.back());
+  }
+
+  // Sorts the row sources from `first_slot` on, which are those of `rows`, and writes their codes.
+  void EncodeRun(std::span<const float> center, const TransformedRows& rows,
+                 size_t first_slot) const {
+    const std::span<uint32_t> slots = merged_.row_sources_.subspan(first_slot, rows.terms.size());
+    const std::vector<uint32_t> sources(slots.begin(), slots.end());
+    // The inverted bits of a priority, which is not negative, and the row's index.
+    std::vector<uint64_t> keys(sources.size());
+    for (size_t i = 0; i < keys.size(); ++i) {
+      const float priority = model_.prior.GetPriority(rows.terms[i].norm, rows.terms[i].bias);
+      keys[i] = uint64_t{~std::bit_cast<uint32_t>(priority)} << 32 | i;
+    }
+    std::ranges::sort(keys);
+    std::vector<float> points(kBlockSlotCount * dimension_);
+    std::array<float, kBlockSlotCount> norms;
+    std::array<float, kBlockSlotCount> biases;
+    for (size_t first = 0; first < keys.size(); first += kBlockSlotCount) {
+      const size_t count = std::min<size_t>(kBlockSlotCount, keys.size() - first);
+      for (size_t i = 0; i < count; ++i) {
+        const auto row = static_cast<uint32_t>(keys[first + i]);
+        std::copy_n(&rows.points[row * dimension_], dimension_, &points[i * dimension_]);
+        norms[i] = rows.terms[row].norm;
+        biases[i] = rows.terms[row].bias;
+        slots[first + i] = sources[row];
+      }
+      const size_t slot = first_slot + first;
+      EncodeCodeBlock(
+          model_.codebook, center,
+          {{points.data(), count * dimension_}, {norms.data(), count}, {biases.data(), count}},
+          merged_.blocks_ + slot / kBlockSlotCount * merged_.layout_.GetBlockSizeBytes(),
+          merged_.fine_codes_ + slot * merged_.layout_.GetFineCodeSizeBytes());
+    }
+  }
+
+  absl::Status WriteFilterIndex() {
+    // By segment and row.
+    std::vector<std::vector<uint32_t>> slots;
+    std::vector<MergeSource> sources;
+    for (const Segment* segment : segments_) {
+      sources.push_back({&segment->GetFilterIndex(), slots.emplace_back(segment->GetRowCount())});
+    }
+    for (const List& list : merged_.lists_) {
+      uint32_t slot = list.GetFirstSlot();
+      for (const uint32_t source : GetSources(list)) {
+        slots[source / kSourceModulus][source % kSourceModulus] = slot++;
+      }
+    }
+    const auto slot_count = static_cast<uint32_t>(merged_.row_sources_.size());
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        merged_.filter_buffer_,
+        WriteSections({.schema = quantizer_.GetSchema(), .row_count = slot_count},
+                      MergeFilterIndexes(sources, slot_count)));
+    LOCKSTEP_ASSIGN_OR_RETURN(const SegmentFile file,
+                              SegmentFile::Parse(merged_.filter_buffer_.GetBytes()));
+    LOCKSTEP_ASSIGN_OR_RETURN(merged_.filter_index_, FilterIndex::Open(file));
+    return absl::OkStatus();
+  }
+
+  std::span<const Segment* const> segments_;
+  const Quantizer& quantizer_;
+  const IvfModel& model_;
+  size_t dimension_;
+  MergedLists& merged_;
+  mutable tbb::enumerable_thread_specific<TransformedRows> scratch_;
+};
+
 uint64_t MergedLists::EstimateSizeBytes(const Segment& segment, const Quantizer* quantizer) {
   if (!CanMerge(segment, quantizer)) return 0;
-  const size_t dimension = quantizer->GetModel().centroids.dimension;
-  // Of the segment, all but the vectors, the ids and the id lookup, whose 4 bytes per row hold the
-  // row's source.
-  const uint64_t row_bytes = segment.GetVectorBytes(0).size() + sizeof(uint64_t);
+  const IvfModel& model = quantizer->GetModel();
+  // The filter index is at most all but the vectors, the ids and the id lookup.
+  const uint64_t row_bytes = segment.GetVectorBytes(0).size() + sizeof(uint64_t) + sizeof(uint32_t);
+  const size_t block_count = segment.GetRowCount() / kBlockSlotCount + 1;
   return segment.GetSizeBytes() - segment.GetRowCount() * row_bytes +
-         (GetBlockCount(segment.GetRowCount()) + 1) *
-             (GetBlockSizeBytes(dimension) + kBlockRowCount * GetFineCodeSizeBytes(dimension));
+         block_count * GetSlotBlockSizeBytes(model.codebook.layout);
 }
 
 absl::StatusOr<std::unique_ptr<MergedLists>> MergedLists::Merge(
@@ -184,18 +241,20 @@ absl::StatusOr<std::unique_ptr<MergedLists>> MergedLists::Merge(
     const uint64_t serial_number = segment->GetLists().GetSerialNumber();
     LOCKSTEP_CHECK(merged->segment_indexes_.emplace(serial_number, index).second);
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(merged->buffer_,
-                            WriteMergedFile(segments, *quantizer, allocate, merged->long_rows_));
-  LOCKSTEP_ASSIGN_OR_RETURN(const SegmentFile file, SegmentFile::Parse(merged->buffer_.GetBytes()));
-  LOCKSTEP_ASSIGN_OR_RETURN(merged->lists_, ListDirectory::Open(file));
-  LOCKSTEP_ASSIGN_OR_RETURN(merged->filter_index_, FilterIndex::Open(file));
-  LOCKSTEP_ASSIGN_OR_RETURN(merged->blocks_, file.GetArray<uint8_t>(SectionKind::kIvfCodeBlocks));
-  LOCKSTEP_ASSIGN_OR_RETURN(merged->fine_codes_,
-                            file.GetArray<uint8_t>(SectionKind::kIvfFineCodes));
-  LOCKSTEP_ASSIGN_OR_RETURN(merged->row_sources_,
-                            file.GetArray<uint32_t>(SectionKind::kIvfRowSources));
-  merged->blocked_rows_ = BlockedRowCache(merged->row_sources_.size());
+  LOCKSTEP_RETURN_IF_ERROR(Writer(segments, *quantizer, *merged).WriteLists(allocate));
   return merged;
+}
+
+CodeList MergedLists::GetCodes(size_t list) const {
+  const size_t offset = list * layout_.dimension;
+  const float* const center = offset < cell_centers_->size()
+                                  ? &(*cell_centers_)[offset]
+                                  : &own_centers_[offset - cell_centers_->size()];
+  return {layout_, blocks_, fine_codes_, {center, layout_.dimension}};
+}
+
+uint32_t MergedLists::CountExtraBlocks(size_t list, const QueryTerms&, float) const {
+  return lists_[list].GetBlockCount();
 }
 
 std::optional<uint32_t> MergedLists::FindSegment(const Segment& segment) const {

@@ -13,6 +13,7 @@
 #include "common/status.h"
 #include "index/filter/blocked_row_cache.h"
 #include "index/filter/filter_index.h"
+#include "index/ivf/codes/code_layout.h"
 #include "index/ivf/format/ivf_model.h"
 #include "index/segment/segment.h"
 
@@ -23,9 +24,9 @@ class Quantizer;
 // The codes and the filter data of `ivf` segments of one quantizer. A segment stores no codes, so
 // without these a search scores every row of the lists that it selects (journal/ivf-layout.md).
 //
-// List i has the rows of the model's cell i. The extra lists follow: they divide the rows of the
-// outlier cell, and have centers of their own. A list occupies whole blocks of slots, and its rows
-// are in descending order of priority.
+// List i has the rows of the model's cell i, the outlier cell included. The extra lists follow. They
+// take the groups of outliers that are compact, and have centers of their own. A list occupies whole
+// blocks of slots, and its rows are in descending order of priority.
 //
 // It does not refer to the segments' memory, and serves their views with deleted rows too.
 // Immutable and thread-safe.
@@ -34,7 +35,6 @@ class MergedLists {
   // The most segments in one object, and the most rows of one of them.
   static constexpr size_t kMaxSegmentCount = 1 << 8;
   static constexpr size_t kMaxSegmentRowCount = 1 << 24;
-  static constexpr uint32_t kBlockSlotCount = 64;
 
   struct List {
     uint32_t GetFirstSlot() const { return first_block * kBlockSlotCount; }
@@ -44,14 +44,6 @@ class MergedLists {
     uint32_t row_count = 0;
     // By band: the number of rows in it and in the earlier ones.
     std::array<uint32_t, kBandCount> band_ends = {};
-  };
-
-  // Of the rows of one block and of all later blocks of its list.
-  struct TailBounds {
-    float max_priority;
-    float max_norm;
-    float min_bias;
-    float max_bias;
   };
 
   // The bytes that `segment` adds, or a little more, unless a tag is frequent in other segments
@@ -79,23 +71,19 @@ class MergedLists {
   // Without the unused slots at the end of each list.
   size_t GetRowCount() const { return row_count_; }
 
-  // At least one per cell of the model. A cell's list may be empty.
+  // At least one per cell. A cell's list may be empty.
   std::span<const List> GetLists() const { return lists_; }
-  // The point from which the codes of a list's rows are offsets.
-  std::span<const float> GetCenter(size_t list) const;
-  // By block.
-  std::span<const TailBounds> GetTailBounds() const { return tail_bounds_; }
-  // Returns how many blocks of a list have a row with a priority of at least `min_priority`.
-  uint32_t CountBlocks(size_t list, float min_priority) const;
+  CodeList GetCodes(size_t list) const;
+  // By cell, with the outlier cell: the rows of each band.
+  std::span<const BandValues> GetListSizes() const { return list_sizes_; }
   // Returns how many blocks of an extra list may have a row whose score reaches `threshold`, which
   // is a result of QueryTerms::ScaleScore.
   uint32_t CountExtraBlocks(size_t list, const QueryTerms& query, float threshold) const;
 
   // Its rows are the slots. An unused slot has no tag and no attribute.
   const FilterIndex& GetFilterIndex() const { return filter_index_; }
-  // By block, and by slot.
-  const uint8_t* GetBlocks() const { return blocks_.data(); }
-  const uint8_t* GetFineCodes() const { return fine_codes_.data(); }
+  // For the old search only.
+  const uint8_t* GetBlocks() const { return blocks_; }
   // By slot: the segment's index times kMaxSegmentRowCount, plus the row in it. An unused slot
   // repeats the last row of its list.
   std::span<const uint32_t> GetRowSources() const { return row_sources_; }
@@ -104,18 +92,20 @@ class MergedLists {
  private:
   class Writer;
 
+  // The blocks, the fine codes and the row sources.
   PageBuffer buffer_;
   PageBuffer filter_buffer_;
   size_t row_count_ = 0;
   std::vector<List> lists_;
-  size_t dimension_ = 0;
+  std::vector<BandValues> list_sizes_;
   std::shared_ptr<const std::vector<float>> cell_centers_;
-  std::vector<float> extra_centers_;
-  std::span<const TailBounds> tail_bounds_;
+  // Of the outlier cell and the extra lists.
+  std::vector<float> own_centers_;
   FilterIndex filter_index_;
-  std::span<const uint8_t> blocks_;
-  std::span<const uint8_t> fine_codes_;
-  std::span<const uint32_t> row_sources_;
+  CodeLayout layout_;
+  uint8_t* blocks_ = nullptr;
+  uint8_t* fine_codes_ = nullptr;
+  std::span<uint32_t> row_sources_;
   BlockedRowCache blocked_rows_;
   // By ListDirectory::GetSerialNumber.
   absl::flat_hash_map<uint64_t, uint32_t> segment_indexes_;

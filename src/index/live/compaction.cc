@@ -109,17 +109,8 @@ absl::StatusOr<PageBuffer> WriteChangedColumns(const Segment& state,
     for (const uint32_t row : rows) attribute.values.AppendValue(column.GetValue(row));
     EncodeAttribute(attribute, position++, rows, sections);
   }
-  std::vector<SectionSize> sizes;
-  sizes.reserve(sections.size());
-  for (const Section& section : sections) sizes.push_back({section.kind, section.bytes.size()});
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      SegmentFileWriter writer,
-      SegmentFileWriter::Create(
-          {.schema = state.GetSchema(), .row_count = static_cast<uint32_t>(rows.size())}, sizes));
-  for (size_t i = 0; i < sections.size(); ++i) {
-    std::ranges::copy(sections[i].bytes, writer.GetSectionBytes(i).begin());
-  }
-  return writer.FinishFile();
+  return WriteSections(
+      {.schema = state.GetSchema(), .row_count = static_cast<uint32_t>(rows.size())}, sections);
 }
 
 }  // namespace

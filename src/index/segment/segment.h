@@ -53,6 +53,7 @@ class Segment {
   Segment WithChanges(const RowChanges* changes) const;
   // Returns a view of the same rows with other stored tags and attributes.
   Segment WithFilterIndex(FilterIndex filter_index) const;
+  void SetOwnLists(std::shared_ptr<const MergedLists> lists) { own_lists_ = std::move(lists); }
 
   const Schema& GetSchema() const { return properties_.schema; }
   uint32_t GetShard() const { return properties_.shard; }
@@ -101,6 +102,9 @@ class Segment {
   const ListDirectory& GetLists() const { return *lists_; }
   // False for `exact`.
   bool HasLists() const { return lists_ != nullptr; }
+  // The codes of a segment of written rows, which it shares with those of other shards. Null for a
+  // version's segment, whose codes are in SearchQuery::merged_lists.
+  const MergedLists* GetOwnLists() const { return own_lists_.get(); }
 
  private:
   Segment() = default;
@@ -115,6 +119,7 @@ class Segment {
   StringIdList string_ids_;
   std::shared_ptr<const ExactIndex> exact_index_;
   std::shared_ptr<const ListDirectory> lists_;
+  std::shared_ptr<const MergedLists> own_lists_;
   const RowChanges* changes_ = nullptr;
 };
 

@@ -186,6 +186,18 @@ PageBuffer SegmentFileWriter::FinishFile() {
   return std::move(buffer_);
 }
 
+absl::StatusOr<PageBuffer> WriteSections(const SegmentProperties& properties,
+                                         std::span<const Section> sections) {
+  std::vector<SectionSize> sizes;
+  sizes.reserve(sections.size());
+  for (const Section& section : sections) sizes.push_back({section.kind, section.bytes.size()});
+  LOCKSTEP_ASSIGN_OR_RETURN(SegmentFileWriter writer, SegmentFileWriter::Create(properties, sizes));
+  for (size_t i = 0; i < sections.size(); ++i) {
+    std::ranges::copy(sections[i].bytes, writer.GetSectionBytes(i).begin());
+  }
+  return writer.FinishFile();
+}
+
 void UpdateChecksums(std::span<std::byte> bytes) {
   if (bytes.size() < sizeof(Header) || bytes.size() < GetTableEnd(GetHeader(bytes).section_count)) {
     return;

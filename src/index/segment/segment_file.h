@@ -40,10 +40,6 @@ enum class SectionKind : uint32_t {
   kFormat1QuantizerHash = 32,
   kIvfQuantizerHash = 40,
   kIvfLists = 41,
-  // Only in MergedLists.
-  kIvfRowSources = 45,
-  kIvfCodeBlocks = 46,
-  kIvfFineCodes = 47,
   // From here on, each attribute has 8 kinds.
   kFirstAttribute = 256,
 };
@@ -91,6 +87,10 @@ class SegmentFileWriter {
  private:
   PageBuffer buffer_;
 };
+
+// Returns a file with a copy of `sections`.
+absl::StatusOr<PageBuffer> WriteSections(const SegmentProperties& properties,
+                                         std::span<const Section> sections);
 
 // Recomputes every checksum that the section table of `bytes` locates inside `bytes`.
 void UpdateChecksums(std::span<std::byte> bytes);

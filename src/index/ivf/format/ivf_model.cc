@@ -91,8 +91,7 @@ absl::StatusOr<IvfModel> IvfModel::Parse(std::string_view bytes) {
   if (!ReadFloats(bytes, header.dimension, model.basis.origin) ||
       !ReadFloats(bytes, matrix_size, model.basis.row_matrix) ||
       !ReadFloats(bytes, matrix_size, model.basis.query_matrix) ||
-      !ReadFloats(bytes, dimension, model.query_variances) ||
-      !ReadFloats(bytes, dimension, model.residual_variances) ||
+      !ReadFloats(bytes, dimension, model.axis_deviations) ||
       !ReadMatrix(bytes, cell_count + 1, dimension, model.centroids) ||
       !ReadMatrix(bytes, cell_count, dimension, model.assigner_vectors) ||
       !ReadFloats(bytes, cell_count, model.assigner_offsets) ||
@@ -110,7 +109,7 @@ void IvfModel::AppendTo(std::string& bytes) const {
   AppendValue(bytes, Header{static_cast<uint32_t>(metric), dimension, GetCellCount(), row_count,
                             max_priority, max_residual_ratio, bands});
   for (const std::vector<float>* values : {&basis.origin, &basis.row_matrix, &basis.query_matrix,
-                                           &query_variances, &residual_variances}) {
+                                           &axis_deviations}) {
     AppendArray(bytes, *values);
   }
   AppendMatrix(bytes, centroids);

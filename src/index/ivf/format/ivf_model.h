@@ -2,7 +2,8 @@
 // mean query plus `norm` times a direction, and a query as `alpha` times the mean query plus a rest
 // u. Up to the query's offset and factor, a score is then
 //   alpha * bias + norm * (u . direction).
-// Cells cluster the directions. For l2 they cluster the rows, alpha is 0 and every norm is 1.
+// Cells cluster the directions. For l2, a row's offset x from the origin replaces its direction, its
+// bias is -|x|^2, and alpha and every norm are 1.
 
 #pragma once
 
@@ -15,6 +16,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "index/ivf/codes/codebook.h"
 #include "index/ivf/format/vector_transform.h"
 #include "index/kernels/int8_matrix.h"
 #include "index/kernels/lanes.h"
@@ -99,9 +101,9 @@ struct IvfModel {
   // With a prior, it whitens the sample queries. Its axes are the principal ones of the rows, in
   // descending order of variance, unless the dimension is above kMaxLearnedBasisDimension.
   Basis basis;
-  // By axis: the mean square of the sample queries' u, and of the rows' offsets from their centers.
-  std::vector<float> query_variances;
-  std::vector<float> residual_variances;
+  // By axis: the root mean square of the points' offsets from the centers of their cells.
+  std::vector<float> axis_deviations;
+  Codebook codebook;
   // One row per cell, and the mean of all rows for the outlier cell. Of unit norm, except for l2.
   Int8Matrix centroids;
   // The input of a CellAssigner.

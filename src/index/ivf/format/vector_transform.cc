@@ -59,10 +59,13 @@ void VectorTransform::TransformRows(std::span<float> vectors, std::span<float> p
     }
   });
   ChangeBasis(vectors, basis_.row_matrix, points);
-  if (metric_ == Metric::kL2) return;
   const size_t point_size = GetRotatedDimension(dimension);
   for (size_t row = 0; row < terms.size(); ++row) {
     const std::span<float> point = points.subspan(row * point_size, point_size);
+    if (metric_ == Metric::kL2) {
+      terms[row].bias = -ComputeScore(Metric::kDot, point, point);
+      continue;
+    }
     const auto norm = static_cast<float>(NormalizeVector(point, point));
     // Rounding must not divide the rows into bands.
     terms[row].norm = metric_ == Metric::kCosine && mean_query_.empty() ? std::round(norm) : norm;
@@ -76,6 +79,9 @@ void VectorTransform::TransformQuery(std::span<const float> vector, QueryTerms& 
   terms.offset = terms.alpha = 0;
   if (metric_ == Metric::kL2) {
     std::ranges::transform(vector, basis_.origin, values.begin(), std::minus());
+    terms.offset = -std::pow(ComputeNorm(values), 2);
+    terms.alpha = 1;
+    for (float& value : values) value *= 2;
   } else {
     const double norm = NormalizeVector(vector, values);
     if (metric_ == Metric::kDot && norm > 0) terms.factor = norm;

@@ -20,7 +20,7 @@ struct QueryTerms {
   float ScaleScore(double score) const;
   double RestoreScore(float scaled_score) const { return factor * (offset + scaled_score); }
 
-  // The rest u, or for l2 the offset from the origin.
+  // The rest u, or for l2 twice the offset from the origin.
   std::vector<float> vector;
   float norm = 0;
   float alpha = 0;

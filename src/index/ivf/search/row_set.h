@@ -8,6 +8,7 @@
 
 #include "index/filter/filter_matcher.h"
 #include "index/ivf/format/code_scanner.h"
+#include "index/ivf/format/codes.h"
 #include "index/merged_lists.h"
 #include "index/rescorer.h"
 #include "index/types.h"

@@ -185,31 +185,23 @@ void SmoothStatistics(std::span<const std::vector<uint32_t>> members, size_t poi
   }
 }
 
-// Returns the offsets of the first points from the centers of their cells.
-std::vector<float> SampleResiduals(MatrixView points,
-                                   std::span<const std::vector<uint32_t>> members,
-                                   const IvfModel& model) {
+void SetAxisDeviations(MatrixView points, std::span<const std::vector<uint32_t>> members,
+                       IvfModel& model) {
   const size_t count = std::min(points.GetRowCount(), kResidualSampleCount);
-  std::vector<float> residuals(count * points.dimension);
+  std::vector<double> square_sums(points.dimension);
   std::vector<float> center(points.dimension);
   for (uint32_t cell = 0; cell < model.GetCellCount(); ++cell) {
     model.ComputeCenter(cell, center);
     for (const size_t point : members[cell]) {
       if (point >= count) break;
-      std::ranges::transform(points.GetRow(point), center, &residuals[point * points.dimension],
-                             std::minus());
+      for (size_t i = 0; i < center.size(); ++i) {
+        const double residual = points.GetRow(point)[i] - center[i];
+        square_sums[i] += residual * residual;
+      }
     }
   }
-  return residuals;
-}
-
-void SetResidualVariances(std::span<const float> residuals, IvfModel& model) {
-  const size_t dimension = model.centroids.dimension;
-  const size_t count = residuals.size() / dimension;
-  model.residual_variances.assign(dimension, 0);
-  for (size_t i = 0; i < residuals.size(); ++i) {
-    model.residual_variances[i % dimension] +=
-        residuals[i] * (residuals[i] / static_cast<float>(count));
+  for (const double sum : square_sums) {
+    model.axis_deviations.push_back(static_cast<float>(std::sqrt(sum / static_cast<double>(count))));
   }
 }
 
@@ -294,7 +286,6 @@ IvfModel FitModel(const TrainingSample& sample, size_t point_count, MatrixView c
                            kMinListRowCount * static_cast<double>(centers.GetRowCount()) /
                                static_cast<double>(sample.total_row_count)),
       .basis = sample.basis,
-      .query_variances = sample.query_variances,
       .prior = sample.prior};
   SetBandNorms(sample, point_count, model);
   SetAssigner(centers, model);
@@ -325,7 +316,7 @@ IvfModel FitModel(const TrainingSample& sample, size_t point_count, MatrixView c
     model.list_fractions[cell][model.bands.FindBand(0)] += static_cast<float>(zero_count);
   });
   SmoothStatistics(members, point_count, model);
-  SetResidualVariances(SampleResiduals(points, members, model), model);
+  SetAxisDeviations(points, members, model);
   for (size_t cell = 0; cell < cell_count; ++cell) {
     for (const uint32_t point : members[cell]) {
       ratios[point] /= std::max(model.cells[cell].residual_norm, 1e-30F);

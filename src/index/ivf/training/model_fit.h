@@ -28,7 +28,7 @@ struct TrainingSample {
   float max_priority = 0;
   // Descending, and without the outliers.
   std::vector<float> sorted_priorities;
-  // The sample queries, and IvfModel::query_variances.
+  // The sample queries, and by axis the mean square of their u.
   std::vector<QueryTerms> queries;
   std::vector<float> query_variances;
   uint64_t total_row_count = 0;

@@ -49,21 +49,12 @@ absl::Status ValidateRows(const Schema& schema, MatrixView rows, std::string_vie
   return absl::OkStatus();
 }
 
-// Cells in one metric. Not thread-safe.
+// Cells in one basis. Not thread-safe.
 class Partitioning {
  public:
-  Partitioning(TrainingSample sample, bool uses_query_metric)
+  explicit Partitioning(TrainingSample sample)
       : sample_(std::move(sample)),
-        metric_(uses_query_metric ? sample_.query_metric : QueryMetric()),
-        points_(metric_.MultiplyRows(sample_.GetPoints())),
-        kmeans_({points_, sample_.GetPoints().dimension}, sample_.schema.metric != Metric::kL2) {
-    if (sample_.schema.metric == Metric::kL2) return;
-    const size_t dimension = sample_.GetPoints().dimension;
-    tbb::parallel_for(size_t{0}, sample_.norms.size(), [&](size_t row) {
-      const std::span<float> point = std::span(points_).subspan(row * dimension, dimension);
-      NormalizeVector(point, point);
-    });
-  }
+        kmeans_(sample_.GetPoints(), sample_.schema.metric != Metric::kL2) {}
 
   const Prior& GetPrior() const { return sample_.prior; }
   const KMeans& GetCells() const { return kmeans_; }
@@ -73,20 +64,18 @@ class Partitioning {
     kmeans_.GrowCells(cell_count);
     const size_t point_count =
         std::max(kMeasuredPointsPerCell * cell_count, kMinMeasuredPointCount);
-    return FitModel(sample_, std::min(sample_.norms.size(), point_count), metric_,
+    return FitModel(sample_, std::min(sample_.norms.size(), point_count),
                     kmeans_.GetCenters(), /*adds_group_cells=*/false);
   }
 
   IvfModel RefineCells() {
     kmeans_.RefineCells();
-    return FitModel(sample_, sample_.norms.size(), metric_, kmeans_.GetCenters(),
+    return FitModel(sample_, sample_.norms.size(), kmeans_.GetCenters(),
                     /*adds_group_cells=*/true);
   }
 
  private:
   TrainingSample sample_;
-  QueryMetric metric_;
-  std::vector<float> points_;
   KMeans kmeans_;
 };
 
@@ -122,8 +111,7 @@ class Trainer {
 
   std::unique_ptr<Partitioning> CreatePartitioning(bool has_prior) const {
     return std::make_unique<Partitioning>(
-        PrepareSample(input_.schema, input_.rows, GetQueries(), input_.total_row_count, has_prior),
-        input_.uses_query_metric.value_or(has_prior));
+        PrepareSample(input_.schema, input_.rows, GetQueries(), input_.total_row_count, has_prior));
   }
 
   void ChooseMetric() {

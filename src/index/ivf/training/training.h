@@ -21,7 +21,6 @@ struct TrainingInput {
   // These replace what training would measure to be cheapest; for experiments and tests.
   std::optional<uint32_t> cell_count;
   std::optional<bool> has_prior;
-  std::optional<bool> uses_query_metric;
 };
 
 // Returns the sample size that TrainQuantizer can use: at most `total_row_count` rows and 1 GiB.
