@@ -77,7 +77,8 @@ class MergedLists::Writer {
     merged_.list_sizes_.resize(merged_.lists_.size());
     for (uint32_t cell = 0; cell < merged_.lists_.size(); ++cell) {
       List& list = merged_.lists_[cell];
-      VisitRanges(cell, [&](uint32_t band, uint32_t, uint32_t count) { list.band_ends[band] += count; });
+      VisitRanges(cell,
+                  [&](uint32_t band, uint32_t, uint32_t count) { list.band_ends[band] += count; });
       std::ranges::copy(list.band_ends, merged_.list_sizes_[cell].begin());
       std::partial_sum(list.band_ends.begin(), list.band_ends.end(), list.band_ends.begin());
       list.row_count = list.band_ends.back();
@@ -127,9 +128,9 @@ class MergedLists::Writer {
         segments_[source / kSourceModulus]->ReadVectors(
             source % kSourceModulus, {&vectors[i * model_.dimension], model_.dimension});
       }
-      quantizer_.GetTransform().TransformRows({vectors.data(), count * model_.dimension},
-                                              {&rows.points[first * dimension_], count * dimension_},
-                                              {&rows.terms[first], count});
+      quantizer_.GetTransform().TransformRows(
+          {vectors.data(), count * model_.dimension},
+          {&rows.points[first * dimension_], count * dimension_}, {&rows.terms[first], count});
     }
   }
 

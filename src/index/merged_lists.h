@@ -24,9 +24,9 @@ class Quantizer;
 // The codes and the filter data of `ivf` segments of one quantizer. A segment stores no codes, so
 // without these a search scores every row of the lists that it selects (journal/ivf-layout.md).
 //
-// List i has the rows of the model's cell i, the outlier cell included. The extra lists follow. They
-// take the groups of outliers that are compact, and have centers of their own. A list occupies whole
-// blocks of slots, and its rows are in descending order of priority.
+// List i has the rows of the model's cell i, the outlier cell included. The extra lists follow.
+// They take the groups of outliers that are compact, and have centers of their own. A list occupies
+// whole blocks of slots, and its rows are in descending order of priority.
 //
 // It does not refer to the segments' memory, and serves their views with deleted rows too.
 // Immutable and thread-safe.
@@ -64,7 +64,9 @@ class MergedLists {
   static absl::StatusOr<std::vector<std::shared_ptr<const MergedLists>>> MergeAll(
       std::span<const Segment* const> segments, const Quantizer* quantizer);
 
-  size_t GetSizeBytes() const { return buffer_.GetBytes().size() + filter_buffer_.GetBytes().size(); }
+  size_t GetSizeBytes() const {
+    return buffer_.GetBytes().size() + filter_buffer_.GetBytes().size();
+  }
   size_t GetSegmentCount() const { return segment_indexes_.size(); }
   // Returns the index of the `ivf` segment among the merged ones.
   std::optional<uint32_t> FindSegment(const Segment& segment) const;

@@ -14,7 +14,8 @@ namespace {
 // Rows that need a lower product are hits of nearly every query, and share the first band.
 constexpr float kMinNeededProduct = 0.05F;
 
-// Followed by the arrays of IvfModel in their order, with a matrix as its codes and its scales.
+// Followed by the codebook and the arrays of IvfModel in their order, with a matrix as its codes
+// and its scales.
 struct Header {
   uint32_t metric;
   uint32_t dimension;
@@ -86,9 +87,11 @@ absl::StatusOr<IvfModel> IvfModel::Parse(std::string_view bytes) {
                     .bands = header.bands};
   const uint32_t cell_count = header.cell_count;
   const uint32_t dimension = GetRotatedDimension(header.dimension);
+  LOCKSTEP_ASSIGN_OR_RETURN(model.codebook, Codebook::Parse(bytes));
   const size_t matrix_size =
       header.dimension <= kMaxLearnedBasisDimension ? size_t{header.dimension} * dimension : 0;
-  if (!ReadFloats(bytes, header.dimension, model.basis.origin) ||
+  if (model.codebook.layout.dimension != dimension ||
+      !ReadFloats(bytes, header.dimension, model.basis.origin) ||
       !ReadFloats(bytes, matrix_size, model.basis.row_matrix) ||
       !ReadFloats(bytes, matrix_size, model.basis.query_matrix) ||
       !ReadFloats(bytes, dimension, model.axis_deviations) ||
@@ -108,8 +111,9 @@ absl::StatusOr<IvfModel> IvfModel::Parse(std::string_view bytes) {
 void IvfModel::AppendTo(std::string& bytes) const {
   AppendValue(bytes, Header{static_cast<uint32_t>(metric), dimension, GetCellCount(), row_count,
                             max_priority, max_residual_ratio, bands});
-  for (const std::vector<float>* values : {&basis.origin, &basis.row_matrix, &basis.query_matrix,
-                                           &axis_deviations}) {
+  codebook.AppendTo(bytes);
+  for (const std::vector<float>* values :
+       {&basis.origin, &basis.row_matrix, &basis.query_matrix, &axis_deviations}) {
     AppendArray(bytes, *values);
   }
   AppendMatrix(bytes, centroids);

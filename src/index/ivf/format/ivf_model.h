@@ -2,8 +2,8 @@
 // mean query plus `norm` times a direction, and a query as `alpha` times the mean query plus a rest
 // u. Up to the query's offset and factor, a score is then
 //   alpha * bias + norm * (u . direction).
-// Cells cluster the directions. For l2, a row's offset x from the origin replaces its direction, its
-// bias is -|x|^2, and alpha and every norm are 1.
+// Cells cluster the directions. For l2, a row's offset x from the origin replaces its direction,
+// its bias is -|x|^2, and alpha and every norm are 1.
 
 #pragma once
 

@@ -1,4 +1,3 @@
-#include "index/ivf/format/long_rows.h"
 #include "index/ivf/search/extra_row_selector.h"
 
 #include <algorithm>
@@ -6,6 +5,8 @@
 #include <functional>
 #include <iterator>
 #include <numbers>
+
+#include "index/ivf/format/long_rows.h"
 
 namespace lockstep::index {
 namespace {
@@ -172,8 +173,7 @@ void ExtraRowSelector::SelectLongRows(float threshold) {
   const float min_gain = kMinProductGain * query_->norm * GetRandomCosine(model);
   const std::span<const RowSet::Table> tables = rows_->GetTables();
   size_t total_count = 0;
-  for (const RowSet::Table& table : tables)
-    total_count += table.merged != nullptr ? 1 : 0;
+  for (const RowSet::Table& table : tables) total_count += table.merged != nullptr ? 1 : 0;
   const float start_cost = GetSelectionCost();
   float check_cost = 0;
   // Each table gets the part of the cost that it has of the long rows.

@@ -21,7 +21,6 @@ namespace {
 constexpr int kMaxCode = 127;
 // Of an average list. A search reads whole blocks, and a shorter list would only add to its probes.
 constexpr double kMinListRowCount = 12;
-constexpr size_t kResidualSampleCount = 32'768;
 constexpr size_t kMaxSpreadSampleCount = 64;
 // Every search scans the outliers, so training makes at most this many rows, or this fraction, so.
 constexpr double kMaxOutlierCount = 1000;
@@ -185,24 +184,30 @@ void SmoothStatistics(std::span<const std::vector<uint32_t>> members, size_t poi
   }
 }
 
-void SetAxisDeviations(MatrixView points, std::span<const std::vector<uint32_t>> members,
-                       IvfModel& model) {
-  const size_t count = std::min(points.GetRowCount(), kResidualSampleCount);
-  std::vector<double> square_sums(points.dimension);
-  std::vector<float> center(points.dimension);
+// Sets the codebook and the axis deviations from the first `point_count` points.
+void SetCodebook(const TrainingSample& sample, std::span<const std::vector<uint32_t>> members,
+                 size_t point_count, IvfModel& model) {
+  const uint32_t dimension = model.centroids.dimension;
+  const std::span points = std::span(sample.points).first(point_count * dimension);
+  std::vector<float> centers(points.size());
   for (uint32_t cell = 0; cell < model.GetCellCount(); ++cell) {
-    model.ComputeCenter(cell, center);
     for (const size_t point : members[cell]) {
-      if (point >= count) break;
-      for (size_t i = 0; i < center.size(); ++i) {
-        const double residual = points.GetRow(point)[i] - center[i];
-        square_sums[i] += residual * residual;
-      }
+      if (point >= point_count) break;
+      model.ComputeCenter(cell, {&centers[point * dimension], dimension});
+    }
+  }
+  std::vector<double> square_sums(dimension);
+  for (size_t first = 0; first < points.size(); first += dimension) {
+    for (size_t i = 0; i < dimension; ++i) {
+      const double residual = points[first + i] - centers[first + i];
+      square_sums[i] += residual * residual;
     }
   }
   for (const double sum : square_sums) {
-    model.axis_deviations.push_back(static_cast<float>(std::sqrt(sum / static_cast<double>(count))));
+    model.axis_deviations.push_back(
+        static_cast<float>(std::sqrt(sum / static_cast<double>(point_count))));
   }
+  model.codebook = TrainCodebook({points, dimension}, {centers, dimension}, sample.query_variances);
 }
 
 // Returns the value that only the sample's share of the allowed outliers exceed.
@@ -274,7 +279,8 @@ TrainingSample PrepareSample(const Schema& schema, MatrixView rows, MatrixView q
   return sample;
 }
 
-IvfModel FitModel(const TrainingSample& sample, size_t point_count, MatrixView centers, bool adds_group_cells) {
+IvfModel FitModel(const TrainingSample& sample, size_t point_count, MatrixView centers,
+                  bool adds_group_cells) {
   const MatrixView points = {sample.GetPoints().values.first(point_count * centers.dimension),
                              centers.dimension};
   IvfModel model = {
@@ -316,7 +322,7 @@ IvfModel FitModel(const TrainingSample& sample, size_t point_count, MatrixView c
     model.list_fractions[cell][model.bands.FindBand(0)] += static_cast<float>(zero_count);
   });
   SmoothStatistics(members, point_count, model);
-  SetAxisDeviations(points, members, model);
+  SetCodebook(sample, members, std::min(point_count, kCodebookSampleRowCount), model);
   for (size_t cell = 0; cell < cell_count; ++cell) {
     for (const uint32_t point : members[cell]) {
       ratios[point] /= std::max(model.cells[cell].residual_norm, 1e-30F);

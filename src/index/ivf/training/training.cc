@@ -64,8 +64,8 @@ class Partitioning {
     kmeans_.GrowCells(cell_count);
     const size_t point_count =
         std::max(kMeasuredPointsPerCell * cell_count, kMinMeasuredPointCount);
-    return FitModel(sample_, std::min(sample_.norms.size(), point_count),
-                    kmeans_.GetCenters(), /*adds_group_cells=*/false);
+    return FitModel(sample_, std::min(sample_.norms.size(), point_count), kmeans_.GetCenters(),
+                    /*adds_group_cells=*/false);
   }
 
   IvfModel RefineCells() {
