@@ -6,6 +6,7 @@
 #include <Eigen/Core>
 #include <Eigen/Eigenvalues>
 #include <algorithm>
+#include <utility>
 
 #include "common/median.h"
 #include "index/ivf/format/ivf_model.h"
@@ -103,7 +104,7 @@ Basis FitBasis(Metric metric, MatrixView rows, MatrixView queries,
   if (is_learned) {
     factor = has_prior ? FactorQueryCovariance(queries) : Matrix::Identity(dimension, dimension);
   }
-  const auto lower = factor.triangularView<Eigen::Lower>();
+  const auto lower = std::as_const(factor).triangularView<Eigen::Lower>();
   if (has_prior) {
     // These weights leave alpha uncorrelated with u.
     const Eigen::VectorXd mean = ToColumns({mean_query, dimension});

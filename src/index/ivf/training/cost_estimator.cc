@@ -1,81 +1,192 @@
 #include "index/ivf/training/cost_estimator.h"
 
+#include <oneapi/tbb/parallel_for.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
+#include <atomic>
+#include <cmath>
 #include <numeric>
 
-#include "index/ivf/calibration/parameter_fit.h"
-#include "index/merged_lists.h"
-#include "index/segment/segment_builder.h"
+#include "index/kernels/cell_assigner.h"
+#include "index/kernels/float_matrix.h"
+#include "index/kernels/score.h"
 
 namespace lockstep::index {
 namespace {
 
-constexpr size_t kMaxRowCount = 400'000;
-constexpr size_t kMaxQueryCount = 600;
-constexpr double kMinK = 8;
+constexpr size_t kMaxSearchedRowCount = 1'000'000;
+constexpr size_t kMaxQueryCount = 512;
+constexpr size_t kMinHitCount = 8;
+constexpr double kHitCount = 300;
 constexpr double kRecall = 0.95;
-// A large catalog is taken to be spread over one node per this many rows, and each node probes
-// every cell of a query.
-constexpr double kRowsPerNode = 8e6;
-// Where a query probes many small cells, ranking and binning them costs several times the probes.
-constexpr double kMinProbeFactor = 5;
+// The scanned rows are counted in a sample of this many per cell, and at least of the second.
+constexpr size_t kCountedRowsPerCell = 16;
+constexpr size_t kMinCountedRowCount = 50'000;
 
-MatrixView TakeLastRows(MatrixView rows, size_t max_count) {
-  return {rows.values.last(std::min(rows.GetRowCount(), max_count) * rows.dimension),
-          rows.dimension};
+// A catalog is taken to be spread over one node per this many rows. Each node scores all cells, and
+// visits every cell that a query scans.
+constexpr double kRowsPerNode = 6e6;
+constexpr double kMinNodeCount = 2;
+// At 128 dimensions (journal/ivf-learned-basis.md). A scanned row includes its share of refining.
+constexpr double kRowNanoseconds = 0.6;
+constexpr double kScoredCellNanoseconds = 10;
+constexpr double kVisitedCellNanoseconds = 60;
+constexpr double kRescoringNanoseconds = 50'000;
+
+// The distribution of a query's products with the points of one cell, or for l2 of its scores.
+struct ProductDistribution {
+  float mean;
+  float inverse_deviation;
+};
+
+std::vector<ProductDistribution> PredictProducts(const IvfModel& model, MatrixView centroids,
+                                                 const QueryTerms& query) {
+  std::vector<float> weighted(query.vector.size());
+  std::ranges::transform(query.vector, model.axis_deviations, weighted.begin(), std::multiplies());
+  // The deviation of the product with a residual of unit norm, per unit norm of the query.
+  const auto spread = static_cast<float>(
+      ComputeNorm(weighted) / (ComputeNorm(model.axis_deviations) * query.norm + 1e-300));
+  std::vector<ProductDistribution> distributions(model.GetCellCount());
+  for (size_t cell = 0; cell < distributions.size(); ++cell) {
+    const CellStatistics& statistics = model.cells[cell];
+    const std::span<const float> centroid = centroids.GetRow(cell);
+    const float product = ComputeScore(Metric::kDot, query.vector, centroid);
+    float mean = product * statistics.mean;
+    float deviation = product * statistics.deviation;
+    float rest_square = query.norm * query.norm - product * product;
+    if (model.metric == Metric::kL2) {
+      const float centroid_square = ComputeScore(Metric::kDot, centroid, centroid);
+      mean = product - centroid_square + statistics.mean;
+      deviation = statistics.deviation;
+      rest_square = query.norm * query.norm + 4 * (centroid_square - product);
+    }
+    deviation = std::hypot(
+        deviation, spread * statistics.residual_norm * std::sqrt(std::max(rest_square, 0.0F)));
+    distributions[cell] = {mean, 1 / std::max(deviation, 1e-30F)};
+  }
+  return distributions;
+}
+
+std::vector<uint32_t> AssignRows(const CellAssigner& assigner, MatrixView points,
+                                 std::span<const uint32_t> rows) {
+  std::vector<uint32_t> cells(rows.size());
+  assigner.AssignCells(GatherRows(points, rows), cells);
+  return cells;
 }
 
 }  // namespace
 
-CostEstimator::CostEstimator(const Schema& schema, MatrixView rows, MatrixView queries,
-                             uint64_t total_row_count)
-    : schema_(schema),
-      rows_(TakeLastRows(rows, std::min(kMaxRowCount, (rows.GetRowCount() + 1) / 2))),
-      ids_(rows_.GetRowCount()),
-      total_row_count_(total_row_count),
-      k_(static_cast<uint32_t>(std::max(kMinK, kK * ids_.size() / total_row_count))),
-      meter_(TakeLastRows(queries, kMaxQueryCount), {}) {
-  std::iota(ids_.begin(), ids_.end(), 0);
+CostEstimator::CostEstimator(const TrainingSample& sample)
+    : sample_(sample), true_hits_(std::min(sample.queries.size(), kMaxQueryCount)) {
+  const MatrixView points = sample.GetPoints();
+  const size_t row_count = std::min(kMaxSearchedRowCount, (points.GetRowCount() + 1) / 2);
+  const size_t hit_count = std::min(
+      std::max<size_t>(kMinHitCount, kHitCount * row_count / sample.total_row_count), row_count);
+  constexpr size_t kBatchQueryCount = 32;
+  constexpr size_t kBatchRowCount = 64;
+  tbb::parallel_for(size_t{0}, true_hits_.size(), kBatchQueryCount, [&](size_t first_query) {
+    const std::span queries =
+        std::span(sample.queries)
+            .subspan(first_query, std::min(kBatchQueryCount, true_hits_.size() - first_query));
+    std::vector<float> columns(points.dimension * kBatchQueryCount);
+    for (size_t i = 0; i < queries.size(); ++i) {
+      for (size_t axis = 0; axis < points.dimension; ++axis)
+        columns[axis * kBatchQueryCount + i] = queries[i].vector[axis];
+    }
+    // By query: a heap of the best scores and their rows, with the lowest on top.
+    std::vector heaps(queries.size(), std::vector(hit_count, std::pair(-INFINITY, 0U)));
+    std::array<float, kBatchRowCount * kBatchQueryCount> products;
+    for (size_t row = points.GetRowCount() - row_count, index = kBatchRowCount;
+         row < points.GetRowCount(); ++row, ++index) {
+      if (index == kBatchRowCount) {
+        const size_t count = std::min(kBatchRowCount, points.GetRowCount() - row);
+        MultiplyMatrices({points.values.subspan(row * points.dimension, count * points.dimension),
+                          points.dimension},
+                         {columns, kBatchQueryCount}, products);
+        index = 0;
+      }
+      for (size_t i = 0; i < queries.size(); ++i) {
+        const float score = queries[i].alpha * sample.biases[row] +
+                            sample.norms[row] * products[index * kBatchQueryCount + i];
+        if (!(score > heaps[i].front().first)) continue;
+        std::ranges::pop_heap(heaps[i], std::greater());
+        heaps[i].back() = {score, row};
+        std::ranges::push_heap(heaps[i], std::greater());
+      }
+    }
+    for (size_t i = 0; i < queries.size(); ++i) {
+      TrueHits& hits = true_hits_[first_query + i];
+      for (const auto& [score, row] : heaps[i]) hits.rows.push_back(row);
+      hits.last_score = heaps[i].front().first;
+    }
+  });
 }
 
-CostEstimate CostEstimator::EstimateCost(const Quantizer& quantizer) {
-  const PageBuffer bytes =
-      BuildSegment({.schema = schema_, .ids = ids_, .vectors = rows_, .quantizer = &quantizer})
-          .value();
-  const std::unique_ptr<Segment> segment = Segment::Open(bytes.GetBytes()).value();
-  const Segment* const segments[] = {segment.get()};
-  const auto merged_lists = MergedLists::MergeAll(segments, &quantizer).value();
-  // A round for hits in the outlier cell scans whole cells, and would dominate the comparison of
-  // models that have few cells.
-  const SearchedSegments searched = {.quantizer = &quantizer,
-                                     .segments = segments,
-                                     .merged_lists = merged_lists,
-                                     .ignores_outlier_hits = true};
-  if (!meter_.HasTrueHits()) meter_.FindTrueHits(searched, k_, GetThoroughParameters());
-  const ParameterFit fit =
-      FitParametersAndSpread(meter_, searched, k_, RecallGates::ForMean(kRecall), QuerySubset::kAll,
-                             {.spread_factor = spread_factor_});
-  spread_factor_ = fit.parameters.spread_factor;
-  const double scale = static_cast<double>(total_row_count_) / static_cast<double>(ids_.size());
-  const SearchWork work = {.scanned_row_count = fit.measurement.work.scanned_row_count * scale,
-                           .refined_row_count = fit.measurement.work.refined_row_count * kK / k_,
-                           .rescored_row_count = fit.measurement.work.rescored_row_count * kK / k_,
-                           .probed_cell_count = fit.measurement.work.probed_cell_count};
-  SearchWork cluster_work = work;
-  cluster_work.probed_cell_count *=
-      std::max(static_cast<double>(total_row_count_) / kRowsPerNode, kMinProbeFactor);
-  const double cost = EstimateSearchCost(quantizer, cluster_work);
-  const IvfModel& model = quantizer.GetModel();
-  spdlog::info(
-      "{} cells: a query would scan {:.0f} rows in {:.0f} cells, refine {:.0f} and rescore {:.0f}, "
-      "in about {:.0f} us",
-      model.GetCellCount(), work.scanned_row_count, work.probed_cell_count, work.refined_row_count,
-      work.rescored_row_count, cost / 1000);
-  return {cost, work.scanned_row_count,
-          EstimateSearchCost(quantizer, {work.scanned_row_count, work.refined_row_count}) -
-              EstimateSearchCost(quantizer, {})};
+CostEstimate CostEstimator::EstimateCost(const IvfModel& model) const {
+  const MatrixView points = sample_.GetPoints();
+  const size_t cell_count = model.GetCellCount();
+  std::vector<float> centroids(cell_count * points.dimension);
+  for (size_t cell = 0; cell < cell_count; ++cell) {
+    model.centroids.DecodeRow(cell, {&centroids[cell * points.dimension], points.dimension});
+  }
+  const CellAssigner assigner(model.assigner_vectors, model.assigner_offsets);
+  // Returns by how many deviations each of `rows` must exceed the mean of its cell to be a hit.
+  const auto rank_rows = [&](size_t index, std::span<const uint32_t> rows,
+                             std::span<const uint32_t> cells) {
+    const QueryTerms& query = sample_.queries[index];
+    const auto distributions = PredictProducts(model, {centroids, points.dimension}, query);
+    const float alpha = model.metric == Metric::kL2 ? 0 : query.alpha;
+    std::vector<float> ranks(rows.size());
+    for (size_t i = 0; i < rows.size(); ++i) {
+      const float product = (true_hits_[index].last_score - alpha * sample_.biases[rows[i]]) /
+                            std::max(sample_.norms[rows[i]], 1e-30F);
+      const auto [mean, inverse_deviation] = distributions[cells[i]];
+      ranks[i] = std::fmin((product - mean) * inverse_deviation, INFINITY);
+    }
+    return ranks;
+  };
+
+  const size_t hit_count = true_hits_.front().rows.size();
+  std::vector<float> hit_ranks(true_hits_.size() * hit_count);
+  tbb::parallel_for(size_t{0}, true_hits_.size(), [&](size_t query) {
+    const std::span<const uint32_t> rows = true_hits_[query].rows;
+    std::ranges::copy(rank_rows(query, rows, AssignRows(assigner, points, rows)),
+                      &hit_ranks[query * hit_count]);
+  });
+  const auto last_hit = hit_ranks.begin() + static_cast<ptrdiff_t>(kRecall * hit_ranks.size());
+  std::ranges::nth_element(hit_ranks, last_hit);
+
+  std::vector<uint32_t> rows(
+      std::min(std::max(kCountedRowsPerCell * cell_count, kMinCountedRowCount),
+               (points.GetRowCount() + 1) / 2));
+  std::iota(rows.begin(), rows.end(), points.GetRowCount() - rows.size());
+  const std::vector<uint32_t> cells = AssignRows(assigner, points, rows);
+  std::atomic<size_t> row_sum = 0;
+  std::atomic<size_t> cell_sum = 0;
+  tbb::parallel_for(size_t{0}, true_hits_.size(), [&](size_t query) {
+    const std::vector<float> ranks = rank_rows(query, rows, cells);
+    std::vector<uint32_t> counts(cell_count);
+    for (size_t i = 0; i < rows.size(); ++i) counts[cells[i]] += ranks[i] <= *last_hit ? 1 : 0;
+    row_sum += std::reduce(counts.begin(), counts.end());
+    cell_sum += cell_count - std::ranges::count(counts, 0);
+  });
+
+  const auto total_row_count = static_cast<double>(sample_.total_row_count);
+  const auto query_count = static_cast<double>(true_hits_.size());
+  const double row_count = row_sum / query_count * total_row_count / rows.size();
+  const double visited_count = cell_sum / query_count;
+  const double node_count = std::max(total_row_count / kRowsPerNode, kMinNodeCount);
+  const double scale = points.dimension / 128.0;
+  const double scan_nanoseconds = scale * kRowNanoseconds * row_count;
+  const double nanoseconds =
+      scan_nanoseconds +
+      scale * (kRescoringNanoseconds + node_count * (kScoredCellNanoseconds * cell_count +
+                                                     kVisitedCellNanoseconds * visited_count));
+  spdlog::info("{} cells: a query would scan {:.0f} rows in {:.0f} cells, in about {:.0f} us",
+               cell_count, row_count, visited_count, nanoseconds / 1000);
+  return {nanoseconds, row_count, scan_nanoseconds};
 }
 
 }  // namespace lockstep::index

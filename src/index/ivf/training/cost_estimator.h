@@ -3,12 +3,11 @@
 #include <cstdint>
 #include <vector>
 
-#include "index/ivf/calibration/recall_meter.h"
-#include "index/types.h"
+#include "index/ivf/training/model_fit.h"
 
 namespace lockstep::index {
 
-// Of a query for the top 300.
+// Of a query for the top 300, on all nodes together.
 struct CostEstimate {
   double nanoseconds = 0;
   double scanned_row_count = 0;
@@ -16,30 +15,26 @@ struct CostEstimate {
   double scan_nanoseconds = 0;
 };
 
-// Predicts what a query of the whole catalog costs with a candidate quantizer, by searching a part
-// of the training sample at the default recall. It counts work and reads no clock, so equal input
-// gives an equal choice on any machine. Uses oneTBB. Not thread-safe.
+// Predicts what a query of the whole catalog costs with a candidate model. It ranks the sample's
+// rows by how far each must exceed its cell's mean score to be a hit, and counts those that precede
+// 95% of the true hits. It reads no clock, so equal input gives an equal choice on any machine.
+// Uses oneTBB. Immutable and thread-safe.
 class CostEstimator {
  public:
-  static constexpr double kK = 300;
+  // `sample` outlives this object. Only its last rows are used, which training uses least.
+  explicit CostEstimator(const TrainingSample& sample);
 
-  // The arguments are valid and outlive this object. The searched rows are the last of `rows`,
-  // which training uses least.
-  CostEstimator(const Schema& schema, MatrixView rows, MatrixView queries,
-                uint64_t total_row_count);
-
-  CostEstimate EstimateCost(const Quantizer& quantizer);
+  CostEstimate EstimateCost(const IvfModel& model) const;
 
  private:
-  Schema schema_;
-  MatrixView rows_;
-  std::vector<uint64_t> ids_;
-  uint64_t total_row_count_;
-  // The part of the top 300 that `rows_` holds.
-  uint32_t k_;
-  RecallMeter meter_;
-  // That of the last candidate, from which the next one starts.
-  float spread_factor_ = 1;
+  struct TrueHits {
+    std::vector<uint32_t> rows;
+    float last_score = 0;
+  };
+
+  const TrainingSample& sample_;
+  // Of the first sample queries.
+  std::vector<TrueHits> true_hits_;
 };
 
 }  // namespace lockstep::index

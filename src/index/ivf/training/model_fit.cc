@@ -1,11 +1,13 @@
 #include "index/ivf/training/model_fit.h"
 
 #include <oneapi/tbb/parallel_for.h>
+#include <oneapi/tbb/parallel_sort.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <random>
 
 #include "common/median.h"
 #include "index/ivf/format/vector_transform.h"
@@ -21,6 +23,11 @@ namespace {
 constexpr int kMaxCode = 127;
 // Of an average list. A search reads whole blocks, and a shorter list would only add to its probes.
 constexpr double kMinListRowCount = 12;
+// A row's chance of being a hit is about inversely proportional to its rank fraction plus this.
+constexpr float kMinRankOffset = 0.02F;
+// The statistics of a cell must not rest on few points, so the offset is at least this many of
+// them.
+constexpr float kMinWeightedPointCount = 40;
 constexpr size_t kMaxSpreadSampleCount = 64;
 // Every search scans the outliers, so training makes at most this many rows, or this fraction, so.
 constexpr double kMaxOutlierCount = 1000;
@@ -85,15 +92,18 @@ void SetAssigner(MatrixView centers, IvfModel& model) {
 }
 
 // `members` has the points of each cell, the outlier cell included.
-void SetCentroids(MatrixView points, std::span<const std::vector<uint32_t>> members,
-                  IvfModel& model) {
+void SetCentroids(MatrixView points, std::span<const float> weights,
+                  std::span<const std::vector<uint32_t>> members, IvfModel& model) {
   std::vector<float> means(members.size() * points.dimension);
   tbb::parallel_for(size_t{0}, members.size(), [&](size_t cell) {
     const auto mean = std::span(means).subspan(cell * points.dimension, points.dimension);
+    float weight_sum = 0;
     for (const uint32_t point : members[cell]) {
-      std::ranges::transform(mean, points.GetRow(point), mean.begin(), std::plus());
+      const std::span<const float> values = points.GetRow(point);
+      for (size_t i = 0; i < mean.size(); ++i) mean[i] += weights[point] * values[i];
+      weight_sum += weights[point];
     }
-    for (float& value : mean) value /= static_cast<float>(members[cell].size());
+    for (float& value : mean) value /= weight_sum;
     // Any direction serves rows whose mean has none.
     if (model.metric != Metric::kL2 && ComputeNorm(mean) < 1e-10) mean[0] = 1;
   });
@@ -106,8 +116,9 @@ void SetCentroids(MatrixView points, std::span<const std::vector<uint32_t>> memb
 }
 
 // Sets the statistics of `cell` from its `members` alone, and writes their residuals' norms.
-void MeasureCell(const TrainingSample& sample, uint32_t cell, std::span<const uint32_t> members,
-                 IvfModel& model, std::span<float> residual_norms) {
+void MeasureCell(const TrainingSample& sample, std::span<const float> weights, uint32_t cell,
+                 std::span<const uint32_t> members, IvfModel& model,
+                 std::span<float> residual_norms) {
   const MatrixView points = sample.GetPoints();
   std::vector<float> centroid(points.dimension);
   std::vector<float> residual(points.dimension);
@@ -116,14 +127,15 @@ void MeasureCell(const TrainingSample& sample, uint32_t cell, std::span<const ui
   double sum = 0;
   double square_sum = 0;
   double residual_square_sum = 0;
-  const auto count = static_cast<double>(members.size());
+  double count = 0;
   for (const uint32_t point : members) {
     std::ranges::copy(points.GetRow(point), residual.begin());
     const double bias = SubtractCentroid(model.metric, centroid, residual);
     const double norm = ComputeNorm(residual);
-    sum += bias;
-    square_sum += bias * bias;
-    residual_square_sum += norm * norm;
+    count += weights[point];
+    sum += weights[point] * bias;
+    square_sum += weights[point] * bias * bias;
+    residual_square_sum += weights[point] * norm * norm;
     if (first_residuals.size() < kMaxSpreadSampleCount * residual.size())
       std::ranges::copy(residual, std::back_inserter(first_residuals));
     residual_norms[point] = static_cast<float>(norm);
@@ -184,17 +196,18 @@ void SmoothStatistics(std::span<const std::vector<uint32_t>> members, size_t poi
   }
 }
 
-// Sets the codebook and the axis deviations from the first `point_count` points.
-void SetCodebook(const TrainingSample& sample, std::span<const std::vector<uint32_t>> members,
-                 size_t point_count, IvfModel& model) {
+// Sets the axis deviations, and the codebook if `is_final`, from likely hits among the first
+// points.
+void SetCodebook(const TrainingSample& sample, size_t point_count, bool is_final, IvfModel& model) {
   const uint32_t dimension = model.centroids.dimension;
-  const std::span points = std::span(sample.points).first(point_count * dimension);
+  std::vector<uint32_t> rows = DrawLikelyHits(sample, 0, point_count);
+  rows.resize(std::min(point_count, kCodebookSampleRowCount));
+  const std::vector<float> points = GatherRows(sample.GetPoints(), rows);
+  std::vector<uint32_t> cells(rows.size());
+  CellAssigner(model.assigner_vectors, model.assigner_offsets).AssignCells(points, cells);
   std::vector<float> centers(points.size());
-  for (uint32_t cell = 0; cell < model.GetCellCount(); ++cell) {
-    for (const size_t point : members[cell]) {
-      if (point >= point_count) break;
-      model.ComputeCenter(cell, {&centers[point * dimension], dimension});
-    }
+  for (size_t i = 0; i < cells.size(); ++i) {
+    model.ComputeCenter(cells[i], {&centers[i * dimension], dimension});
   }
   std::vector<double> square_sums(dimension);
   for (size_t first = 0; first < points.size(); first += dimension) {
@@ -205,8 +218,9 @@ void SetCodebook(const TrainingSample& sample, std::span<const std::vector<uint3
   }
   for (const double sum : square_sums) {
     model.axis_deviations.push_back(
-        static_cast<float>(std::sqrt(sum / static_cast<double>(point_count))));
+        static_cast<float>(std::sqrt(sum / static_cast<double>(rows.size()))));
   }
+  if (!is_final) return;
   model.codebook = TrainCodebook({points, dimension}, {centers, dimension}, sample.query_variances);
 }
 
@@ -272,15 +286,43 @@ TrainingSample PrepareSample(const Schema& schema, MatrixView rows, MatrixView q
   }
   sample.max_priority =
       kOutlierPriorityRatio * FindOutlierLimit(sample.priorities, total_row_count);
-  sample.sorted_priorities = sample.priorities;
-  std::erase_if(sample.sorted_priorities,
-                [&](float priority) { return priority > sample.max_priority; });
-  std::ranges::sort(sample.sorted_priorities, std::greater());
+  std::vector<std::pair<float, uint32_t>> order(row_count);
+  for (uint32_t row = 0; row < row_count; ++row) order[row] = {sample.priorities[row], row};
+  tbb::parallel_sort(order, std::greater());
+  sample.rank_fractions.resize(row_count);
+  for (size_t i = 0, rank = 0; i < row_count; ++i) {
+    const auto [priority, row] = order[i];
+    if (priority < order[rank].first) rank = i;
+    sample.rank_fractions[row] = static_cast<float>(rank) / static_cast<float>(row_count);
+    if (priority <= sample.max_priority) sample.sorted_priorities.push_back(priority);
+  }
   return sample;
 }
 
+std::vector<uint32_t> DrawLikelyHits(const TrainingSample& sample, size_t begin, size_t end) {
+  std::mt19937 random(1);
+  std::vector<std::pair<float, uint32_t>> keys;
+  for (size_t row = begin; row < end; ++row) {
+    const float uniform = std::ldexp(static_cast<float>(random()), -32);
+    keys.emplace_back(uniform * (sample.rank_fractions[row] + kMinRankOffset), row);
+  }
+  tbb::parallel_sort(keys);
+  std::vector<uint32_t> rows(keys.size());
+  std::ranges::transform(keys, rows.begin(), [](const auto& key) { return key.second; });
+  return rows;
+}
+
+std::vector<float> GatherRows(MatrixView matrix, std::span<const uint32_t> rows) {
+  std::vector<float> values;
+  values.reserve(rows.size() * matrix.dimension);
+  for (const uint32_t row : rows) {
+    values.insert(values.end(), matrix.GetRow(row).begin(), matrix.GetRow(row).end());
+  }
+  return values;
+}
+
 IvfModel FitModel(const TrainingSample& sample, size_t point_count, MatrixView centers,
-                  bool adds_group_cells) {
+                  bool is_final) {
   const MatrixView points = {sample.GetPoints().values.first(point_count * centers.dimension),
                              centers.dimension};
   IvfModel model = {
@@ -296,7 +338,7 @@ IvfModel FitModel(const TrainingSample& sample, size_t point_count, MatrixView c
   SetBandNorms(sample, point_count, model);
   SetAssigner(centers, model);
   std::vector<std::vector<uint32_t>> members = AssignPoints(points, model);
-  if (adds_group_cells && AddGroupCells(points, members, model)) {
+  if (is_final && AddGroupCells(points, members, model)) {
     spdlog::info("added {} cells for groups of rows that fit no cell",
                  model.assigner_offsets.size() - members.size());
     members = AssignPoints(points, model);
@@ -305,7 +347,14 @@ IvfModel FitModel(const TrainingSample& sample, size_t point_count, MatrixView c
   std::vector<uint32_t>& outlier_members =
       members.emplace_back(std::min<size_t>(point_count, 10'000));
   std::iota(outlier_members.begin(), outlier_members.end(), 0);
-  SetCentroids(points, members, model);
+  const float rank_offset =
+      std::max(kMinRankOffset, kMinWeightedPointCount * static_cast<float>(cell_count) /
+                                   static_cast<float>(point_count));
+  std::vector<float> weights(point_count);
+  for (size_t point = 0; point < point_count; ++point) {
+    weights[point] = rank_offset / (sample.rank_fractions[point] + rank_offset);
+  }
+  SetCentroids(points, weights, members, model);
 
   model.cells.resize(cell_count);
   model.list_fractions.resize(cell_count);
@@ -317,12 +366,12 @@ IvfModel FitModel(const TrainingSample& sample, size_t point_count, MatrixView c
     std::vector<uint32_t> rows = members[cell];
     const auto zero_count =
         std::erase_if(rows, [&](uint32_t point) { return sample.norms[point] == 0; });
-    if (rows.empty()) return MeasureCell(sample, cell, members[cell], model, ratios);
-    MeasureCell(sample, cell, rows, model, ratios);
+    if (rows.empty()) return MeasureCell(sample, weights, cell, members[cell], model, ratios);
+    MeasureCell(sample, weights, cell, rows, model, ratios);
     model.list_fractions[cell][model.bands.FindBand(0)] += static_cast<float>(zero_count);
   });
   SmoothStatistics(members, point_count, model);
-  SetCodebook(sample, members, std::min(point_count, kCodebookSampleRowCount), model);
+  SetCodebook(sample, point_count, is_final, model);
   for (size_t cell = 0; cell < cell_count; ++cell) {
     for (const uint32_t point : members[cell]) {
       ratios[point] /= std::max(model.cells[cell].residual_norm, 1e-30F);

@@ -22,6 +22,8 @@ struct TrainingSample {
   std::vector<float> norms;
   std::vector<float> biases;
   std::vector<float> priorities;
+  // The fraction of the rows that have a higher priority.
+  std::vector<float> rank_fractions;
   // Without the norms of the bands.
   Prior prior;
   // Rows with a higher priority are outliers.
@@ -39,9 +41,16 @@ struct TrainingSample {
 TrainingSample PrepareSample(const Schema& schema, MatrixView rows, MatrixView queries,
                              uint64_t total_row_count, bool has_prior);
 
+// Returns the rows from `begin` up to `end` in a random order, in which those that are hits more
+// often come earlier.
+std::vector<uint32_t> DrawLikelyHits(const TrainingSample& sample, size_t begin, size_t end);
+
+std::vector<float> GatherRows(MatrixView matrix, std::span<const uint32_t> rows);
+
 // `centers` are those of cells of the sample's points. The statistics come from the first
-// `point_count` points. `adds_group_cells` applies AddGroupCells. Uses oneTBB.
+// `point_count` points. Only a final model has a codebook and the cells of AddGroupCells. Uses
+// oneTBB.
 IvfModel FitModel(const TrainingSample& sample, size_t point_count, MatrixView centers,
-                  bool adds_group_cells);
+                  bool is_final);
 
 }  // namespace lockstep::index

@@ -49,33 +49,46 @@ absl::Status ValidateRows(const Schema& schema, MatrixView rows, std::string_vie
   return absl::OkStatus();
 }
 
+// Cells should be compact where the hits are. The second half of the sample comes last, because the
+// cost estimates use it.
+std::vector<float> DrawPoints(const TrainingSample& sample) {
+  const size_t row_count = sample.norms.size();
+  std::vector<uint32_t> rows = DrawLikelyHits(sample, 0, row_count / 2);
+  std::ranges::copy(DrawLikelyHits(sample, row_count / 2, row_count), std::back_inserter(rows));
+  return GatherRows(sample.GetPoints(), rows);
+}
+
 // Cells in one basis. Not thread-safe.
 class Partitioning {
  public:
   explicit Partitioning(TrainingSample sample)
       : sample_(std::move(sample)),
-        kmeans_(sample_.GetPoints(), sample_.schema.metric != Metric::kL2) {}
+        estimator_(sample_),
+        points_(DrawPoints(sample_)),
+        kmeans_({points_, sample_.GetPoints().dimension}, sample_.schema.metric != Metric::kL2) {}
 
   const Prior& GetPrior() const { return sample_.prior; }
   const KMeans& GetCells() const { return kmeans_; }
   void RestoreCells(const KMeans& kmeans) { kmeans_ = kmeans; }
 
-  IvfModel GrowCells(size_t cell_count) {
+  CostEstimate GrowCells(size_t cell_count) {
     kmeans_.GrowCells(cell_count);
     const size_t point_count =
         std::max(kMeasuredPointsPerCell * cell_count, kMinMeasuredPointCount);
-    return FitModel(sample_, std::min(sample_.norms.size(), point_count), kmeans_.GetCenters(),
-                    /*adds_group_cells=*/false);
+    return estimator_.EstimateCost(FitModel(sample_, std::min(sample_.norms.size(), point_count),
+                                            kmeans_.GetCenters(), /*is_final=*/false));
   }
 
   IvfModel RefineCells() {
     kmeans_.RefineCells();
     return FitModel(sample_, sample_.norms.size(), kmeans_.GetCenters(),
-                    /*adds_group_cells=*/true);
+                    /*is_final=*/true);
   }
 
  private:
   TrainingSample sample_;
+  CostEstimator estimator_;
+  std::vector<float> points_;
   KMeans kmeans_;
 };
 
@@ -84,13 +97,12 @@ class Trainer {
   explicit Trainer(const TrainingInput& input)
       : input_(input),
         query_values_(SelectFittingQueries(input.queries)),
-        estimator_(input.schema, input.rows, GetQueries(), input.total_row_count),
         max_cell_count_(
             std::clamp<size_t>(input.rows.GetRowCount() / kMinPointsPerCell, 1, kMaxCellCount)) {}
 
   IvfModel TrainModel() {
     const double root = std::sqrt(static_cast<double>(input_.total_row_count));
-    cell_count_ = std::clamp<size_t>(input_.cell_count.value_or(root / 8), 1, max_cell_count_);
+    cell_count_ = std::clamp<size_t>(input_.cell_count.value_or(root / 16), 1, max_cell_count_);
     ChooseMetric();
     if (!input_.cell_count.has_value()) {
       ChooseCellCount();
@@ -105,10 +117,6 @@ class Trainer {
  private:
   MatrixView GetQueries() const { return {query_values_, input_.schema.dimension}; }
 
-  CostEstimate EstimateCost(IvfModel model) {
-    return estimator_.EstimateCost(Quantizer(std::move(model)));
-  }
-
   std::unique_ptr<Partitioning> CreatePartitioning(bool has_prior) const {
     return std::make_unique<Partitioning>(
         PrepareSample(input_.schema, input_.rows, GetQueries(), input_.total_row_count, has_prior));
@@ -119,7 +127,7 @@ class Trainer {
       if (input_.schema.metric == Metric::kL2 ? has_prior : input_.has_prior == !has_prior)
         continue;
       auto partitioning = CreatePartitioning(has_prior);
-      const CostEstimate cost = EstimateCost(partitioning->GrowCells(cell_count_));
+      const CostEstimate cost = partitioning->GrowCells(cell_count_);
       if (partitioning_ != nullptr && cost.nanoseconds > kMinPriorGain * cost_.nanoseconds)
         continue;
       partitioning_ = std::move(partitioning);
@@ -136,7 +144,7 @@ class Trainer {
       return;
     }
     auto partitioning = CreatePartitioning(/*has_prior=*/false);
-    const CostEstimate cost = EstimateCost(partitioning->GrowCells(cell_count_));
+    const CostEstimate cost = partitioning->GrowCells(cell_count_);
     if (cost_.nanoseconds <= kMinPriorGain * cost.nanoseconds) return;
     partitioning_ = std::move(partitioning);
     cost_ = cost;
@@ -158,7 +166,7 @@ class Trainer {
     for (int failure_count = 0; failure_count < 2 && 3 * cell_count_ <= 2 * max_cell_count_;) {
       if (last.scan_nanoseconds < kMinScanShare * last.nanoseconds && !ScansManyRows(last)) break;
       cell_count_ = std::min(2 * cell_count_, max_cell_count_);
-      const CostEstimate cost = EstimateCost(partitioning_->GrowCells(cell_count_));
+      const CostEstimate cost = partitioning_->GrowCells(cell_count_);
       // Fewer rows are worth a slightly higher cost: filters and idle queries read more of them.
       const bool is_affordable =
           cost.nanoseconds < kMaxLoss * min_nanoseconds || ScansManyRows(cost_);
@@ -180,7 +188,6 @@ class Trainer {
 
   const TrainingInput& input_;
   std::vector<float> query_values_;
-  CostEstimator estimator_;
   size_t max_cell_count_;
   // The best choice so far, and its cost.
   std::unique_ptr<Partitioning> partitioning_;
