@@ -7,6 +7,7 @@
 #include <cstring>
 #include <limits>
 #include <span>
+#include <utility>
 
 #include "index/ivf/codes/codeword_search.h"
 #include "index/ivf/codes/row_refiner.h"
@@ -22,7 +23,14 @@ constexpr CodeLayout kCommonLayout = {.dimension = 128, .group_count = 32};
 constexpr size_t kMinPrefetchBytes = 8 << 10;
 constexpr size_t kMaxPrefetchBytes = 128 << 10;
 
+// A range whose masks leave at most this many slots per block is refined without a coarse scan,
+// which would take longer.
+constexpr size_t kMaxSparseSlotCount = 3;
+
 struct AddedList {
+  // Such a list has one range, and follows all other lists.
+  bool IsSparse() const { return end_block == 0; }
+
   CodeList codes;
   uint32_t first_range = 0;
   uint32_t range_count = 0;
@@ -43,6 +51,16 @@ uint32_t GetEndBlock(const ScanRange& range) { return (range.end_slot - 1) / kBl
   return range.slot_masks == nullptr ? mask : mask & range.slot_masks[block - GetBeginBlock(range)];
 }
 
+bool HasSparseMasks(const ScanRange& range) {
+  if (range.slot_masks == nullptr) return false;
+  const std::span masks(range.slot_masks, GetEndBlock(range) - GetBeginBlock(range));
+  return CallVectorized(GetInstructionSet(), [masks] {
+    size_t slot_count = 0;
+    for (const uint64_t mask : masks) slot_count += std::popcount(mask);
+    return slot_count <= kMaxSparseSlotCount * masks.size();
+  });
+}
+
 // Yields the blocks of consecutive lists ahead of their scan.
 class BlockPrefetcher {
  public:
@@ -58,7 +76,7 @@ class BlockPrefetcher {
   [[gnu::always_inline]] const uint8_t* TakeBlock(const uint8_t* default_block) {
     if (lead_ >= max_lead_) return default_block;
     if (next_block_ == end_block_) {
-      if (lists_.empty()) return default_block;
+      if (lists_.empty() || lists_.front().IsSparse()) return default_block;
       const AddedList& list = lists_.front();
       lists_ = lists_.subspan(1);
       next_block_ = list.codes.blocks + list.begin_block * block_size_;
@@ -207,10 +225,12 @@ struct ListScanner::State {
           FillTile(list.codes.center.first(get_layout().dimension),
                    std::span(order).subspan(first, count));
         });
-        Kernel::CallFunction(
-            [&] { ScanTile<Kernel>(get_layout(), list, first == 0, prefetcher, refine_matches); });
+        Kernel::CallFunction([&] {
+          if (list.IsSparse()) return MatchMaskedSlots<Kernel>(list, refine_matches);
+          ScanTile<Kernel>(get_layout(), list, first == 0, prefetcher, refine_matches);
+        });
       }
-      counts.loaded_block_count += list.end_block - list.begin_block;
+      if (!list.IsSparse()) counts.loaded_block_count += list.end_block - list.begin_block;
     }
     Kernel::CallFunction(refine_matches);
     Kernel::CallFunction(
@@ -270,6 +290,19 @@ struct ListScanner::State {
       tile.masked_ranges |= uint32_t{has_partial_block || range.slot_masks != nullptr} << i;
       tests.entries[i] = tables.GetCoarseEntries();
       refined_ranges[indexes[i]].PrepareRange(range, center_product, squared_sine);
+    }
+  }
+
+  template <typename Kernel>
+  [[gnu::always_inline]] void MatchMaskedSlots(const AddedList& list, const auto& refine_matches) {
+    const ScanRange range = ranges[list.first_range];
+    for (uint32_t block = GetBeginBlock(range); block < GetEndBlock(range); ++block) {
+      const uint64_t slots = GetSlotMask(range, block);
+      if (slots == 0) continue;
+      PrefetchFactors(list.codes.blocks + block * list.codes.layout.GetBlockSizeBytes());
+      RowRefiner::BlockMatch* const match = refiner.GetFreeMatches();
+      *match = {slots, block, list.first_range};
+      if (refiner.AcceptMatches(match + 1)) Kernel::CallFunction(refine_matches);
     }
   }
 
@@ -335,6 +368,7 @@ struct ListScanner::State {
   // Only the last one may have no ranges.
   std::vector<AddedList> lists;
   std::vector<ScanRange> ranges;
+  std::vector<std::pair<CodeList, ScanRange>> sparse_ranges;
   // At least one per range.
   std::vector<RefinedRange> refined_ranges;
   std::vector<LaneIntegers> sort_keys;
@@ -358,6 +392,10 @@ void ListScanner::AddList(const CodeList& list) {
 void ListScanner::AddRange(const ScanRange& range) {
   if (range.begin_slot >= range.end_slot) return;
   AddedList& list = state_->lists.back();
+  if (HasSparseMasks(range)) {
+    state_->sparse_ranges.emplace_back(list.codes, range);
+    return;
+  }
   ++list.range_count;
   list.begin_block = std::min(list.begin_block, GetBeginBlock(range));
   list.end_block = std::max(list.end_block, GetEndBlock(range));
@@ -367,6 +405,11 @@ void ListScanner::AddRange(const ScanRange& range) {
 ScanCounts ListScanner::ScanLists() {
   State& state = *state_;
   if (!state.lists.empty() && state.lists.back().range_count == 0) state.lists.pop_back();
+  for (const auto& [codes, range] : state.sparse_ranges) {
+    state.lists.push_back({codes, static_cast<uint32_t>(state.ranges.size()), 1});
+    state.ranges.push_back(range);
+  }
+  state.sparse_ranges.clear();
   state.refined_ranges.resize(std::max(state.refined_ranges.size(), state.ranges.size()));
   for (auto begin = state.lists.begin(); begin != state.lists.end();) {
     const auto end = std::find_if(begin, state.lists.end(), [&](const AddedList& list) {

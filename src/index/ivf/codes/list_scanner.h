@@ -33,6 +33,7 @@ struct ScanRange {
   float min_score = 0;
   float fine_margin = 0;
   // Null, or one word per block from that of `begin_slot` on, with a bit set for each slot to scan.
+  // If very few bits are set, all of their rows are refined.
   const uint64_t* slot_masks = nullptr;
   std::vector<FineEstimate>* estimates = nullptr;
 };

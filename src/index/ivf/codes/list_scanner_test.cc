@@ -260,16 +260,19 @@ TEST(ListScannerTest, RefinesFewRowsAndEstimatesThemClosely) {
 TEST(ListScannerTest, YieldsExactlyTheSlotsOfTheRangeAndItsMasks) {
   TestList list(32, Distribution::kDecaying);
   const Query query = list.GenerateQuery();
-  const std::vector<uint64_t> masks = {~uint64_t{0} << 60 | 1, 0, 0b1001'0110};
-  ScanRange range = MakeWholeRange(query);
-  range.begin_slot = 64 + 62;
-  range.end_slot = 3 * 64 + 7;
-  range.slot_masks = masks.data();
-  std::vector<uint32_t> slots;
-  for (const auto& [slot, score, error] : ScanAlone(list, range)) slots.push_back(slot);
-  EXPECT_THAT(slots, testing::ElementsAre(126, 127, 193, 194, 196));
-  range.end_slot = range.begin_slot;
-  EXPECT_THAT(ScanAlone(list, range), testing::IsEmpty());
+  // Sparse and dense masks.
+  for (const uint64_t last_mask : {uint64_t{0b1001'0110}, ~uint64_t{0b0110'1001}}) {
+    const std::vector<uint64_t> masks = {~uint64_t{0} << 60 | 1, 0, last_mask};
+    ScanRange range = MakeWholeRange(query);
+    range.begin_slot = 64 + 62;
+    range.end_slot = 3 * 64 + 7;
+    range.slot_masks = masks.data();
+    std::vector<uint32_t> slots;
+    for (const auto& [slot, score, error] : ScanAlone(list, range)) slots.push_back(slot);
+    EXPECT_THAT(slots, testing::ElementsAre(126, 127, 193, 194, 196));
+    range.end_slot = range.begin_slot;
+    EXPECT_THAT(ScanAlone(list, range), testing::IsEmpty());
+  }
 }
 
 TEST(ListScannerTest, EstimatesDependOnNeitherTheBatchNorTheInstructionSet) {
@@ -280,6 +283,8 @@ TEST(ListScannerTest, EstimatesDependOnNeitherTheBatchNorTheInstructionSet) {
   std::mt19937_64 random(1);
   std::vector<uint64_t> masks(kRowCount / kBlockSlotCount + 1);
   for (uint64_t& mask : masks) mask = random() % 3 == 0 ? 0 : random() >> random() % 64;
+  std::vector<uint64_t> sparse_masks = masks;
+  for (uint64_t& mask : sparse_masks) mask &= 0x8001'0001;
   std::vector<Query> queries(std::size(lists) * kRangesPerList);
   std::vector<ScanRange> ranges;
   std::vector<EstimateTuples> expected;
@@ -292,7 +297,7 @@ TEST(ListScannerTest, EstimatesDependOnNeitherTheBatchNorTheInstructionSet) {
     range.begin_slot = i % 2 == 0 ? 0 : random() % range.end_slot;
     range.min_score = i % 3 == 0 ? kNoLimit : threshold;
     range.fine_margin = 1;
-    range.slot_masks = i % 5 == 0 ? masks.data() : nullptr;
+    if (i % 5 == 0) range.slot_masks = i % 4 == 0 ? sparse_masks.data() : masks.data();
     expected.push_back(ScanAlone(list, range, InstructionSet::kPortable));
   }
   for (const InstructionSet instruction_set : GetSupportedInstructionSets()) {
