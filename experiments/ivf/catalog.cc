@@ -19,19 +19,25 @@
 namespace lockstep::experiments {
 namespace {
 
+void AppendRow(const builder::RowSource& rows, uint64_t row, std::vector<float>& values) {
+  values.resize(values.size() + rows.GetDimension());
+  LOCKSTEP_CHECK(rows.ReadRows(row, std::span(values).last(rows.GetDimension())).ok());
+}
+
 std::string TrainQuantizer(const CatalogOptions& options, const Catalog& catalog,
-                           index::MatrixView rows) {
+                           const builder::RowSource& rows) {
+  const uint32_t dimension = rows.GetDimension();
   std::vector<uint64_t> ids(catalog.row_count);
   std::iota(ids.begin(), ids.end(), 0);
   std::vector<float> sample;
   for (const uint32_t row :
-       manifest::SelectSample(ids, index::GetTrainingRowCount(ids.size(), rows.dimension))) {
-    std::ranges::copy(rows.GetRow(row), std::back_inserter(sample));
+       manifest::SelectSample(ids, index::GetTrainingRowCount(ids.size(), dimension))) {
+    AppendRow(rows, row, sample);
   }
   index::TrainingInput input = options.training;
   input.schema = catalog.schema;
-  input.rows = {sample, rows.dimension};
-  input.queries = {catalog.calibration_queries, rows.dimension};
+  input.rows = {sample, dimension};
+  input.queries = {catalog.calibration_queries, dimension};
   input.total_row_count = std::max(input.total_row_count, catalog.row_count);
   return index::TrainQuantizer(input).value()->Serialize();
 }
@@ -87,23 +93,23 @@ index::RowTags MakeTags(const Catalog& catalog, index::MatrixView rows,
 }
 
 std::string BuildShard(const CatalogOptions& options, const Catalog& catalog,
-                       index::MatrixView rows, uint32_t shard) {
+                       const builder::RowSource& rows, uint32_t shard) {
   std::vector<uint64_t> ids;
   std::vector<float> vectors;
   for (uint64_t id = 0; id < catalog.row_count; ++id) {
     if (manifest::GetDefaultShard(id, options.shard_count) != shard) continue;
     ids.push_back(id);
-    std::ranges::copy(rows.GetRow(id), std::back_inserter(vectors));
+    AppendRow(rows, id, vectors);
   }
   if (options.uses_float16) index::RoundToFloat16(vectors);
   const index::RowTags tags =
-      options.has_tags ? MakeTags(catalog, {vectors, rows.dimension}, ids) : index::RowTags();
+      options.has_tags ? MakeTags(catalog, {vectors, rows.GetDimension()}, ids) : index::RowTags();
   const index::VectorType type =
       options.uses_float16 ? index::VectorType::kFloat16 : index::VectorType::kFloat32;
   return std::string(index::BuildSegment({.schema = catalog.schema,
                                           .shard = shard,
                                           .ids = ids,
-                                          .vectors = {vectors, rows.dimension},
+                                          .vectors = {vectors, rows.GetDimension()},
                                           .vector_type = type,
                                           .tags = options.has_tags ? &tags : nullptr,
                                           .quantizer = catalog.quantizer.get()})
@@ -131,17 +137,15 @@ Catalog BuildCatalog(const CatalogOptions& options) {
                      .queries = open_file("queries")->ReadFirstRows(20'000).value()};
   catalog.schema = {index::ParseMetric(options.metric).value(), index::IndexType::kIvf,
                     open_file("queries")->GetDimension()};
-  std::vector<float> values;
-  if (!std::filesystem::exists(options.cache_directory + "/shard-0"))
-    values = open_file("vectors")->ReadAllRows().value();
-  const index::MatrixView rows = {values, catalog.schema.dimension};
+  const std::unique_ptr<builder::RowSource> vector_file = open_file("vectors");
+  const builder::RowSource& rows = *vector_file;
   catalog.row_count = rows.GetRowCount();
   const auto train_quantizer = [&] { return TrainQuantizer(options, catalog, rows); };
   catalog.quantizer =
       index::Quantizer::Parse(LoadOrCompute(options, "quantizer", train_quantizer)).value();
-  catalog.files.resize(options.shard_count);
-  catalog.owned_segments.resize(options.shard_count);
-  tbb::parallel_for(0U, options.shard_count, [&](uint32_t shard) {
+  catalog.files.resize(options.loaded_shard_count);
+  catalog.owned_segments.resize(options.loaded_shard_count);
+  tbb::parallel_for(0U, options.loaded_shard_count, [&](uint32_t shard) {
     const std::string bytes = LoadOrCompute(options, fmt::format("shard-{}", shard), [&] {
       return BuildShard(options, catalog, rows, shard);
     });
@@ -149,11 +153,7 @@ Catalog BuildCatalog(const CatalogOptions& options) {
     std::ranges::copy(std::as_bytes(std::span(bytes)), file.GetBytes().begin());
     catalog.owned_segments[shard] = index::Segment::Open(file.GetBytes()).value();
   });
-  catalog.row_count = 0;
-  for (const auto& segment : catalog.owned_segments) {
-    catalog.segments.push_back(segment.get());
-    catalog.row_count += segment->GetRowCount();
-  }
+  for (const auto& segment : catalog.owned_segments) catalog.segments.push_back(segment.get());
   return catalog;
 }
 

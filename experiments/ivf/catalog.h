@@ -20,6 +20,8 @@ struct CatalogOptions {
   std::string directory;
   std::string metric = "dot";
   uint32_t shard_count = 48;
+  // Only the first this many shards are built, as on one node of a cluster.
+  uint32_t loaded_shard_count = 48;
   bool uses_float16 = false;
   bool has_tags = false;
   // Unless it is empty, this directory keeps the quantizer, the segments and the calibration.
@@ -34,6 +36,7 @@ inline constexpr double kTagPercentages[] = {50, 10, 3, 1, 0.1};
 
 struct Catalog {
   index::Schema schema;
+  // Of vectors.npy, whose row numbers are the ids.
   uint64_t row_count = 0;
   std::vector<float> calibration_queries;
   std::vector<float> queries;

@@ -1,23 +1,32 @@
-// Measures the recall, the work and the CPU time of ivf searches without a service.
-// Its flags replace the choices of training and of the node, to show what each is worth.
+// Measures the recall, the work and the CPU time of ivf searches without a service. For each number
+// of parts and each batch size, it prints the CPU time of a query on one part, by step.
 //
-//   build/release/ivf_benchmark DIRECTORY [--metric dot] [--filters] [--no-merge] ...
+//   build/release/ivf_benchmark DIRECTORY --float16 --parts 1 8 --batch 1 32 256 [--filters] ...
+//
+// LOCKSTEP_INSTRUCTION_SET=avx2 selects the kernels of a processor without AVX-512.
+// DIRECTORY is described in catalog.h. If it also has truth_rows.npy and truth_scores.npy, with the
+// best rows of the first queries as uint32, plain queries need no exhaustive search.
 
+#include <oneapi/tbb/global_control.h>
 #include <oneapi/tbb/parallel_for.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <cmath>
+#include <filesystem>
 #include <numeric>
 #include <random>
 #include <thread>
 
+#include "builder/input/vector_file.h"
 #include "catalog.h"
+#include "common/file.h"
 #include "common/process.h"
+#include "index/binary_format.h"
 #include "index/filter/id_set.h"
 #include "index/ivf/calibration/calibration.h"
 #include "index/ivf/planning/search_parameters.h"
-#include "index/query_planner.h"
+#include "index/query_search.h"
 #include "index/searcher.h"
 #include "manifest/id_hash.h"
 
@@ -27,54 +36,78 @@ namespace {
 struct Options {
   CatalogOptions catalog;
   std::vector<uint32_t> ks = {300};
-  // A query is divided among this many sub-queries, as among nodes.
-  std::vector<size_t> node_counts = {1};
+  // The loaded shards are divided into this many parts, as among nodes.
+  std::vector<size_t> part_counts = {1};
+  // The number of concurrent queries.
+  std::vector<size_t> batch_sizes = {256};
+  // These search independently, and share only the memory bandwidth.
   size_t thread_count = 1;
-  // The shards that share merged lists.
-  size_t group_size = 48;
+  size_t build_thread_count = std::thread::hardware_concurrency();
   float search_depth_factor = 1;
-  size_t checked_count = 200;
+  size_t checked_count = 1000;
   size_t timed_count = 4096;
+  size_t repetition_count = 1;
   size_t calibrated_shard_count = 48;
   bool measures_unusual_queries = false;
-  bool skips_merge = false;
+};
+
+// The shards of one node.
+struct Part {
+  std::span<const index::Segment* const> segments;
+  std::shared_ptr<const index::MergedLists> lists;
+};
+
+// Sums over searches.
+struct Measurement {
+  void AddWork(const index::SearchResult& result) {
+    work.scanned_row_count += result.scanned_row_count;
+    work.refined_row_count += result.refined_row_count;
+    work.rescored_row_count += result.rescored_row_count;
+    work.probed_cell_count += result.probed_cell_count;
+    work.round_count += result.round_count;
+  }
+
+  index::SearchResult work;
+  size_t pass_count = 0;
+  Duration start_time = {};
+  Duration scan_time = {};
+  Duration finish_time = {};
 };
 
 class Benchmark {
  public:
   Benchmark(const Options& options, const Catalog& catalog) : options_(options), catalog_(catalog) {
     const std::string calibration = LoadOrCompute(options.catalog, "calibration", [&] {
-      const size_t count = std::min(options.calibrated_shard_count, catalog.segments.size());
+      const std::span segments =
+          std::span(catalog.segments)
+              .first(std::min(options.calibrated_shard_count, catalog.segments.size()));
       return index::CalibrateIndex(
                  {.quantizer = catalog.quantizer.get(),
-                  .segments = std::span(catalog.segments).first(count),
-                  .item_segment_count = count,
-                  .row_fraction = GetShare() * static_cast<double>(count) / catalog.segments.size(),
+                  .segments = segments,
+                  .item_segment_count = segments.size(),
+                  .row_fraction = GetShare(segments.size()),
                   .queries = {catalog.calibration_queries, catalog.schema.dimension},
                   .target_recall = 0.95})
           .value()
           .bytes;
     });
-    const index::CalibratedParameters parameters = index::ParseCalibration(calibration).value();
-    for (const auto& levels : {parameters.vector_queries.levels, parameters.item_queries.levels}) {
-      for (const index::SearchParameters& level : levels) {
-        fmt::print("({:.3f} {:.2f} {:.1f} {:.2f}%) ", level.miss_tolerance, level.spread_factor,
-                   level.fine_margin + level.coarse_offset, 100 * level.scanned_fraction);
-      }
-      fmt::print("tolerance, spread factor, margin and rows by k\n");
+    calibration_ = index::ParseCalibration(calibration).value();
+  }
+
+  void MergeParts(size_t part_count) {
+    parts_.clear();
+    const Duration start_time = GetProcessCpuTime();
+    const size_t shard_count = catalog_.segments.size() / part_count;
+    size_t row_count = 0;
+    for (size_t i = 0; i < part_count; ++i) {
+      const auto segments = std::span(catalog_.segments).subspan(i * shard_count, shard_count);
+      parts_.push_back(
+          {segments, index::MergedLists::Merge(segments, catalog_.quantizer.get()).value()});
+      row_count += parts_.back().lists->GetRowCount();
     }
-    std::fflush(stdout);
-    planner_ = index::QueryPlanner::Create(catalog.schema, catalog.quantizer, calibration).value();
-    for (size_t first = 0; !options.skips_merge && first < catalog.segments.size();
-         first += options.group_size) {
-      const auto group = std::span(catalog.segments).subspan(first, options.group_size);
-      const Duration start_time = GetProcessCpuTime();
-      merged_lists_.push_back(index::MergedLists::Merge(group, catalog.quantizer.get()).value());
-      if (first > 0) continue;
-      fmt::print("merging takes {:.0f} ns per row\n",
-                 1e9 * ToSeconds(GetProcessCpuTime() - start_time) /
-                     static_cast<double>(merged_lists_[0]->GetRowSources().size()));
-    }
+    fmt::print("{} parts of {} rows in {} lists; merging takes {:.0f} ns per row\n", part_count,
+               row_count / part_count, parts_[0].lists->GetLists().size(),
+               1e9 * ToSeconds(GetProcessCpuTime() - start_time) / static_cast<double>(row_count));
   }
 
   // The following cases search for these row-major `vectors`.
@@ -85,150 +118,189 @@ class Benchmark {
 
   // `query` has the limit and the conditions.
   void MeasureCase(std::string_view name, index::SearchQuery query) {
-    query.segments = catalog_.segments;
-    query.merged_lists = merged_lists_;
-    fmt::print("{:16} k={:<4} ", name, query.limit);
+    query.calibration = &calibration_;
+    query.k = query.limit;
+    query.search_depth_factor = options_.search_depth_factor;
+    query.is_item_vector = are_items_;
+    fmt::print("{} k={}", name, query.k);
     if (options_.checked_count > 0) PrintRecall(name, query);
-    for (const size_t node_count : options_.node_counts) PrintTime(query, node_count);
     fmt::print("\n");
-    std::fflush(stdout);
+    for (size_t i = 0; i < options_.repetition_count; ++i) {
+      for (const size_t batch_size : options_.batch_sizes) PrintTime(query, batch_size);
+    }
   }
 
  private:
-  // The part of the catalog of --total-items that the segments are.
-  double GetShare() const {
-    return static_cast<double>(catalog_.row_count) / catalog_.quantizer->GetModel().row_count;
+  // The part of the catalog of --total-items that `shard_count` shards are.
+  double GetShare(size_t shard_count) const {
+    return static_cast<double>(catalog_.row_count * shard_count) / options_.catalog.shard_count /
+           catalog_.quantizer->GetModel().row_count;
   }
 
-  std::span<const float> GetVector(size_t query_index) const {
+  // Returns the sub-query that a router sends to `part`.
+  index::SearchQuery MakeSubQuery(index::SearchQuery query, size_t query_index,
+                                  const Part& part) const {
     const index::MatrixView queries = {queries_, catalog_.schema.dimension};
-    return queries.GetRow(query_index % queries.GetRowCount());
+    const double hit_count = GetShare(part.segments.size()) * query.k;
+    query.vector = queries.GetRow(query_index % queries.GetRowCount());
+    query.limit = std::min<uint32_t>(query.k, hit_count + 3 * std::sqrt(hit_count) + 2);
+    query.segments = part.segments;
+    query.merged_lists = {&part.lists, 1};
+    return query;
   }
 
-  index::QueryPlan PlanQuery(const index::SearchQuery& query, uint32_t k, size_t node_count) const {
-    const index::PlanRequest request = {.vector = query.vector,
-                                        .k = k,
-                                        .filter = query.filter,
-                                        .search_depth_factor = options_.search_depth_factor,
-                                        .is_item_vector = are_items_,
-                                        .node_count = static_cast<float>(node_count)};
-    return planner_->PlanQueries({&request, 1}).front();
-  }
-
-  // Searches as a router does. Returns the hits of all sub-queries, and adds their work.
-  std::vector<index::Hit> SearchNodes(index::SearchQuery query, size_t node_count,
-                                      index::Searcher& searcher, index::SearchResult& work) const {
-    const index::QueryPlan plan = PlanQuery(query, query.limit, node_count);
-    const double hit_count = std::round(GetShare() * query.limit);
-    const size_t shard_count = catalog_.segments.size() / node_count;
-    const double share = hit_count / static_cast<double>(node_count);
-    query.limit = std::min<uint32_t>(query.limit, share + 3 * std::sqrt(share) + 2);
-    const auto search_round = [&](std::string_view plan_bytes, float minimum_score) {
-      index::SearchQuery sub_query = query;
-      sub_query.plan = plan_bytes;
-      sub_query.minimum_score = minimum_score;
-      std::vector<index::Hit> hits;
-      for (size_t node = 0; node < node_count; ++node) {
-        sub_query.segments = std::span(catalog_.segments).subspan(node * shard_count, shard_count);
-        if (shard_count == options_.group_size && !merged_lists_.empty())
-          sub_query.merged_lists = std::span(merged_lists_).subspan(node, 1);
-        const auto results = searcher.Search({&sub_query, 1}, catalog_.quantizer.get());
-        AddWork(results[0].value(), work);
-        hits.insert(hits.end(), results[0]->hits.begin(), results[0]->hits.end());
+  // Returns the ids of the true hits in the loaded shards, by checked query.
+  std::vector<std::vector<uint32_t>> FindTrueHits(std::string_view name,
+                                                  const index::SearchQuery& conditions) const {
+    std::vector<std::vector<uint32_t>> true_hits(options_.checked_count);
+    const std::string prefix = options_.catalog.directory + "/truth_";
+    if (name == "plain" && options_.catalog.training.total_row_count == 0 &&
+        std::filesystem::exists(prefix + "rows.npy")) {
+      const auto shape = builder::OpenVectorFile(prefix + "scores.npy").value();
+      const std::string bytes = ReadFile(prefix + "rows.npy").value();
+      const size_t stride = shape->GetDimension() * sizeof(uint32_t);
+      for (size_t i = 0; i < true_hits.size(); ++i) {
+        auto row =
+            std::string_view(bytes).substr(bytes.size() - (shape->GetRowCount() - i) * stride);
+        LOCKSTEP_CHECK(index::ReadArray(row, conditions.k, true_hits[i]));
+        std::erase_if(true_hits[i], [&](uint32_t id) {
+          return manifest::GetDefaultShard(id, options_.catalog.shard_count) >=
+                 catalog_.segments.size();
+        });
       }
-      return hits;
-    };
-    if (!plan.first_round_bytes.empty()) {
-      std::vector<index::Hit> hits = search_round(plan.first_round_bytes, plan.minimum_score);
-      if (static_cast<double>(hits.size()) >= hit_count) return hits;
+      return true_hits;
     }
-    return search_round(plan.bytes, query.minimum_score);
+    const auto search_exhaustively = [&] {
+      std::vector<std::string> records(true_hits.size());
+      tbb::parallel_for(size_t{0}, records.size(), [&](size_t i) {
+        index::SearchQuery query = MakeSubQuery(conditions, i, parts_[0]);
+        query.segments = catalog_.segments;
+        query.limit = std::lround(GetShare(catalog_.segments.size()) * query.k);
+        query.is_brute_force = true;
+        const std::vector<index::Hit> hits =
+            index::Searcher().Search({&query, 1}, nullptr)[0]->hits;
+        index::AppendValue(records[i], hits.size());
+        for (const index::Hit& hit : hits) index::AppendValue<uint32_t>(records[i], hit.id);
+      });
+      return std::accumulate(records.begin(), records.end(), std::string());
+    };
+    const std::string bytes = LoadOrCompute(
+        options_.catalog,
+        fmt::format("{}-{}-{}-{}", name, conditions.k, true_hits.size(), catalog_.segments.size()),
+        search_exhaustively);
+    std::string_view input = bytes;
+    for (std::vector<uint32_t>& ids : true_hits) {
+      size_t count = 0;
+      LOCKSTEP_CHECK(index::ReadValue(input, count) && index::ReadArray(input, count, ids));
+    }
+    return true_hits;
   }
 
-  // Returns the score of the last true hit of each checked query, and their number of hits.
-  std::string FindTrueThresholds(index::SearchQuery query) const {
-    std::vector<std::pair<float, uint32_t>> thresholds(options_.checked_count);
-    query.is_brute_force = true;
-    tbb::parallel_for(size_t{0}, thresholds.size(), [&](size_t i) {
-      index::SearchQuery copy = query;
-      copy.vector = GetVector(i);
-      const std::vector<index::Hit> hits = index::Searcher().Search({&copy, 1}, nullptr)[0]->hits;
-      thresholds[i] = {hits.back().score, hits.size()};
-    });
-    return {reinterpret_cast<const char*>(thresholds.data()), std::span(thresholds).size_bytes()};
-  }
-
-  void PrintRecall(std::string_view name, index::SearchQuery conditions) const {
-    const uint32_t k = conditions.limit;
-    conditions.limit = std::lround(GetShare() * k);
-    const std::string thresholds =
-        LoadOrCompute(options_.catalog, fmt::format("{}-{}-{}", name, k, options_.checked_count),
-                      [&] { return FindTrueThresholds(conditions); });
-    std::vector<double> recalls(options_.checked_count);
+  void PrintRecall(std::string_view name, const index::SearchQuery& conditions) const {
+    const std::vector<std::vector<uint32_t>> true_hits = FindTrueHits(name, conditions);
+    std::vector<double> recalls(true_hits.size());
     tbb::parallel_for(size_t{0}, recalls.size(), [&](size_t i) {
-      index::SearchQuery query = conditions;
-      query.vector = GetVector(i);
-      query.limit = k;
-      const auto [threshold, count] =
-          reinterpret_cast<const std::pair<float, uint32_t>*>(thresholds.data())[i];
-      const auto is_expected = [&](const index::Hit& hit) { return hit.score >= threshold; };
       index::Searcher searcher;
-      index::SearchResult work;
-      const auto hits = SearchNodes(query, options_.node_counts.back(), searcher, work);
-      recalls[i] =
-          std::min(1.0, static_cast<double>(std::ranges::count_if(hits, is_expected)) / count);
+      size_t missed_count = true_hits[i].size();
+      for (const Part& part : parts_) {
+        const index::SearchQuery query = MakeSubQuery(conditions, i, part);
+        const auto results = searcher.Search({&query, 1}, catalog_.quantizer.get());
+        for (const index::Hit& hit : results[0].value().hits) {
+          missed_count -= std::ranges::count(true_hits[i], hit.id);
+        }
+      }
+      recalls[i] = 1 - static_cast<double>(missed_count) / std::max<double>(true_hits[i].size(), 1);
     });
     std::ranges::sort(recalls);
-    fmt::print("recall {:.3f} p1 {:.2f}  ",
+    fmt::print(": recall {:.4f}, first percentile {:.2f}",
                std::accumulate(recalls.begin(), recalls.end(), 0.0) / recalls.size(),
                recalls[recalls.size() / 100]);
   }
 
-  // Returns the work of all sub-queries of the queries from `first` on, in steps of the thread
-  // count.
-  index::SearchResult RunQueries(index::SearchQuery query, size_t node_count, size_t first) const {
-    index::Searcher searcher;
-    index::SearchResult work;
-    for (size_t i = first; i < options_.timed_count; i += options_.thread_count) {
-      query.vector = GetVector(i);
-      SearchNodes(query, node_count, searcher, work);
-    }
-    return work;
-  }
-
-  static void AddWork(const index::SearchResult& result, index::SearchResult& work) {
-    work.scanned_row_count += result.scanned_row_count;
-    work.refined_row_count += result.refined_row_count;
-    work.rescored_row_count += result.rescored_row_count;
-    work.probed_cell_count += result.probed_cell_count;
-    work.round_count += result.round_count;
-  }
-
-  void PrintTime(const index::SearchQuery& conditions, size_t node_count) const {
-    std::vector<index::SearchResult> results(options_.thread_count);
-    const Duration start_time = GetProcessCpuTime();
-    {
-      std::vector<std::jthread> threads;
-      threads.reserve(results.size());
-      for (size_t i = 0; i < results.size(); ++i) {
-        threads.emplace_back([&, i] { results[i] = RunQueries(conditions, node_count, i); });
+  // Keeps all `searches` of `part` in progress, as a node does, from `query_index` on and in
+  // steps of the thread count.
+  void RunQueries(const index::SearchQuery& conditions, const Part& part, size_t query_index,
+                  std::span<index::QuerySearch> searches, index::SearchScratch& scratch,
+                  Measurement& measurement) const {
+    std::vector<index::QuerySearch*> idle_searches;
+    std::vector<index::QuerySearch*> running_searches;
+    for (index::QuerySearch& search : searches) idle_searches.push_back(&search);
+    Duration last_time = GetThreadCpuTime();
+    const auto add_time = [&](Duration& sum) {
+      const Duration time = GetThreadCpuTime();
+      sum += time - std::exchange(last_time, time);
+    };
+    while (query_index < options_.timed_count || !running_searches.empty()) {
+      for (; !idle_searches.empty() && query_index < options_.timed_count;
+           query_index += options_.thread_count) {
+        running_searches.push_back(idle_searches.back());
+        idle_searches.pop_back();
+        LOCKSTEP_CHECK(running_searches.back()
+                           ->StartSearch(MakeSubQuery(conditions, query_index, part),
+                                         catalog_.quantizer.get(), scratch)
+                           .ok());
       }
+      add_time(measurement.start_time);
+      std::vector<index::QuerySearch*> scanning_searches = running_searches;
+      std::erase_if(scanning_searches, std::mem_fn(&index::QuerySearch::IsFinished));
+      for (size_t partition = 0; partition < index::kPartitionCount; ++partition) {
+        index::ScanPartition(scanning_searches, partition, scratch);
+      }
+      measurement.pass_count += scanning_searches.size();
+      add_time(measurement.scan_time);
+      std::erase_if(running_searches, [&](index::QuerySearch* search) {
+        if (!search->IsFinished()) search->FinishPass(scratch);
+        if (!search->IsFinished()) return false;
+        measurement.AddWork(search->TakeResult());
+        idle_searches.push_back(search);
+        return true;
+      });
+      add_time(measurement.finish_time);
     }
-    const double seconds = ToSeconds(GetProcessCpuTime() - start_time);
-    index::SearchResult work;
-    for (const index::SearchResult& result : results) AddWork(result, work);
-    const auto count = static_cast<double>(options_.timed_count);
+  }
+
+  void PrintTime(const index::SearchQuery& conditions, size_t batch_size) const {
+    std::vector<Measurement> measurements(options_.thread_count);
+    std::vector<std::jthread> threads;
+    threads.reserve(measurements.size());
+    for (size_t i = 0; i < measurements.size(); ++i) {
+      threads.emplace_back([&, i] {
+        index::SearchScratch scratch;
+        std::vector<index::QuerySearch> searches(batch_size);
+        for (const Part& part : parts_) {
+          RunQueries(conditions, part, i, searches, scratch, measurements[i]);
+        }
+      });
+    }
+    threads.clear();
+    Measurement total;
+    for (const Measurement& measurement : measurements) {
+      total.AddWork(measurement.work);
+      total.pass_count += measurement.pass_count;
+      total.start_time += measurement.start_time;
+      total.scan_time += measurement.scan_time;
+      total.finish_time += measurement.finish_time;
+    }
+    const auto count = static_cast<double>(options_.timed_count * parts_.size());
+    const auto get_microseconds = [count](Duration time) { return 1e6 * ToSeconds(time) / count; };
     fmt::print(
-        "{}rows {:7.0f} cells {:5.0f} rounds {:4.1f} refined {:5.0f} rescored {:5.0f} {:5.0f} us",
-        node_count > 1 ? fmt::format("\n{:>38} nodes: ", node_count) : "",
-        work.scanned_row_count / count, work.probed_cell_count / count, work.round_count / count,
-        work.refined_row_count / count, work.rescored_row_count / count, 1e6 * seconds / count);
+        "  {:6} batch {:3}: {:6.1f} us = start {:5.1f} + scan {:6.1f} + finish {:5.1f}; rows "
+        "{:.0f}, "
+        "cells {:.0f}, rounds {:.2f}, shared {:.3f}, refined {:.0f}, rescored {:.0f}\n",
+        index::GetInstructionSetName(index::GetInstructionSet()), batch_size,
+        get_microseconds(total.start_time + total.scan_time + total.finish_time),
+        get_microseconds(total.start_time), get_microseconds(total.scan_time),
+        get_microseconds(total.finish_time), total.work.scanned_row_count / count,
+        total.work.probed_cell_count / count, total.work.round_count / count,
+        total.pass_count / count, total.work.refined_row_count / count,
+        total.work.rescored_row_count / count);
+    std::fflush(stdout);
   }
 
   const Options& options_;
   const Catalog& catalog_;
-  std::unique_ptr<index::QueryPlanner> planner_;
-  std::vector<std::shared_ptr<const index::MergedLists>> merged_lists_;
+  index::CalibratedParameters calibration_;
+  std::vector<Part> parts_;
   std::vector<float> queries_;
   bool are_items_ = false;
 };
@@ -278,6 +350,7 @@ int RunBenchmark(int argc, char** argv) {
   app.add_option("directory", options.catalog.directory)->required();
   app.add_option("--metric", options.catalog.metric);
   app.add_option("--shards", options.catalog.shard_count);
+  app.add_option("--loaded-shards", options.catalog.loaded_shard_count);
   app.add_flag("--float16", options.catalog.uses_float16);
   app.add_option("--cache", options.catalog.cache_directory);
   app.add_option("--depth-factor", options.search_depth_factor);
@@ -287,22 +360,30 @@ int RunBenchmark(int argc, char** argv) {
                  "Trains as for a larger catalog");
   app.add_option("--calibrated-shards", options.calibrated_shard_count);
   app.add_option("--k", options.ks);
-  app.add_option("--nodes", options.node_counts);
+  app.add_option("--parts", options.part_counts);
+  app.add_option("--batch", options.batch_sizes);
+  app.add_option("--repetitions", options.repetition_count);
   app.add_option("--threads", options.thread_count);
-  app.add_option("--group-size", options.group_size);
+  app.add_option("--build-threads", options.build_thread_count);
   app.add_option("--checked-queries", options.checked_count);
   app.add_option("--timed-queries", options.timed_count);
   app.add_flag("--filters", options.catalog.has_tags);
   app.add_flag("--unusual-queries", options.measures_unusual_queries);
-  app.add_flag("--no-merge", options.skips_merge);
   CLI11_PARSE(app, argc, argv);
+  options.catalog.loaded_shard_count =
+      std::min(options.catalog.loaded_shard_count, options.catalog.shard_count);
+  const tbb::global_control thread_limit(tbb::global_control::max_allowed_parallelism,
+                                         options.build_thread_count);
   const Catalog catalog = BuildCatalog(options.catalog);
   Benchmark benchmark(options, catalog);
-  for (const uint32_t k : options.ks) {
-    benchmark.SetQueries(catalog.queries, false);
-    benchmark.MeasureCase("unfiltered", {.limit = k});
-    if (options.catalog.has_tags) MeasureFilters(catalog, k, benchmark);
-    if (options.measures_unusual_queries) MeasureUnusualQueries(catalog, k, benchmark);
+  for (const size_t part_count : options.part_counts) {
+    benchmark.MergeParts(part_count);
+    for (const uint32_t k : options.ks) {
+      benchmark.SetQueries(catalog.queries, false);
+      benchmark.MeasureCase("plain", {.limit = k});
+      if (options.catalog.has_tags) MeasureFilters(catalog, k, benchmark);
+      if (options.measures_unusual_queries) MeasureUnusualQueries(catalog, k, benchmark);
+    }
   }
   return 0;
 }

@@ -1,6 +1,6 @@
 // Measures the memory limits of one core that bound an ivf search: the bandwidth of sequential
 // reads (the scan), and the time to read a row at a random address that is known in advance
-// (rescoring).
+// (refining and rescoring).
 //
 //   build/release/memory_probe
 
@@ -44,7 +44,7 @@ double MeasureRowTime(std::span<const std::byte> bytes, size_t row_size) {
 void PrintRowTimes() {
   PageBuffer buffer = PageBuffer::Allocate(kBufferSize).value();
   std::ranges::fill(buffer.GetBytes(), std::byte{1});
-  for (const size_t row_size : {256, 512, 4096, 1 << 20}) {
+  for (const size_t row_size : {64, 256, 512, 4096, 1 << 20}) {
     const double seconds = MeasureRowTime(buffer.GetBytes(), row_size);
     fmt::print("{} bytes: {:.0f} ns, {:.1f} GB/s\n", row_size, 1e9 * seconds,
                1e-9 * row_size / seconds);
