@@ -10,6 +10,7 @@
 
 #include "common/status.h"
 #include "index/ivf/format/cell_table.h"
+#include "index/ivf/format/centroid_table.h"
 #include "index/ivf/format/ivf_model.h"
 #include "index/ivf/format/vector_transform.h"
 #include "index/kernels/cell_assigner.h"
@@ -37,6 +38,7 @@ class Quantizer {
 
   const IvfModel& GetModel() const { return model_; }
   const CellTable& GetCellTable() const { return tables_->cells; }
+  const CentroidTable& GetCentroidTable() const { return tables_->centroids; }
   const VectorTransform& GetTransform() const { return tables_->transform; }
   // Row-major: IvfModel::ComputeCenter of each cell. Merged lists may keep them for longer.
   const std::shared_ptr<const std::vector<float>>& GetCenters() const { return centers_; }
@@ -46,9 +48,12 @@ class Quantizer {
  private:
   struct Tables {
     explicit Tables(const IvfModel& model)
-        : cells(model), transform(model.metric, model.basis, model.prior.mean_query) {}
+        : cells(model),
+          centroids(model),
+          transform(model.metric, model.basis, model.prior.mean_query) {}
 
     CellTable cells;
+    CentroidTable centroids;
     VectorTransform transform;
   };
 

@@ -24,6 +24,7 @@ struct Header {
   float max_priority;
   float max_residual_ratio;
   Bands bands;
+  BandProfile profile;
 };
 
 // Ends a model that has a prior, followed by the mean query and the alpha weights.
@@ -84,7 +85,8 @@ absl::StatusOr<IvfModel> IvfModel::Parse(std::string_view bytes) {
                     .row_count = header.row_count,
                     .max_priority = header.max_priority,
                     .max_residual_ratio = header.max_residual_ratio,
-                    .bands = header.bands};
+                    .bands = header.bands,
+                    .profile = header.profile};
   const uint32_t cell_count = header.cell_count;
   const uint32_t dimension = GetRotatedDimension(header.dimension);
   LOCKSTEP_ASSIGN_OR_RETURN(model.codebook, Codebook::Parse(bytes));
@@ -110,7 +112,7 @@ absl::StatusOr<IvfModel> IvfModel::Parse(std::string_view bytes) {
 
 void IvfModel::AppendTo(std::string& bytes) const {
   AppendValue(bytes, Header{static_cast<uint32_t>(metric), dimension, GetCellCount(), row_count,
-                            max_priority, max_residual_ratio, bands});
+                            max_priority, max_residual_ratio, bands, profile});
   codebook.AppendTo(bytes);
   for (const std::vector<float>* values :
        {&basis.origin, &basis.row_matrix, &basis.query_matrix, &axis_deviations}) {

@@ -17,6 +17,7 @@
 
 #include "common/status.h"
 #include "index/ivf/codes/codebook.h"
+#include "index/ivf/format/band_profile.h"
 #include "index/ivf/format/vector_transform.h"
 #include "index/kernels/int8_matrix.h"
 #include "index/kernels/lanes.h"
@@ -98,6 +99,8 @@ struct IvfModel {
   float max_priority = 0;
   float max_residual_ratio = 0;
   Bands bands;
+  // Uniform for l2.
+  BandProfile profile = BandProfile::MakeUniform();
   // With a prior, it whitens the sample queries. Its axes are the principal ones of the rows, in
   // descending order of variance, unless the dimension is above kMaxLearnedBasisDimension.
   Basis basis;

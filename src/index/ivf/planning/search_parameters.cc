@@ -106,6 +106,7 @@ absl::Status ParseSearchPlan(std::string_view bytes, uint32_t cell_count, Search
 std::string SerializeCalibration(const CalibratedParameters& parameters) {
   std::string bytes;
   AppendValue(bytes, parameters);
+  bytes.resize(offsetof(CalibratedParameters, vector_requests));
   if (parameters.vector_alphas != AlphaRange()) return bytes;
   bytes.resize(offsetof(CalibratedParameters, vector_alphas));
   if (std::ranges::none_of(parameters.split_queries, IsUsed))

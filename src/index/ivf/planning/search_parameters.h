@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "index/ivf/planning/plan_parameters.h"
 
 namespace lockstep::index {
 
@@ -74,7 +75,6 @@ std::string SerializeSearchPlan(const SearchPlan& plan);
 // Reuses the memory of `plan`. Any bytes that a search could not follow give INVALID_ARGUMENT.
 absl::Status ParseSearchPlan(std::string_view bytes, uint32_t cell_count, SearchPlan& plan);
 
-inline constexpr std::array<uint32_t, 5> kCalibratedKs = {10, 30, 100, 300, 1000};
 using ParametersByK = std::array<SearchParameters, kCalibratedKs.size()>;
 
 // For one kind of request.
@@ -118,6 +118,8 @@ struct CalibratedParameters {
   // Stored only for a model with a prior.
   AlphaRange vector_alphas;
   AlphaRange item_alphas;
+  RequestCalibration vector_requests;
+  RequestCalibration item_requests;
 };
 
 std::string SerializeCalibration(const CalibratedParameters& parameters);

@@ -4,6 +4,7 @@
 
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <limits>
 #include <span>
@@ -11,15 +12,13 @@
 
 #include "index/ivf/format/ivf_model.h"
 #include "index/ivf/format/vector_transform.h"
+#include "index/ivf/planning/hit_model.h"
+#include "index/ivf/planning/plan_parameters.h"
 #include "index/kernels/instruction_set.h"
 
 namespace lockstep::index {
 
-class Quantizer;
 struct CalibratedParameters;
-
-// All scores are in the model's space: see QueryTerms::ScaleScore.
-inline constexpr float kNoThreshold = std::numeric_limits<float>::lowest();
 
 // The caller owns everything referenced, until the search ends.
 struct PlannerInput {
@@ -34,20 +33,14 @@ struct PlannerInput {
   float named_fraction = 1;
   float passing_fraction = 1;
   bool has_filter = false;
+  // Exclusions besides the query's own item, or a group limit, may reject many of the best rows.
+  bool rejects_best_rows = false;
   // The hits that the request asks of the whole catalog, and those that this search returns.
   uint32_t k = 0;
   uint32_t limit = 0;
   float minimum_score = kNoThreshold;
   float search_depth_factor = 1;
   bool is_item_vector = false;
-};
-
-// Some lists of one cell. Bit i stands for band i.
-struct CellSelection {
-  uint32_t cell = 0;
-  uint16_t bands = 0;
-  // Those of earlier passes, whose candidates the search still has. Disjoint from `bands`.
-  uint16_t scanned_bands = 0;
 };
 
 struct PassPlan {
@@ -90,17 +83,44 @@ class SearchPlanner {
   void StartQuery(InstructionSet instruction_set, const PlannerInput& input);
 
   const PassPlan& GetPass() const { return pass_; }
-  // The product of the query's vector with the centroid of `cell`, to about 15 bits.
-  float GetCentroidProduct(uint32_t cell) const;
 
   // PlanNextPass needs the best this many rows, if there are so many. At least the limit.
-  uint32_t GetObservedRowCount() const;
+  uint32_t GetObservedRowCount() const { return std::max(input_.limit, kProbedHitCount); }
   // Returns false if the search is complete, or else plans another pass. It then has `limit` hits,
   // or has had every row above the minimum score as a candidate. Reorders `rows`, which may be in
   // any order and more than needed. The search may also end after a probe.
   bool PlanNextPass(std::span<ObservedRow> rows);
 
  private:
+  // The rank whose score a probe observes.
+  static constexpr uint32_t kProbedHitCount = 24;
+
+  // Moves the parameters towards those that assume nothing about the query, unless they are nearer.
+  void LimitTrust(float max_trust);
+  // Returns whether the model predicts `row_count` scanned rows at `score` as precisely as it does
+  // for the sample queries.
+  bool IsPredicted(float score, float row_count);
+  void FitOffsets(float score, float row_count);
+  // Returns false if no further pass is needed. `limit_score` is that of the last hit so far, if
+  // there are `limit`. `is_filled` says that they all reach the floors of the passes.
+  bool PlanPass(float limit_score, bool is_filled);
+
+  PlannerInput input_;
+  HitModel model_;
+  PlanParameters calibrated_;
+  PlanParameters parameters_;
+  // From 1 for a query like those of calibration down to 0.
+  float trust_ = 1;
+  // The hits of this search that are expected among the best k of the catalog.
+  float hit_count_ = 0;
+  HitModel::Offsets offsets_;
+  // The highest of the passes since the last restart.
+  float floor_ = kNoThreshold;
+  // Multiplies the rows that are expected to reach the floor; it grows with each restart.
+  float floor_factor_ = 1;
+  uint32_t pass_count_ = 0;
+  // The last pass has left lists that the tolerance requires.
+  bool is_partial_ = false;
   PassPlan pass_;
 };
 

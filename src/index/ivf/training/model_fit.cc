@@ -83,6 +83,18 @@ void SetBandNorms(const TrainingSample& sample, size_t point_count, IvfModel& mo
   }
 }
 
+void SetProfile(const TrainingSample& sample, size_t point_count, IvfModel& model) {
+  if (model.metric == Metric::kL2) return;
+  std::vector<RowTerms> rows;
+  std::vector<uint8_t> bands;
+  for (size_t row = 0; row < point_count; ++row) {
+    if (sample.priorities[row] > model.max_priority) continue;
+    rows.push_back({sample.norms[row], sample.biases[row]});
+    bands.push_back(model.bands.FindBand(sample.priorities[row]));
+  }
+  model.profile = FitBandProfile(rows, bands);
+}
+
 void SetAssigner(MatrixView centers, IvfModel& model) {
   model.assigner_vectors = Int8Matrix::RoundRows(centers, kMaxAssignerCode);
   // The centres of spherical cells have equal norms.
@@ -336,6 +348,7 @@ IvfModel FitModel(const TrainingSample& sample, size_t point_count, MatrixView c
       .basis = sample.basis,
       .prior = sample.prior};
   SetBandNorms(sample, point_count, model);
+  SetProfile(sample, point_count, model);
   SetAssigner(centers, model);
   std::vector<std::vector<uint32_t>> members = AssignPoints(points, model);
   if (is_final && AddGroupCells(points, members, model)) {

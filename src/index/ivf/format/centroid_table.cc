@@ -1,0 +1,223 @@
+#include "index/ivf/format/centroid_table.h"
+
+#include <immintrin.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <cstring>
+#include <limits>
+
+#include "index/ivf/format/rotation.h"
+#include "index/kernels/chunk_kernel.h"
+#include "index/kernels/lanes.h"
+#include "index/kernels/score.h"
+
+namespace lockstep::index {
+namespace {
+
+// Of a product with a centroid, relative to the norms of both.
+constexpr float kRoundingError = 1e-5F;
+
+// Each writes the products of a chunk's cells with `factors`, in which each group of 4 has the
+// order 0, 2, 1, 3.
+void MultiplyPortable(const int8_t* chunk, std::span<const int16_t> factors,
+                      int32_t* __restrict sums) {
+  std::fill_n(sums, kChunkCellCount, 0);
+  for (size_t i = 0; i < factors.size(); i += kChunkGroupSize) {
+    for (size_t cell = 0; cell < kChunkCellCount; ++cell) {
+      const int8_t* const codes = chunk + i * kChunkCellCount + cell * kChunkGroupSize;
+      sums[cell] += codes[0] * factors[i] + codes[2] * factors[i + 1] + codes[1] * factors[i + 2] +
+                    codes[3] * factors[i + 3];
+    }
+  }
+}
+
+int32_t LoadPair(const int16_t* factors) {
+  int32_t pair = 0;
+  std::memcpy(&pair, factors, sizeof(pair));
+  return pair;
+}
+
+LOCKSTEP_TARGET_AVX2 void MultiplyAvx2(const int8_t* chunk, std::span<const int16_t> factors,
+                                       int32_t* sums) {
+  constexpr size_t kRegisterCount = 8;
+  for (size_t first = 0; first < kChunkCellCount; first += 8 * kRegisterCount) {
+    __m256i registers[kRegisterCount] = {};
+    for (size_t i = 0; i < factors.size(); i += kChunkGroupSize) {
+      const __m256i even_factors = _mm256_set1_epi32(LoadPair(&factors[i]));
+      const __m256i odd_factors = _mm256_set1_epi32(LoadPair(&factors[i + 2]));
+      const auto* cells =
+          reinterpret_cast<const __m256i*>(chunk + i * kChunkCellCount + first * kChunkGroupSize);
+#pragma unroll
+      for (size_t j = 0; j < kRegisterCount; ++j) {
+        const __m256i even = _mm256_srai_epi16(_mm256_slli_epi16(cells[j], 8), 8);
+        const __m256i odd = _mm256_srai_epi16(cells[j], 8);
+        registers[j] =
+            _mm256_add_epi32(registers[j], _mm256_add_epi32(_mm256_madd_epi16(even, even_factors),
+                                                            _mm256_madd_epi16(odd, odd_factors)));
+      }
+    }
+    std::memcpy(sums + first, registers, sizeof(registers));
+  }
+}
+
+LOCKSTEP_TARGET_AVX512 void MultiplyAvx512(const int8_t* chunk, std::span<const int16_t> factors,
+                                           int32_t* sums) {
+  constexpr size_t kRegisterCount = kChunkCellCount / 16;
+  __m512i registers[kRegisterCount] = {};
+  for (size_t i = 0; i < factors.size(); i += kChunkGroupSize) {
+    const __m512i even_factors = _mm512_set1_epi32(LoadPair(&factors[i]));
+    const __m512i odd_factors = _mm512_set1_epi32(LoadPair(&factors[i + 2]));
+    const auto* cells = reinterpret_cast<const __m512i*>(chunk + i * kChunkCellCount);
+#pragma unroll
+    for (size_t j = 0; j < kRegisterCount; ++j) {
+      const __m512i even = _mm512_srai_epi16(_mm512_slli_epi16(cells[j], 8), 8);
+      registers[j] = _mm512_dpwssd_epi32(_mm512_dpwssd_epi32(registers[j], even, even_factors),
+                                         _mm512_srai_epi16(cells[j], 8), odd_factors);
+    }
+  }
+  std::memcpy(sums, registers, sizeof(registers));
+}
+
+}  // namespace
+
+CentroidTable::CentroidTable(const IvfModel& model)
+    : model_(model),
+      padded_cell_count_((model.GetCellCount() + kLaneCount - 1) / kLaneCount * kLaneCount),
+      codes_(GetChunkCount(padded_cell_count_) * kChunkCellCount * model.centroids.dimension) {
+  const uint32_t dimension = model.centroids.dimension;
+  std::vector<float> centroid(dimension);
+  for (size_t lane = 0; lane < padded_cell_count_; ++lane) {
+    const size_t cell = std::min<size_t>(lane, model.GetCellCount() - 1);
+    for (size_t axis = 0; axis < dimension; ++axis) {
+      codes_.GetData()[GetChunkedOffset(lane, axis, dimension)] =
+          model.centroids.GetCodes(cell)[axis];
+    }
+    model.centroids.DecodeRow(cell, centroid);
+    scales_.push_back(model.centroids.scales[cell]);
+    means_.push_back(model.cells[cell].mean);
+    deviations_.push_back(model.cells[cell].deviation);
+    residual_norms_.push_back(model.cells[cell].residual_norm);
+    squared_norms_.push_back(static_cast<float>(std::pow(ComputeNorm(centroid), 2)));
+    mean_residual_norm_ += model.cells[cell].residual_norm / static_cast<float>(padded_cell_count_);
+  }
+  const double norm = ComputeNorm(model.axis_deviations);
+  for (const float deviation : model.axis_deviations) {
+    axis_shares_.push_back(static_cast<float>(norm > 0 ? std::pow(deviation / norm, 2) : 0));
+    residual_variance_ += axis_shares_.back() * axis_shares_.back();
+  }
+}
+
+void CentroidTable::ScoreCells(InstructionSet instruction_set, const QueryTerms& query,
+                               CellDistributions& cells) const {
+  cells.means.resize(padded_cell_count_);
+  cells.deviations.resize(padded_cell_count_);
+  CallVectorized(instruction_set, [&] {
+    MultiplyCentroids(instruction_set, query.vector, cells.means);
+    model_.metric == Metric::kL2 ? FitDistances(query, cells) : FitDirections(query, cells);
+  });
+}
+
+void CentroidTable::MultiplyCentroids(InstructionSet instruction_set, std::span<const float> vector,
+                                      std::span<float> products) const {
+  Floats maxima = 0;
+  Floats sums = 0;
+  for (size_t i = 0; i < vector.size(); i += kLaneCount) {
+    const Floats magnitudes = __builtin_elementwise_abs(LoadFloats(&vector[i]));
+    maxima = __builtin_elementwise_max(maxima, magnitudes);
+    sums += magnitudes;
+  }
+  // Neither a factor nor a sum of products overflows.
+  const float step =
+      std::max({__builtin_reduce_max(maxima) / 32'000, SumLanes(sums) / 16e6F, 1e-37F});
+  std::array<int16_t, kMaxDimension> factors;
+  for (size_t i = 0; i < vector.size(); i += kLaneCount) {
+    using Shorts = int16_t __attribute__((ext_vector_type(kLaneCount)));
+    const Floats values = ClampLanes(LoadFloats(&vector[i]) * (1 / step), -32'767, 32'767);
+    const Shorts codes = __builtin_convertvector(values + (values < 0 ? -0.5F : 0.5F), Shorts);
+    const Shorts pairs = codes.s021346578A9BCEDF;
+    std::memcpy(&factors[i], &pairs, sizeof(pairs));
+  }
+  const auto multiply_chunk =
+      SelectKernel(instruction_set, MultiplyPortable, MultiplyAvx2, MultiplyAvx512);
+  std::array<int32_t, kChunkCellCount> chunk_sums;
+  for (size_t cell = 0; cell < padded_cell_count_; cell += kLaneCount) {
+    if (cell % kChunkCellCount == 0) {
+      multiply_chunk(codes_.GetData() + cell * vector.size(), {factors.data(), vector.size()},
+                     chunk_sums.data());
+    }
+    StoreFloats(LoadFloats(&chunk_sums[cell % kChunkCellCount]) * step * LoadFloats(&scales_[cell]),
+                &products[cell]);
+  }
+}
+
+float CentroidTable::ComputeResidualVariance(std::span<const float> vector) const {
+  Floats sums = 0;
+  for (size_t i = 0; i < vector.size(); i += kLaneCount)
+    sums += LoadFloats(&vector[i]) * LoadFloats(&vector[i]) * LoadFloats(&axis_shares_[i]);
+  return SumLanes(sums);
+}
+
+void CentroidTable::FitDirections(const QueryTerms& query, CellDistributions& cells) const {
+  const float squared_norm = std::max(query.norm * query.norm, 1e-30F);
+  const float variance = ComputeResidualVariance(query.vector) / squared_norm;
+  Floats best_products = -std::numeric_limits<float>::infinity();
+  for (size_t cell = 0; cell < padded_cell_count_; cell += kLaneCount) {
+    const Floats products = LoadFloats(&cells.means[cell]);
+    best_products = __builtin_elementwise_max(best_products, products);
+    const Floats axial = products * LoadFloats(&deviations_[cell]);
+    const Floats radii = LoadFloats(&residual_norms_[cell]);
+    const Floats lateral = __builtin_elementwise_max(squared_norm - products * products, Floats(0));
+    StoreFloats(products * LoadFloats(&means_[cell]), &cells.means[cell]);
+    StoreFloats(__builtin_elementwise_sqrt(axial * axial + variance * lateral * radii * radii) +
+                    kRoundingError * query.norm,
+                &cells.deviations[cell]);
+  }
+  const float best_product = __builtin_reduce_max(best_products);
+  cells.unit = 1;
+  cells.origin = 0;
+  cells.distance =
+      best_product > 0
+          ? std::sqrt(std::max(squared_norm - best_product * best_product, 0.0F)) / best_product
+          : std::numeric_limits<float>::infinity();
+}
+
+// With p the query's vector, c a centroid and r a residual, a score is
+//   p . c - |c|^2 - |r|^2 + (p - 2 c) . r.
+void CentroidTable::FitDistances(const QueryTerms& query, CellDistributions& cells) const {
+  Floats best_scores = -std::numeric_limits<float>::infinity();
+  for (size_t cell = 0; cell < padded_cell_count_; cell += kLaneCount) {
+    const Floats scores = LoadFloats(&cells.means[cell]) - LoadFloats(&squared_norms_[cell]);
+    best_scores = __builtin_elementwise_max(best_scores, scores);
+    StoreFloats(scores, &cells.means[cell]);
+  }
+  cells.origin = __builtin_reduce_max(best_scores);
+  const size_t best_cell = std::min<size_t>(
+      std::ranges::find(cells.means, cells.origin) - cells.means.begin(), model_.GetOutlierCell());
+  std::array<float, kMaxDimension> buffer;
+  const std::span<float> offset = std::span(buffer).first(query.vector.size());
+  model_.centroids.DecodeRow(best_cell, offset);
+  for (size_t i = 0; i < offset.size(); ++i) offset[i] = query.vector[i] - 2 * offset[i];
+  const auto offset_norm = static_cast<float>(ComputeNorm(offset));
+  cells.distance = offset_norm / 2;
+  // The squares of these multiples neither overflow nor vanish.
+  const float length = std::max({offset_norm, mean_residual_norm_, 1e-18F});
+  cells.unit = length * std::max(mean_residual_norm_, 1e-4F * length);
+  const float factor = 1 / cells.unit;
+  for (float& value : offset) value /= length;
+  const float best_variance = ComputeResidualVariance(offset);
+  for (size_t cell = 0; cell < padded_cell_count_; cell += kLaneCount) {
+    const Floats gaps = cells.origin - LoadFloats(&cells.means[cell]);
+    // The offsets of the other centroids from the best one are distributed like residuals.
+    const Floats variances = best_variance + gaps * (4 * residual_variance_ / (length * length));
+    const Floats radii = LoadFloats(&residual_norms_[cell]) * (length * factor);
+    const Floats radial = LoadFloats(&deviations_[cell]) * factor;
+    StoreFloats((LoadFloats(&means_[cell]) - gaps) * factor, &cells.means[cell]);
+    StoreFloats(__builtin_elementwise_sqrt(radial * radial + variances * radii * radii) +
+                    kRoundingError * factor * LoadFloats(&squared_norms_[cell]),
+                &cells.deviations[cell]);
+  }
+}
+
+}  // namespace lockstep::index

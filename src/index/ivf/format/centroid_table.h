@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "index/ivf/format/ivf_model.h"
+#include "index/ivf/format/vector_transform.h"
+#include "index/kernels/instruction_set.h"
+#include "index/kernels/table_memory.h"
+
+namespace lockstep::index {
+
+// A normal model of one query's products with the directions of each cell, or for l2 of its scores.
+// The arrays are padded to whole vectors of lanes, with copies of the last cell.
+struct CellDistributions {
+  // Both are multiples of `unit`, and the means are relative to `origin`.
+  std::vector<float> means;
+  std::vector<float> deviations;
+  float unit = 1;
+  float origin = 0;
+  // From the query to the nearest centroid: Euclidean for l2, and otherwise the angle's tangent.
+  float distance = 0;
+};
+
+// The centroids and statistics of an IvfModel's cells, transposed so that each lane of a vector has
+// one cell. Immutable and thread-safe.
+class CentroidTable {
+ public:
+  // `model` outlives this object.
+  explicit CentroidTable(const IvfModel& model);
+
+  // Scores all cells but the outlier cell. The result is the same for every instruction set.
+  void ScoreCells(InstructionSet instruction_set, const QueryTerms& query,
+                  CellDistributions& cells) const;
+
+ private:
+  // Writes the products of `vector` with all centroids, to about 15 bits.
+  void MultiplyCentroids(InstructionSet instruction_set, std::span<const float> vector,
+                         std::span<float> products) const;
+  // These convert the products in `cells.means`.
+  void FitDirections(const QueryTerms& query, CellDistributions& cells) const;
+  void FitDistances(const QueryTerms& query, CellDistributions& cells) const;
+  // Returns the variance of the product of `vector` with a residual of unit norm.
+  float ComputeResidualVariance(std::span<const float> vector) const;
+
+  const IvfModel& model_;
+  size_t padded_cell_count_;
+  // In the layout of GetChunkedOffset.
+  TableMemory<int8_t> codes_;
+  // By cell.
+  std::vector<float> scales_;
+  std::vector<float> means_;
+  std::vector<float> deviations_;
+  std::vector<float> residual_norms_;
+  std::vector<float> squared_norms_;
+  // By axis: its share of the residuals' variance.
+  std::vector<float> axis_shares_;
+  // The result of ComputeResidualVariance for a typical residual of unit norm.
+  float residual_variance_ = 0;
+  float mean_residual_norm_ = 0;
+};
+
+}  // namespace lockstep::index

@@ -1,0 +1,46 @@
+// What calibration decides about a search.
+
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <limits>
+
+namespace lockstep::index {
+
+struct PlanParameters {
+  // The unscanned lists are predicted to hold at most this fraction of the hits. 0 scans all lists.
+  float miss_tolerance = 0.025F;
+  // Multiplies the cells' deviations, so that a typical query has its predicted number of hits.
+  float spread_factor = 1;
+  // Multiplies all deviations in the prediction of the misses. The tails of most catalogs are
+  // thinner than normal ones, because a row that resembles the query is in a cell that does.
+  float tail_factor = 1;
+  // See PassPlan.
+  float coarse_margin = 2.2F;
+  float fine_margin = 2.3F;
+  // Few sample queries have this many times fewer or more hits than predicted.
+  float max_count_error = 4;
+  // Of the rows, for a typical query.
+  float scanned_fraction = 0.02F;
+};
+
+inline constexpr std::array<uint32_t, 5> kCalibratedKs = {10, 30, 100, 300, 1000};
+
+// The values that calibration has measured of some property of a query.
+struct FeatureRange {
+  float min = -std::numeric_limits<float>::infinity();
+  float max = std::numeric_limits<float>::infinity();
+};
+
+// For one kind of request.
+struct RequestCalibration {
+  std::array<PlanParameters, kCalibratedKs.size()> levels;
+  // Of QueryTerms::alpha and of CellDistributions::distance.
+  FeatureRange alphas;
+  FeatureRange distances;
+  // 1 less the target recall.
+  float allowed_miss = 0.05F;
+};
+
+}  // namespace lockstep::index

@@ -1,0 +1,238 @@
+#include "index/ivf/planning/search_planner.h"
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+
+#include "index/ivf/planning/search_parameters.h"
+
+namespace lockstep::index {
+namespace {
+
+constexpr float kInfinity = std::numeric_limits<float>::infinity();
+
+// Calibration measures neither filters nor a k above its last. Both reach deeper into the catalog.
+constexpr float kDeepSearchTrust = 0.5F;
+// The parameters at a trust of 0. The tolerance is a multiple of the allowed miss.
+constexpr float kUntrustedTolerance = 0.4F;
+constexpr float kUntrustedExtraMargin = 0.5F;
+constexpr float kUntrustedCountError = 4;
+constexpr size_t kUntrustedCellCount = 4;
+// A query that is this many times farther from its nearest centroid than the samples has its hits
+// in the cells' tails, which nothing has measured (journal/bug-drifted-query-recall.md).
+constexpr float kMaxDistanceRatio = 1.35F;
+
+// A count of n rows varies by up to this many times the root of n.
+constexpr float kCountDeviationCount = 3;
+// A node with a part of the catalog plans for at least this part of its limit.
+constexpr float kMinLimitFraction = 0.4F;
+// A minimum score lowers the hits that a search plans for by at most this factor.
+constexpr float kMinHitFraction = 1.0F / 16;
+// Of PredictScore, for the last hit and for the floor.
+constexpr float kScorePrecision = 1.15F;
+constexpr float kFloorPrecision = 1.5F;
+// The threshold is this many deviations above the floor, at most. The coarse margin then finds
+// most rows even at the floor.
+constexpr float kFloorDeviationCount = 0.55F;
+constexpr float kRestartFactor = 16;
+// A search ends within this factor of its tolerance, which spares it a last short pass.
+constexpr float kToleranceSlack = 1.3F;
+
+// A probe is worth its cost if the count of hits is predicted less precisely.
+constexpr float kMaxUnprobedCountError = 3;
+// A probe has this part of a typical search's rows, and this many rows per observed one.
+constexpr float kProbedFraction = 0.03F;
+constexpr float kMinRowsPerHit = 4;
+// A pass has at most this many rows, or this multiple of a typical search's.
+constexpr float kMaxPassRowCount = 262'144;
+constexpr float kMaxPassFactor = 8;
+
+PlanParameters ChooseLevel(const RequestCalibration& calibration, uint32_t k) {
+  const size_t level = std::ranges::lower_bound(kCalibratedKs, k) - kCalibratedKs.begin();
+  PlanParameters parameters = calibration.levels[std::min(level, kCalibratedKs.size() - 1)];
+  if (level == 0 || level == kCalibratedKs.size() || k == kCalibratedKs[level]) return parameters;
+  const PlanParameters& lower = calibration.levels[level - 1];
+  parameters.miss_tolerance = std::min(parameters.miss_tolerance, lower.miss_tolerance);
+  for (const auto member : {&PlanParameters::tail_factor, &PlanParameters::coarse_margin,
+                            &PlanParameters::fine_margin, &PlanParameters::max_count_error}) {
+    parameters.*member = std::max(parameters.*member, lower.*member);
+  }
+  return parameters;
+}
+
+const RequestCalibration& GetRequestCalibration(const PlannerInput& input) {
+  return input.is_item_vector ? input.calibration->item_requests
+                              : input.calibration->vector_requests;
+}
+
+bool Contains(const FeatureRange& range, float value) {
+  return value >= range.min && value <= range.max;
+}
+
+// Returns the expected count at which nearly every search has at least `count` rows.
+float AddCountMargin(float count) {
+  return count + kCountDeviationCount * (std::sqrt(count) + 1) / 2;
+}
+
+}  // namespace
+
+void SearchPlanner::StartQuery(InstructionSet instruction_set, const PlannerInput& input) {
+  input_ = input;
+  const RequestCalibration& calibration = GetRequestCalibration(input);
+  parameters_ = calibrated_ = ChooseLevel(calibration, input.k);
+  const float row_fraction = std::max(input.named_fraction * input.passing_fraction, 1e-9F);
+  model_.StartQuery(instruction_set, *input.quantizer, *input.query, input.list_sizes, row_fraction,
+                    parameters_.spread_factor);
+  const auto limit = static_cast<float>(input.limit);
+  const float catalog_fraction =
+      input.named_fraction * model_.GetRowCount() / input.quantizer->GetModel().row_count;
+  hit_count_ = input.limit >= input.k ? limit
+                                      : std::clamp(catalog_fraction * static_cast<float>(input.k),
+                                                   kMinLimitFraction * limit, limit);
+  const float distance = model_.GetCentroidDistance();
+  if (distance > kMaxDistanceRatio * calibration.distances.max) calibrated_.miss_tolerance = 0;
+  trust_ = 1;
+  if (!Contains(calibration.alphas, input.query->alpha) ||
+      !Contains(calibration.distances, distance)) {
+    LimitTrust(0);
+  }
+  LimitTrust(input.has_filter || input.k > kCalibratedKs.back() ? kDeepSearchTrust : 1);
+  offsets_ = {};
+  floor_ = kNoThreshold;
+  floor_factor_ = 1;
+  pass_count_ = 0;
+  PlanPass(kNoThreshold, /*is_filled=*/false);
+}
+
+void SearchPlanner::LimitTrust(float max_trust) {
+  trust_ = std::min(trust_, max_trust);
+  const auto raise = [&](float value, float untrusted_value) {
+    return std::lerp(std::max(value, untrusted_value), value, trust_);
+  };
+  const float tolerance = kUntrustedTolerance * GetRequestCalibration(input_).allowed_miss;
+  parameters_.miss_tolerance =
+      -raise(-calibrated_.miss_tolerance, -tolerance) / std::max(input_.search_depth_factor, 1e-2F);
+  parameters_.tail_factor =
+      raise(calibrated_.tail_factor, std::max(1 / calibrated_.spread_factor, 1.0F));
+  parameters_.coarse_margin = calibrated_.coarse_margin + (1 - trust_) * kUntrustedExtraMargin;
+  parameters_.max_count_error = raise(calibrated_.max_count_error, kUntrustedCountError);
+}
+
+bool SearchPlanner::IsPredicted(float score, float row_count) {
+  const float predicted_count = model_.PredictHits(score, {}).scanned_hit_count;
+  const float max_error = calibrated_.max_count_error;
+  return predicted_count <= max_error * AddCountMargin(row_count) &&
+         row_count <= AddCountMargin(AddCountMargin(max_error * predicted_count));
+}
+
+// Scores above the prediction may come from rows that the model does not describe, and must not end
+// the search, so they raise all lists. Lower ones may be due to rows that the request rejects,
+// which say nothing about the unscanned lists.
+void SearchPlanner::FitOffsets(float score, float row_count) {
+  const float predicted_score =
+      model_.PredictScore(row_count / std::sqrt(kScorePrecision), kScorePrecision, {0, -kInfinity})
+          .score;
+  if (score == kNoThreshold || predicted_score == kNoThreshold) return;
+  const float offset = score - predicted_score;
+  offsets_ = {offset, trust_ < 1 || input_.rejects_best_rows ? std::max(offset, 0.0F) : offset};
+}
+
+bool SearchPlanner::PlanNextPass(std::span<ObservedRow> rows) {
+  const auto find_score = [&](size_t rank) {
+    if (rank > rows.size() || rank == 0) return kNoThreshold;
+    std::ranges::nth_element(rows, rows.begin() + static_cast<ptrdiff_t>(rank - 1), std::greater(),
+                             &ObservedRow::score);
+    return rows[rank - 1].score;
+  };
+  const auto count_rows = [&](float score) {
+    return static_cast<float>(
+        std::ranges::count_if(rows, [&](const ObservedRow& row) { return row.score >= score; }));
+  };
+  const float limit_score = find_score(input_.limit);
+  const bool is_filled = limit_score >= floor_ || floor_ <= input_.minimum_score;
+  // The lowest score down to which the rows are complete.
+  const float score = std::max(pass_.is_probe ? find_score(kProbedHitCount) : limit_score, floor_);
+  const float row_count = count_rows(score);
+  if (score > kNoThreshold && trust_ > 0 && !IsPredicted(score, row_count)) LimitTrust(0);
+  if (trust_ == 1 && !input_.rejects_best_rows && !is_partial_ && is_filled &&
+      limit_score > kNoThreshold) {
+    return false;
+  }
+  if (score > input_.minimum_score) FitOffsets(score, row_count + 0.5F);
+  return PlanPass(limit_score, is_filled);
+}
+
+bool SearchPlanner::PlanPass(float limit_score, bool is_filled) {
+  const bool is_first = pass_count_++ == 0;
+  // The estimates of a probe are no bound.
+  const float known_score =
+      std::max(input_.minimum_score, is_first || pass_.is_probe ? kNoThreshold : limit_score);
+  const auto limit = static_cast<float>(input_.limit);
+  HitModel::Prediction last_hit = model_.PredictScore(hit_count_, kScorePrecision, offsets_);
+  if (last_hit.score < input_.minimum_score) {
+    last_hit = model_.PredictHits(input_.minimum_score, offsets_);
+    if (last_hit.GetHitCount() < kMinHitFraction * hit_count_)
+      last_hit = model_.PredictScore(kMinHitFraction * hit_count_, kScorePrecision, offsets_);
+  }
+  const HitModel::Prediction tail =
+      parameters_.tail_factor == 1
+          ? last_hit
+          : model_.PredictHits(last_hit.score, offsets_, parameters_.tail_factor);
+
+  const float row_fraction = input_.named_fraction * input_.passing_fraction;
+  const float typical_row_count = parameters_.scanned_fraction * model_.GetRowCount();
+  const float allowed_count = parameters_.miss_tolerance * tail.GetHitCount();
+  HitModel::Goal goal = {
+      .min_row_count = kMinRowsPerHit * limit / row_fraction - model_.GetScannedRowCount(),
+      .max_row_count = std::max(kMaxPassRowCount, kMaxPassFactor * typical_row_count),
+      .max_missed_hit_count = allowed_count};
+  pass_.is_probe = is_first && (input_.rejects_best_rows || trust_ < 1 ||
+                                parameters_.max_count_error > kMaxUnprobedCountError);
+  if (pass_.is_probe) {
+    goal.min_row_count = kMinRowsPerHit * kProbedHitCount / row_fraction;
+    goal.max_row_count = kProbedFraction * typical_row_count;
+  } else if (!is_first) {
+    if (!is_partial_ && tail.unscanned_hit_count <= kToleranceSlack * allowed_count)
+      goal.max_missed_hit_count = kInfinity;
+    // Without a floor, only more rows can fill the limit.
+    if (known_score == kNoThreshold && floor_ == kNoThreshold && !is_partial_)
+      goal.min_row_count = std::max(model_.GetScannedRowCount(), 1.0F);
+  }
+  goal.min_row_count = std::min(goal.min_row_count, kMaxPassRowCount);
+  pass_.row_count = model_.SelectLists(goal);
+  is_partial_ = pass_.is_probe || pass_.row_count >= goal.max_row_count;
+  if (trust_ == 0 && !pass_.is_probe)
+    pass_.row_count +=
+        model_.SelectBestCells(kUntrustedCellCount, std::max(known_score, last_hit.score));
+  if (!is_first && pass_.row_count == 0 && is_filled) return false;
+
+  pass_.restarts = !is_first && !is_filled &&
+                   (pass_.row_count == 0 ||
+                    model_.PredictHits(floor_, offsets_).GetHitCount() < AddCountMargin(limit));
+  if (pass_.restarts && pass_count_ > 2) floor_factor_ *= kRestartFactor;
+  const float floor_count = floor_factor_ * parameters_.max_count_error * AddCountMargin(limit);
+  HitModel::Prediction floor =
+      model_.PredictScore(floor_count, kFloorPrecision, offsets_, &last_hit);
+  if (pass_.is_probe) {
+    const HitModel::Prediction probed_floor = model_.PredictScore(
+        parameters_.max_count_error * kProbedHitCount, kFloorPrecision, {0, -kInfinity});
+    if (probed_floor.score < floor.score) floor = probed_floor;
+  }
+  const float gap = kFloorDeviationCount * floor.deviation;
+  pass_.floor = std::max(std::min(floor.score, last_hit.score - gap), known_score);
+  pass_.threshold = std::max(std::min(floor.score + gap, last_hit.score), known_score);
+  pass_.coarse_margin = parameters_.coarse_margin;
+  pass_.fine_margin = parameters_.fine_margin;
+  floor_ = pass_.restarts ? pass_.floor : std::max(floor_, pass_.floor);
+  model_.TakeSelection(pass_.restarts, pass_.cells);
+  if (pass_.restarts) pass_.row_count = model_.GetScannedRowCount();
+  if (is_first || pass_.restarts) {
+    const uint32_t cell = input_.quantizer->GetModel().GetOutlierCell();
+    pass_.cells.push_back({cell, std::numeric_limits<uint16_t>::max()});
+    for (const std::span<const BandValues> sizes : input_.list_sizes)
+      pass_.row_count += SumLanes(LoadFloats(sizes[cell].data()));
+  }
+  return true;
+}
+
+}  // namespace lockstep::index

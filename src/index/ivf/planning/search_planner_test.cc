@@ -1,0 +1,162 @@
+#include "index/ivf/planning/search_planner.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <functional>
+#include <limits>
+#include <vector>
+
+#include "index/ivf/format/ivf_index.h"
+#include "index/ivf/format/list_directory.h"
+#include "index/ivf/planning/search_parameters.h"
+#include "index/kernels/score.h"
+#include "index/testing/test_ivf_version.h"
+
+namespace lockstep::index {
+namespace {
+
+constexpr uint32_t kDimension = 32;
+constexpr size_t kItemCount = 20'000;
+
+struct SimulatedSearch {
+  // Descending.
+  std::vector<float> scores;
+  std::vector<PassPlan> passes;
+  double recall = 0;
+};
+
+// Runs the planner's passes with true scores in place of the codes' estimates.
+class SearchPlannerTest : public ::testing::TestWithParam<Metric> {
+ protected:
+  SearchPlannerTest() {
+    list_sizes_.resize(version_.quantizer->GetModel().GetCellCount() + 1);
+    for (const Segment* segment : version_.segments) {
+      for (const uint32_t cell : segment->GetLists().ListCells()) {
+        const uint32_t* const offsets = segment->GetLists().FindOffsets(cell);
+        for (uint32_t band = 0; band < segment->GetLists().GetBandCount(); ++band) {
+          list_sizes_[cell][band] += static_cast<float>(offsets[band + 1] - offsets[band]);
+          for (uint32_t row = offsets[band]; row < offsets[band + 1]; ++row)
+            list_keys_[segment->GetIds()[row]] = GetListKey(cell, band);
+        }
+      }
+    }
+  }
+
+  // The best `rejected_count` rows are never observed.
+  SimulatedSearch SimulateSearch(std::span<const float> vector, PlannerInput input,
+                                 size_t rejected_count = 0,
+                                 InstructionSet instruction_set = GetInstructionSet()) {
+    QueryTerms terms;
+    version_.quantizer->GetTransform().TransformQuery(vector, terms);
+    std::vector<ObservedRow> rows;
+    for (const TestItem& item : items_) {
+      rows.push_back(
+          {terms.ScaleScore(ComputeScore(GetParam(), vector, item.vector)), list_keys_[item.id]});
+    }
+    std::ranges::sort(rows, std::greater(), &ObservedRow::score);
+    rows.erase(rows.begin(), rows.begin() + static_cast<ptrdiff_t>(rejected_count));
+    const std::span<const BandValues> list_sizes = list_sizes_;
+    input.quantizer = version_.quantizer.get();
+    input.calibration = &calibration_;
+    input.query = &terms;
+    input.list_sizes = {&list_sizes, 1};
+    input.limit = input.k;
+
+    SimulatedSearch search;
+    std::vector<ObservedRow> observed;
+    std::vector<uint16_t> scanned_bands(list_sizes_.size());
+    planner_.StartQuery(instruction_set, input);
+    do {
+      const PassPlan& pass = search.passes.emplace_back(planner_.GetPass());
+      if (pass.restarts) {
+        observed.clear();
+        std::ranges::fill(scanned_bands, 0);
+      }
+      std::vector<uint16_t> bands(list_sizes_.size());
+      for (const CellSelection& selection : pass.cells) {
+        EXPECT_EQ(selection.scanned_bands, scanned_bands[selection.cell]);
+        EXPECT_EQ(selection.bands & selection.scanned_bands, 0);
+        scanned_bands[selection.cell] |= bands[selection.cell] = selection.bands;
+      }
+      EXPECT_LE(pass.floor, pass.threshold);
+      std::ranges::copy_if(rows, std::back_inserter(observed), [&](const ObservedRow& row) {
+        return row.score >= pass.floor &&
+               (bands[row.list_key / kBandCount] >> row.list_key % kBandCount & 1) != 0;
+      });
+    } while (planner_.PlanNextPass(observed) && search.passes.size() < 100);
+    std::ranges::transform(observed, std::back_inserter(search.scores), &ObservedRow::score);
+    std::ranges::sort(search.scores, std::greater());
+    const size_t hit_count = std::min<size_t>(input.k, rows.size());
+    search.scores.resize(std::min(search.scores.size(), hit_count));
+    search.recall =
+        static_cast<double>(std::ranges::count_if(
+            search.scores, [&](float score) { return score >= rows[hit_count - 1].score; })) /
+        static_cast<double>(hit_count);
+    return search;
+  }
+
+  std::vector<TestItem> items_ = MakeClusteredItems(kItemCount, kDimension, 1);
+  TestIvfVersion version_ =
+      BuildTestIvfVersion(GetParam(), items_, MakeClusteredItems(200, kDimension, 2), 1);
+  std::vector<TestItem> queries_ = MakeClusteredItems(40, kDimension, 3);
+  std::vector<uint32_t> list_keys_ = std::vector<uint32_t>(kItemCount);
+  std::vector<BandValues> list_sizes_;
+  CalibratedParameters calibration_;
+  SearchPlanner planner_;
+};
+
+TEST_P(SearchPlannerTest, MeetsTheTargetWithoutCalibrationInAProbeAndOnePass) {
+  double recall = 0;
+  size_t pass_count = 0;
+  double row_count = 0;
+  for (const TestItem& query : queries_) {
+    const SimulatedSearch search = SimulateSearch(query.vector, {.k = 100});
+    recall += search.recall / static_cast<double>(queries_.size());
+    pass_count += search.passes.size();
+    for (const PassPlan& pass : search.passes) row_count += pass.row_count;
+  }
+  fmt::print("{} {} {}\n", recall, pass_count, row_count / 40);
+  EXPECT_GE(recall, 0.96);
+  EXPECT_LE(pass_count, 2.2 * static_cast<double>(queries_.size()));
+  EXPECT_LT(row_count, queries_.size() * kItemCount / 5);
+}
+
+TEST_P(SearchPlannerTest, FillsTheLimitWhenTheBestRowsAreRejectedUnannounced) {
+  for (const size_t rejected_count : {size_t{200}, size_t{5000}, kItemCount - 30}) {
+    const SimulatedSearch search = SimulateSearch(queries_[0].vector, {.k = 50}, rejected_count);
+    EXPECT_EQ(search.scores.size(), std::min<size_t>(50, kItemCount - rejected_count));
+    EXPECT_GE(search.recall, 0.95) << rejected_count << " rejected rows";
+    EXPECT_LE(search.passes.size(), 7) << rejected_count << " rejected rows";
+  }
+}
+
+TEST_P(SearchPlannerTest, PlansTheSamePassesOnEveryInstructionSet) {
+  const SimulatedSearch expected = SimulateSearch(queries_[0].vector, {.k = 300}, 500);
+  for (const InstructionSet instruction_set : GetSupportedInstructionSets()) {
+    const SimulatedSearch search =
+        SimulateSearch(queries_[0].vector, {.k = 300}, 500, instruction_set);
+    ASSERT_EQ(search.passes.size(), expected.passes.size());
+    for (size_t i = 0; i < search.passes.size(); ++i) {
+      EXPECT_EQ(search.passes[i].threshold, expected.passes[i].threshold);
+      EXPECT_EQ(search.passes[i].row_count, expected.passes[i].row_count);
+    }
+  }
+}
+
+TEST_P(SearchPlannerTest, EndsForQueriesOfExtremeMagnitude) {
+  for (const float factor : {0.0F, 1e-30F, 1e15F}) {
+    std::vector<float> vector = queries_[0].vector;
+    for (float& value : vector) value *= factor;
+    const SimulatedSearch search = SimulateSearch(vector, {.k = 20});
+    EXPECT_EQ(search.scores.size(), 20) << factor;
+    EXPECT_LE(search.passes.size(), 7) << factor;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(AllMetrics, SearchPlannerTest,
+                         ::testing::Values(Metric::kDot, Metric::kCosine, Metric::kL2),
+                         [](const auto& info) { return std::string(GetMetricName(info.param)); });
+
+}  // namespace
+}  // namespace lockstep::index
