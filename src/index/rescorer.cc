@@ -66,7 +66,7 @@ void Rescorer::StartQuery(const SearchQuery& query, Metric metric, InstructionSe
   hits_.clear();
   groups_.clear();
   displaced_ids_.clear();
-  selected_count_ = checked_count_ = rejected_count_ = 0;
+  selected_count_ = rejected_count_ = 0;
 }
 
 void Rescorer::ComputeScores(std::span<const RowReference> rows) {
@@ -103,7 +103,6 @@ void Rescorer::AddScoredRows(std::span<const RowReference> rows, SortKey min_key
       const Hit hit = {ids[i], DecodeSortKey(std::exchange(score_keys_[batch[i]], kLowestKey)),
                        row.GetLocation()};
       if (!CanChangeResult(hit)) continue;
-      ++checked_count_;
       if ((excluded >> i & 1) != 0 || row.segment->IsDeleted(row.row) ||
           row.HasBlockedStringId(*query_) ||
           (query_->max_group_count > 0 && !AddToGroup(row, hit))) {
@@ -187,6 +186,25 @@ SearchResult Rescorer::FinishQuery() {
                          .truncated = hits_.size() > query_->limit};
   if (result.truncated) result.hits.resize(query_->limit);
   return result;
+}
+
+void MergeResults(const SearchQuery& query, SearchResult other, SearchResult& result) {
+  if (result.hits.empty()) {
+    result.hits = std::move(other.hits);
+  } else if (!other.hits.empty()) {
+    std::vector<Hit> hits(result.hits.size() + other.hits.size());
+    std::ranges::merge(result.hits, other.hits, hits.begin(), query.rank_order);
+    result.truncated |= hits.size() > query.limit;
+    hits.resize(std::min<size_t>(hits.size(), query.limit));
+    result.hits = std::move(hits);
+  }
+  result.truncated |= other.truncated;
+  result.scanned_row_count += other.scanned_row_count;
+  for (const auto count : {&SearchResult::refined_row_count, &SearchResult::rescored_row_count,
+                           &SearchResult::probed_cell_count, &SearchResult::lookup_count,
+                           &SearchResult::round_count}) {
+    result.*count += other.*count;
+  }
 }
 
 }  // namespace lockstep::index

@@ -55,10 +55,6 @@ class Rescorer {
   bool CanChangeResult(const Hit& hit) const { return hit == cutoff_ || rank_order_(hit, cutoff_); }
   // Unordered. Needs SelectBestHits after the last RescoreRows.
   std::span<const Hit> GetHits() const { return hits_; }
-  // The part that was not omitted, of the rows that reached the threshold when they were rescored.
-  float GetAcceptedFraction() const {
-    return 1 - static_cast<float>(rejected_count_) / static_cast<float>(checked_count_ + 1);
-  }
 
   // Leaves `scanned_row_count` to the caller.
   SearchResult FinishQuery();
@@ -81,7 +77,6 @@ class Rescorer {
   std::vector<Hit> hits_;
   // The size of `hits_` after the last selection.
   size_t selected_count_ = 0;
-  size_t checked_count_ = 0;
   size_t rejected_count_ = 0;
   // By value of the query's group_attribute: a heap with the group's worst hit on top.
   absl::flat_hash_map<std::string_view, absl::InlinedVector<Hit, 3>> groups_;
@@ -91,5 +86,13 @@ class Rescorer {
   std::vector<SortKey> hit_keys_;
   std::vector<uint32_t> indexes_;
 };
+
+// Adds `other`, which is the result of `query` for other segments, to `result`.
+void MergeResults(const SearchQuery& query, SearchResult other, SearchResult& result);
+
+// Omits the hits that cannot join `result`, which is that of `query` for other segments.
+inline void RaiseMinimumScore(const SearchResult& result, SearchQuery& query) {
+  if (result.truncated && !result.hits.empty()) query.minimum_score = result.hits.back().score;
+}
 
 }  // namespace lockstep::index

@@ -15,8 +15,6 @@
 #include "index/exact/segment_scanner.h"
 #include "index/filter/id_set.h"
 #include "index/kernels/score.h"
-#include "index/query_planner.h"
-#include "index/query_search.h"
 #include "index/testing/test_segment.h"
 
 namespace lockstep::index {
@@ -66,12 +64,11 @@ class ExactSearchTest : public ::testing::TestWithParam<Metric> {
         ASSERT_EQ(results[i]->truncated, expected[i].truncated);
       }
     }
-    SearchScratch scratch;
-    QuerySearch search;
-    ASSERT_OK(search.StartSearch(queries.front(), nullptr, scratch));
-    for (size_t i = 0; i < kPartitionCount; ++i) ScanPartition({{&search}}, i, scratch);
-    search.FinishPass(scratch);
-    ASSERT_EQ(search.TakeResult().hits, expected.front().hits);
+    const std::vector<SearchResult> results = SearchOnThreads(queries, nullptr);
+    for (size_t i = 0; i < queries.size(); ++i) {
+      ASSERT_EQ(results[i].hits, expected[i].hits) << "query " << i;
+      ASSERT_EQ(results[i].truncated, expected[i].truncated) << "query " << i;
+    }
   }
 
   // Searches all shards for each of `vectors`, with the other fields of `query`.
@@ -333,17 +330,6 @@ TEST(SearcherTest, FailsOnlyTheInvalidQueries) {
   EXPECT_THAT(results[3], HasError(kInvalid, "shard 7"));
   EXPECT_THAT(results[4]->hits, IsEmpty());
   EXPECT_EQ(results[5]->hits.size(), 5);
-}
-
-TEST(QueryPlannerTest, GivesEmptyExhaustivePlansForExact) {
-  const auto planner = QueryPlanner::Create({.dimension = 2}, nullptr, "");
-  ASSERT_OK(planner);
-  const std::vector<float> vector = {1, 2};
-  const PlanRequest request = {.vector = vector, .k = 10};
-  const std::vector<QueryPlan> plans = (*planner)->PlanQueries({&request, 1});
-  ASSERT_EQ(plans.size(), 1);
-  EXPECT_THAT(plans[0].bytes, IsEmpty());
-  EXPECT_TRUE(plans[0].first_round_bytes.empty());
 }
 
 }  // namespace

@@ -114,9 +114,9 @@ void AttributeMatcher::ApplyRange(const Range& range, size_t first_word,
   const std::span<const uint32_t> codes = range.attribute->GetCodes();
   const std::span<const uint32_t> rows = range.attribute->GetRows(range.codes);
   if (64 * masks.size() == codes.size() && kListedRowCost * rows.size() < codes.size()) {
-    range_bitmap_.assign(masks.size(), 0);
-    SetBits(rows, range_bitmap_);
-    for (size_t i = 0; i < masks.size(); ++i) masks[i] &= range_bitmap_[i];
+    MaskBuffer range_bitmap(masks.size(), 0);
+    SetBits(rows, range_bitmap);
+    for (size_t i = 0; i < masks.size(); ++i) masks[i] &= range_bitmap[i];
     return;
   }
   const uint32_t begin = range.codes.begin;
@@ -129,21 +129,22 @@ void AttributeMatcher::ApplyRange(const Range& range, size_t first_word,
   });
 }
 
-void AttributeMatcher::ClearMasks(size_t first_word, std::span<uint64_t> masks) {
+void AttributeMatcher::ClearMasks(size_t first_word, std::span<uint64_t> masks) const {
+  MaskBuffer candidates;
   for (const Range& range : ranges_) {
-    if (range.changes != nullptr) candidates_.assign(masks.begin(), masks.end());
+    if (range.changes != nullptr) candidates.assign(masks.begin(), masks.end());
     ApplyRange(range, first_word, masks);
     if (range.changes == nullptr) continue;
-    range.changes->ReplaceMasks(first_word, candidates_, masks,
+    range.changes->ReplaceMasks(first_word, candidates, masks,
                                 [&](const ValueBlock& block, uint64_t rows) {
                                   return FindValuesInRange(block, rows, *range.bounds);
                                 });
   }
-  if (excluded_changes_ != nullptr) candidates_.assign(masks.begin(), masks.end());
+  if (excluded_changes_ != nullptr) candidates.assign(masks.begin(), masks.end());
   ApplyExclusion(first_word, masks);
   if (excluded_changes_ == nullptr) return;
   excluded_changes_->ReplaceMasks(
-      first_word, candidates_, masks, [&](const ValueBlock& block, uint64_t rows) {
+      first_word, candidates, masks, [&](const ValueBlock& block, uint64_t rows) {
         return block.MatchValues(
             rows, [&](std::string_view value) { return !excluded_values_.contains(value); });
       });

@@ -11,7 +11,8 @@
 
 namespace lockstep::index {
 
-// The part of FilterMatcher that evaluates the conditions on attributes. Not thread-safe.
+// The part of FilterMatcher that evaluates the conditions on attributes.
+// The const methods are thread-safe.
 class AttributeMatcher {
  public:
   // Returns an upper bound of the rows that pass, which is exact for one condition on unchanged
@@ -20,7 +21,7 @@ class AttributeMatcher {
                      const TagFilter* filter, const RowChanges* changes = nullptr);
 
   // Clears bit i of `masks[j]` if row 64 * (first_word + j) + i fails a condition.
-  void ClearMasks(size_t first_word, std::span<uint64_t> masks);
+  void ClearMasks(size_t first_word, std::span<uint64_t> masks) const;
 
  private:
   struct Range {
@@ -35,7 +36,7 @@ class AttributeMatcher {
 
   // Returns the number of rows that have one of the values.
   size_t ExcludeValues(const AttributeIndex& attribute, std::span<const std::string> values);
-  void ApplyRange(const Range& range, size_t first_word, std::span<uint64_t> masks);
+  static void ApplyRange(const Range& range, size_t first_word, std::span<uint64_t> masks);
   void ApplyExclusion(size_t first_word, std::span<uint64_t> masks) const;
 
   std::vector<Range> ranges_;
@@ -46,8 +47,6 @@ class AttributeMatcher {
   // Null unless the attribute of the excluded values has changed.
   const ColumnChanges* excluded_changes_ = nullptr;
   absl::flat_hash_set<std::string_view> excluded_values_;
-  std::vector<uint64_t> range_bitmap_;
-  std::vector<uint64_t> candidates_;
 };
 
 }  // namespace lockstep::index

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <iterator>
 
 #include "absl/container/flat_hash_map.h"
 #include "common/metrics.h"
@@ -58,8 +57,10 @@ bool BenefitsFromEstimate(const SearchQuery& query) {
   constexpr size_t kMinLimit = 32;
   constexpr size_t kMaxRowsPerHit = 32'768;
   size_t row_count = 0;
-  for (const Segment* segment : query.segments) row_count += segment->GetRowCount();
-  return query.limit >= kMinLimit && row_count / kMaxRowsPerHit <= query.limit;
+  for (const Segment* segment : query.segments) {
+    if (segment->HasExactIndex()) row_count += segment->GetRowCount();
+  }
+  return row_count > 0 && query.limit >= kMinLimit && row_count / kMaxRowsPerHit <= query.limit;
 }
 
 // A random sample holds this many of the best `limit` rows with a probability below 1e-4.
@@ -77,11 +78,10 @@ void CountRepeatedQueries(size_t query_count) {
 
 }  // namespace
 
-std::vector<absl::StatusOr<SearchResult>> ExactSearcher::Search(
-    std::span<const SearchQuery> queries, const Schema& schema) {
-  const std::vector<SearchQuery> estimated = EstimateMinimumScores(queries, schema.metric);
-  std::vector<SearchResult> results =
-      SearchInBatches(estimated, schema.metric, ScanExtent::kAllRows);
+std::vector<SearchResult> ExactSearcher::Search(std::span<const SearchQuery> queries,
+                                                Metric metric) {
+  const std::vector<SearchQuery> estimated = EstimateMinimumScores(queries, metric);
+  std::vector<SearchResult> results = SearchInBatches(estimated, metric, ScanExtent::kAllRows);
 
   // A truncated result proves that every row below the estimate is beyond the limit.
   std::vector<SearchQuery> repeated;
@@ -92,11 +92,11 @@ std::vector<absl::StatusOr<SearchResult>> ExactSearcher::Search(
     repeated_indexes.push_back(i);
   }
   CountRepeatedQueries(repeated.size());
-  auto repeated_results = SearchInBatches(repeated, schema.metric, ScanExtent::kAllRows);
+  auto repeated_results = SearchInBatches(repeated, metric, ScanExtent::kAllRows);
   for (size_t i = 0; i < repeated.size(); ++i) {
     results[repeated_indexes[i]] = std::move(repeated_results[i]);
   }
-  return {std::make_move_iterator(results.begin()), std::make_move_iterator(results.end())};
+  return results;
 }
 
 std::vector<SearchQuery> ExactSearcher::EstimateMinimumScores(std::span<const SearchQuery> queries,
@@ -150,18 +150,19 @@ void ExactSearcher::SearchBatch(std::span<const SearchQuery> queries, Metric met
 
 void ExactSearcher::SearchOrQueueScan(const Segment& segment, ScanExtent extent,
                                       const SearchQuery& query, QueryState& state) {
+  const bool can_scan = segment.HasExactIndex() && !query.is_brute_force;
   // A sample may omit a segment, which only lowers the estimate.
   if (extent == ScanExtent::kSample &&
-      (!segment.HasIndex() || segment.GetExactIndex().GetTileCount() < kSampleStride)) {
+      (!can_scan || segment.GetExactIndex().GetTileCount() < kSampleStride)) {
     return;
   }
   size_t passing_count = segment.GetRowCount();
   state.passing_rows.clear();
-  if (CanRejectRows(segment, query.filter) || !segment.HasIndex()) {
+  if (CanRejectRows(segment, query.filter) || !can_scan) {
     passing_count = FindPassingRows(segment, query.filter, state.passing_rows);
   }
   if (passing_count == 0) return;
-  if (passing_count * kRescoreCostInRows < segment.GetRowCount() || !segment.HasIndex()) {
+  if (passing_count * kRescoreCostInRows < segment.GetRowCount() || !can_scan) {
     if (extent == ScanExtent::kAllRows) RescorePassingRows(segment, state);
   } else {
     scan_queries_.push_back({&segment, query.vector, state.passing_rows, &state.candidates});
@@ -170,10 +171,17 @@ void ExactSearcher::SearchOrQueueScan(const Segment& segment, ScanExtent extent,
 }
 
 void ExactSearcher::RescorePassingRows(const Segment& segment, QueryState& state) {
-  rescored_rows_.clear();
-  VisitBits(state.passing_rows, [&](uint32_t row) { rescored_rows_.push_back({&segment, row}); });
-  state.candidates.GetRescorer().RescoreRows(rescored_rows_);
-  state.scanned_row_count += rescored_rows_.size();
+  constexpr size_t kRowsPerCall = 1024;
+  const auto rescore_rows = [&] {
+    state.candidates.GetRescorer().RescoreRows(rescored_rows_);
+    state.scanned_row_count += rescored_rows_.size();
+    rescored_rows_.clear();
+  };
+  VisitBits(state.passing_rows, [&](uint32_t row) {
+    rescored_rows_.push_back({&segment, row});
+    if (rescored_rows_.size() == kRowsPerCall) rescore_rows();
+  });
+  rescore_rows();
 }
 
 }  // namespace lockstep::index

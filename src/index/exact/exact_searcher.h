@@ -13,7 +13,7 @@
 
 namespace lockstep::index {
 
-// Finds the true best hits in `exact` segments. A search of a sample first estimates a score that
+// Finds the true best hits in segments. A search of a sample first estimates a score that
 // enough rows reach, and the full scan starts with that threshold. A query whose estimate proves
 // too high is repeated without one. Not thread-safe.
 class ExactSearcher {
@@ -21,9 +21,9 @@ class ExactSearcher {
   explicit ExactSearcher(InstructionSet instruction_set)
       : instruction_set_(instruction_set), scanner_(instruction_set) {}
 
-  // The queries are valid, and their segments have `schema`.
-  std::vector<absl::StatusOr<SearchResult>> Search(std::span<const SearchQuery> queries,
-                                                   const Schema& schema);
+  // The queries are valid, and their segments have `metric`. It scores every passing row of a
+  // segment without an exact index.
+  std::vector<SearchResult> Search(std::span<const SearchQuery> queries, Metric metric);
 
  private:
   struct QueryState {

@@ -7,7 +7,12 @@
 #include <cstdint>
 #include <span>
 
+#include "absl/container/inlined_vector.h"
+
 namespace lockstep::index {
+
+// Needs no allocation for the masks of a typical list.
+using MaskBuffer = absl::InlinedVector<uint64_t, 128>;
 
 inline size_t GetWordCount(size_t row_count) { return (row_count + 63) / 64; }
 

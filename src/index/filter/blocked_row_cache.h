@@ -14,6 +14,8 @@ namespace lockstep::index {
 // no invalidation, and queries with different ones may overlap. Thread-safe.
 class BlockedRowCache {
  public:
+  static constexpr size_t kRowsPerWord = 16;
+
   enum class RowState : uint8_t { kUnknown, kAllowed, kBlocked };
 
   BlockedRowCache() = default;
@@ -56,7 +58,6 @@ class BlockedRowCache {
   }
 
  private:
-  static constexpr size_t kRowsPerWord = 16;
   static constexpr int kSerialNumberShift = 32;
 
   static uint16_t GetBit(size_t row) { return 1U << (row % kRowsPerWord); }

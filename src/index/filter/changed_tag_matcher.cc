@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "absl/container/inlined_vector.h"
 #include "index/live/tag_list.h"
 
 namespace lockstep::index {
@@ -10,7 +11,7 @@ namespace lockstep::index {
 void ChangedTagMatcher::StartFilter(const TagFilter& filter) {
   terms_.clear();
   hash_filter_.reset();
-  clause_matches_.clear();
+  clause_count_ = 0;
   for (const std::string& name : filter.all_of) AddClause({&name, 1});
   AddClause(filter.any_of);
   for (const std::vector<std::string>& names : filter.any_of_groups) AddClause(names);
@@ -27,12 +28,11 @@ void ChangedTagMatcher::AddTerms(std::span<const std::string> names, uint32_t cl
 
 void ChangedTagMatcher::AddClause(std::span<const std::string> names) {
   if (names.empty()) return;
-  AddTerms(names, clause_matches_.size());
-  clause_matches_.push_back(0);
+  AddTerms(names, clause_count_++);
 }
 
-bool ChangedTagMatcher::MatchTags(std::string_view tag_list) {
-  ++call_number_;
+bool ChangedTagMatcher::MatchTags(std::string_view tag_list) const {
+  absl::InlinedVector<bool, 16> is_matched(clause_count_, false);
   size_t matched_count = 0;
   bool has_negated_tag = false;
   VisitTagList(tag_list, [&](std::string_view name, uint32_t hash) {
@@ -41,12 +41,12 @@ bool ChangedTagMatcher::MatchTags(std::string_view tag_list) {
       if (term.name != name) continue;
       if (term.clause == kNegatedClause) {
         has_negated_tag = true;
-      } else if (std::exchange(clause_matches_[term.clause], call_number_) != call_number_) {
+      } else if (!std::exchange(is_matched[term.clause], true)) {
         ++matched_count;
       }
     }
   });
-  return !has_negated_tag && matched_count == clause_matches_.size();
+  return !has_negated_tag && matched_count == clause_count_;
 }
 
 }  // namespace lockstep::index

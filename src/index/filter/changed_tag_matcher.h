@@ -12,14 +12,14 @@
 namespace lockstep::index {
 
 // The part of FilterMatcher that evaluates the conditions on tags for one row with changed tags.
-// Not thread-safe.
+// MatchTags is thread-safe.
 class ChangedTagMatcher {
  public:
   // `filter` outlives the following calls.
   void StartFilter(const TagFilter& filter);
 
   // `tag_list` is in the encoding of live/tag_list.h.
-  bool MatchTags(std::string_view tag_list);
+  bool MatchTags(std::string_view tag_list) const;
 
  private:
   static constexpr uint32_t kNegatedClause = UINT32_MAX;
@@ -37,9 +37,8 @@ class ChangedTagMatcher {
   std::vector<Term> terms_;
   // The remainders of their hashes.
   std::bitset<1024> hash_filter_;
-  // By clause: the last `call_number_` in which a tag met it.
-  std::vector<uint64_t> clause_matches_;
-  uint64_t call_number_ = 0;
+  // Without the negated one.
+  uint32_t clause_count_ = 0;
 };
 
 }  // namespace lockstep::index

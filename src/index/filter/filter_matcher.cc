@@ -8,16 +8,6 @@ namespace {
 // Each term costs a search per FillMasks call, so a clause with more is evaluated once, whole.
 constexpr size_t kMaxLazyTermCount = 8;
 
-// Returns the index of the first element of the ascending `rows` that is at least `row`. The search
-// takes time logarithmic in the distance from `start_index`, if the result is not before it.
-size_t FindFirstRow(std::span<const uint32_t> rows, size_t row, size_t start_index) {
-  size_t begin = start_index > 0 && rows[start_index - 1] >= row ? 0 : start_index;
-  size_t step = 16;
-  for (; begin + step < rows.size() && rows[begin + step] < row; step *= 2) begin += step;
-  const auto range = rows.subspan(begin, std::min(step, rows.size() - begin));
-  return begin + (std::ranges::lower_bound(range, row) - range.begin());
-}
-
 }  // namespace
 
 void ListChangedColumns(const RowChanges& changes, const TagFilter& filter,
@@ -61,9 +51,9 @@ void FilterMatcher::AddClause(std::span<const std::string> names, bool is_negate
   size_t total_count = 0;
   size_t max_count = 0;
   const auto add_term = [&](size_t tag) {
-    terms_.push_back({index_->tags.GetRows(tag)});
-    total_count += terms_.back().tagged.row_count;
-    max_count = std::max(max_count, terms_.back().tagged.row_count);
+    terms_.push_back(index_->tags.GetRows(tag));
+    total_count += terms_.back().row_count;
+    max_count = std::max(max_count, terms_.back().row_count);
   };
   for (const std::string& name : names) {
     if (const std::optional<size_t> tag = index_->tags.FindTag(name, next_tag)) add_term(*tag);
@@ -77,35 +67,38 @@ void FilterMatcher::AddClause(std::span<const std::string> names, bool is_negate
 
 void FilterMatcher::MergeTerms(size_t first_term) {
   std::vector<uint64_t>& bitmap = merged_bitmaps_.emplace_back(GetWordCount(index_->row_count));
-  for (Term& term : std::span(terms_).subspan(first_term)) AddTermMasks(term, 0, bitmap);
+  for (const TaggedRows& term : std::span(terms_).subspan(first_term))
+    AddTermMasks(term, 0, bitmap);
   terms_.resize(first_term);
-  terms_.push_back({.tagged = {.bitmap = bitmap}});
+  terms_.push_back({.bitmap = bitmap});
 }
 
-void FilterMatcher::AddTermMasks(Term& term, size_t first_word, std::span<uint64_t> masks) {
-  if (!term.tagged.bitmap.empty()) {
-    const uint64_t* const words = term.tagged.bitmap.data() + first_word;
+void FilterMatcher::AddTermMasks(const TaggedRows& term, size_t first_word,
+                                 std::span<uint64_t> masks) {
+  if (!term.bitmap.empty()) {
+    const uint64_t* const words = term.bitmap.data() + first_word;
     for (size_t i = 0; i < masks.size(); ++i) masks[i] |= words[i];
     return;
   }
-  const std::span<const uint32_t> rows = term.tagged.rows;
-  term.cursor = FindFirstRow(rows, 64 * first_word, term.cursor);
-  for (size_t i = term.cursor; i < rows.size() && rows[i] / 64 - first_word < masks.size(); ++i) {
+  const std::span<const uint32_t> rows = term.rows;
+  for (size_t i = std::ranges::lower_bound(rows, 64 * first_word) - rows.begin();
+       i < rows.size() && rows[i] / 64 - first_word < masks.size(); ++i) {
     masks[rows[i] / 64 - first_word] |= uint64_t{1} << (rows[i] % 64);
   }
 }
 
-void FilterMatcher::FillMasks(size_t first_word, std::span<uint64_t> masks) {
+void FilterMatcher::FillMasks(size_t first_word, std::span<uint64_t> masks) const {
   std::ranges::fill(masks, max_passing_count_ == 0 ? 0 : ~uint64_t{0});
   if (max_passing_count_ == 0 || masks.empty()) return;
   if (64 * (first_word + masks.size()) > index_->row_count) {
     masks.back() = (uint64_t{1} << (index_->row_count % 64)) - 1;
   }
-  if (changed_tags_ != nullptr) candidates_.assign(masks.begin(), masks.end());
+  MaskBuffer candidates;
+  if (changed_tags_ != nullptr) candidates.assign(masks.begin(), masks.end());
   ClearMasksByStoredTags(first_word, masks);
   if (changed_tags_ != nullptr) {
     changed_tags_->ReplaceMasks(
-        first_word, candidates_, masks, [&](const ValueBlock& block, uint64_t rows) {
+        first_word, candidates, masks, [&](const ValueBlock& block, uint64_t rows) {
           return block.MatchValues(
               rows, [&](std::string_view tags) { return changed_tag_matcher_.MatchTags(tags); });
         });
@@ -113,22 +106,23 @@ void FilterMatcher::FillMasks(size_t first_word, std::span<uint64_t> masks) {
   attribute_matcher_.ClearMasks(first_word, masks);
 }
 
-void FilterMatcher::ClearMasksByStoredTags(size_t first_word, std::span<uint64_t> masks) {
+void FilterMatcher::ClearMasksByStoredTags(size_t first_word, std::span<uint64_t> masks) const {
   if (max_tagged_count_ == 0) {
     std::ranges::fill(masks, 0);
     return;
   }
+  MaskBuffer clause_masks;
   for (const Clause& clause : clauses_) {
-    clause_masks_.assign(masks.size(), 0);
+    clause_masks.assign(masks.size(), 0);
     for (size_t i = clause.first_term; i < clause.end_term; ++i) {
-      AddTermMasks(terms_[i], first_word, clause_masks_);
+      AddTermMasks(terms_[i], first_word, clause_masks);
     }
     const uint64_t inversion = clause.is_negated ? ~uint64_t{0} : 0;
-    for (size_t i = 0; i < masks.size(); ++i) masks[i] &= clause_masks_[i] ^ inversion;
+    for (size_t i = 0; i < masks.size(); ++i) masks[i] &= clause_masks[i] ^ inversion;
   }
 }
 
-void FilterMatcher::FillBitmap(std::vector<uint64_t>& bitmap) {
+void FilterMatcher::FillBitmap(std::vector<uint64_t>& bitmap) const {
   bitmap.resize(GetWordCount(index_->row_count));
   FillMasks(0, bitmap);
 }

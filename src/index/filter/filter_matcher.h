@@ -29,7 +29,7 @@ void ListChangedColumns(const RowChanges& changes, const TagFilter& filter,
                         std::vector<const ColumnChanges*>& columns);
 
 // Evaluates a filter on ranges of rows, in time proportional to the range, so that a scan of a few
-// lists never evaluates a whole segment. Not thread-safe.
+// lists never evaluates a whole segment. The const methods are thread-safe.
 class FilterMatcher {
  public:
   // The arguments outlive the following calls. `filter` and `changes` may be null, and deleted rows
@@ -42,19 +42,13 @@ class FilterMatcher {
   size_t GetMaxPassingCount() const { return max_passing_count_; }
 
   // Sets bit i of `masks[j]` if row 64 * (first_word + j) + i passes. The words are inside the
-  // index. Calls in ascending order of `first_word` are the fastest.
-  void FillMasks(size_t first_word, std::span<uint64_t> masks);
+  // index.
+  void FillMasks(size_t first_word, std::span<uint64_t> masks) const;
 
   // Makes `bitmap` the masks of all rows.
-  void FillBitmap(std::vector<uint64_t>& bitmap);
+  void FillBitmap(std::vector<uint64_t>& bitmap) const;
 
  private:
-  struct Term {
-    TaggedRows tagged;
-    // For a row list: the index at which the last search in it ended.
-    size_t cursor = 0;
-  };
-
   // A row passes if it has a tag of `terms_[first_term, end_term)`, or none of them if negated.
   struct Clause {
     size_t first_term;
@@ -65,8 +59,8 @@ class FilterMatcher {
   void AddClause(std::span<const std::string> names, bool is_negated);
   // Replaces the terms from `first_term` on with one bitmap of their union.
   void MergeTerms(size_t first_term);
-  static void AddTermMasks(Term& term, size_t first_word, std::span<uint64_t> masks);
-  void ClearMasksByStoredTags(size_t first_word, std::span<uint64_t> masks);
+  static void AddTermMasks(const TaggedRows& term, size_t first_word, std::span<uint64_t> masks);
+  void ClearMasksByStoredTags(size_t first_word, std::span<uint64_t> masks) const;
 
   const FilterIndex* index_ = nullptr;
   size_t max_passing_count_ = 0;
@@ -75,11 +69,9 @@ class FilterMatcher {
   // Null unless the filter reads a changed tag.
   const ColumnChanges* changed_tags_ = nullptr;
   ChangedTagMatcher changed_tag_matcher_;
-  std::vector<uint64_t> candidates_;
-  std::vector<Term> terms_;
+  std::vector<TaggedRows> terms_;
   std::vector<Clause> clauses_;
   std::vector<std::vector<uint64_t>> merged_bitmaps_;
-  std::vector<uint64_t> clause_masks_;
   AttributeMatcher attribute_matcher_;
 };
 

@@ -72,11 +72,9 @@ class LiveIvfSearchTest : public ::testing::Test {
       EXPECT_TRUE(shard->Compact().ok());
       std::ranges::copy(shard->GetSnapshot(1)->segments, std::back_inserter(segments_));
     }
-    const PlanRequest request = {vector, kLimit, filter};
-    plan_ = GetVersion().planner->PlanQueries({&request, 1}).front().bytes;
     return {.segments = segments_,
             .vector = vector,
-            .plan = plan_,
+            .calibration = &GetVersion().parameters,
             .limit = kLimit,
             .filter = filter,
             .merged_lists = GetVersion().merged_lists};
@@ -108,7 +106,6 @@ class LiveIvfSearchTest : public ::testing::Test {
   const std::vector<TestItem> queries_ = MakeTopicItems(60, 3);
   std::vector<std::unique_ptr<LiveShard>> shards_;
   std::vector<const Segment*> segments_;
-  std::string plan_;
   Searcher searcher_;
 };
 
@@ -150,18 +147,12 @@ TEST_F(LiveIvfSearchTest, OrdinaryWrittenRowsKeepTheRecallOfDistantQueries) {
   EXPECT_GE(MeasureQueries(MakeGaussianItems(60, kDimension, 5)).recall, 0.95);
 }
 
-TEST_F(LiveIvfSearchTest, PausedSearchIncludesWrittenRows) {
+TEST_F(LiveIvfSearchTest, SharedPassesIncludeWrittenRows) {
   AddItems(MakeTopicItems(2000, 4));
   for (const auto& vector : {queries_.front().vector, MakeGaussianVector(kDimension, 5)}) {
-    SearchQuery query = PrepareQuery(vector);
+    const SearchQuery query = PrepareQuery(vector);
     const std::vector<Hit> expected = Search(query).value().hits;
-    std::shared_ptr<IvfSearch> paused_search;
-    query.paused_search = &paused_search;
-    query.max_scanned_row_count = 2100;
-    ASSERT_TRUE(absl::IsResourceExhausted(Search(query).status()));
-    ASSERT_NE(paused_search, nullptr);
-    query.max_scanned_row_count = UINT64_MAX;
-    EXPECT_EQ(Search(query).value().hits, expected);
+    EXPECT_EQ(SearchOnThreads({&query, 1}, GetVersion().quantizer.get()).front().hits, expected);
   }
 }
 

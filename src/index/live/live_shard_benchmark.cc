@@ -141,21 +141,15 @@ void MeasureQuery(benchmark::State& state) {
     filter.all_of = {"color=3"};
   }
   const std::vector<const Segment*> segments = shards.ListSegments();
-  std::vector<PlanRequest> requests;
-  requests.reserve(catalog.queries.size());
-  for (const TestItem& query : catalog.queries) {
-    requests.push_back({.vector = query.vector, .k = kLimit, .filter = &filter});
-  }
-  const std::vector<QueryPlan> plans = catalog.version.planner->PlanQueries(requests);
   Searcher searcher;
   std::vector<SearchQuery> queries(type == IndexType::kExact ? 16 : 1);
   size_t query_count = 0;
   const auto search_batch = [&] {
     for (SearchQuery& query : queries) {
-      const size_t index = query_count++ % requests.size();
+      const size_t index = query_count++ % catalog.queries.size();
       query = {.segments = segments,
-               .vector = requests[index].vector,
-               .plan = plans[index].bytes,
+               .vector = catalog.queries[index].vector,
+               .calibration = &catalog.version.parameters,
                .limit = kLimit};
       query.filter = &filter;
       query.merged_lists = catalog.version.merged_lists;

@@ -88,17 +88,14 @@ class LiveShardModelTest : public ::testing::TestWithParam<std::tuple<IndexType,
     std::vector<uint64_t> exclude_ids(random.DrawIndex(2) * 200);
     for (uint64_t& id : exclude_ids) id = random_.GetIds()[random.DrawIndex(kItemCount)];
     std::ranges::sort(exclude_ids);
-    const PlanRequest request = {
-        .vector = vector, .k = 1 + static_cast<uint32_t>(random.DrawIndex(60)), .filter = &filter};
-    const std::string plan =
-        version_.planner ? version_.planner->PlanQueries({&request, 1}).front().bytes : "";
+    const uint32_t k = 1 + random.DrawIndex(60);
     const bool is_brute_force = random.DrawIndex(4) == 0;
     std::vector<SearchQuery> queries;
     for (const RecordedState* state : states) {
       SearchQuery& query = queries.emplace_back(SearchQuery{.segments = state->snapshot->segments,
                                                             .vector = vector,
-                                                            .plan = plan,
-                                                            .limit = request.k});
+                                                            .calibration = &version_.parameters,
+                                                            .limit = k});
       query.filter = &filter;
       query.exclude_ids = exclude_ids;
       query.is_brute_force = is_brute_force;

@@ -96,7 +96,8 @@ class Segment {
            (changes_->deleted_rows.GetRowMask(row / 64) >> row % 64 & 1) != 0;
   }
 
-  bool HasIndex() const { return exact_index_ != nullptr || HasLists(); }
+  bool HasIndex() const { return HasExactIndex() || HasLists(); }
+  bool HasExactIndex() const { return exact_index_ != nullptr; }
   // Each needs the index type that it belongs to: `exact`, and `ivf`.
   const ExactIndex& GetExactIndex() const { return *exact_index_; }
   const ListDirectory& GetLists() const { return *lists_; }

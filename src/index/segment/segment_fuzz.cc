@@ -60,9 +60,7 @@ void UseSegment(const Segment* segment) {
   const TestIvfVersion& ivf = GetIvfVersion();
   const bool is_ivf = segment->GetSchema().type == IndexType::kIvf;
   if (is_ivf && segment->GetSchema() != ivf.schema) return;
-  const PlanRequest request = {vector, 3};
-  const std::string plan = is_ivf ? ivf.planner->PlanQueries({&request, 1}).front().bytes : "";
-  for (SearchQuery& query : queries) query.plan = plan;
+  for (SearchQuery& query : queries) query.calibration = &ivf.parameters;
   for (const auto& result : Searcher().Search(queries, is_ivf ? ivf.quantizer.get() : nullptr)) {
     // A changed segment may refer to another quantizer.
     LOCKSTEP_CHECK(result.ok() ? std::ranges::is_sorted(result->hits, RanksBefore) : is_ivf);

@@ -31,7 +31,7 @@ LiveShardOptions MakeModelOptions(bool has_string_ids);
 
 void ApplyToModel(const ItemChange& change, ModelState& state);
 bool PassesFilter(const ModelItem& item, const TagFilter& filter);
-// Ignores the query's segments, plan and string ids.
+// Ignores the query's segments and string ids.
 SearchResult SearchModel(Metric metric, const ModelState& state, SearchQuery query);
 
 // Draws the items with the numbers below `item_count`, and changes of them. Not thread-safe.

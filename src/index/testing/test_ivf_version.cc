@@ -66,8 +66,7 @@ TestIvfVersion BuildTestIvfVersion(Metric metric, std::span<const TestItem> item
                                                  .item_segment_count = shard_count,
                                                  .queries = query_matrix,
                                                  .target_recall = target_recall}));
-  version.planner =
-      GetValue(QueryPlanner::Create(version.schema, version.quantizer, version.calibration.bytes));
+  version.parameters = GetValue(ParseCalibration(version.calibration.bytes));
   return version;
 }
 

@@ -10,8 +10,8 @@
 #include <vector>
 
 #include "index/ivf/calibration/calibration.h"
+#include "index/ivf/planning/search_parameters.h"
 #include "index/merged_lists.h"
-#include "index/query_planner.h"
 #include "index/testing/test_segment.h"
 
 namespace lockstep::index {
@@ -37,7 +37,7 @@ struct TestIvfVersion {
   std::vector<const Segment*> segments;
   std::vector<std::shared_ptr<const MergedLists>> merged_lists;
   Calibration calibration;
-  std::unique_ptr<QueryPlanner> planner;
+  CalibratedParameters parameters;
 };
 
 // Shards are consecutive ranges of `items`, and training sees one sample query if there is no item.

@@ -1,11 +1,15 @@
 #include "index/testing/test_segment.h"
 
 #include <algorithm>
+#include <array>
+#include <atomic>
 #include <cmath>
 #include <random>
+#include <thread>
 
 #include "absl/random/gaussian_distribution.h"
 #include "index/kernels/score.h"
+#include "index/query_search.h"
 
 namespace lockstep::index {
 namespace {
@@ -111,6 +115,35 @@ SearchResult SearchByBruteForce(Metric metric, std::span<const TestItem> items,
 
 void PrintTo(const Hit& hit, std::ostream* stream) {
   *stream << fmt::format("{}: {}", hit.id, hit.score);
+}
+
+std::vector<SearchResult> SearchOnThreads(std::span<const SearchQuery> queries,
+                                          const Quantizer* quantizer) {
+  std::array<SearchScratch, 3> scratches;
+  std::vector<QuerySearch> searches(queries.size());
+  std::vector<QuerySearch*> running;
+  for (size_t i = 0; i < queries.size(); ++i) {
+    LOCKSTEP_CHECK(searches[i].StartSearch(queries[i], quantizer, scratches[0]).ok());
+    if (!searches[i].IsFinished()) running.push_back(&searches[i]);
+  }
+  while (!running.empty()) {
+    std::atomic<int> partition_count = kPartitionCount;
+    std::vector<std::jthread> threads;
+    threads.reserve(scratches.size());
+    for (SearchScratch& scratch : scratches) {
+      threads.emplace_back([&] {
+        for (int partition = --partition_count; partition >= 0; partition = --partition_count) {
+          ScanPartition(running, partition, scratch);
+        }
+      });
+    }
+    threads.clear();
+    for (QuerySearch* search : running) search->FinishPass(scratches[1]);
+    std::erase_if(running, [](const QuerySearch* search) { return search->IsFinished(); });
+  }
+  std::vector<SearchResult> results(searches.size());
+  std::ranges::transform(searches, results.begin(), &QuerySearch::TakeResult);
+  return results;
 }
 
 }  // namespace lockstep::index

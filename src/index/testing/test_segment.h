@@ -45,11 +45,16 @@ double ComputeReferenceScore(Metric metric, std::span<const float> query,
                              std::span<const float> item);
 
 // Applies ComputeScore to all `items` that `query` admits, and sorts them. Ignores the query's
-// segments and plan.
+// segments.
 SearchResult SearchByBruteForce(Metric metric, std::span<const TestItem> items,
                                 const SearchQuery& query);
 
 // For GoogleTest.
 void PrintTo(const Hit& hit, std::ostream* stream);
+
+// Searches valid `queries` together, with each pass divided among threads that take its partitions
+// in descending order.
+std::vector<SearchResult> SearchOnThreads(std::span<const SearchQuery> queries,
+                                          const Quantizer* quantizer);
 
 }  // namespace lockstep::index

@@ -8,7 +8,6 @@
 #include "common/testing/assertions.h"
 #include "index/filter/id_set.h"
 #include "index/ivf/format/ivf_model.h"
-#include "index/ivf/planning/search_parameters.h"
 #include "index/kernels/score.h"
 #include "index/live/live_shard.h"
 #include "index/searcher.h"
@@ -52,10 +51,9 @@ const TestCatalog& GetTaggedCatalog(Metric metric) {
 // checking that it is ordered and has true scores.
 SearchResult SearchCatalog(const TestCatalog& catalog, SearchQuery query,
                            float search_depth_factor = 1) {
-  const PlanRequest request = {query.vector, query.limit, query.filter, search_depth_factor};
-  const std::string plan = catalog.version.planner->PlanQueries({&request, 1}).front().bytes;
   query.segments = catalog.version.segments;
-  query.plan = plan;
+  query.calibration = &catalog.version.parameters;
+  query.search_depth_factor = search_depth_factor;
   const Quantizer* const quantizer = catalog.version.quantizer.get();
   const auto search_on_every_instruction_set = [&] {
     SearchResult result = Searcher().Search({&query, 1}, quantizer).front().value();
@@ -132,19 +130,11 @@ TEST_P(IvfSearchTest, HoldsRecallForQueriesUnlikeTheSamples) {
   const TestCatalog& catalog = GetCatalog();
   constexpr size_t kQueryCount = 40;
   double sum = 0;
-  size_t unusual_count = 0;
   // The catalog and its sample queries span half of the dimensions, and these all of them.
   for (TestItem& item : MakeGaussianItems(kQueryCount, kDimension, 5)) {
     for (float& value : item.vector) value *= 4;
-    const PlanRequest request = {item.vector, 100};
-    SearchPlan plan;
-    ASSERT_TRUE(ParseSearchPlan(catalog.version.planner->PlanQueries({&request, 1}).front().bytes,
-                                kMaxCellCount, plan)
-                    .ok());
-    unusual_count += plan.is_out_of_distribution ? 1 : 0;
     sum += MeasureRecall(catalog, {.vector = item.vector, .limit = 100});
   }
-  EXPECT_GE(unusual_count, kQueryCount * 3 / 4);
   EXPECT_GE(sum / kQueryCount, 0.95);
 }
 
@@ -255,12 +245,10 @@ TEST_P(IvfSearchTest, MasksBlockedRowsForQueriesOfDifferentSegments) {
     if (id % 4 != 0) ids.push_back(id);
   }
   const IdSet id_set(ids);
-  const PlanRequest request = {vector_, 100};
-  const std::string plan = version.planner->PlanQueries({&request, 1}).front().bytes;
   for (const size_t segment_count : {1, 4, 2}) {
     const SearchQuery query = {.segments = std::span(version.segments).first(segment_count),
                                .vector = vector_,
-                               .plan = plan,
+                               .calibration = &version.parameters,
                                .limit = 100,
                                .blocked_ids = ids,
                                .blocked_id_set = &id_set,
@@ -284,11 +272,10 @@ TEST_P(IvfSearchTest, SearchesAPartOfMergedListsNoDeeperThanListsOfThatPart) {
   const auto count_work = [&](std::span<const std::shared_ptr<const MergedLists>> lists) {
     std::pair<double, double> cell_and_refined_counts;
     for (const TestItem& item : MakeClusteredItems(50, kDimension, 3)) {
-      const PlanRequest request = {item.vector, 100};
-      const std::string plan = version.planner->PlanQueries({&request, 1}).front().bytes;
       const SearchQuery query = {.segments = segments,
                                  .vector = item.vector,
-                                 .plan = plan,
+                                 .calibration = &version.parameters,
+                                 .k = 100,
                                  .limit = 25,
                                  .merged_lists = lists};
       const SearchResult result =
@@ -327,14 +314,12 @@ TEST_P(IvfSearchTest, GivesTheSameHitsInABatch) {
   const TestIvfVersion& version = GetCatalog().version;
   const std::vector<TestItem> items = MakeClusteredItems(150, kDimension, 5);
   const TagFilter filter = {.all_of = {"random-5"}};
-  const PlanRequest request = {vector_, 100};
-  const std::string plan = version.planner->PlanQueries({&request, 1}).front().bytes;
   std::vector<SearchQuery> queries;
   queries.reserve(items.size());
   for (const TestItem& item : items) {
     queries.push_back({.segments = std::span(version.segments).first(1 + item.id % 4),
                        .vector = item.vector,
-                       .plan = plan,
+                       .calibration = &version.parameters,
                        .limit = 100,
                        .filter = item.id % 3 == 0 ? &filter : nullptr,
                        .merged_lists = version.merged_lists});
@@ -364,56 +349,15 @@ TEST_P(IvfSearchTest, OmitsDeletedRowsOfMergedLists) {
     shard.Commit(1);
     segments.push_back(snapshots.emplace_back(shard.GetSnapshot(1))->segments.front());
   }
-  const PlanRequest request = {vector_, 30};
-  const std::string plan = version.planner->PlanQueries({&request, 1}).front().bytes;
   const SearchQuery query = {.segments = segments,
                              .vector = vector_,
-                             .plan = plan,
+                             .calibration = &version.parameters,
                              .limit = 30,
                              .merged_lists = version.merged_lists};
   const std::vector<Hit> hits =
       Searcher().Search({&query, 1}, version.quantizer.get()).front().value().hits;
   EXPECT_EQ(hits.size(), 30);
   for (const Hit& hit : best) EXPECT_THAT(hits, ::testing::Not(::testing::Contains(hit)));
-}
-
-TEST_P(IvfSearchTest, GivesUpAboveTheScanLimit) {
-  const TestIvfVersion& version = GetCatalog().version;
-  const PlanRequest request = {vector_, 300};
-  const std::string plan = version.planner->PlanQueries({&request, 1}).front().bytes;
-  const SearchQuery query = {.segments = version.segments,
-                             .vector = vector_,
-                             .plan = plan,
-                             .limit = 300,
-                             .max_scanned_row_count = 100};
-  EXPECT_THAT(Searcher().Search({&query, 1}, version.quantizer.get()).front(),
-              HasError(absl::StatusCode::kResourceExhausted, "100 rows"));
-}
-
-TEST_P(IvfSearchTest, ContinuesAPausedSearchWithoutRepeatingItsWork) {
-  const TestIvfVersion& version = GetCatalog().version;
-  const PlanRequest request = {vector_, 1000};
-  const std::string plan = version.planner->PlanQueries({&request, 1}).front().bytes;
-  SearchQuery query = {.segments = version.segments,
-                       .vector = vector_,
-                       .plan = plan,
-                       .limit = 1000,
-                       .merged_lists = version.merged_lists};
-  const SearchResult expected = Searcher().Search({&query, 1}, version.quantizer.get())[0].value();
-  std::shared_ptr<IvfSearch> paused_search;
-  query.paused_search = &paused_search;
-  size_t pause_count = 0;
-  absl::StatusOr<SearchResult> result;
-  for (query.max_scanned_row_count = 0;; query.max_scanned_row_count += 2000, ++pause_count) {
-    result = Searcher().Search({&query, 1}, version.quantizer.get())[0];
-    if (result.ok()) break;
-    ASSERT_NE(paused_search, nullptr);
-  }
-  EXPECT_GE(pause_count, 3);
-  EXPECT_EQ(paused_search, nullptr);
-  EXPECT_EQ(result->hits, expected.hits);
-  EXPECT_EQ(result->scanned_row_count, expected.scanned_row_count);
-  EXPECT_LE(result->GetCost(), 1.2 * static_cast<double>(expected.GetCost()));
 }
 
 TEST_P(IvfSearchTest, HoldsRecallWithoutMergedLists) {
@@ -436,11 +380,10 @@ TEST_P(IvfSearchTest, FillsTheLimitWithTheBestItemsOfEachGroup) {
         BuildTestSegment(catalog.version.schema, catalog.items, 0, quantizer, &columns);
     const Segment* const segment = shard.segment.get();
     const auto merged_lists = MergedLists::MergeAll({&segment, 1}, quantizer).value();
-    const PlanRequest request = {vector_, kLimit, nullptr, /*search_depth_factor=*/1e5};
-    const std::string plan = catalog.version.planner->PlanQueries({&request, 1}).front().bytes;
     const SearchQuery query = {.segments = {&segment, 1},
                                .vector = vector_,
-                               .plan = plan,
+                               .calibration = &catalog.version.parameters,
+                               .search_depth_factor = 1e5,
                                .limit = kLimit,
                                .max_group_count = 2,
                                .group_attribute = "seller",
@@ -475,56 +418,29 @@ TEST_P(IvfSearchTest, AnswersQueriesOfExtremeMagnitude) {
   }
 }
 
-TEST_P(IvfSearchTest, RefusesOrFollowsEveryDamagedPlan) {
-  const TestIvfVersion& version = GetCatalog().version;
-  const PlanRequest request = {vector_, 100};
-  const std::string original = version.planner->PlanQueries({&request, 1}).front().bytes;
-  Searcher searcher;
-  const auto search_plan = [&](std::string_view plan) {
-    const SearchQuery query = {
-        .segments = version.segments, .vector = vector_, .plan = plan, .limit = 10};
-    return searcher.Search({&query, 1}, version.quantizer.get()).front().status();
-  };
-  EXPECT_THAT(search_plan(""), HasError(absl::StatusCode::kInvalidArgument, "plan of 0 bytes"));
-  for (size_t offset = 0; offset < original.size(); ++offset) {
-    for (const char byte : {'\x01', '\x7F', '\xFF'}) {
-      std::string plan = original;
-      plan[offset] = byte;
-      const absl::Status status = search_plan(plan);
-      EXPECT_TRUE(status.ok() || absl::IsInvalidArgument(status)) << status;
-    }
+// Large enough for several partitions.
+TEST_P(IvfSearchTest, GivesTheSameHitsOnAnyThreads) {
+  constexpr size_t kRowCount = 270'000;
+  const std::vector<TestItem> samples = MakeClusteredItems(60, 4, 2);
+  const TestIvfVersion version =
+      BuildTestIvfVersion(GetParam(), MakeClusteredItems(kRowCount, 4, 1), samples, 2, 0.95, 200);
+  std::vector<SearchQuery> queries;
+  queries.reserve(samples.size());
+  for (const TestItem& item : samples) {
+    queries.push_back({.segments = std::span(version.segments).first(1 + item.id % 2),
+                       .vector = item.vector,
+                       .calibration = &version.parameters,
+                       .limit = item.id % 3 == 0 ? kMaxK : 1000,
+                       .merged_lists = version.merged_lists});
   }
-}
-
-TEST_P(IvfSearchTest, GivesTheSameHitsWhetherThePlannerOrTheSearcherRanksTheCells) {
-  constexpr uint32_t kCellCount = 1200;
-  const std::vector<TestItem> queries = MakeClusteredItems(100, kDimension, 2);
-  const TestIvfVersion version = BuildTestIvfVersion(
-      GetParam(), MakeClusteredItems(2 * kItemCount, kDimension, 1), queries, 2, 0.95, kCellCount);
+  const std::vector<SearchResult> results = SearchOnThreads(queries, version.quantizer.get());
   Searcher searcher;
-  size_t compared_count = 0;
-  for (const TestItem& item : queries) {
-    const auto search_plan = [&](const SearchPlan& plan) {
-      const std::string bytes = SerializeSearchPlan(plan);
-      const SearchQuery query = {
-          .segments = version.segments, .vector = item.vector, .plan = bytes, .limit = 300};
-      return searcher.Search({&query, 1}, version.quantizer.get()).front();
-    };
-    const PlanRequest request = {item.vector, 300};
-    SearchPlan plan;
-    ASSERT_TRUE(
-        ParseSearchPlan(version.planner->PlanQueries({&request, 1}).front().bytes, kCellCount, plan)
-            .ok());
-    if (plan.is_out_of_distribution) continue;
-    ++compared_count;
-    ASSERT_FALSE(plan.best_cells.empty());
-    EXPECT_EQ(search_plan(plan)->hits, search_plan({plan.parameters})->hits);
-    for (const std::vector<uint16_t>& cells : {std::vector<uint16_t>{5, 5}, {5, kCellCount}}) {
-      EXPECT_THAT(search_plan({plan.parameters, cells}).status(),
-                  HasError(absl::StatusCode::kInvalidArgument, "is not valid for a quantizer"));
-    }
+  for (size_t i = 0; i < queries.size(); ++i) {
+    const SearchResult expected =
+        searcher.Search({&queries[i], 1}, version.quantizer.get())[0].value();
+    EXPECT_EQ(results[i].hits, expected.hits) << "query " << i;
+    EXPECT_EQ(results[i].scanned_row_count, expected.scanned_row_count) << "query " << i;
   }
-  EXPECT_GE(compared_count, queries.size() * 9 / 10);
 }
 
 TEST_P(IvfSearchTest, BuildsCatalogsOfAnySize) {

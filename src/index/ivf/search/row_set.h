@@ -7,8 +7,6 @@
 #include <vector>
 
 #include "index/filter/filter_matcher.h"
-#include "index/ivf/format/code_scanner.h"
-#include "index/ivf/format/codes.h"
 #include "index/merged_lists.h"
 #include "index/rescorer.h"
 #include "index/types.h"
@@ -16,107 +14,84 @@
 namespace lockstep::index {
 
 // The rows that one query searches: the tables that hold its segments, which are merged lists where
-// it has them, with all rows numbered in one sequence. Not thread-safe.
+// it has them, with the slots of all tables numbered in one sequence. The const methods are
+// thread-safe.
 class RowSet {
  public:
   struct Table {
-    const ListDirectory* lists = nullptr;
     // Null for a segment's own rows, which have no codes.
     const MergedLists* merged = nullptr;
+    // The number of slot 0.
     uint32_t first_row = 0;
     // The index in `segments_` of the table's first segment.
     size_t first_segment = 0;
     // The rows of the segments that the query does not name are masked, as by a filter.
     bool has_unnamed_segments = false;
-    // Applies changes only to a segment's own rows.
-    FilterMatcher matcher;
     // For merged lists: the masks depend on the changes of one of the segments.
     bool has_changes = false;
+    // FillMasks may clear a bit.
+    bool has_masks = false;
+    // Applies changes only to a segment's own rows.
+    FilterMatcher matcher;
   };
 
-  // What `query` refers to, but for its array of segments, outlives the following calls.
+  // The segments of `query` have lists. What it refers to outlives the following calls.
   void StartQuery(const SearchQuery& query, const IvfModel& model);
 
-  std::span<Table> GetTables() { return std::span(tables_).first(table_count_); }
+  std::span<const Table> GetTables() const { return std::span(tables_).first(table_count_); }
+  // For PlannerInput.
+  std::span<const std::span<const BandValues>> GetListSizes() const { return list_sizes_; }
   // A blocklist of much of the catalog counts as a filter, and so do as many deleted rows.
-  bool HasFilter() const { return has_conditions_ || masked_ids_ != nullptr || MasksDeletedRows(); }
-  bool MasksDeletedRows() const { return masks_deleted_rows_; }
-  // About the part of the candidates that is on a shorter blocklist.
-  float GetUnmaskedBlockedFraction() const;
-  // Of the tables, which may hold segments that the query does not name.
-  size_t GetRowCount() const { return row_count_; }
-  // The part of those rows that is in the query's segments.
+  bool HasFilter() const {
+    return has_conditions_ || masked_ids_ != nullptr || masks_deleted_rows_;
+  }
+  // The part of the tables' rows that is in the query's segments.
   float GetNamedFraction() const {
     return static_cast<float>(named_row_count_) / static_cast<float>(row_count_);
   }
+  // No more rows than this pass the filter and are not deleted.
   size_t GetMaxPassingCount() const { return std::min(max_passing_count_, live_row_count_); }
-  // The part of the rows that passes the filter, from a sample, and rather too high than too low.
-  float EstimatePassingFraction();
+  // The part of the named rows that may be returned, from a sample, and rather too high than too
+  // low.
+  float EstimatePassingFraction() const;
 
-  // Appends the blocks of a merged table that have a passing row from `begin` up to `end`. Those
-  // rows are in `cell`.
-  void AppendBlocks(Table& table, uint32_t begin, uint32_t end, CellTerms cell,
-                    std::vector<RowRange>& ranges) {
-    if (HasFilter() || table.has_unnamed_segments)
-      return AppendMaskedBlocks(table, begin, end, cell, ranges);
-    ranges.emplace_back() = MakeRange(table, begin, end, cell);
-  }
-  // Appends the numbers of the passing rows of any table from `begin` up to `end`.
-  void AppendRows(Table& table, uint32_t begin, uint32_t end, std::vector<uint32_t>& rows);
-  // Makes `references` all passing rows of a table with `has_changes`.
-  void ListPassingRows(const Table& table, std::vector<RowReference>& references);
+  // Sets the bits of the passing slots in `masks`, which starts at slot 64 * `first_word`. An
+  // unused slot may pass.
+  void FillMasks(const Table& table, size_t first_word, std::span<uint64_t> masks) const;
 
-  // For CodeScanner::RefineRows.
-  std::span<const uint8_t* const> GetFineCodePages() const { return page_codes_; }
+  // Requires a table without merged lists.
+  const Segment& GetSegment(const Table& table) const { return *segments_[table.first_segment]; }
   void ResolveRows(std::span<const uint32_t> rows, std::vector<RowReference>& references) const;
-  bool IsInOutlierCell(uint32_t row) const;
 
  private:
   // The filter on one segment of merged lists.
   struct SegmentFilter {
     bool HasChanges() const { return !changed_columns.empty() || deleted_rows != nullptr; }
-    void EvaluateWord(uint32_t new_word);
 
     // The changed columns that the filter reads.
     std::vector<const ColumnChanges*> changed_columns;
     // Null unless those are masked.
     const ColumnChanges* deleted_rows = nullptr;
     FilterMatcher matcher;
-    // The word that was evaluated last, its changed rows, and those of them that pass.
-    uint32_t word = 0;
-    uint64_t changed_rows = 0;
-    uint64_t passing_rows = 0;
   };
 
-  RowRange MakeRange(const Table& table, uint32_t begin, uint32_t end, CellTerms cell) const {
-    return {table.merged->GetBlocks() + begin / kBlockRowCount * GetBlockSizeBytes(dimension_),
-            table.first_row + begin, table.first_row + end, cell};
-  }
-  void AppendMaskedBlocks(Table& table, uint32_t begin, uint32_t end, CellTerms cell,
-                          std::vector<RowRange>& ranges);
-  void AddMergedLists(const MergedLists& merged, const TagFilter* filter);
-  void AddTable(const ListDirectory& lists, const FilterIndex& filter_index,
-                const TagFilter* filter, const RowChanges* changes);
-  void StartSegmentFilters(Table& table, float named_fraction);
-  // Corrects the bits of the changed rows of a merged table from `begin` up to `end`. `masks`
-  // starts at the word of `begin`.
-  void ApplyChanges(const Table& table, uint32_t begin, uint32_t end, std::span<uint64_t> masks);
-  const Table& FindTable(uint32_t row) const { return tables_[page_tables_[row / kPageRowCount]]; }
-  RowReference ResolveRow(const Table& table, uint32_t table_row) const;
-  // Makes `masks_` the passing rows from `begin` up to `end`, from the word of `begin` on.
-  void FillMasks(Table& table, uint32_t begin, uint32_t end);
-  // Returns those of the rows `row_mask` of a merged table's block that are not blocked.
-  uint32_t ClearBlockedRows(const Table& table, uint32_t block, uint32_t row_mask) const;
+  void AddMergedLists(const MergedLists& merged);
+  void AddSegment(const Segment& segment, uint32_t list_count);
+  Table& AddTable(const FilterIndex& filter_index, const RowChanges* changes);
+  void StartSegmentFilters(Table& table);
+  // Each takes the arguments of FillMasks, and a table of merged lists.
+  void ApplyChanges(const Table& table, size_t first_word, std::span<uint64_t> masks) const;
+  void ClearUnnamedRows(const Table& table, size_t first_word, std::span<uint64_t> masks) const;
+  void ClearBlockedRows(const Table& table, size_t first_word, std::span<uint64_t> masks) const;
+  const Table& FindTable(uint32_t row) const;
+  RowReference ResolveSlot(const Table& table, uint32_t slot) const;
 
-  size_t dimension_ = 0;
-  uint32_t outlier_cell_ = 0;
   // Later elements only keep their memory.
   std::vector<Table> tables_;
   size_t table_count_ = 0;
-  // A table's first row is a multiple of kPageRowCount, so one look-up finds the table of a row.
-  std::vector<uint32_t> page_tables_;
-  // Of the merged tables, which come first.
-  std::vector<const uint8_t*> page_codes_;
+  std::vector<std::span<const BandValues>> list_sizes_;
+  // The sum over the tables without merged lists.
+  std::vector<BandValues> segment_list_sizes_;
   // Null unless the query names it.
   std::vector<const Segment*> segments_;
   std::vector<const Segment*> unassigned_segments_;
@@ -124,16 +99,17 @@ class RowSet {
   std::vector<SegmentFilter> segment_filters_;
   const TagFilter* filter_ = nullptr;
   bool has_conditions_ = false;
-  // The blocklist if it counts as a filter, and its size over that of the catalog.
+  // The size of the blocklist over that of the catalog.
+  float blocked_fraction_ = 0;
+  // The blocklist if it counts as a filter.
   const IdSet* masked_ids_ = nullptr;
-  float masked_fraction_ = 0;
+  size_t slot_count_ = 0;
   size_t row_count_ = 0;
   size_t named_row_count_ = 0;
   // Those of them that are not deleted.
   size_t live_row_count_ = 0;
   bool masks_deleted_rows_ = false;
   size_t max_passing_count_ = 0;
-  std::vector<uint64_t> masks_;
 };
 
 }  // namespace lockstep::index

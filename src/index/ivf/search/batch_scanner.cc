@@ -1,0 +1,125 @@
+#include "index/ivf/search/batch_scanner.h"
+
+#include <algorithm>
+
+#include "index/filter/bitmap.h"
+#include "index/kernels/score.h"
+
+namespace lockstep::index {
+namespace {
+
+constexpr size_t kMaxRetainedEstimateCount = 1 << 12;
+
+}  // namespace
+
+void BatchScanner::AddQuery(const ScanTarget& target, std::span<const SearchPass::Range> ranges) {
+  const std::span<const RowSet::Table> tables = target.rows->GetTables();
+  const size_t first_output = output_count_;
+  outputs_.resize(std::max(outputs_.size(), first_output + tables.size()));
+  first_keys_.clear();
+  for (const RowSet::Table& table : tables) {
+    Output& output = outputs_[output_count_++];
+    output.target = &target;
+    output.first_row = table.first_row;
+    output.slot_count = 0;
+    first_keys_.push_back(table.merged != nullptr ? FindFirstKey(*table.merged) : kNone);
+  }
+  for (const SearchPass::Range& range : ranges) {
+    const RowSet::Table& table = tables[range.table];
+    const uint32_t output = first_output + range.table;
+    if (table.merged == nullptr) {
+      ScoreRows(table, range, outputs_[output]);
+      continue;
+    }
+    const uint32_t key = first_keys_[range.table] + range.list;
+    if (list_indexes_[key] == kNone) {
+      if (list_count_ == lists_.size()) lists_.emplace_back();
+      QueuedList& list = lists_[list_count_];
+      list.merged = table.merged;
+      list.list = range.list;
+      list.key = key;
+      list_indexes_[key] = list_count_++;
+    }
+    lists_[list_indexes_[key]].ranges.push_back(
+        {output, range.begin_slot, range.end_slot,
+         table.has_masks ? AppendMasks(*target.rows, table, range) : kNone});
+    outputs_[output].slot_count += range.end_slot - range.begin_slot;
+  }
+}
+
+uint32_t BatchScanner::FindFirstKey(const MergedLists& merged) {
+  uint32_t key = 0;
+  for (const MergedLists* table : tables_) {
+    if (table == &merged) return key;
+    key += table->GetLists().size();
+  }
+  tables_.push_back(&merged);
+  list_indexes_.resize(std::max(list_indexes_.size(), key + merged.GetLists().size()), kNone);
+  return key;
+}
+
+uint32_t BatchScanner::AppendMasks(const RowSet& rows, const RowSet::Table& table,
+                                   SearchPass::Range range) {
+  const size_t offset = masks_.size();
+  masks_.resize(offset + GetWordCount(range.end_slot) - range.begin_slot / 64);
+  const std::span<uint64_t> masks = std::span(masks_).subspan(offset);
+  rows.FillMasks(table, range.begin_slot / 64, masks);
+  masks.front() &= ~uint64_t{0} << range.begin_slot % 64;
+  masks.back() &= ~uint64_t{0} >> -range.end_slot % 64;
+  return offset;
+}
+
+void BatchScanner::ScoreRows(const RowSet::Table& table, SearchPass::Range range, Output& output) {
+  const ScanTarget& target = *output.target;
+  const Segment& segment = target.rows->GetSegment(table);
+  const ScoreFunction compute_score =
+      GetScoreFunction(segment.GetSchema().metric, instruction_set_, segment.GetVectorType());
+  const uint32_t offset = AppendMasks(*target.rows, table, range);
+  VisitBits(std::span(masks_).subspan(offset), [&](uint32_t bit) {
+    const uint32_t row = range.begin_slot / 64 * 64 + bit;
+    const float score = target.terms->ScaleScore(compute_score(
+        target.vector.data(), segment.GetVectorBytes(row).data(), target.vector.size()));
+    if (score >= target.limits.min_score) output.estimates.push_back({row, score, 0});
+  });
+  masks_.resize(offset);
+}
+
+void BatchScanner::ScanBatch() {
+  uint64_t slot_count = 0;
+  for (QueuedList& list : std::span(lists_).first(list_count_)) {
+    scanner_.AddList(list.merged->GetCodes(list.list));
+    for (const QueuedRange& queued : list.ranges) {
+      Output& output = outputs_[queued.output];
+      ScanRange range = output.target->limits;
+      range.begin_slot = queued.begin_slot;
+      range.end_slot = queued.end_slot;
+      range.slot_masks = queued.mask_offset == kNone ? nullptr : &masks_[queued.mask_offset];
+      range.estimates = &output.estimates;
+      scanner_.AddRange(range);
+      slot_count += queued.end_slot - queued.begin_slot;
+    }
+    list.ranges.clear();
+    list_indexes_[list.key] = kNone;
+  }
+  const float refined_fraction = static_cast<float>(scanner_.ScanLists().refined_row_count) /
+                                 static_cast<float>(std::max<uint64_t>(slot_count, 1));
+  const std::span<Output> outputs = std::span(outputs_).first(output_count_);
+  for (const Output& output : outputs) __builtin_prefetch(output.target->sink, 1);
+  for (Output& output : outputs) {
+    if (output.slot_count == 0 && output.estimates.empty()) continue;
+    for (FineEstimate& estimate : output.estimates) estimate.slot += output.first_row;
+    CandidateSink& sink = *output.target->sink;
+    {
+      const absl::MutexLock lock(&sink.mutex);
+      sink.estimates.insert(sink.estimates.end(), output.estimates.begin(), output.estimates.end());
+      sink.refined_row_count += refined_fraction * static_cast<float>(output.slot_count);
+    }
+    output.estimates.clear();
+    if (output.estimates.capacity() > kMaxRetainedEstimateCount) output.estimates.shrink_to_fit();
+  }
+  output_count_ = list_count_ = 0;
+  tables_.clear();
+  masks_.clear();
+}
+
+}  // namespace lockstep::index

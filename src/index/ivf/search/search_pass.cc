@@ -1,0 +1,115 @@
+#include "index/ivf/search/search_pass.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace lockstep::index {
+namespace {
+
+// Each partition costs a query a few cache misses, so small tables use fewer of them.
+constexpr size_t kMinPartitionSlotCount = 1 << 17;
+
+}  // namespace
+
+void SearchPass::StartQuery(const RowSet& rows, const QueryTerms& terms, const IvfModel& model) {
+  rows_ = &rows;
+  terms_ = &terms;
+  cell_count_ = model.GetOutlierCell() + 1;
+  size_t extra_list_count = 0;
+  size_t slot_count = 0;
+  for (const RowSet::Table& table : rows.GetTables()) {
+    if (table.merged != nullptr) extra_list_count += table.merged->GetLists().size() - cell_count_;
+    slot_count += table.matcher.GetRowCount();
+  }
+  extra_block_counts_.assign(extra_list_count, 0);
+  partition_stride_ =
+      kPartitionCount /
+      std::bit_floor(std::clamp<size_t>(slot_count / kMinPartitionSlotCount, 1, kPartitionCount));
+}
+
+void SearchPass::SelectRanges(std::span<const CellSelection> cells, float extra_threshold) {
+  ranges_.clear();
+  partition_mask_ = slot_count_ = 0;
+  const std::span<const RowSet::Table> tables = rows_->GetTables();
+  for (const CellSelection& cell : cells) {
+    for (uint32_t table = 0; table < tables.size(); ++table) {
+      if (tables[table].merged != nullptr) {
+        const MergedLists::List& list = tables[table].merged->GetLists()[cell.cell];
+        AddCellRanges(table, cell, list.GetFirstSlot(), list.band_ends, kBlockSlotCount);
+        continue;
+      }
+      const ListDirectory& lists = rows_->GetSegment(tables[table]).GetLists();
+      const uint32_t* const offsets = lists.FindOffsets(cell.cell);
+      if (offsets == nullptr) continue;
+      std::array<uint32_t, kBandCount> band_ends;
+      for (uint32_t band = 0; band < kBandCount; ++band) {
+        band_ends[band] = offsets[std::min(band + 1, lists.GetBandCount())] - offsets[0];
+      }
+      AddCellRanges(table, cell, offsets[0], band_ends, 1);
+    }
+  }
+  AddExtraRanges(extra_threshold);
+
+  // The extra lists are in the partition of the outlier cell.
+  const uint64_t partitions_per_cell = (uint64_t{kPartitionCount} << 32) / cell_count_;
+  for (uint32_t i = 0; i < ranges_.size(); ++i) {
+    const size_t partition =
+        std::min(ranges_[i].list, cell_count_ - 1) * partitions_per_cell >> 32 & -partition_stride_;
+    if ((partition_mask_ >> partition & 1) == 0) partition_ranges_[partition].first = i;
+    partition_ranges_[partition].second = i + 1;
+    partition_mask_ |= uint64_t{1} << partition;
+  }
+}
+
+[[gnu::always_inline]] inline void SearchPass::AddCellRanges(
+    uint32_t table, const CellSelection& cell, uint32_t first_slot,
+    std::span<const uint32_t, kBandCount> band_ends, uint32_t granularity) {
+  const auto find_prefix_end = [&](uint16_t bands) {
+    const int band_count = std::countr_one(bands);
+    const uint32_t end = band_count == 0 ? 0 : band_ends[band_count - 1];
+    return std::min((end + granularity - 1) & -granularity, band_ends.back());
+  };
+  const uint16_t all_bands = cell.bands | cell.scanned_bands;
+  const uint32_t scanned_end = find_prefix_end(cell.scanned_bands);
+  const uint32_t prefix_end = find_prefix_end(all_bands);
+  if ((all_bands & (all_bands + 1)) == 0 && (cell.scanned_bands & (cell.scanned_bands + 1)) == 0) {
+    return AddRange({table, cell.cell, first_slot + scanned_end, first_slot + prefix_end});
+  }
+  Range range = {table, cell.cell, 0, 0};
+  for (uint32_t band = 0; band < kBandCount; ++band) {
+    if ((cell.scanned_bands >> band & 1) != 0) continue;
+    const uint32_t begin = first_slot + std::max(band == 0 ? 0 : band_ends[band - 1], scanned_end);
+    const uint32_t end =
+        first_slot + std::min(band_ends[band], (cell.bands >> band & 1) != 0 ? ~0U : prefix_end);
+    if (begin >= end) continue;
+    if (begin != range.end_slot) {
+      AddRange(range);
+      range.begin_slot = begin;
+    }
+    range.end_slot = end;
+  }
+  AddRange(range);
+}
+
+void SearchPass::AddExtraRanges(float threshold) {
+  auto scanned_count = extra_block_counts_.begin();
+  const std::span<const RowSet::Table> tables = rows_->GetTables();
+  for (uint32_t table = 0; table < tables.size() && tables[table].merged != nullptr; ++table) {
+    const MergedLists& merged = *tables[table].merged;
+    for (uint32_t i = cell_count_; i < merged.GetLists().size(); ++i, ++scanned_count) {
+      const MergedLists::List& list = merged.GetLists()[i];
+      const uint32_t block_count = merged.CountExtraBlocks(i, *terms_, threshold);
+      AddRange({table, i, list.GetFirstSlot() + *scanned_count * kBlockSlotCount,
+                list.GetFirstSlot() + std::min(block_count * kBlockSlotCount, list.row_count)});
+      *scanned_count = std::max(*scanned_count, block_count);
+    }
+  }
+}
+
+void SearchPass::AddRange(const Range& range) {
+  if (range.begin_slot >= range.end_slot) return;
+  ranges_.push_back(range);
+  slot_count_ += range.end_slot - range.begin_slot;
+}
+
+}  // namespace lockstep::index
