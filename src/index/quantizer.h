@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "common/status.h"
-#include "index/ivf/format/cell_table.h"
 #include "index/ivf/format/centroid_table.h"
 #include "index/ivf/format/ivf_model.h"
 #include "index/ivf/format/vector_transform.h"
@@ -37,7 +36,6 @@ class Quantizer {
   std::string Serialize() const;
 
   const IvfModel& GetModel() const { return model_; }
-  const CellTable& GetCellTable() const { return tables_->cells; }
   const CentroidTable& GetCentroidTable() const { return tables_->centroids; }
   const VectorTransform& GetTransform() const { return tables_->transform; }
   // Row-major: IvfModel::ComputeCenter of each cell. Merged lists may keep them for longer.
@@ -48,11 +46,8 @@ class Quantizer {
  private:
   struct Tables {
     explicit Tables(const IvfModel& model)
-        : cells(model),
-          centroids(model),
-          transform(model.metric, model.basis, model.prior.mean_query) {}
+        : centroids(model), transform(model.metric, model.basis, model.prior.mean_query) {}
 
-    CellTable cells;
     CentroidTable centroids;
     VectorTransform transform;
   };

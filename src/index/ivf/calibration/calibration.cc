@@ -9,7 +9,7 @@
 
 #include "index/ivf/calibration/parameter_fit.h"
 #include "index/ivf/calibration/recall_meter.h"
-#include "index/ivf/planning/list_planner.h"
+#include "index/ivf/planning/search_planner.h"
 #include "index/merged_lists.h"
 
 namespace lockstep::index {
@@ -26,26 +26,15 @@ constexpr double kMaxScannedFraction = 0.5;
 // outgrown the quantizer.
 constexpr double kMaxRefreshCostFactor = 3;
 constexpr double kMinRefusedScannedFraction = 0.25;
-// This many of the sample queries count as out of distribution. They cost more, and must not set
-// the p99.
-constexpr double kOutOfDistributionFraction = 0.004;
-// The recall gates allow a few sample queries to fail, so those that are distant from this quantile
-// of the samples are out of distribution too.
-constexpr double kMaxDistantFraction = 0.02;
+// A feature's range omits this many of the sample queries at each end, and then grows by a part of
+// its width. Queries outside it cost more, and must not set the p99.
+constexpr double kOmittedFraction = 0.002;
+constexpr float kRangeMargin = 0.05F;
+// The recall gates allow a few sample queries to fail, so the range also omits those that are far
+// beyond this quantile of the distances.
+constexpr double kDistanceQuantile = 0.98;
 constexpr uint32_t kMinSearchedK = 40;
 constexpr int kMaxTighteningCount = 8;
-// This many of the sample queries miss the minimum score of their chosen lists, and are searched
-// again.
-constexpr double kSecondRoundFraction = 0.001;
-// The highest depth factor over the typical one. A model that predicts the k-th score less
-// precisely needs the hits that a node observes.
-constexpr float kMaxDepthRatio = 3;
-// No node corrects the lists of a query that the model misjudges, so the gate of the worst queries
-// is the one that binds, and gets this margin.
-constexpr double kSplitLowMissFactor = 0.85;
-// In the unit of EstimateSearchCost: a node's own choice of lists, and its part per probed cell.
-constexpr double kSelectionCost = 10'000;
-constexpr double kSelectionCostPerCell = 200;
 
 struct ItemQueries {
   std::vector<float> values;
@@ -69,35 +58,34 @@ ItemQueries SampleItems(std::span<const Segment* const> segments, size_t max_cou
   return items;
 }
 
-float FindMinCentroidScore(const Quantizer& quantizer, MatrixView queries) {
-  std::vector<float> scores(queries.GetRowCount());
-  ListPlanner planner;
-  for (size_t row = 0; row < scores.size(); ++row) {
-    planner.StartQuery(quantizer, queries.GetRow(row), {}, 0);
-    scores[row] = planner.GetBestCentroidScore();
-  }
-  std::ranges::sort(scores);
-  const auto get_rank = [&](double fraction) {
-    return static_cast<size_t>(fraction * static_cast<double>(scores.size()));
-  };
-  const float reference_score = scores[get_rank(kMaxDistantFraction)];
-  size_t rank = get_rank(kOutOfDistributionFraction);
-  while (IsDistantScore(quantizer.GetModel().metric, scores[rank], reference_score)) ++rank;
-  return scores[rank];
+// `values` ascend.
+FeatureRange FindRange(std::span<const float> values) {
+  const auto rank = static_cast<size_t>(kOmittedFraction * static_cast<double>(values.size()));
+  const FeatureRange range = {values[rank], values[values.size() - 1 - rank]};
+  const float width = range.max - range.min;
+  const float margin = std::isfinite(width) ? kRangeMargin * width : 0;
+  return {range.min - margin, range.max + margin};
 }
 
-AlphaRange FindAlphaRange(const Quantizer& quantizer, MatrixView queries) {
-  if (quantizer.GetModel().prior.mean_query.empty()) return {};
-  std::vector<float> alphas(queries.GetRowCount());
+void SetFeatureRanges(const Quantizer& quantizer, MatrixView queries, RequestParameters& request) {
+  std::vector<float> alphas;
+  std::vector<float> distances;
   QueryTerms terms;
-  for (size_t row = 0; row < alphas.size(); ++row) {
+  CellDistributions cells;
+  for (size_t row = 0; row < queries.GetRowCount(); ++row) {
     quantizer.GetTransform().TransformQuery(queries.GetRow(row), terms);
-    alphas[row] = terms.alpha;
+    quantizer.GetCentroidTable().ScoreCells(GetInstructionSet(), terms, cells);
+    alphas.push_back(terms.alpha);
+    distances.push_back(cells.distance);
   }
   std::ranges::sort(alphas);
-  const auto rank =
-      static_cast<size_t>(kOutOfDistributionFraction / 2 * static_cast<double>(alphas.size()));
-  return {alphas[rank], alphas[alphas.size() - 1 - rank]};
+  std::ranges::sort(distances);
+  const float max_distance =
+      kMaxDistanceRatio *
+      distances[static_cast<size_t>(kDistanceQuantile * static_cast<double>(distances.size()))];
+  distances.erase(std::ranges::upper_bound(distances, max_distance), distances.end());
+  request.alphas = FindRange(alphas);
+  request.distances = FindRange(distances);
 }
 
 // Calibrates one kind of request.
@@ -107,94 +95,48 @@ class Calibrator {
              std::vector<uint64_t> excluded_ids, const CalibrationInput& input)
       : searched_(searched),
         queries_(queries),
-        meter_(queries, std::move(excluded_ids)),
+        meter_(queries, std::move(excluded_ids), input.target_recall),
         gates_(RecallGates::ForTarget(input.target_recall)),
         row_fraction_(input.row_fraction) {}
 
   // `base` may be null.
   RequestParameters FitRequests(const RequestParameters* base) {
-    if (base != nullptr) return {FitLevels(&base->levels), base->min_centroid_score};
-    return {FitLevels(nullptr), FindMinCentroidScore(*searched_.quantizer, queries_)};
-  }
-
-  ParametersByK FitLevels(const ParametersByK* base) {
-    meter_.FindTrueHits(searched_, GetSearchedK(kCalibratedKs.size() - 1), GetThoroughParameters());
-    ParametersByK levels;
+    RequestParameters request = base != nullptr ? *base : RequestParameters();
+    request.allowed_miss = static_cast<float>(1 - gates_.mean);
+    if (base == nullptr) SetFeatureRanges(*searched_.quantizer, queries_, request);
+    meter_.FindTrueHits(searched_, GetSearchedK(kCalibratedKs.size() - 1));
     const RecallGates gates = gates_.AddMargin();
-    SearchParameters hint = base != nullptr ? (*base)[kReportedLevel] : FitModelErrors(gates);
-    hint = {.spread_factor = hint.spread_factor, .coarse_offset = hint.coarse_offset};
-    const float coarse_offset = hint.coarse_offset;
-    for (size_t level = 0; level < levels.size(); ++level) {
+    for (size_t level = 0; level < kCalibratedKs.size(); ++level) {
       const uint32_t k = GetSearchedK(level);
-      // One missed row is more of a small k, and few rows are cheap to refine.
-      hint.coarse_offset =
-          coarse_offset + 0.3F * std::log(std::max(300.0F / kCalibratedKs[level], 1.0F));
-      SearchParameters& parameters = levels[level];
-      if (base != nullptr) parameters = (*base)[level];
+      SearchParameters& parameters = request.levels[level];
       if (base == nullptr ||
           !gates.IsMet(meter_.MeasureRecall(searched_, k, QuerySubset::kFitting, parameters))) {
-        hint = FitParameters(meter_, searched_, k, gates, QuerySubset::kFitting, hint).parameters;
-        if (base == nullptr || hint.miss_tolerance < parameters.miss_tolerance) parameters = hint;
+        parameters = FitParameters(meter_, searched_, k, gates);
+        if (base != nullptr) TightenParameters(base->levels[level], parameters);
       }
-      for (int i = 0; !VerifyLevel(level, parameters); ++i) {
-        if (i == kMaxTighteningCount) {
-          spdlog::warn("no search parameters meet the recall gates at k={}", kCalibratedKs[level]);
-          meets_gates_ = false;
-          break;
-        }
-        // The steps grow, because a query of a tight cluster finds all of its hits or none. The
-        // last attempt scans all lists.
-        parameters.miss_tolerance *= i + 1 < kMaxTighteningCount ? std::pow(0.7F, i + 1.0F) : 0;
-        parameters.spread_factor *= 1 + 0.02F * static_cast<float>(i);
-        parameters.coarse_offset += 0.1F;
-        parameters.fine_margin += 0.05F * static_cast<float>(i + 1);
-      }
+      meets_gates_ &= TightenUntilVerified(level, parameters);
     }
-    return levels;
-  }
-
-  // `levels` are from FitLevels.
-  SplitParametersByK FitSplitLevels(const ParametersByK& levels) const {
-    SplitParametersByK split_levels;
-    for (size_t level = 0; level < levels.size(); ++level)
-      split_levels[level] = FitSplitLevel(GetSearchedK(level), levels[level]);
-    return split_levels;
+    return request;
   }
 
   bool MeetsGates() const { return meets_gates_; }
   const RecallMeasurement& GetReportedMeasurement() const { return reported_; }
 
  private:
-  SplitParameters FitSplitLevel(uint32_t k, const SearchParameters& node_parameters) const {
-    SearchedSegments planned = searched_;
-    const std::vector<float> factors = meter_.MeasureDepthFactors(searched_, k, node_parameters);
-    const float max_depth_factor = factors[static_cast<size_t>(
-        (1 - kSecondRoundFraction) * static_cast<double>(factors.size()))];
-    planned.depth_factor = factors[factors.size() / 2];
-    if (max_depth_factor >= kMaxDepthRatio * planned.depth_factor) return {};
-    RecallGates gates = gates_.AddMargin();
-    gates.low_recall = 1 - kSplitLowMissFactor * (1 - gates.low_recall);
-    const ParameterFit fit =
-        FitParameters(meter_, planned, k, gates, QuerySubset::kAll, node_parameters);
-    const SearchWork work =
-        meter_.MeasureRecall(searched_, k, QuerySubset::kAll, node_parameters).work;
-    if (!fit.meets_gates) return {};
-    const double added_cost = EstimateSearchCost(*searched_.quantizer, fit.measurement.work) -
-                              EstimateSearchCost(*searched_.quantizer, work);
-    const double selection_cost = kSelectionCost + kSelectionCostPerCell * work.probed_cell_count;
-    return {fit.parameters, planned.depth_factor, max_depth_factor,
-            static_cast<float>(1 + std::max(added_cost / selection_cost, 0.0))};
-  }
-
-  // Returns the spread factor and the coarse offset, which all levels share.
-  SearchParameters FitModelErrors(const RecallGates& gates) const {
-    const uint32_t k = GetSearchedK(kReportedLevel);
-    SearchParameters errors = {
-        .coarse_offset = FitCoarseOffset(meter_, searched_, k, gates, QuerySubset::kFitting)};
-    errors.spread_factor =
-        FitParametersAndSpread(meter_, searched_, k, gates, QuerySubset::kFitting, errors)
-            .parameters.spread_factor;
-    return errors;
+  bool TightenUntilVerified(size_t level, SearchParameters& parameters) {
+    for (int i = 0; !VerifyLevel(level, parameters); ++i) {
+      if (i == kMaxTighteningCount) {
+        spdlog::warn("no search parameters meet the recall gates at k={}", kCalibratedKs[level]);
+        return false;
+      }
+      // The steps grow, because a query of a tight cluster finds all of its hits or none. The last
+      // attempt scans all lists.
+      parameters.miss_tolerance *= i + 1 < kMaxTighteningCount ? std::pow(0.7F, i + 1.0F) : 0;
+      parameters.tail_factor *= 1 + 0.02F * static_cast<float>(i);
+      parameters.coarse_margin += 0.05F * static_cast<float>(i + 2);
+      parameters.fine_margin += 0.05F * static_cast<float>(i + 1);
+    }
+    return true;
   }
 
   // The hits of a level that the segments hold, or enough to judge a single query's recall.
@@ -257,14 +199,9 @@ absl::StatusOr<Calibration> CalibrateIndex(const CalibrationInput& input) {
         kMinRefusedScannedFraction,
         kMaxRefreshCostFactor * base->vector_queries.levels[kReportedLevel].scanned_fraction);
   }
-  CalibratedParameters parameters = {vectors.FitRequests(base ? &base->vector_queries : nullptr),
-                                     by_id.FitRequests(base ? &base->item_queries : nullptr),
-                                     static_cast<float>(1 - input.target_recall)};
-  parameters.split_queries = vectors.FitSplitLevels(parameters.vector_queries.levels);
-  parameters.vector_alphas =
-      base ? base->vector_alphas : FindAlphaRange(*input.quantizer, input.queries);
-  parameters.item_alphas =
-      base ? base->item_alphas : FindAlphaRange(*input.quantizer, item_vectors);
+  const CalibratedParameters parameters = {
+      vectors.FitRequests(base ? &base->vector_queries : nullptr),
+      by_id.FitRequests(base ? &base->item_queries : nullptr)};
   Calibration calibration = {.bytes = SerializeCalibration(parameters),
                              .meets_gates = vectors.MeetsGates() && by_id.MeetsGates()};
   const RecallMeasurement& reported = vectors.GetReportedMeasurement();

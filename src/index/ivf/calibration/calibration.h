@@ -36,7 +36,7 @@ struct HeldOutRecall {
 };
 
 struct Calibration {
-  // The input of QueryPlanner::Create.
+  // The input of ParseCalibration.
   std::string bytes;
   HeldOutRecall recall;
   // The mean fraction of the catalog that a query scans at `recall.k`.

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "common/testing/assertions.h"
+#include "index/ivf/planning/search_parameters.h"
 #include "index/testing/test_ivf_version.h"
 
 namespace lockstep::index {
@@ -76,7 +77,7 @@ TEST(CalibrationTest, RefusesInvalidInput) {
   EXPECT_OK(calibrate(kDimension, 1));
   EXPECT_THAT(calibrate(kDimension, 1.5), HasError(kInvalid, "1.5"));
   EXPECT_THAT(calibrate(32, 0.9), HasError(kInvalid, "rows of 32"));
-  EXPECT_THAT(QueryPlanner::Create(version.schema, version.quantizer, "damaged"),
+  EXPECT_THAT(ParseCalibration("damaged"),
               HasError(absl::StatusCode::kDataLoss, "calibration"));
 }
 

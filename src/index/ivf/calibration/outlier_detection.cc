@@ -14,7 +14,7 @@
 #include "index/ivf/calibration/parameter_fit.h"
 #include "index/ivf/calibration/recall_meter.h"
 #include "index/ivf/format/ivf_index.h"
-#include "index/ivf/planning/list_planner.h"
+#include "index/ivf/planning/hit_model.h"
 #include "index/merged_lists.h"
 
 namespace lockstep::index {
@@ -43,7 +43,7 @@ struct HitRows {
 
 struct TestQuery {
   std::span<const float> vector;
-  const ParametersByK* parameters = nullptr;
+  const RequestParameters* parameters = nullptr;
   // The row itself, for a search by item id.
   std::vector<uint64_t> excluded_rows;
   // The index in kCalibratedKs of the largest k that is checked.
@@ -55,11 +55,46 @@ struct TestQuery {
   std::array<HitRows, kCalibratedKs.size()> levels;
 };
 
-SearchPlan StartLevel(const Quantizer& quantizer, const TestQuery& query, size_t level,
-                      ListPlanner& planner) {
-  return planner.StartQuery(quantizer, query.vector, (*query.parameters)[level],
-                            kRankingDepthFactor * static_cast<float>(kCalibratedKs[level]));
-}
+// The hit model of one query at one k, for the whole catalog. Its scores are true ones.
+class CatalogModel {
+ public:
+  CatalogModel(const Quantizer& quantizer, const TestQuery& query, size_t level)
+      : parameters_(query.parameters->levels[level]) {
+    quantizer.GetTransform().TransformQuery(query.vector, terms_);
+    const IvfModel& model = quantizer.GetModel();
+    std::vector<BandValues> sizes = model.list_fractions;
+    for (BandValues& values : sizes)
+      StoreFloats(model.row_count * LoadFloats(values.data()), values.data());
+    const std::span<const BandValues> list_sizes = sizes;
+    model_.StartQuery(GetInstructionSet(), quantizer, terms_, {&list_sizes, 1}, 1,
+                      parameters_.spread_factor);
+    last_score_ = query.catalog_scores[level].value_or(static_cast<float>(terms_.RestoreScore(
+        model_.PredictScore(static_cast<float>(kCalibratedKs[level]), 1.2F, {}).score)));
+  }
+
+  // The lowest score of a hit of the whole catalog.
+  float GetLastScore() const { return last_score_; }
+
+  // Returns the lists that hold all but the tolerance of the rows that reach `score`, or nothing if
+  // the model predicts no such row.
+  std::vector<CellSelection> SelectLists(float score) {
+    const float scaled_score = terms_.ScaleScore(score);
+    if (model_.PredictHits(scaled_score, {}).GetHitCount() < 1) return {};
+    const float hit_count =
+        model_.PredictHits(scaled_score, {}, parameters_.tail_factor).GetHitCount();
+    model_.SelectLists({.max_row_count = model_.GetRowCount(),
+                        .max_missed_hit_count = parameters_.miss_tolerance * hit_count});
+    std::vector<CellSelection> cells;
+    model_.TakeSelection(/*repeats_lists=*/false, cells);
+    return cells;
+  }
+
+ private:
+  const SearchParameters& parameters_;
+  QueryTerms terms_;
+  HitModel model_;
+  float last_score_ = 0;
+};
 
 // Sets the `catalog_scores` of `queries`, which have one `max_level`.
 void MeasureCatalogScores(const SearchedSegments& catalog, double catalog_fraction,
@@ -76,20 +111,14 @@ void MeasureCatalogScores(const SearchedSegments& catalog, double catalog_fracti
   std::iota(query_indexes.begin(), query_indexes.end(), 0);
   const size_t max_level = queries.front().max_level;
   const std::vector<SearchResult> results =
-      RecallMeter({values, catalog.quantizer->GetSchema().dimension}, {})
+      RecallMeter({values, catalog.quantizer->GetSchema().dimension}, {},
+                  1 - queries.front().parameters->allowed_miss)
           .SearchQueries(catalog, get_rank(max_level), query_indexes,
-                         (*queries.front().parameters)[max_level]);
+                         queries.front().parameters->levels[max_level]);
   for (size_t i = 0; i < queries.size(); ++i) {
     for (size_t level = 0; level <= max_level && get_rank(level) <= results[i].hits.size(); ++level)
       queries[i].catalog_scores[level] = results[i].hits[get_rank(level) - 1].score;
   }
-}
-
-// Returns the lowest score of a hit of the whole catalog. Follows StartLevel.
-float GetMinimumScore(const TestQuery& query, size_t level, ListPlanner& planner) {
-  const std::optional<float> score = query.catalog_scores[level];
-  return score.has_value() ? *score
-                           : planner.PredictScore(static_cast<float>(kCalibratedKs[level]));
 }
 
 // Sets the hits of `queries` that reach their minimum score. Returns the list key of each row.
@@ -99,12 +128,11 @@ absl::StatusOr<std::vector<uint32_t>> FindTrueHits(const OutlierDetectionInput& 
   const Schema& schema = quantizer.GetSchema();
   std::vector<SearchQuery> searches(queries.size());
   tbb::parallel_for(size_t{0}, queries.size(), [&](size_t i) {
-    ListPlanner planner;
-    StartLevel(quantizer, queries[i], queries[i].max_level, planner);
+    const CatalogModel model(quantizer, queries[i], queries[i].max_level);
     const uint32_t k = kCalibratedKs[queries[i].max_level];
     searches[i] = {.vector = queries[i].vector,
                    .limit = k,
-                   .minimum_score = GetMinimumScore(queries[i], queries[i].max_level, planner),
+                   .minimum_score = model.GetLastScore(),
                    .exclude_ids = queries[i].excluded_rows};
   });
   // Builds the assigner now: its parallel construction must not run inside tasks that wait for it.
@@ -142,29 +170,20 @@ HitRows ClassifyHits(const Quantizer& quantizer, std::span<const uint32_t> list_
                      const TestQuery& query, size_t level) {
   if (query.hits.empty()) return {};
   const uint32_t k = kCalibratedKs[level];
-  ListPlanner planner;
-  SearchPlan plan = StartLevel(quantizer, query, level, planner);
-  const float minimum_score = GetMinimumScore(query, level, planner);
-  float depth = query.catalog_scores[level].has_value() ? planner.PredictHitCount(minimum_score)
-                                                        : static_cast<float>(k);
+  CatalogModel model(quantizer, query, level);
+  const float minimum_score = model.GetLastScore();
   // Rows that raise the k-th score make a search select fewer lists.
-  if (query.hits.size() >= k)
-    depth = std::min(depth, planner.PredictHitCount(query.hits[k - 1].score));
-  planner.ChooseLists(depth, plan);
-  // The model predicts no row at such a k-th score, so the search ends in the first cell with k
-  // hits.
-  if (depth < 1) {
-    std::erase_if(plan.planned_cells, [&](const PlannedCell& planned) {
-      return planned.cell != list_keys[query.hits.front().id] / kBandCount;
-    });
-  }
+  std::vector<CellSelection> cells = model.SelectLists(
+      query.hits.size() >= k ? std::max(minimum_score, query.hits[k - 1].score) : minimum_score);
+  // The model does not describe these rows, so a search is only sure to find the first one's cell.
+  if (cells.empty()) cells.push_back({list_keys[query.hits.front().id] / kBandCount, UINT16_MAX});
   HitRows rows;
   for (const Hit& hit : std::span(query.hits).first(std::min<size_t>(query.hits.size(), k))) {
     const uint32_t cell = list_keys[hit.id] / kBandCount;
     if (hit.score < minimum_score || cell == quantizer.GetModel().GetOutlierCell()) continue;
-    const auto planned = std::ranges::lower_bound(plan.planned_cells, cell, {}, &PlannedCell::cell);
-    const bool is_found = planned != plan.planned_cells.end() && planned->cell == cell &&
-                          list_keys[hit.id] % kBandCount < planned->band_count;
+    const auto selected = std::ranges::lower_bound(cells, cell, {}, &CellSelection::cell);
+    const bool is_found = selected != cells.end() && selected->cell == cell &&
+                          (selected->bands >> list_keys[hit.id] % kBandCount & 1) != 0;
     (is_found ? rows.found_rows : rows.missed_rows).push_back(hit.id);
   }
   return rows;
@@ -208,7 +227,7 @@ bool MeetsRecall(const OutlierDetectionInput& input, std::span<const TestQuery> 
     if (query_count == 0) break;
     const double proportional_count = row_fraction * k * query_count;
     const double tolerance =
-        std::max<double>(1 - gates.mean, (*queries.front().parameters)[level].miss_tolerance);
+        std::max<double>(1 - gates.mean, queries.front().parameters->levels[level].miss_tolerance);
     const double hit_count = found_count + missed_count;
     const double allowed_count =
         (1 - gates.mean) * hit_count + tolerance * std::min(hit_count, proportional_count);
@@ -221,7 +240,7 @@ bool MeetsRecall(const OutlierDetectionInput& input, std::span<const TestQuery> 
 
 // Appends searches by the ids of up to `max_count` rows. Returns the values that they refer to.
 absl::StatusOr<std::vector<float>> AppendItemQueries(const OutlierDetectionInput& input,
-                                                     const ParametersByK& parameters,
+                                                     const RequestParameters& parameters,
                                                      size_t max_count, size_t max_level,
                                                      std::vector<TestQuery>& queries) {
   std::vector<uint32_t> rows(std::min(input.row_count, max_count));
@@ -262,8 +281,8 @@ absl::StatusOr<MeasuredRows> MeasureRows(const OutlierDetectionInput& input,
   std::vector<TestQuery> queries;
   queries.reserve(sample_count);
   for (size_t i = 0; i < sample_count; ++i)
-    queries.push_back({input.sample_queries.GetRow(i), &parameters.vector_queries.levels});
-  const ParametersByK& item_parameters = parameters.item_queries.levels;
+    queries.push_back({input.sample_queries.GetRow(i), &parameters.vector_queries});
+  const RequestParameters& item_parameters = parameters.item_queries;
   LOCKSTEP_ASSIGN_OR_RETURN(
       const std::vector<float> item_values,
       AppendItemQueries(input, item_parameters, kMaxQueryCount, kCalibratedKs.size() - 1, queries));

@@ -3,38 +3,174 @@
 #include <algorithm>
 #include <cmath>
 
+#include "index/ivf/planning/search_planner.h"
 #include "index/segment/segment.h"
 
 namespace lockstep::index {
-
 namespace {
 
-// A level is the base-2 logarithm of the allowed miss over the miss tolerance. At the highest, a
-// search scans all lists. One below the lowest can fit sample queries whose hits are all in one
-// cluster, and then fails other queries.
-constexpr double kMinLevel = -1.5;
-constexpr double kMaxLevel = 15;
-constexpr float kSpreadStep = 1.18F;
+// The depth is the one variable that is fitted to the gates. Below 0 it only thins the model's
+// tails, which leaves the search of tight clusters as it is. At the maximum, all lists are scanned.
+constexpr double kMinDepth = -4;
+constexpr double kMaxDepth = 15;
+constexpr double kDepthResolution = 0.07;
+constexpr double kTailFactorPerDepth = 1.1;
+constexpr double kMaxTailFactor = 1.5;
+// At a depth of 0, as a part of the allowed miss. The codes lose the rest.
+constexpr double kListMissFraction = 0.7;
+// Where all hits are in one cluster, any negative depth fits, and would fail other requests.
+constexpr double kMinDepthGain = 0.96;
+// At a recall of 0.95 and k = 300, a wider margin costs more than the lists that replace it.
+constexpr double kCoarseMargin = 1.75;
+constexpr double kFineMargin = 2;
+
 constexpr float kMinSpreadFactor = 0.6F;
 constexpr float kMaxSpreadFactor = 2;
-// Where all hits are in one cluster, any factor fits, and a low one would fail other requests.
-constexpr double kMinSpreadGain = 0.93;
-constexpr double kLevelResolution = 0.13;
+constexpr size_t kSpreadQueryCount = 256;
+// Where the hit count hardly depends on the spread factor, this keeps that near 1.
+constexpr float kSpreadPenalty = 0.5F;
+// On each side: the queries that exceed the count error, and are searched as unusual ones.
+constexpr double kMispredictedFraction = 0.001;
+constexpr float kMinCountError = 1.5F;
+constexpr float kMaxCountError = 8;
 
 double GetAllowedMiss(const RecallGates& gates) { return std::max(1 - gates.mean, 1e-4); }
 
-SearchParameters MakeParameters(double level, const RecallGates& gates,
-                                SearchParameters parameters) {
-  const double allowed_miss = GetAllowedMiss(gates);
-  parameters.miss_tolerance =
-      level < kMaxLevel ? static_cast<float>(allowed_miss * std::exp2(-level)) : 0;
-  // Errors of the codes then lose about a fifth of the allowed miss.
-  const double offset = 1.7 + 0.4 * std::log(0.05 / allowed_miss) + 0.15 * std::max(level - 2, 0.0);
-  parameters.fine_margin = static_cast<float>(std::max(offset, 0.5));
-  // Gates that need a high level are missed by few queries, and often through their coarse codes.
-  parameters.coarse_offset += static_cast<float>(0.25 * std::clamp(level - 1, 0.0, 8.0));
+// Returns the nanoseconds that `work` takes in a batch of a loaded node.
+double EstimateSearchCost(const Quantizer& quantizer, const SearchWork& work) {
+  const IvfModel& model = quantizer.GetModel();
+  return (0.4 * work.scanned_row_count + 8 * work.refined_row_count +
+          120 * work.rescored_row_count + 4.0 * model.GetCellCount()) *
+             model.centroids.dimension / 128 +
+         60 * work.probed_cell_count;
+}
+
+// Returns the spread factor and the count error.
+SearchParameters FitHitCounts(const RecallMeter& meter, const SearchedSegments& searched,
+                              uint32_t k) {
+  const auto hit_count = static_cast<float>(k);
+  const auto compute_excess = [&](float factor) {
+    const std::vector<float> counts =
+        meter.PredictHitCounts(searched, k, factor, kSpreadQueryCount);
+    const float median = counts.empty() ? hit_count : counts[counts.size() / 2];
+    return std::log(median / hit_count) + kSpreadPenalty * std::log(factor);
+  };
+  SearchParameters parameters;
+  const float first_excess = compute_excess(1);
+  float low = first_excess > 0 ? kMinSpreadFactor : 1;
+  float high = first_excess > 0 ? 1 : kMaxSpreadFactor;
+  float min_excess = std::abs(first_excess);
+  while (high > 1.01F * low) {
+    const float middle = std::sqrt(low * high);
+    const float excess = compute_excess(middle);
+    (excess > 0 ? high : low) = middle;
+    if (std::abs(excess) < min_excess) parameters.spread_factor = middle;
+    min_excess = std::min(min_excess, std::abs(excess));
+  }
+  const std::vector<float> counts =
+      meter.PredictHitCounts(searched, k, parameters.spread_factor, SIZE_MAX);
+  if (counts.empty()) return parameters;
+  const auto rank = static_cast<size_t>(kMispredictedFraction * static_cast<double>(counts.size()));
+  parameters.max_count_error =
+      std::clamp(std::max(counts[counts.size() - 1 - rank] / AddCountMargin(hit_count),
+                          hit_count / AddCountMargin(AddCountMargin(counts[rank]))),
+                 kMinCountError, kMaxCountError);
   return parameters;
 }
+
+// Searches for one k. Not thread-safe.
+class DepthFitter {
+ public:
+  DepthFitter(const RecallMeter& meter, const SearchedSegments& searched, uint32_t k,
+              const RecallGates& gates)
+      : meter_(meter), searched_(searched), k_(k), gates_(gates) {
+    for (const Segment* segment : searched.segments)
+      row_count_ += static_cast<double>(segment->GetRowCount());
+    // One missed row is more of a small k, and few rows are cheap to refine.
+    extra_margin_ =
+        0.4 * std::log(0.05 / GetAllowedMiss(gates)) + 0.15 * std::log(std::max(300.0 / k, 1.0));
+  }
+
+  SearchParameters FitParameters() {
+    const Fit first = FitCoarseMargin();
+    Fit best = first;
+    double low = kMinDepth;
+    double high = 0;
+    // Deep searches are expensive to measure, so the search for a sufficient one goes upwards.
+    while (!best.meets_gates && high < kMaxDepth) {
+      low = high;
+      high = std::min(2 * high + 1, kMaxDepth);
+      best = MeasureDepth(high);
+    }
+    while (best.meets_gates && high - low > kDepthResolution * (1 + std::max(low, 0.0))) {
+      const double middle = (low + high) / 2;
+      const Fit fit = MeasureDepth(middle);
+      (fit.meets_gates ? high : low) = middle;
+      if (fit.meets_gates) best = fit;
+      if (middle < 0 && middle <= kMinDepth / 2 && fit.cost > kMinDepthGain * first.cost) break;
+    }
+    return (first.meets_gates && best.cost > kMinDepthGain * first.cost ? first : best).parameters;
+  }
+
+ private:
+  struct Fit {
+    SearchParameters parameters;
+    double mean_recall = 0;
+    double cost = 0;
+    bool meets_gates = false;
+  };
+
+  Fit MeasureDepth(double depth) {
+    const double excess = std::max(depth, 0.0);
+    SearchParameters& parameters = parameters_;
+    parameters.miss_tolerance = static_cast<float>(
+        depth < kMaxDepth ? kListMissFraction * GetAllowedMiss(gates_) * std::exp2(-excess / 2)
+                          : 0);
+    parameters.tail_factor =
+        static_cast<float>(std::min(std::pow(kTailFactorPerDepth, depth), kMaxTailFactor));
+    // Gates that need a high depth are missed by few queries, and often through their codes.
+    const double margin = extra_margin_ + 0.15 * excess;
+    parameters.coarse_margin = static_cast<float>(std::max(coarse_margin_ + margin, 0.5));
+    parameters.fine_margin = static_cast<float>(std::max(kFineMargin + margin, 0.5));
+    const RecallMeasurement measurement =
+        meter_.MeasureRecall(searched_, k_, QuerySubset::kFitting, parameters);
+    parameters.scanned_fraction =
+        static_cast<float>(std::min(measurement.work.scanned_row_count / row_count_, 1.0));
+    return {parameters, measurement.mean,
+            EstimateSearchCost(*searched_.quantizer, measurement.work), gates_.IsMet(measurement)};
+  }
+
+  // Raises the coarse margin until more lists are the cheaper way to raise the recall. Returns the
+  // fit at a depth of 0.
+  Fit FitCoarseMargin() {
+    constexpr double kStep = 0.3;
+    constexpr int kMaxStepCount = 8;
+    // More lists find this part of the allowed miss for each part of the cost that they add.
+    constexpr double kListGainPerCost = 2;
+    Fit last = MeasureDepth(0);
+    for (int step = 0; step < kMaxStepCount; ++step) {
+      coarse_margin_ += kStep;
+      const Fit next = MeasureDepth(0);
+      const double min_gain = kListGainPerCost * std::max(next.cost / last.cost - 1, 0.005);
+      if (next.mean_recall - last.mean_recall <= min_gain * GetAllowedMiss(gates_)) {
+        coarse_margin_ -= kStep;
+        break;
+      }
+      last = next;
+    }
+    return last;
+  }
+
+  const RecallMeter& meter_;
+  const SearchedSegments& searched_;
+  uint32_t k_;
+  RecallGates gates_;
+  double row_count_ = 1;
+  double extra_margin_ = 0;
+  double coarse_margin_ = kCoarseMargin;
+  // Those of the last measurement.
+  SearchParameters parameters_ = FitHitCounts(meter_, searched_, k_);
+};
 
 }  // namespace
 
@@ -45,7 +181,7 @@ RecallGates RecallGates::ForTarget(double target) {
 
 RecallGates RecallGates::AddMargin() const {
   // Under skewed traffic a few queries make up much of the mean (journal/ivf-calibration.md).
-  constexpr double kMissFactor = 0.88;
+  constexpr double kMissFactor = 0.92;
   return {.mean = 1 - kMissFactor * (1 - mean),
           .low_recall = low_recall,
           .max_low_fraction = max_low_fraction / 2,
@@ -65,105 +201,9 @@ bool RecallGates::IsMet(const RecallMeasurement& measurement) const {
          measurement.worst_segment + kRoundingError >= worst_segment;
 }
 
-SearchParameters GetThoroughParameters() {
-  return MakeParameters(1, RecallGates::ForMean(0.95), {});
-}
-
-ParameterFit FitParameters(const RecallMeter& meter, const SearchedSegments& searched, uint32_t k,
-                           const RecallGates& gates, QuerySubset subset,
-                           const SearchParameters& hint) {
-  double row_count = 1;
-  for (const Segment* segment : searched.segments)
-    row_count += static_cast<double>(segment->GetRowCount());
-  SearchParameters typical = hint;
-  const auto measure_level = [&](double level) {
-    ParameterFit fit = {.parameters = MakeParameters(level, gates, typical)};
-    fit.measurement = meter.MeasureRecall(searched, k, subset, fit.parameters);
-    fit.meets_gates = gates.IsMet(fit.measurement);
-    // The levels converge, so the work of one is about the typical work of the next.
-    const SearchWork& work = fit.measurement.work;
-    typical.cell_count = static_cast<float>(work.probed_cell_count);
-    typical.scanned_fraction =
-        static_cast<float>(std::min(work.scanned_row_count / row_count, 1.0));
-    return fit;
-  };
-  measure_level(hint.miss_tolerance > 0 ? std::log2(GetAllowedMiss(gates) / hint.miss_tolerance)
-                                        : 0);
-  // High levels are expensive to measure, so the search for a sufficient one goes upwards.
-  double low = kMinLevel;
-  double high = 0;
-  ParameterFit best = measure_level(high);
-  while (!best.meets_gates && high < kMaxLevel) {
-    low = high;
-    high = std::min(2 * high + 1, kMaxLevel);
-    best = measure_level(high);
-  }
-  while (best.meets_gates && high - low > kLevelResolution * (1 + std::max(low, 0.0) / 2)) {
-    const double middle = (low + high) / 2;
-    ParameterFit fit = measure_level(middle);
-    (fit.meets_gates ? high : low) = middle;
-    if (fit.meets_gates) best = std::move(fit);
-  }
-  return best;
-}
-
-ParameterFit FitParametersAndSpread(const RecallMeter& meter, const SearchedSegments& searched,
-                                    uint32_t k, const RecallGates& gates, QuerySubset subset,
-                                    const SearchParameters& hint) {
-  const auto estimate_cost = [&](const ParameterFit& fit) {
-    return EstimateSearchCost(*searched.quantizer, fit.measurement.work);
-  };
-  ParameterFit best = FitParameters(meter, searched, k, gates, subset, hint);
-  for (const float step : {1 / kSpreadStep, kSpreadStep}) {
-    if (best.parameters.spread_factor != hint.spread_factor) break;
-    while (true) {
-      SearchParameters next = best.parameters;
-      next.coarse_offset = hint.coarse_offset;
-      next.spread_factor *= step;
-      if (next.spread_factor < kMinSpreadFactor || next.spread_factor > kMaxSpreadFactor) break;
-      ParameterFit fit = FitParameters(meter, searched, k, gates, subset, next);
-      if (!fit.meets_gates || estimate_cost(fit) > kMinSpreadGain * estimate_cost(best)) break;
-      best = std::move(fit);
-    }
-  }
-  return best;
-}
-
-float FitCoarseOffset(const RecallMeter& meter, const SearchedSegments& searched, uint32_t k,
-                      const RecallGates& gates, QuerySubset subset) {
-  constexpr float kStep = 0.3F;
-  constexpr int kMaxStepCount = 8;
-  // Scanning more lists finds this part of the allowed miss for each part of the cost that it adds.
-  constexpr double kListGainPerCost = 2;
-  SearchParameters parameters = MakeParameters(0, gates, {});
-  RecallMeasurement last = meter.MeasureRecall(searched, k, subset, parameters);
-  for (int step = 1; step <= kMaxStepCount; ++step) {
-    parameters.coarse_offset = kStep * static_cast<float>(step);
-    RecallMeasurement next = meter.MeasureRecall(searched, k, subset, parameters);
-    const double cost_ratio = EstimateSearchCost(*searched.quantizer, next.work) /
-                              EstimateSearchCost(*searched.quantizer, last.work);
-    if (next.mean - last.mean <= kListGainPerCost * (cost_ratio - 1) * GetAllowedMiss(gates))
-      return parameters.coarse_offset - kStep;
-    last = std::move(next);
-  }
-  return parameters.coarse_offset;
-}
-
-double EstimateSearchCost(const Quantizer& quantizer, const SearchWork& work) {
-  constexpr double kScannedByteCost = 0.1;
-  constexpr double kRankedByteCost = 0.03;
-  constexpr double kRefinedByteCost = 0.25;
-  constexpr double kRescoredValueCost = 0.6;
-  constexpr double kRescoredRowCost = 20;
-  constexpr double kProbeCost = 100;
-  const IvfModel& model = quantizer.GetModel();
-  const size_t dimension = model.centroids.dimension;
-  return (kScannedByteCost * work.scanned_row_count + kRankedByteCost * model.GetCellCount()) *
-             static_cast<double>(GetBlockSizeBytes(dimension)) / kBlockRowCount +
-         kRefinedByteCost * work.refined_row_count *
-             static_cast<double>(std::max(GetFineCodeSizeBytes(dimension), kCacheLineBytes)) +
-         (kRescoredRowCost + kRescoredValueCost * model.dimension) * work.rescored_row_count +
-         kProbeCost * work.probed_cell_count;
+SearchParameters FitParameters(const RecallMeter& meter, const SearchedSegments& searched,
+                               uint32_t k, const RecallGates& gates) {
+  return DepthFitter(meter, searched, k, gates).FitParameters();
 }
 
 }  // namespace lockstep::index

@@ -8,7 +8,8 @@
 #include <numeric>
 
 #include "absl/synchronization/mutex.h"
-#include "index/ivf/planning/list_planner.h"
+#include "index/ivf/planning/hit_model.h"
+#include "index/merged_lists.h"
 #include "index/searcher.h"
 #include "index/segment/segment.h"
 #include "index/segment/segment_builder.h"
@@ -49,14 +50,6 @@ std::vector<absl::StatusOr<SearchResult>> SearchChunkExactly(const Segment& segm
                            {values, dimension}, std::move(queries));
 }
 
-// Returns the rank in the whole catalog of the k-th hit in `searched`.
-float GetCatalogRank(const SearchedSegments& searched, uint32_t k) {
-  float row_count = 1;
-  for (const Segment* segment : searched.segments)
-    row_count += static_cast<float>(segment->GetRowCount());
-  return static_cast<float>(k) * searched.quantizer->GetModel().row_count / row_count;
-}
-
 }  // namespace
 
 std::vector<absl::StatusOr<SearchResult>> SearchRowsExactly(Metric metric,
@@ -83,22 +76,15 @@ std::vector<SearchResult> RecallMeter::SearchQueries(const SearchedSegments& sea
                                                      std::span<const size_t> query_indexes,
                                                      const SearchParameters& parameters) const {
   std::vector<SearchResult> results(query_indexes.size());
-  const float hit_count = GetCatalogRank(searched, k);
+  CalibratedParameters calibration;
+  calibration.vector_queries.levels.fill(parameters);
+  calibration.vector_queries.allowed_miss = allowed_miss_;
   tbb::enumerable_thread_specific<Searcher> searchers;
   tbb::parallel_for(size_t{0}, results.size(), kBatchSize, [&](size_t first) {
-    std::vector<std::string> plans(std::min(kBatchSize, results.size() - first));
     std::vector<SearchQuery> queries;
-    ListPlanner planner;
-    for (std::string& bytes : plans) {
-      SearchQuery& query =
-          queries.emplace_back(MakeQuery(query_indexes[first + queries.size()], k));
-      SearchPlan plan = planner.StartQuery(
-          *searched.quantizer, query.vector, parameters,
-          (searched.depth_factor > 0 ? 1 : kRankingDepthFactor) * hit_count, hit_count);
-      if (searched.depth_factor > 0) planner.ChooseLists(searched.depth_factor * hit_count, plan);
-      plan.ignores_outlier_hits = searched.ignores_outlier_hits;
-      query.plan = bytes = SerializeSearchPlan(plan);
-      query.skips_extra_rounds = true;
+    for (size_t i = first; i < std::min(first + kBatchSize, results.size()); ++i) {
+      SearchQuery& query = queries.emplace_back(MakeQuery(query_indexes[i], k));
+      query.calibration = &calibration;
       query.segments = searched.segments;
       query.merged_lists = searched.merged_lists;
     }
@@ -109,12 +95,11 @@ std::vector<SearchResult> RecallMeter::SearchQueries(const SearchedSegments& sea
   return results;
 }
 
-void RecallMeter::FindTrueHits(const SearchedSegments& searched, uint32_t max_k,
-                               const SearchParameters& parameters) {
+void RecallMeter::FindTrueHits(const SearchedSegments& searched, uint32_t max_k) {
   std::vector<size_t> query_indexes(queries_.GetRowCount());
   std::iota(query_indexes.begin(), query_indexes.end(), 0);
   std::vector<SearchQuery> queries;
-  for (const SearchResult& result : SearchQueries(searched, max_k, query_indexes, parameters)) {
+  for (const SearchResult& result : SearchQueries(searched, max_k, query_indexes, {})) {
     SearchQuery& query = queries.emplace_back(MakeQuery(queries.size(), max_k));
     if (result.hits.size() == max_k) query.minimum_score = result.hits.back().score;
   }
@@ -142,18 +127,22 @@ void RecallMeter::FindTrueHits(const SearchedSegments& searched, uint32_t max_k,
   tbb::parallel_for(size_t{0}, queries.size(), [&](size_t i) { keep_best(true_hits_[i]); });
 }
 
-std::vector<float> RecallMeter::MeasureDepthFactors(const SearchedSegments& searched, uint32_t k,
-                                                    const SearchParameters& parameters) const {
-  const float hit_count = GetCatalogRank(searched, k);
-  std::vector<float> factors(true_hits_.size(), std::numeric_limits<float>::infinity());
-  tbb::parallel_for(size_t{0}, factors.size(), [&](size_t i) {
+std::vector<float> RecallMeter::PredictHitCounts(const SearchedSegments& searched, uint32_t k,
+                                                 float spread_factor, size_t query_count) const {
+  std::vector<std::span<const BandValues>> list_sizes;
+  for (const auto& lists : searched.merged_lists) list_sizes.push_back(lists->GetListSizes());
+  std::vector<float> counts(std::min(query_count, true_hits_.size()), -1);
+  tbb::parallel_for(size_t{0}, counts.size(), [&](size_t i) {
     if (true_hits_[i].size() < k) return;
-    ListPlanner planner;
-    planner.StartQuery(*searched.quantizer, queries_.GetRow(i), parameters, hit_count, hit_count);
-    factors[i] = planner.PredictHitCount(true_hits_[i][k - 1].score) / hit_count;
+    QueryTerms terms;
+    searched.quantizer->GetTransform().TransformQuery(queries_.GetRow(i), terms);
+    HitModel model;
+    model.StartQuery(GetInstructionSet(), *searched.quantizer, terms, list_sizes, 1, spread_factor);
+    counts[i] = model.PredictHits(terms.ScaleScore(true_hits_[i][k - 1].score), {}).GetHitCount();
   });
-  std::ranges::sort(factors);
-  return factors;
+  std::erase_if(counts, [](float count) { return !(count >= 0); });
+  std::ranges::sort(counts);
+  return counts;
 }
 
 RecallMeasurement RecallMeter::MeasureRecall(const SearchedSegments& searched, uint32_t k,
@@ -190,6 +179,7 @@ RecallMeasurement RecallMeter::MeasureRecall(const SearchedSegments& searched, u
     measurement.work.refined_row_count += results[i].refined_row_count / query_count;
     measurement.work.rescored_row_count += results[i].rescored_row_count / query_count;
     measurement.work.probed_cell_count += results[i].probed_cell_count / query_count;
+    measurement.work.pass_count += results[i].round_count / query_count;
   }
   measurement.mean /= query_count;
   std::ranges::sort(measurement.recalls);

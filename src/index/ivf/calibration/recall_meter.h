@@ -22,10 +22,6 @@ struct SearchedSegments {
   const Quantizer* quantizer = nullptr;
   std::span<const Segment* const> segments;
   std::span<const std::shared_ptr<const MergedLists>> merged_lists;
-  // If positive, the plans have chosen lists; see SplitParameters.
-  float depth_factor = 0;
-  // See SearchPlan::ignores_outlier_hits.
-  bool ignores_outlier_hits = false;
 };
 
 // Means per query.
@@ -34,6 +30,7 @@ struct SearchWork {
   double refined_row_count = 0;
   double rescored_row_count = 0;
   double probed_cell_count = 0;
+  double pass_count = 0;
 };
 
 struct RecallMeasurement {
@@ -61,21 +58,21 @@ class RecallMeter {
  public:
   // `queries` are valid and outlive this object. `excluded_ids` is empty, or has the id that each
   // query excludes.
-  RecallMeter(MatrixView queries, std::vector<uint64_t> excluded_ids)
-      : queries_(queries), excluded_ids_(std::move(excluded_ids)) {}
+  RecallMeter(MatrixView queries, std::vector<uint64_t> excluded_ids, double target_recall)
+      : queries_(queries),
+        excluded_ids_(std::move(excluded_ids)),
+        allowed_miss_(static_cast<float>(1 - target_recall)) {}
 
-  bool HasTrueHits() const { return !true_hits_.empty(); }
-  // Finds them with an exact search. A search with `parameters` only gives it a starting threshold.
-  void FindTrueHits(const SearchedSegments& searched, uint32_t max_k,
-                    const SearchParameters& parameters);
+  // Finds them with an exact search. A search of the lists only gives it a starting threshold.
+  void FindTrueHits(const SearchedSegments& searched, uint32_t max_k);
 
   // `searched` has the rows of FindTrueHits. An empty `subset` stands for all queries.
   RecallMeasurement MeasureRecall(const SearchedSegments& searched, uint32_t k, QuerySubset subset,
                                   const SearchParameters& parameters) const;
-  // Returns, in ascending order, the hits that are predicted at each query's true k-th score, as a
-  // multiple of k.
-  std::vector<float> MeasureDepthFactors(const SearchedSegments& searched, uint32_t k,
-                                         const SearchParameters& parameters) const;
+  // Returns, in ascending order, the hits that the model predicts at the true k-th score of each of
+  // the first `query_count` queries that has one.
+  std::vector<float> PredictHitCounts(const SearchedSegments& searched, uint32_t k,
+                                      float spread_factor, size_t query_count) const;
   // Returns the result of each of `query_indexes`. Needs no true hits.
   std::vector<SearchResult> SearchQueries(const SearchedSegments& searched, uint32_t k,
                                           std::span<const size_t> query_indexes,
@@ -93,6 +90,7 @@ class RecallMeter {
 
   MatrixView queries_;
   std::vector<uint64_t> excluded_ids_;
+  float allowed_miss_;
   // By query, best first.
   std::vector<std::vector<TrueHit>> true_hits_;
 };

@@ -1,109 +1,54 @@
-// What calibration decides about a search, and what the router adds for one query. The router ranks
-// the cells. A node chooses the lists, because only it sees the filter's rows and the scores found
-// so far, unless many nodes would repeat that choice.
+// What calibration decides about a search.
 
 #pragma once
 
 #include <array>
-#include <cstddef>
 #include <cstdint>
 #include <limits>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "common/status.h"
-#include "index/ivf/planning/plan_parameters.h"
 
 namespace lockstep::index {
 
+// The defaults give a high recall on most catalogs.
 struct SearchParameters {
-  // The most cells of a first ranking.
-  size_t GetRankingSize() const { return static_cast<size_t>(4 * cell_count) + 64; }
-  // Returns the fraction of its `hit_count` hits that a search of `row_count` rows may miss.
-  float GetTolerance(float scanned_row_count, float row_count, float hit_count) const;
-
-  // A search ends when the lists that it has not scanned are expected to hold this fraction of the
-  // hits. 0 scans all lists.
-  float miss_tolerance = 0;
-  // Multiplies the standard deviations of the lists' scores.
+  // The unscanned lists are predicted to hold at most this fraction of the hits. 0 scans all lists.
+  float miss_tolerance = 0.02F;
+  // Multiplies the cells' deviations, so that a typical query has its predicted number of hits.
   float spread_factor = 1;
-  // A row is rescored if its fine estimate is within this many standard errors of the threshold.
-  float fine_margin = 0;
-  // From EstimateResidualCosine, in a plan. If it is not positive, the node estimates it.
-  float residual_cosine = 0;
-  // Added to `fine_margin` for the coarse estimate.
-  float coarse_offset = 0;
-  // What a typical search needs, which sets the size of the first ranking and of the first round.
-  float cell_count = 0;
-  float scanned_fraction = 0;
+  // Multiplies all deviations in the prediction of the misses. The tails of most catalogs are
+  // thinner than normal ones, because a row that resembles the query is in a cell that does.
+  float tail_factor = 1;
+  // See PassPlan.
+  float coarse_margin = 2.2F;
+  float fine_margin = 2.3F;
+  // Few sample queries have this many times fewer or more hits than predicted.
+  float max_count_error = 4;
+  // Of the rows, for a typical query.
+  float scanned_fraction = 0.02F;
 };
 
-struct PlannedCell {
-  uint16_t cell;
-  // Its first bands are scanned.
-  uint16_t band_count;
-  // See CellTerms.
-  float centroid_product;
-};
+inline constexpr std::array<uint32_t, 5> kCalibratedKs = {10, 30, 100, 300, 1000};
 
-struct SearchPlan {
-  SearchParameters parameters;
-  // The first ranking, without repetitions: best first. If it is empty, each node ranks the cells
-  // itself.
-  std::vector<uint16_t> best_cells;
-  // The query is unlike those of calibration.
-  bool is_out_of_distribution = false;
-  // It is also so far from every cell that a node scans all lists, unless the outlier cell has most
-  // of its hits.
-  bool is_distant = false;
-  // The router has found that the other cells hold too few hits, so no node ranks them.
-  bool is_ranking_complete = false;
-  // If the router has chosen the lists, these replace `best_cells`. In ascending order of cell.
-  std::vector<PlannedCell> planned_cells;
-  // Hits in the outlier cell do not extend the search, although they may be the only evidence of
-  // similar rows in the lists. Only for cost estimates, and never with `is_out_of_distribution`.
-  bool ignores_outlier_hits = false;
-};
-
-// A longer ranking would multiply the size of every sub-query.
-inline constexpr size_t kMaxPlannedRankingSize = 1024;
-// The best cells are probed for any number of rows, such as the few that a refresh moved there.
-inline constexpr size_t kFreeCellCount = 4;
-
-std::string SerializeSearchPlan(const SearchPlan& plan);
-// Reuses the memory of `plan`. Any bytes that a search could not follow give INVALID_ARGUMENT.
-absl::Status ParseSearchPlan(std::string_view bytes, uint32_t cell_count, SearchPlan& plan);
-
-using ParametersByK = std::array<SearchParameters, kCalibratedKs.size()>;
-
-// For one kind of request.
-struct RequestParameters {
-  ParametersByK levels;
-  // A query whose best centroid scores lower is out of distribution.
-  float min_centroid_score = 0;
-};
-
-// For plain queries at one k whose lists the router chooses.
-struct SplitParameters {
-  SearchParameters search;
-  // The k-th score is typically the one that is predicted for the first multiple of k, and nearly
-  // always above that for the second.
-  float depth_factor = 0;
-  float max_depth_factor = 0;
-  // Fewer nodes are faster if they choose their own lists.
-  float min_node_count = std::numeric_limits<float>::infinity();
-};
-using SplitParametersByK = std::array<SplitParameters, kCalibratedKs.size()>;
-
-// The values of QueryTerms::alpha that calibration has measured. A query outside them, such as the
-// mean of several others, is out of distribution.
-struct AlphaRange {
-  bool operator==(const AlphaRange&) const = default;
-  bool Contains(float alpha) const { return alpha >= min && alpha <= max; }
+// The values that calibration has measured of some property of a query.
+struct FeatureRange {
+  bool Contains(float value) const { return value >= min && value <= max; }
 
   float min = -std::numeric_limits<float>::infinity();
   float max = std::numeric_limits<float>::infinity();
+};
+
+// For one kind of request.
+struct RequestParameters {
+  // By element of kCalibratedKs.
+  std::array<SearchParameters, kCalibratedKs.size()> levels;
+  // Of QueryTerms::alpha and of CellDistributions::distance.
+  FeatureRange alphas;
+  FeatureRange distances;
+  // 1 less the target recall.
+  float allowed_miss = 0.05F;
 };
 
 // The content of Manifest.calibration.
@@ -111,16 +56,11 @@ struct CalibratedParameters {
   RequestParameters vector_queries;
   // For searches by item id, whose vectors may be unlike the sample queries.
   RequestParameters item_queries;
-  // The highest miss tolerance of a request that calibration does not measure.
-  float max_uncalibrated_tolerance = 0;
-  // Stored only if a level uses them, or the ranges follow.
-  SplitParametersByK split_queries;
-  // Stored only for a model with a prior.
-  AlphaRange vector_alphas;
-  AlphaRange item_alphas;
-  RequestCalibration vector_requests;
-  RequestCalibration item_requests;
 };
+
+// Raises those members of `parameters` that set the recall to the ones of `other`, where these are
+// stricter.
+void TightenParameters(const SearchParameters& other, SearchParameters& parameters);
 
 std::string SerializeCalibration(const CalibratedParameters& parameters);
 absl::StatusOr<CalibratedParameters> ParseCalibration(std::string_view bytes);

@@ -4,8 +4,6 @@
 #include <cmath>
 #include <functional>
 
-#include "index/ivf/planning/search_parameters.h"
-
 namespace lockstep::index {
 namespace {
 
@@ -18,12 +16,9 @@ constexpr float kUntrustedTolerance = 0.4F;
 constexpr float kUntrustedExtraMargin = 0.5F;
 constexpr float kUntrustedCountError = 4;
 constexpr size_t kUntrustedCellCount = 4;
-// A query that is this many times farther from its nearest centroid than the samples has its hits
-// in the cells' tails, which nothing has measured (journal/bug-drifted-query-recall.md).
-constexpr float kMaxDistanceRatio = 1.35F;
 
-// A count of n rows varies by up to this many times the root of n.
-constexpr float kCountDeviationCount = 3;
+// In standard deviations of a Poisson count. The calibrated count error covers the rest.
+constexpr float kCountDeviationCount = 1.5F;
 // A node with a part of the catalog plans for at least this part of its limit.
 constexpr float kMinLimitFraction = 0.4F;
 // A minimum score lowers the hits that a search plans for by at most this factor.
@@ -47,38 +42,25 @@ constexpr float kMinRowsPerHit = 4;
 constexpr float kMaxPassRowCount = 262'144;
 constexpr float kMaxPassFactor = 8;
 
-PlanParameters ChooseLevel(const RequestCalibration& calibration, uint32_t k) {
+SearchParameters ChooseLevel(const RequestParameters& calibration, uint32_t k) {
   const size_t level = std::ranges::lower_bound(kCalibratedKs, k) - kCalibratedKs.begin();
-  PlanParameters parameters = calibration.levels[std::min(level, kCalibratedKs.size() - 1)];
+  SearchParameters parameters = calibration.levels[std::min(level, kCalibratedKs.size() - 1)];
   if (level == 0 || level == kCalibratedKs.size() || k == kCalibratedKs[level]) return parameters;
-  const PlanParameters& lower = calibration.levels[level - 1];
-  parameters.miss_tolerance = std::min(parameters.miss_tolerance, lower.miss_tolerance);
-  for (const auto member : {&PlanParameters::tail_factor, &PlanParameters::coarse_margin,
-                            &PlanParameters::fine_margin, &PlanParameters::max_count_error}) {
-    parameters.*member = std::max(parameters.*member, lower.*member);
-  }
+  TightenParameters(calibration.levels[level - 1], parameters);
   return parameters;
 }
 
-const RequestCalibration& GetRequestCalibration(const PlannerInput& input) {
-  return input.is_item_vector ? input.calibration->item_requests
-                              : input.calibration->vector_requests;
-}
-
-bool Contains(const FeatureRange& range, float value) {
-  return value >= range.min && value <= range.max;
-}
-
-// Returns the expected count at which nearly every search has at least `count` rows.
-float AddCountMargin(float count) {
-  return count + kCountDeviationCount * (std::sqrt(count) + 1) / 2;
+const RequestParameters& GetRequestParameters(const PlannerInput& input) {
+  return input.is_item_vector ? input.calibration->item_queries : input.calibration->vector_queries;
 }
 
 }  // namespace
 
+float AddCountMargin(float count) { return count + kCountDeviationCount * (std::sqrt(count) + 1); }
+
 void SearchPlanner::StartQuery(InstructionSet instruction_set, const PlannerInput& input) {
   input_ = input;
-  const RequestCalibration& calibration = GetRequestCalibration(input);
+  const RequestParameters& calibration = GetRequestParameters(input);
   parameters_ = calibrated_ = ChooseLevel(calibration, input.k);
   const float row_fraction = std::max(input.named_fraction * input.passing_fraction, 1e-9F);
   model_.StartQuery(instruction_set, *input.quantizer, *input.query, input.list_sizes, row_fraction,
@@ -92,8 +74,8 @@ void SearchPlanner::StartQuery(InstructionSet instruction_set, const PlannerInpu
   const float distance = model_.GetCentroidDistance();
   if (distance > kMaxDistanceRatio * calibration.distances.max) calibrated_.miss_tolerance = 0;
   trust_ = 1;
-  if (!Contains(calibration.alphas, input.query->alpha) ||
-      !Contains(calibration.distances, distance)) {
+  if (!calibration.alphas.Contains(input.query->alpha) ||
+      !calibration.distances.Contains(distance)) {
     LimitTrust(0);
   }
   LimitTrust(input.has_filter || input.k > kCalibratedKs.back() ? kDeepSearchTrust : 1);
@@ -109,7 +91,7 @@ void SearchPlanner::LimitTrust(float max_trust) {
   const auto raise = [&](float value, float untrusted_value) {
     return std::lerp(std::max(value, untrusted_value), value, trust_);
   };
-  const float tolerance = kUntrustedTolerance * GetRequestCalibration(input_).allowed_miss;
+  const float tolerance = kUntrustedTolerance * GetRequestParameters(input_).allowed_miss;
   parameters_.miss_tolerance =
       -raise(-calibrated_.miss_tolerance, -tolerance) / std::max(input_.search_depth_factor, 1e-2F);
   parameters_.tail_factor =
@@ -137,22 +119,19 @@ void SearchPlanner::FitOffsets(float score, float row_count) {
   offsets_ = {offset, trust_ < 1 || input_.rejects_best_rows ? std::max(offset, 0.0F) : offset};
 }
 
-bool SearchPlanner::PlanNextPass(std::span<ObservedRow> rows) {
+bool SearchPlanner::PlanNextPass(std::span<float> scores) {
   const auto find_score = [&](size_t rank) {
-    if (rank > rows.size() || rank == 0) return kNoThreshold;
-    std::ranges::nth_element(rows, rows.begin() + static_cast<ptrdiff_t>(rank - 1), std::greater(),
-                             &ObservedRow::score);
-    return rows[rank - 1].score;
-  };
-  const auto count_rows = [&](float score) {
-    return static_cast<float>(
-        std::ranges::count_if(rows, [&](const ObservedRow& row) { return row.score >= score; }));
+    if (rank > scores.size() || rank == 0) return kNoThreshold;
+    std::ranges::nth_element(scores, scores.begin() + static_cast<ptrdiff_t>(rank - 1),
+                             std::greater());
+    return scores[rank - 1];
   };
   const float limit_score = find_score(input_.limit);
   const bool is_filled = limit_score >= floor_ || floor_ <= input_.minimum_score;
   // The lowest score down to which the rows are complete.
   const float score = std::max(pass_.is_probe ? find_score(kProbedHitCount) : limit_score, floor_);
-  const float row_count = count_rows(score);
+  const auto row_count = static_cast<float>(
+      std::ranges::count_if(scores, [&](float observed) { return observed >= score; }));
   if (score > kNoThreshold && trust_ > 0 && !IsPredicted(score, row_count)) LimitTrust(0);
   if (trust_ == 1 && !input_.rejects_best_rows && !is_partial_ && is_filled &&
       limit_score > kNoThreshold) {
@@ -195,7 +174,7 @@ bool SearchPlanner::PlanPass(float limit_score, bool is_filled) {
     if (!is_partial_ && tail.unscanned_hit_count <= kToleranceSlack * allowed_count)
       goal.max_missed_hit_count = kInfinity;
     // Without a floor, only more rows can fill the limit.
-    if (known_score == kNoThreshold && floor_ == kNoThreshold && !is_partial_)
+    if (limit_score == kNoThreshold && input_.minimum_score == kNoThreshold && floor_ == kNoThreshold)
       goal.min_row_count = std::max(model_.GetScannedRowCount(), 1.0F);
   }
   goal.min_row_count = std::min(goal.min_row_count, kMaxPassRowCount);

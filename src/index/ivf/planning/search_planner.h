@@ -13,12 +13,14 @@
 #include "index/ivf/format/ivf_model.h"
 #include "index/ivf/format/vector_transform.h"
 #include "index/ivf/planning/hit_model.h"
-#include "index/ivf/planning/plan_parameters.h"
+#include "index/ivf/planning/search_parameters.h"
 #include "index/kernels/instruction_set.h"
 
 namespace lockstep::index {
 
-struct CalibratedParameters;
+// A query that is this many times farther from its nearest centroid than the samples has its hits
+// in the cells' tails, which nothing has measured (journal/bug-drifted-query-recall.md).
+inline constexpr float kMaxDistanceRatio = 1.35F;
 
 // The caller owns everything referenced, until the search ends.
 struct PlannerInput {
@@ -65,15 +67,8 @@ struct PassPlan {
   bool restarts = false;
 };
 
-// A row of any pass so far that may be returned: it is neither excluded nor beyond a group limit.
-struct ObservedRow {
-  // Its true score if it has been rescored, or else its fine estimate.
-  float score = 0;
-  // From GetListKey, or kNoList for a row that was found without the plan.
-  uint32_t list_key = 0;
-
-  static constexpr uint32_t kNoList = std::numeric_limits<uint32_t>::max();
-};
+// Returns the expected count at which nearly every search has at least `count` rows.
+float AddCountMargin(float count);
 
 // The state of one query; reusable. The plans are the same for every instruction set. Not
 // thread-safe.
@@ -86,10 +81,11 @@ class SearchPlanner {
 
   // PlanNextPass needs the best this many rows, if there are so many. At least the limit.
   uint32_t GetObservedRowCount() const { return std::max(input_.limit, kProbedHitCount); }
-  // Returns false if the search is complete, or else plans another pass. It then has `limit` hits,
-  // or has had every row above the minimum score as a candidate. Reorders `rows`, which may be in
-  // any order and more than needed. The search may also end after a probe.
-  bool PlanNextPass(std::span<ObservedRow> rows);
+  // Returns false if the search is complete, or else plans another pass. A complete search has
+  // `limit` hits, or has had every row above the minimum score as a candidate. `scores` are those
+  // of the rows of all passes that the request does not reject, in any order, which this changes.
+  // The search may also end after a probe.
+  bool PlanNextPass(std::span<float> scores);
 
  private:
   // The rank whose score a probe observes.
@@ -107,8 +103,8 @@ class SearchPlanner {
 
   PlannerInput input_;
   HitModel model_;
-  PlanParameters calibrated_;
-  PlanParameters parameters_;
+  SearchParameters calibrated_;
+  SearchParameters parameters_;
   // From 1 for a query like those of calibration down to 0.
   float trust_ = 1;
   // The hits of this search that are expected among the best k of the catalog.

@@ -19,6 +19,11 @@ namespace {
 constexpr uint32_t kDimension = 32;
 constexpr size_t kItemCount = 20'000;
 
+struct ScoredRow {
+  float score;
+  uint32_t list_key;
+};
+
 struct SimulatedSearch {
   // Descending.
   std::vector<float> scores;
@@ -49,28 +54,27 @@ class SearchPlannerTest : public ::testing::TestWithParam<Metric> {
                                  InstructionSet instruction_set = GetInstructionSet()) {
     QueryTerms terms;
     version_.quantizer->GetTransform().TransformQuery(vector, terms);
-    std::vector<ObservedRow> rows;
+    std::vector<ScoredRow> rows;
     for (const TestItem& item : items_) {
       rows.push_back(
           {terms.ScaleScore(ComputeScore(GetParam(), vector, item.vector)), list_keys_[item.id]});
     }
-    std::ranges::sort(rows, std::greater(), &ObservedRow::score);
+    std::ranges::sort(rows, std::greater(), &ScoredRow::score);
     rows.erase(rows.begin(), rows.begin() + static_cast<ptrdiff_t>(rejected_count));
     const std::span<const BandValues> list_sizes = list_sizes_;
     input.quantizer = version_.quantizer.get();
-    input.calibration = &calibration_;
+    input.calibration = &version_.parameters;
     input.query = &terms;
     input.list_sizes = {&list_sizes, 1};
     input.limit = input.k;
 
     SimulatedSearch search;
-    std::vector<ObservedRow> observed;
     std::vector<uint16_t> scanned_bands(list_sizes_.size());
     planner_.StartQuery(instruction_set, input);
     do {
       const PassPlan& pass = search.passes.emplace_back(planner_.GetPass());
       if (pass.restarts) {
-        observed.clear();
+        search.scores.clear();
         std::ranges::fill(scanned_bands, 0);
       }
       std::vector<uint16_t> bands(list_sizes_.size());
@@ -80,12 +84,11 @@ class SearchPlannerTest : public ::testing::TestWithParam<Metric> {
         scanned_bands[selection.cell] |= bands[selection.cell] = selection.bands;
       }
       EXPECT_LE(pass.floor, pass.threshold);
-      std::ranges::copy_if(rows, std::back_inserter(observed), [&](const ObservedRow& row) {
-        return row.score >= pass.floor &&
-               (bands[row.list_key / kBandCount] >> row.list_key % kBandCount & 1) != 0;
-      });
-    } while (planner_.PlanNextPass(observed) && search.passes.size() < 100);
-    std::ranges::transform(observed, std::back_inserter(search.scores), &ObservedRow::score);
+      for (const auto [score, key] : rows) {
+        if (score >= pass.floor && (bands[key / kBandCount] >> key % kBandCount & 1) != 0)
+          search.scores.push_back(score);
+      }
+    } while (planner_.PlanNextPass(search.scores) && search.passes.size() < 100);
     std::ranges::sort(search.scores, std::greater());
     const size_t hit_count = std::min<size_t>(input.k, rows.size());
     search.scores.resize(std::min(search.scores.size(), hit_count));
@@ -102,11 +105,11 @@ class SearchPlannerTest : public ::testing::TestWithParam<Metric> {
   std::vector<TestItem> queries_ = MakeClusteredItems(40, kDimension, 3);
   std::vector<uint32_t> list_keys_ = std::vector<uint32_t>(kItemCount);
   std::vector<BandValues> list_sizes_;
-  CalibratedParameters calibration_;
+
   SearchPlanner planner_;
 };
 
-TEST_P(SearchPlannerTest, MeetsTheTargetWithoutCalibrationInAProbeAndOnePass) {
+TEST_P(SearchPlannerTest, MeetsTheTargetInAProbeAndOnePass) {
   double recall = 0;
   size_t pass_count = 0;
   double row_count = 0;
@@ -117,7 +120,7 @@ TEST_P(SearchPlannerTest, MeetsTheTargetWithoutCalibrationInAProbeAndOnePass) {
     for (const PassPlan& pass : search.passes) row_count += pass.row_count;
   }
   fmt::print("{} {} {}\n", recall, pass_count, row_count / 40);
-  EXPECT_GE(recall, 0.96);
+  EXPECT_GE(recall, 0.95);
   EXPECT_LE(pass_count, 2.2 * static_cast<double>(queries_.size()));
   EXPECT_LT(row_count, queries_.size() * kItemCount / 5);
 }

@@ -180,7 +180,7 @@ bool IvfSearch::RescoreCandidates(IvfScratch& scratch) {
 void IvfSearch::ObserveRows(IvfScratch& scratch) const {
   scratch.observed_rows.clear();
   for (const Hit& hit : rescorer_.GetHits()) {
-    scratch.observed_rows.push_back({terms_.ScaleScore(hit.score)});
+    scratch.observed_rows.push_back(terms_.ScaleScore(hit.score));
   }
   const std::vector<FineEstimate>& estimates = candidates_.estimates;
   if (estimates.empty()) return;
@@ -191,7 +191,7 @@ void IvfSearch::ObserveRows(IvfScratch& scratch) const {
   const SortKey min_key =
       FindThreshold(scratch.instruction_set, scratch.keys, planner_.GetObservedRowCount(), 0);
   for (size_t i = 0; i < estimates.size(); ++i) {
-    if (scratch.keys[i] >= min_key) scratch.observed_rows.push_back({estimates[i].score});
+    if (scratch.keys[i] >= min_key) scratch.observed_rows.push_back(estimates[i].score);
   }
 }
 

@@ -24,7 +24,7 @@ struct IvfScratch {
   std::vector<SortKey> keys;
   std::vector<uint32_t> rows;
   std::vector<RowReference> references;
-  std::vector<ObservedRow> observed_rows;
+  std::vector<float> observed_rows;
 };
 
 // One query's search of segments with lists. Each pass of its SearchPlanner yields candidates with
