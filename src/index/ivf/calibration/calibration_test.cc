@@ -77,8 +77,7 @@ TEST(CalibrationTest, RefusesInvalidInput) {
   EXPECT_OK(calibrate(kDimension, 1));
   EXPECT_THAT(calibrate(kDimension, 1.5), HasError(kInvalid, "1.5"));
   EXPECT_THAT(calibrate(32, 0.9), HasError(kInvalid, "rows of 32"));
-  EXPECT_THAT(ParseCalibration("damaged"),
-              HasError(absl::StatusCode::kDataLoss, "calibration"));
+  EXPECT_THAT(ParseCalibration("damaged"), HasError(absl::StatusCode::kDataLoss, "calibration"));
 }
 
 TEST(CalibrationTest, GivesEqualBytesOnAnyNumberOfThreads) {

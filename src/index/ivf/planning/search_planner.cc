@@ -29,6 +29,7 @@ constexpr float kFloorPrecision = 1.5F;
 // The threshold is this many deviations above the floor, at most. The coarse margin then finds
 // most rows even at the floor.
 constexpr float kFloorDeviationCount = 0.55F;
+constexpr float kMinimumScoreMargin = 1.5F;
 constexpr float kRestartFactor = 16;
 // A search ends within this factor of its tolerance, which spares it a last short pass.
 constexpr float kToleranceSlack = 1.3F;
@@ -174,7 +175,8 @@ bool SearchPlanner::PlanPass(float limit_score, bool is_filled) {
     if (!is_partial_ && tail.unscanned_hit_count <= kToleranceSlack * allowed_count)
       goal.max_missed_hit_count = kInfinity;
     // Without a floor, only more rows can fill the limit.
-    if (limit_score == kNoThreshold && input_.minimum_score == kNoThreshold && floor_ == kNoThreshold)
+    if (limit_score == kNoThreshold && input_.minimum_score == kNoThreshold &&
+        floor_ == kNoThreshold)
       goal.min_row_count = std::max(model_.GetScannedRowCount(), 1.0F);
   }
   goal.min_row_count = std::min(goal.min_row_count, kMaxPassRowCount);
@@ -201,6 +203,9 @@ bool SearchPlanner::PlanPass(float limit_score, bool is_filled) {
   pass_.floor = std::max(std::min(floor.score, last_hit.score - gap), known_score);
   pass_.threshold = std::max(std::min(floor.score + gap, last_hit.score), known_score);
   pass_.coarse_margin = parameters_.coarse_margin;
+  // Its caller may have a hit at that score already, and expects it again.
+  if (pass_.threshold > kNoThreshold && pass_.threshold == input_.minimum_score)
+    pass_.coarse_margin += kMinimumScoreMargin;
   pass_.fine_margin = parameters_.fine_margin;
   floor_ = pass_.restarts ? pass_.floor : std::max(floor_, pass_.floor);
   model_.TakeSelection(pass_.restarts, pass_.cells);
