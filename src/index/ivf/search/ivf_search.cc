@@ -85,11 +85,10 @@ bool IvfSearch::PreparePass(InstructionSet instruction_set) {
                     .threshold = plan.threshold,
                     .coarse_margin = plan.coarse_margin,
                     .min_score = plan.floor,
-                    .fine_margin = 0};
+                    .fine_margin = plan.fine_margin};
   if (is_plan_complete_) {
     extra_threshold_ = terms_.ScaleScore(rescorer_.GetThreshold());
     target_.limits.threshold = target_.limits.min_score = extra_threshold_;
-    target_.limits.fine_margin = plan.fine_margin;
     pass_.SelectRanges({}, extra_threshold_);
   } else {
     if (plan.restarts) RestartPasses(instruction_set);
@@ -124,16 +123,18 @@ IvfSearch::Status IvfSearch::FinishPass(IvfScratch& scratch) {
 }
 
 std::optional<IvfSearch::Status> IvfSearch::CheckPass(IvfScratch& scratch) {
+  if (planner_.GetPass().is_probe && !RejectsBestRows() && !is_rescoring_ && !is_plan_complete_) {
+    ObserveRows(scratch);
+    if (planner_.PlanNextPass(scratch.observed_rows)) return std::nullopt;
+    // The estimates may be those of deleted rows, so only true hits can end the search.
+  }
+  is_rescoring_ = !RescoreCandidates(scratch);
+  if (is_rescoring_) return Status::kNeedsPass;
   if (!is_plan_complete_) {
-    is_rescoring_ =
-        (!planner_.GetPass().is_probe || RejectsBestRows()) && !RescoreCandidates(scratch);
-    if (is_rescoring_) return Status::kNeedsPass;
     ObserveRows(scratch);
     if (planner_.PlanNextPass(scratch.observed_rows)) return std::nullopt;
     is_plan_complete_ = true;
   }
-  is_rescoring_ = !RescoreCandidates(scratch);
-  if (is_rescoring_) return Status::kNeedsPass;
   if (terms_.ScaleScore(rescorer_.GetThreshold()) < extra_threshold_) return std::nullopt;
   return Status::kFinished;
 }
