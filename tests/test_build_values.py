@@ -7,7 +7,6 @@ import numpy as np
 import pytest
 from harness import make_catalog
 from harness.binary import BINARY
-from harness.known_issues import check_guarantee, mark_known_issue
 from harness.writes import run_write
 
 ITEM_COUNT = 400
@@ -111,15 +110,20 @@ def test_refresh_does_not_store_numbers_as_strings_in_an_attribute_without_value
     build_refresh("digits", [3, 4] * 200, base="strings")
 
 
-@mark_known_issue("`write` does not know that the type string is only the default for no values")
 def test_write_does_not_store_numbers_as_strings_in_an_attribute_without_values(
     store, start_cluster, tmp_path
 ):
-    build_version(store, "base", VECTORS, attributes={"stock": [None] * ITEM_COUNT})
+    no_values = [None] * ITEM_COUNT
+    empty_path = write_lines(tmp_path / "empty.txt", [""] * ITEM_COUNT)
+    attributes = {"stock": no_values, "code:string": empty_path}
+    build_version(store, "base", VECTORS, attributes=attributes)
     path = write_lines(tmp_path / "stock.txt", [3, 4])
     cluster = activate_base(start_cluster)
-    result = run_write(cluster, None, ids=np.array([1, 2]), attribute=f"stock={path}")
-    check_guarantee(result.returncode == 1, "the numbers are stored as strings")
+    ids = np.array([1, 2])
+    error = run_write(cluster, 1, ids=ids, attribute=f"stock={path}").stderr
+    assert "declare a numeric type in a full build" in error
+    run_write(cluster, ids=ids, attribute=f"stock:string={path}")
+    run_write(cluster, ids=ids, attribute=f"code={path}")
 
 
 def test_nan_line_is_a_missing_value_unless_the_type_string_is_declared(store, tmp_path):

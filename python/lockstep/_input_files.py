@@ -148,11 +148,11 @@ def save_attribute(name: str, values: Any, path: Path) -> str:
         converted = np.array(converted, kinds.pop())
     if isinstance(converted, np.ndarray):
         return f"{name}={save_array(converted, path.with_suffix('.npy'))}"
-    if all(issubclass(kind, str) for kind in kinds):
-        type_suffix = ":string"
-    elif all(issubclass(kind, int) for kind in kinds):
-        # The builder chooses int64, or string if a value is too large.
+    if all(issubclass(kind, int) for kind in kinds):
+        # The builder chooses int64, or string if a value is too large or if there is none.
         type_suffix = ""
+    elif all(issubclass(kind, str) for kind in kinds):
+        type_suffix = ":string"
     elif all(issubclass(kind, numbers.Number) for kind in kinds):
         type_suffix = ":float64"
     else:

@@ -286,8 +286,8 @@ def get_attribute_type(parts: Sequence[Part], column: str) -> str | None:
     names = {_get_part_attribute_type(part, column) for part in filled_parts or parts} - {None}
     if len(names) > 1:
         return "string" if "string" in names else "float64"
-    # Integers are int64, or strings if one is too large.
-    return None if not names or (filled_parts and names == {"int64"}) else names.pop()
+    # Integers are int64, or strings if one is too large. Without a value, string is only a default.
+    return None if names <= {"int64" if filled_parts else "string"} else names.pop()
 
 
 def _format_attribute(values: Any) -> Any:

@@ -163,7 +163,6 @@ absl::StatusOr<manifest::StoredManifest> BuildRefresh(store::Store& store,
       CheckRefreshTagFields(store, base.manifest, input, options.version.tag_fields));
   LOCKSTEP_ASSIGN_OR_RETURN(const manifest::RowLocations base_locations,
                             LocateInputRows(store, base.manifest, input));
-  LOCKSTEP_RETURN_IF_ERROR(CheckEmptyAttributes(store, base.manifest, input));
   if (input.tags.has_value()) AddFoundTagFields(input.tags->names, builder.manifest);
   const auto replay_log = std::bind_front(change_log::ReplayStoredChanges, std::ref(store),
                                           options.version.cluster_name);

@@ -15,6 +15,7 @@
 #include "index/ivf/training/training.h"
 #include "index/kernels/score.h"
 #include "manifest/byte_view.h"
+#include "manifest/fingerprint.h"
 #include "manifest/id_list.h"
 
 namespace lockstep::builder {
@@ -75,6 +76,31 @@ absl::Status CheckBlobExists(store::Store& store, const internal::BlobReference&
         fmt::format("blob {} in store {} is missing or truncated", blob.digest(), store.GetUri()));
   }
   return object.status();
+}
+
+absl::StatusOr<bool> HasAttributeValues(store::Store& store, const internal::Manifest& manifest,
+                                        std::string_view name) {
+  for (int shard = 0; shard < manifest.segments_size(); ++shard) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto fingerprint,
+                              manifest::ReadFingerprint(store, manifest, shard));
+    for (const auto& attribute : fingerprint.summary().attribute_counts()) {
+      if (attribute.name() == name && attribute.row_count() > 0) return true;
+    }
+  }
+  return false;
+}
+
+// The first value that a version has for an attribute confirms the type string.
+absl::Status ConfirmDefaultTypes(store::Store& store, internal::Manifest& manifest) {
+  for (int position = 0; position < manifest.columns().attributes_size(); ++position) {
+    internal::AttributeSchema& attribute =
+        *manifest.mutable_columns()->mutable_attributes(position);
+    if (!attribute.has_default_type()) continue;
+    LOCKSTEP_ASSIGN_OR_RETURN(const bool has_values,
+                              HasAttributeValues(store, manifest, attribute.name()));
+    attribute.set_has_default_type(!has_values);
+  }
+  return absl::OkStatus();
 }
 
 std::string ComputeBuildId(const internal::Manifest& manifest) {
@@ -192,6 +218,7 @@ absl::StatusOr<manifest::StoredManifest> PublishVersion(store::Store& store,
   LOCKSTEP_RETURN_IF_ERROR(RunInParallel(
       blobs.size(), [&](size_t index) { return CheckBlobExists(store, blobs[index]); }));
   LOCKSTEP_RETURN_IF_ERROR(AddMergedTagSizes(store, builder.base_merged_sizes, builder.manifest));
+  LOCKSTEP_RETURN_IF_ERROR(ConfirmDefaultTypes(store, builder.manifest));
   if (builder.manifest.build_id().empty())
     builder.manifest.set_build_id(ComputeBuildId(builder.manifest));
   return manifest::PublishManifest(store, builder.manifest);

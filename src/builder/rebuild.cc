@@ -56,6 +56,7 @@ absl::StatusOr<ManifestBuilder> RebuildSegments(store::Store& store, BuildOption
   version.tags_keep_selectors = samples.tags_keep_selectors();
   input.default_queries.assign(samples.query_values().begin(), samples.query_values().end());
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder, BuildSegments(store, options, input));
+  if (source.has_columns()) *builder.manifest.mutable_columns() = source.columns();
   builder.manifest.set_probes(source.probes());
   return builder;
 }

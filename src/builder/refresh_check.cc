@@ -33,18 +33,6 @@ absl::Status CheckNoDuplicateIds(const internal::Manifest& base, const BuildInpu
   return absl::OkStatus();
 }
 
-absl::StatusOr<bool> HasAttributeValues(store::Store& store, const internal::Manifest& manifest,
-                                        std::string_view name) {
-  for (int shard = 0; shard < manifest.segments_size(); ++shard) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto fingerprint,
-                              manifest::ReadFingerprint(store, manifest, shard));
-    for (const auto& attribute : fingerprint.summary().attribute_counts()) {
-      if (attribute.name() == name && attribute.row_count() > 0) return true;
-    }
-  }
-  return false;
-}
-
 // Returns a hash-chosen sample of those `rows` whose ids are in the base. It is limited to
 // `known_vectors` if that leaves enough rows.
 std::vector<uint32_t> SampleCommonRows(const BuildInput& input, std::span<const uint32_t> rows,
@@ -179,22 +167,6 @@ absl::Status CheckRefreshTagFields(store::Store& store, const internal::Manifest
   }
   const std::vector base_fields(samples.tag_fields().begin(), samples.tag_fields().end());
   return CheckTagFieldSpelling(input, tag_fields, base_fields);
-}
-
-absl::Status CheckEmptyAttributes(store::Store& store, const internal::Manifest& base,
-                                  const BuildInput& input) {
-  for (size_t position = 0; position < input.has_numbers_as_strings.size(); ++position) {
-    if (input.has_numbers_as_strings[position] == 0) continue;
-    const AttributeFile& file = input.files.attributes[position];
-    LOCKSTEP_ASSIGN_OR_RETURN(const bool has_values, HasAttributeValues(store, base, file.name));
-    if (has_values) continue;
-    return absl::InvalidArgumentError(fmt::format(
-        "{0} has numbers, but attribute \"{1}\" has type string in base \"{2}\", where it has no "
-        "value; declare a numeric type in a full build, as in --attribute {1}:float64=FILE, or "
-        "store strings with --attribute {1}:string=FILE",
-        file.path, file.name, base.name()));
-  }
-  return absl::OkStatus();
 }
 
 absl::Status CheckRefresh(store::Store& store, const internal::Manifest& base,

@@ -18,11 +18,6 @@ absl::Status CheckRefreshTagFields(store::Store& store, const internal::Manifest
                                    const BuildInput& input,
                                    std::span<const std::string> tag_fields);
 
-// Fails if `input` has numbers for a string attribute without any value
-// in `base`, whose type may be only the default for an empty file.
-absl::Status CheckEmptyAttributes(store::Store& store, const internal::Manifest& base,
-                                  const BuildInput& input);
-
 // Checks that `input` can replace the ascending `shards` of `base` to make `refresh`: it has the
 // base's use of tags, all of its rows are in those shards, none of its ids is in another shard, and
 // the vectors that the log has not replaced are in the base's space. `trust_space` accepts an input

@@ -289,10 +289,16 @@ absl::Status ValidateProducer(const v1::WriteRequest& request) {
 
 v1::CatalogSchema DescribeSchema(const WriteSchema& schema, const internal::LogState& state) {
   v1::CatalogSchema description;
-  const internal::ColumnSchema& columns = schema.versions.front().columns();
-  description.set_id_type(columns.id_type());
-  for (const internal::AttributeSchema& attribute : columns.attributes()) {
-    description.mutable_attributes()->insert({attribute.name(), attribute.type()});
+  description.set_id_type(schema.versions.front().columns().id_type());
+  // The first version that has an attribute gives its type.
+  for (const internal::VersionEntry& version : schema.versions) {
+    if (&version != schema.versions.data() && version.activation_epoch() > 0) continue;
+    for (const internal::AttributeSchema& attribute : version.columns().attributes()) {
+      if (description.mutable_attributes()->insert({attribute.name(), attribute.type()}).second &&
+          attribute.has_default_type()) {
+        description.add_default_type_attributes(attribute.name());
+      }
+    }
   }
   *description.mutable_declared_tag_fields() = schema.versions.front().declared_tag_fields();
   ChangeValidator(schema, state).DescribeNames(description);

@@ -38,6 +38,7 @@ absl::StatusOr<builder::BuildInput> LoadRows(const WriteInput& input,
     internal::AttributeSchema& attribute = *catalog.mutable_columns()->add_attributes();
     attribute.set_name(name);
     attribute.set_type(type);
+    attribute.set_has_default_type(std::ranges::count(schema.default_type_attributes(), name) > 0);
   }
   if (!input.files.vectors.empty()) {
     // The leader compares it with that of the space.

@@ -46,7 +46,12 @@ absl::StatusOr<builder::ManifestBuilder> ConvertHeader(store::Store& store,
   manifest.set_has_tags(source.has_tags());
   manifest.set_vector_type(source.vector_type());
   manifest.set_fallback_reason(source.fallback_reason());
-  if (source.has_columns()) *manifest.mutable_columns() = source.columns();
+  if (source.has_columns()) {
+    *manifest.mutable_columns() = source.columns();
+    // The legacy format lacks the field. PublishVersion clears it for an attribute with values.
+    for (internal::AttributeSchema& attribute : *manifest.mutable_columns()->mutable_attributes())
+      attribute.set_has_default_type(attribute.type() == "string");
+  }
   if (source.has_recall()) *manifest.mutable_recall() = source.recall();
   for (int shard = 0; shard < source.segments_size(); ++shard) {
     manifest.add_segments();

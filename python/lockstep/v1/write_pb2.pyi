@@ -356,6 +356,7 @@ class CatalogSchema(google.protobuf.message.Message):
     TAG_FIELDS_FIELD_NUMBER: builtins.int
     DERIVED_TAG_FIELDS_FIELD_NUMBER: builtins.int
     DECLARED_TAG_FIELDS_FIELD_NUMBER: builtins.int
+    DEFAULT_TYPE_ATTRIBUTES_FIELD_NUMBER: builtins.int
     id_type: lockstep.v1.search_pb2.IdType.ValueType
     """Of the active version."""
 
@@ -371,6 +372,12 @@ class CatalogSchema(google.protobuf.message.Message):
     def declared_tag_fields(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]:
         """Those of the active version's `build --tag-field`."""
         pass
+    @property
+    def default_type_attributes(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]:
+        """The attributes that have type string only because the build had neither a value nor a declared
+        type. A client should not convert numbers to strings for them.
+        """
+        pass
     def __init__(self,
         *,
         id_type: lockstep.v1.search_pb2.IdType.ValueType = ...,
@@ -378,8 +385,9 @@ class CatalogSchema(google.protobuf.message.Message):
         tag_fields: typing.Optional[typing.Iterable[typing.Text]] = ...,
         derived_tag_fields: typing.Optional[typing.Iterable[typing.Text]] = ...,
         declared_tag_fields: typing.Optional[typing.Iterable[typing.Text]] = ...,
+        default_type_attributes: typing.Optional[typing.Iterable[typing.Text]] = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["attributes",b"attributes","declared_tag_fields",b"declared_tag_fields","derived_tag_fields",b"derived_tag_fields","id_type",b"id_type","tag_fields",b"tag_fields"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["attributes",b"attributes","declared_tag_fields",b"declared_tag_fields","default_type_attributes",b"default_type_attributes","derived_tag_fields",b"derived_tag_fields","id_type",b"id_type","tag_fields",b"tag_fields"]) -> None: ...
 global___CatalogSchema = CatalogSchema
 
 class WriteResponse(google.protobuf.message.Message):

@@ -92,6 +92,12 @@ absl::Status LoadTags(BuildInput& input) {
   return CheckRowCount(input, input.files.tags, input.tags->offsets.size() - 1);
 }
 
+bool HasDefaultType(const internal::ColumnSchema& schema, std::string_view name) {
+  return std::ranges::any_of(schema.attributes(), [&](const internal::AttributeSchema& attribute) {
+    return attribute.name() == name && attribute.has_default_type();
+  });
+}
+
 absl::Status LoadAttribute(BuildInput& input, size_t position, const internal::ColumnSchema* base) {
   const AttributeFile& file = input.files.attributes[position];
   index::Attribute& attribute = input.columns.attributes[position];
@@ -101,8 +107,14 @@ absl::Status LoadAttribute(BuildInput& input, size_t position, const internal::C
     LOCKSTEP_ASSIGN_OR_RETURN(const auto type, manifest::GetAttributeType(*base, file.name));
     LOCKSTEP_ASSIGN_OR_RETURN(ConvertedAttribute converted, ReadAttributeFile(file, type));
     attribute = std::move(converted.attribute);
-    input.has_numbers_as_strings[position] =
-        converted.has_numbers_as_strings && HasValues(attribute) ? 1 : 0;
+    if (converted.has_numbers_as_strings && HasDefaultType(*base, file.name) &&
+        HasValues(attribute)) {
+      return absl::InvalidArgumentError(fmt::format(
+          "{0} has numbers, but attribute \"{1}\" has type string, because its build had no value; "
+          "declare a numeric type in a full build, as in --attribute {1}:float64=FILE, or store "
+          "strings with --attribute {1}:string=FILE",
+          file.path, file.name));
+    }
   }
   return CheckRowCount(input, file.path, attribute.values.GetRowCount());
 }
@@ -114,6 +126,11 @@ internal::ColumnSchema MakeColumnSchema(const BuildInput& input) {
     internal::AttributeSchema& entry = *schema.add_attributes();
     entry.set_name(attribute.name);
     entry.set_type(std::string(index::GetValueTypeName(attribute.type)));
+    const auto file =
+        std::ranges::find(input.files.attributes, attribute.name, &AttributeFile::name);
+    entry.set_has_default_type(file != input.files.attributes.end() && !file->type &&
+                               attribute.type == index::ValueType::kString &&
+                               !HasValues(attribute));
   }
   return schema;
 }
@@ -133,7 +150,7 @@ absl::StatusOr<std::vector<AttributeFile>> SelectAttributeFiles(
     }
     if (base == nullptr) continue;
     LOCKSTEP_ASSIGN_OR_RETURN(const auto type, manifest::GetAttributeType(*base, file.name));
-    if (type == index::ValueType::kString) *primary = file;
+    if (type == index::ValueType::kString && !HasDefaultType(*base, file.name)) *primary = file;
   }
   return selected;
 }
@@ -149,7 +166,6 @@ absl::StatusOr<BuildInput> LoadInput(const InputFiles& files, uint32_t shard_cou
   LOCKSTEP_ASSIGN_OR_RETURN(input.files.attributes, SelectAttributeFiles(files.attributes, base));
   std::ranges::sort(input.files.attributes, {}, &AttributeFile::name);
   input.columns.attributes.resize(input.files.attributes.size());
-  input.has_numbers_as_strings.resize(input.files.attributes.size());
   LOCKSTEP_RETURN_IF_ERROR(RunInParallel(2 + input.files.attributes.size(), [&](size_t task) {
     if (task == 0) return AssignShards(input, shard_count);
     return task == 1 ? LoadTags(input) : LoadAttribute(input, task - 2, base);

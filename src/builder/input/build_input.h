@@ -43,8 +43,6 @@ struct BuildInput {
   std::vector<std::vector<uint32_t>> shard_rows;
   std::optional<index::RowTags> tags;
   index::Columns columns;
-  // By attribute of `columns`: ConvertedAttribute::has_numbers_as_strings.
-  std::vector<uint8_t> has_numbers_as_strings;
   v1::IdType id_type = v1::ID_TYPE_UNSIGNED;
   // If not empty, the row-major sample queries of a version without a query file.
   std::vector<float> default_queries;
