@@ -24,7 +24,7 @@ runs the real programs, and is in `tests/`, without the prefixes `test_`. *Open*
 | W3 | Row 4: a shuffled tag field | `content_gate::shuffled_tag_field_is_rejected_beside_other_fields`, `shuffled_tags_without_a_name_are_rejected_in_a_new_space` |
 | W4 | Row 9: a rollback exits with 0 and changes nothing | `named_commands::rollback_from_the_first_build_is_refused_after_its_refresh_was_withdrawn` |
 | W5 | Row 30: a router is paused through a restore | `restore_forks::router_that_was_paused_through_a_restore_returns_no_blocked_item` |
-| | Row 33: a router and its nodes have no lease | `takedown_pauses::router_and_node_without_leases_return_no_item_after_a_confirmation`. **Open** if both also miss the log: `node_restarts::takedown_waits_for_a_node_that_restarted_without_etcd_elsewhere` |
+| | Row 33: a router and its nodes have no lease | `takedown_pauses::router_and_node_without_leases_return_no_item_after_a_confirmation`. If both also miss the log: `node_restarts::takedown_waits_for_a_node_that_restarted_without_etcd_elsewhere` |
 | | A blocked `item_id` | `blocklist::blocked_item_is_not_found_as_item_id` |
 | | New: a replacement confirms for a server that is cut off | `takedown_confirmation::replaced_server_that_stays_cut_off_returns_no_item` |
 | W6 | Row 22: shifted rows | `ivf_recall::shifted_rows_with_ordinary_norms_are_found` |

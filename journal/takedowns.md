@@ -87,3 +87,18 @@ An interrupted update leaves a record whose blob `gc` may delete. The next leade
 and each process that restarted then waited for that blob forever. The leader now loads a record first, and
 `gc` makes it do so. An unreadable record ahead of the table
 [may have been acknowledged](bug-unreadable-takedown-discarded.md), and needs `blocklist replace`.
+
+## A stopped node that restarts unseen
+
+A takedown does not wait for a node that has stopped in order. If that node restarted without etcd, it caught up from the
+leader or the store and served, and only a probe of its old peer port could reveal it.
+
+| Option | Outcome |
+|---|---|
+| Wait for stopped nodes too | Every scale-down and restart makes takedowns exit with 75. |
+| The node answers only once it is registered in etcd | A node that reaches the leader but not etcd is lost for no reason. A registration that no leader has seen also ends with its lease. |
+| The node writes its restart to the store | Nodes would need write access, and each takedown a listing. |
+| The node records its deregistration on disk, and reads the log only once the table awaits it again. Without etcd it tells the leader directly | `test_restart_needs_neither_etcd_nor_the_store` failed: a node that was stopped when the control plane went down could not return. |
+| As before, or it tells a serving node, which saves that and names it in its reports (chosen) | A takedown waits for that peer's report, so it either sees the restart, or precedes the position that the peer returned. The entry names the stopped process, so it does not undo a later stop. |
+
+The order matters: a node that caught up first and registered afterwards could miss a takedown between the two.

@@ -1,9 +1,10 @@
 """A node restarts from its data directory without a controller or the store."""
 
 import hashlib
+import time
 
+import pytest
 from harness import make_catalog, make_queries, wait_until
-from harness.known_issues import check_guarantee, mark_known_issue
 from harness.recovery import BUSY_EXIT_STATUS, replace_flags
 from harness.servers import reserve_address
 
@@ -67,6 +68,8 @@ def run_takedown_beside_a_node_without_etcd(store, start_cluster, keeps_peer_por
         node.pause()
         takedown = cluster.run_command("blocklist", "add", 2, expected_status=None)
         node.kill()
+    # The node has served again and has not stopped in order, so it is awaited like any other.
+    cluster.run_command("remove-node", node.name)
     cluster.run_command("blocklist", "add", 2)
     return takedown.returncode
 
@@ -78,9 +81,51 @@ def test_takedown_waits_for_a_stopped_node_that_restarted_without_etcd(store, st
     assert exit_status == BUSY_EXIT_STATUS
 
 
-@mark_known_issue("no leader learns of a restart without etcd on an address that it cannot probe")
 def test_takedown_waits_for_a_node_that_restarted_without_etcd_elsewhere(store, start_cluster):
     exit_status = run_takedown_beside_a_node_without_etcd(
         store, start_cluster, keeps_peer_port=False
     )
-    check_guarantee(exit_status == BUSY_EXIT_STATUS, "a takedown succeeded without a serving node")
+    assert exit_status == BUSY_EXIT_STATUS
+
+
+def test_stopped_node_answers_nothing_until_a_leader_knows_of_its_restart(store, start_cluster):
+    store.build_version("v1", make_catalog())
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    best_id, second_id = cluster.search(QUERY, 2).ids
+    (node,), (controller,) = cluster.nodes, cluster.controllers
+    node.terminate()
+    cluster.run_command("blocklist", "add", best_id)
+    controller.pause()
+    with reserve_address() as unused_address:
+        node.argv = replace_flags(node.argv, {"etcd-endpoints": unused_address})
+        node.restart(wait_until_ready=False)
+        wait_until(lambda: node.read_log().count("serves HTTP") == 2, "the HTTP port")
+        # Without the gate, the node would catch up from the store in this time.
+        time.sleep(1.5)
+        assert "knows of its restart" in node.request_http("GET", "/readyz").text
+        assert cluster.try_search(QUERY) is None
+        controller.resume()
+        assert wait_until(lambda: cluster.try_search(QUERY, 1), "an answer").ids == [second_id]
+        node.kill()
+
+
+@pytest.mark.slow
+def test_takedown_waits_for_a_node_that_announced_its_restart_to_a_peer(store, start_cluster):
+    store.build_version("v1", make_catalog())
+    cluster = start_cluster()
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    node, *peers = cluster.nodes
+    node.terminate()
+    cluster.run_command("blocklist", "add", 1)
+    cluster.controllers[0].kill()
+    with reserve_address() as unused_address, reserve_address() as peer_address:
+        flags = {"etcd-endpoints": unused_address, "grpc-port": peer_address.split(":")[1]}
+        node.argv = replace_flags(node.argv, flags)
+        node.restart()
+        node.pause()
+        for process in [*peers, cluster.controllers[0]]:
+            process.restart()
+        takedown = cluster.run_command("blocklist", "add", 2, expected_status=BUSY_EXIT_STATUS)
+        node.kill()
+    assert f"the items: {node.name};" in takedown.stderr

@@ -74,7 +74,8 @@ void FollowedLog::ConfirmEnd(Confirmation confirmation, bool is_authority) {
   const TaskMutexLock lock(&subscriber_mutex_);
   if (next_status_.is_diverged && !is_authority) return;
   next_status_.is_diverged = false;
-  next_status_.is_caught_up |= table_epoch_ >= next_status_.history.epoch();
+  next_status_.is_caught_up |= table_epoch_ >= next_status_.history.epoch() &&
+                               next_status_.history.end().position() >= required_position_;
   std::vector<Confirmation>& confirmations = next_status_.confirmations;
   if (!confirmations.empty() && confirmation.time <= confirmations.back().time) {
     tail_.SetConfirmation(confirmations.back());

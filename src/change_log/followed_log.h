@@ -31,6 +31,7 @@ class FollowedLog {
   void MarkDiverged();
   // Of the process's routing table. It takes effect with the next confirmation.
   void SetTableEpoch(uint64_t epoch) { table_epoch_ = epoch; }
+  void RequirePosition(uint64_t position) { required_position_ = position; }
 
  private:
   void PublishStatus() ABSL_EXCLUSIVE_LOCKS_REQUIRED(subscriber_mutex_);
@@ -40,6 +41,7 @@ class FollowedLog {
   const std::function<uint64_t()> get_disk_bytes_;
 
   std::atomic<uint64_t> table_epoch_ = 0;
+  std::atomic<uint64_t> required_position_ = 0;
   TaskMutex subscriber_mutex_;
   FollowerStatus next_status_ ABSL_GUARDED_BY(subscriber_mutex_);
   mutable absl::Mutex mutex_;

@@ -62,6 +62,8 @@ class TreeLogFollower final : public LogFollower {
     changed_->NotifyAll();
   }
 
+  void RequirePosition(uint64_t position) override { log_.RequirePosition(position); }
+
   void StopFollowing() override {
     stop_source_.request_stop();
     while (!tasks_.empty()) tasks_.pop_back();

@@ -83,6 +83,8 @@ class LogFollower : public LogSource {
 
   // Takes the addresses of the leader and the nodes from `table`. Does no I/O.
   virtual void FollowTable(std::shared_ptr<const internal::RoutingTable> table) = 0;
+  // The follower does not become caught up before `position`.
+  virtual void RequirePosition(uint64_t position) = 0;
   // On return, the subscriber gets no further call.
   virtual void StopFollowing() = 0;
 

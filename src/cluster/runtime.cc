@@ -44,6 +44,7 @@ absl::StatusOr<std::unique_ptr<Runtime>> Runtime::Open(RuntimeOptions options) {
                         builder.RegisterService(&runtime->peer_service_);
                         builder.RegisterService(&runtime->diagnostic_service_);
                         builder.RegisterService(&runtime->log_service_);
+                        builder.RegisterService(&runtime->rejoin_service_);
                       }));
   return runtime;
 }
@@ -77,6 +78,7 @@ absl::Status Runtime::RunRoles(std::vector<Role*> roles, const std::stop_token& 
   StopPeerService();
   GetLogFollower().StopFollowing();
   for (Role* role : roles_) role->StopServing();
+  rejoin_gate_.Stop();
   {
     const absl::MutexLock lock(&mutex_);
     has_joined_ = false;
@@ -133,8 +135,9 @@ absl::Status Runtime::StartRoles() {
   {
     const absl::MutexLock lock(&mutex_);
     // The member passes no table before it has one.
-    GetLogFollower().FollowTable(table_);
+    rejoin_gate_.OfferTable(table_);
   }
+  rejoin_gate_.Start(*member_, GetPeerAddress());
   std::vector<HttpRoute> routes;
   for (Role* role : roles_) {
     LOCKSTEP_RETURN_IF_ERROR(role->StartServing());
@@ -166,9 +169,24 @@ void Runtime::AdoptTable(const TablePointer& table) {
   {
     const absl::MutexLock lock(&mutex_);
     table_ = table;
-    GetLogFollower().FollowTable(table);
+    rejoin_gate_.OfferTable(table);
   }
   for (Role* role : roles_) role->AdoptTable(table);
+}
+
+void Runtime::FollowTable(const TablePointer& table, uint64_t required_position) {
+  GetLogFollower().RequirePosition(required_position);
+  GetLogFollower().FollowTable(table);
+}
+
+absl::StatusOr<uint64_t> Runtime::RecordRestart(const internal::RestartedNode& node) {
+  const bool has_node = options_.is_server || !options_.has_router;
+  if (!has_node || !has_joined_ || !GetLogFollower().GetStatus()->CanAnswer()) {
+    return absl::UnavailableError("no takedown waits for this process");
+  }
+  LOCKSTEP_RETURN_IF_ERROR(rejoin_gate_.RecordRestart(node));
+  // In this order, each report that confirms a later takedown names `node`.
+  return GetLogFollower().GetStatus()->history.end().position();
 }
 
 TablePointer Runtime::GetTable() const {
@@ -183,6 +201,7 @@ void Runtime::PaceUpload(size_t chunk_bytes) {
 
 absl::Status Runtime::CheckReadiness() const {
   LOCKSTEP_RETURN_IF_ERROR(CheckClusterConflict(*GetTable()));
+  LOCKSTEP_RETURN_IF_ERROR(rejoin_gate_.CheckOpen());
   for (const Role* role : roles_) LOCKSTEP_RETURN_IF_ERROR(role->CheckReadiness());
   return absl::OkStatus();
 }

@@ -15,6 +15,8 @@
 #include "cluster/diagnostic_service.h"
 #include "cluster/log_dispatcher.h"
 #include "cluster/membership/member.h"
+#include "cluster/membership/rejoin_gate.h"
+#include "cluster/membership/rejoin_service.h"
 #include "cluster/peer_service.h"
 #include "net/grpc.h"
 #include "net/http/http_server.h"
@@ -80,6 +82,7 @@ class Runtime {
   bool HasHeldLeaseSince(TimePoint time) const {
     return has_joined_ && member_->HasHeldLeaseSince(time);
   }
+  RejoinGate& GetRejoinGate() { return rejoin_gate_; }
   // Member::CatchUpFromPeer, or nothing before the process has joined.
   void CatchUpFromPeer(const std::string& peer_address);
 
@@ -90,6 +93,8 @@ class Runtime {
   absl::StatusOr<std::shared_ptr<change_log::LogSource>> GetLogSource() const;
   absl::Status StartRoles();
   void AdoptTable(const TablePointer& table);
+  void FollowTable(const TablePointer& table, uint64_t required_position);
+  absl::StatusOr<uint64_t> RecordRestart(const internal::RestartedNode& node);
   TablePointer GetTable() const;
   void PaceUpload(size_t chunk_bytes);
   absl::Status CheckReadiness() const;
@@ -108,6 +113,8 @@ class Runtime {
   mutable absl::Mutex log_mutex_;
   std::shared_ptr<change_log::LogFollower> log_follower_ ABSL_GUARDED_BY(log_mutex_);
   std::unique_ptr<Member> member_;
+  RejoinGate rejoin_gate_{options_.server, std::bind_front(&Runtime::FollowTable, this)};
+  RejoinService rejoin_service_{std::bind_front(&Runtime::RecordRestart, this)};
   // Publishes `roles_` and `member_` to the threads that started before them.
   std::atomic<bool> has_joined_ = false;
   PeerService peer_service_;

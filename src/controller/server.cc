@@ -10,6 +10,7 @@
 #include "absl/cleanup/cleanup.h"
 #include "change_log/log_service.h"
 #include "cluster/etcd/etcd_client.h"
+#include "cluster/membership/rejoin_service.h"
 #include "common/process.h"
 #include "controller/admin/admin_server.h"
 #include "controller/admin/version_names.h"
@@ -74,6 +75,9 @@ absl::Status RunController(const ControllerOptions& options, const std::stop_tok
         if (!is_started) return absl::UnimplementedError(starting.message());
         return AppendWrite(*leader, monitor->GetDiagnosticClient(), request);
       });
+  cluster::RejoinService rejoin_service([&](const internal::RestartedNode& node) {
+    return is_started ? leader->RecordRestart(node) : starting;
+  });
   LOCKSTEP_ASSIGN_OR_RETURN(
       const GrpcServer log_server,
       StartGrpcServer(
@@ -83,6 +87,7 @@ absl::Status RunController(const ControllerOptions& options, const std::stop_tok
             builder.SetResourceQuota(
                 grpc::ResourceQuota().SetMaxThreads(kMaxLogThreadCount).Resize(kMaxLogBufferBytes));
             builder.RegisterService(&log_service);
+            builder.RegisterService(&rejoin_service);
           }));
   const absl::Cleanup stop_log_server = [&] {
     StopGrpcServer(*log_server.server, kShutdownGracePeriod);

@@ -148,11 +148,16 @@ class NodeRole final : public Node {
   // The last report has the stopping flag.
   void ReconcileAndReport(const std::stop_token& stop_token) {
     SetThreadName("reconcile");
-    NodeReporter reporter(MakeIdentity(), runtime_.GetMember());
+    const internal::NodeReport identity = MakeIdentity();
+    NodeReporter reporter(identity, runtime_.GetMember());
     TimePoint tick_time = Clock::now();
     for (bool is_last = false; !is_last;) {
       internal::NodeReport report = manager_.RunStep(tick_time, stop_token);
       is_last = stop_token.stop_requested();
+      cluster::RejoinGate& gate = runtime_.GetRejoinGate();
+      if (is_last && !gate.PrepareDeregistration(runtime_.GetMember(), identity.incarnation()))
+        break;
+      gate.AddRestartedNodes(report);
       report.set_stopping(is_last);
       reporter.PublishReport(std::move(report), statistics_.GetTotals().cpu_time);
       if (const TimePoint now = Clock::now(); now >= tick_time) {

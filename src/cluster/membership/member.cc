@@ -80,6 +80,10 @@ class CoordinatedMember final : public Member {
     return publisher_.HasHeldLeaseSince(time);
   }
 
+  bool IsRegistered() const override { return publisher_.IsRegistered(); }
+
+  bool CanReachEtcd() const override { return coordinator_->ListPrefix(kLeaderKey).ok(); }
+
   void CatchUpFromPeer(const std::string& peer_address) override {
     peer_fetcher_.SubmitValue(peer_address);
   }

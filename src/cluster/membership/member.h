@@ -65,6 +65,11 @@ class Member {
   // within the last 2 s.
   virtual bool HasHeldLeaseSince(TimePoint time) const = 0;
 
+  // Returns whether all reports were written under a lease that is not known to have ended.
+  virtual bool IsRegistered() const = 0;
+  // Blocks for one read of etcd.
+  virtual bool CanReachEtcd() const = 0;
+
   // Asks, without blocking, the PeerService at `peer_address` for its table, and adopts that if it
   // is newer. Requests that arrive during a fetch are coalesced.
   virtual void CatchUpFromPeer(const std::string& peer_address) = 0;

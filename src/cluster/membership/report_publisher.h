@@ -34,6 +34,7 @@ class ReportPublisher {
   void RepublishReports();
   // See Member::HasHeldLeaseSince.
   bool HasHeldLeaseSince(TimePoint time) const;
+  bool IsRegistered() const { return registration_time_.load() != TimePoint::max(); }
 
  private:
   void RunLoop(const std::stop_token& stop_token);

@@ -118,13 +118,37 @@ void UpdateNodes(TableUpdate& update) {
   for (internal::NodeEntry& node : nodes) {
     const internal::NodeReport* report = FindLiveReport(update.reports, node.name());
     node.set_suspect(report == nullptr);
-    if (update.reports.nodes.contains(node.name())) node.set_has_stopped(report == nullptr);
+    if (const auto any = update.reports.nodes.find(node.name());
+        any != update.reports.nodes.end()) {
+      node.set_has_stopped(report == nullptr);
+      node.set_stopped_incarnation(report == nullptr ? any->second->incarnation() : 0);
+    }
     if (report == nullptr) continue;
     node.set_zone(report->zone());
     node.set_query_address(report->query_address());
     node.set_grpc_address(report->grpc_address());
     node.set_index_memory_limit_bytes(report->index_memory_limit_bytes());
   }
+  for (const auto& [name, report] : update.reports.nodes) {
+    for (const internal::RestartedNode& restart : report->restarted_nodes()) {
+      RecordRestart(update.reports, restart, update.table);
+    }
+  }
+}
+
+bool RecordRestart(const Reports& reports, const internal::RestartedNode& restart,
+                   internal::RoutingTable& table) {
+  const int index = cluster::FindNodeIndex(table, restart.name());
+  if (restart.cluster_id() != table.cluster_id() || index == table.nodes_size() ||
+      reports.nodes.contains(restart.name())) {
+    return false;
+  }
+  internal::NodeEntry& node = *table.mutable_nodes(index);
+  if (node.has_stopped() && node.stopped_incarnation() == restart.stopped_incarnation()) {
+    node.set_has_stopped(false);
+    node.set_grpc_address(restart.grpc_address());
+  }
+  return !node.has_stopped() && node.grpc_address() == restart.grpc_address();
 }
 
 bool IsRouterLive(const Reports& reports, const std::string& name,

@@ -24,6 +24,11 @@ void InvalidateFailureReports(TableUpdate& update, const internal::VersionEntry&
 // those that have announced their shutdown.
 void UpdateNodes(TableUpdate& update);
 
+// Makes takedowns wait for a stopped node that runs again without a report. Returns whether they
+// do. They do not if its name has a report, which would undo that, or belongs to another process.
+bool RecordRestart(const Reports& reports, const internal::RestartedNode& restart,
+                   internal::RoutingTable& table);
+
 // Returns whether `node` stands for a process that did not stop in order, and whose name one with
 // another address has taken. Its entry is named NAME@ADDRESS and gets no replica, but takedowns
 // wait for it as for any missing node.

@@ -8,6 +8,7 @@
 #include "cluster/etcd/table_codec.h"
 #include "common/metrics.h"
 #include "controller/core/log_state.h"
+#include "controller/core/membership.h"
 #include "controller/telemetry.h"
 
 namespace lockstep::controller {
@@ -184,6 +185,19 @@ absl::Status Leader::InspectUpdate(const std::function<absl::Status(TableUpdate&
   LOCKSTEP_ASSIGN_OR_RETURN(const Step step, BeginStep());
   TableUpdate update = term_->core.BeginUpdate(step.snapshot);
   return inspect(update);
+}
+
+absl::StatusOr<uint64_t> Leader::RecordRestart(const internal::RestartedNode& node) {
+  const TaskMutexLock lock(&step_mutex_);
+  LOCKSTEP_ASSIGN_OR_RETURN(const Step step, BeginStep());
+  internal::RoutingTable table = *step.snapshot.table;
+  if (!controller::RecordRestart(step.snapshot.reports, node, table)) {
+    return absl::UnavailableError(fmt::format("the table lists no stopped node {:?}", node.name()));
+  }
+  table.set_number(table.number() + 1);
+  LOCKSTEP_RETURN_IF_ERROR(CommitTable(step.view, table));
+  // Every node that the table awaits has the takedowns that have succeeded.
+  return 0;
 }
 
 absl::StatusOr<v1::RestoreResponse> Leader::RestoreLog(const v1::RestoreRequest& request) {

@@ -87,6 +87,8 @@ class Leader {
                                                  const EntryEditor& edit_entry = nullptr);
   // Calls `inspect` with an update that is then discarded.
   absl::Status InspectUpdate(const std::function<absl::Status(TableUpdate&)>& inspect);
+  // Implements RejoinService.
+  absl::StatusOr<uint64_t> RecordRestart(const internal::RestartedNode& node);
   // Implements AdminService.Restore.
   absl::StatusOr<v1::RestoreResponse> RestoreLog(const v1::RestoreRequest& request);
 
