@@ -262,7 +262,7 @@ def test_command_passes_other_flags_to_the_builder(store, tmp_path):
     assert len(manifest["segments"]) == 3
     assert manifest["columns"] == {
         "id_type": "ID_TYPE_STRING",
-        "attributes": [{"name": "price", "type": "float64"}],
+        "attributes": [{"name": "price", "type": "float64", "has_default_type": False}],
     }
 
 

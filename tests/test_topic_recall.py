@@ -71,21 +71,21 @@ def activate_version(cluster, version):
     cluster.run_command(
         "space", "create", version.catalog.space, f"--dimension={DIMENSION}", "--unverified"
     )
-    # The node has no scan budget before its first search.
-    cluster.search(version.catalog.vectors[1000], 10)
 
 
 def measure_mean_recall(cluster, version, queries, k):
     return np.mean([measure_recall(cluster.search(row, k), version, row, k) for row in queries])
 
 
-def count_demoted_searches(cluster, queries):
-    """A scan of the whole base exceeds the scan budget of an out-of-distribution query."""
+def count_catalog_scans(cluster, queries):
+    """Counts the searches that cost more than a scan of the 100,000 rows of the base."""
     (server,) = cluster.list_processes("server")
-    initial_count = server.get_metric("lockstep_node_demoted_sub_queries_total")
+    total_costs = [server.get_metric("lockstep_node_search_cost_total")]
     for query in queries:
         cluster.search(query, 10)
-    return server.get_metric("lockstep_node_demoted_sub_queries_total") - initial_count
+        total_costs.append(server.get_metric("lockstep_node_search_cost_total"))
+    assert total_costs[-1] > total_costs[0]
+    return np.count_nonzero(np.diff(total_costs) > 100_000)
 
 
 def test_queries_for_an_added_topic_do_not_scan_the_catalog(cluster, base):
@@ -94,7 +94,7 @@ def test_queries_for_an_added_topic_do_not_scan_the_catalog(cluster, base):
     activate_version(cluster, base)
     version = add_rows(cluster, base, model.draw_rows(2000, topics))
     queries = model.draw_rows(20, topics)
-    assert count_demoted_searches(cluster, queries) == 0
+    assert count_catalog_scans(cluster, queries) == 0
     for k in [10, 1000]:
         assert measure_mean_recall(cluster, version, queries, k) >= 0.95
 
@@ -112,8 +112,8 @@ def test_added_near_duplicates_are_found(cluster, base):
 def test_sums_of_two_queries_do_not_scan_the_catalog(cluster, base):
     activate_version(cluster, base)
     model = TopicModel(1)
-    demoted_count = count_demoted_searches(cluster, model.draw_rows(20) + model.draw_rows(20))
-    check_guarantee(demoted_count == 0, f"{demoted_count} of 20 searches exceeded the scan budget")
+    scan_count = count_catalog_scans(cluster, model.draw_rows(20) + model.draw_rows(20))
+    check_guarantee(scan_count == 0, f"{scan_count} of 20 searches scanned the catalog")
 
 
 @pytest.mark.parametrize("k", [30, 100, 300])

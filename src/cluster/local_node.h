@@ -17,11 +17,6 @@ class LocalNode {
   // Must precede SubmitFrame. `on_reply` runs as a handler of the loop, never inside SubmitFrame.
   virtual void ConnectRouter(ReplyHandler on_reply) = 0;
   virtual void SubmitFrame(const internal::RequestFrame& frame) = 0;
-
-  // The loop calls RunPendingSearches after it has read all its input, and reads and writes its
-  // connections between the calls.
-  virtual bool HasPendingSearches() const = 0;
-  virtual void RunPendingSearches() = 0;
 };
 
 }  // namespace lockstep::cluster

@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -24,20 +25,24 @@ Duration ReadClock(clockid_t clock) {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
-void SetBackgroundPolicy(uint32_t policy) {
+void SetSchedulingPolicy(uint32_t policy, int nice, Duration time_slice) {
   // The argument of sched_setattr(2), which the C library does not declare.
   const struct SchedulingAttributes {
     uint32_t size_bytes = sizeof(SchedulingAttributes);
     uint32_t policy = SCHED_OTHER;
     uint64_t flags = 0;
-    int32_t nice = 10;
+    int32_t nice = 0;
     uint32_t priority = 0;
-    // Since Linux 6.12, a waking thread preempts one with a longer slice. See journal/staging.md.
-    uint64_t slice_nanoseconds = 10'000'000;
+    int64_t slice_nanoseconds = 0;
     uint64_t deadline_nanoseconds = 0;
     uint64_t period_nanoseconds = 0;
-  } attributes{.policy = policy};
+  } attributes{.policy = policy, .nice = nice, .slice_nanoseconds = time_slice.count()};
   syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+// See journal/staging.md.
+void SetBackgroundPolicy(uint32_t policy) {
+  SetSchedulingPolicy(policy, 10, std::chrono::milliseconds(10));
 }
 
 struct ShutdownListener {
@@ -74,6 +79,11 @@ Duration GetProcessCpuTime() { return ReadClock(CLOCK_PROCESS_CPUTIME_ID); }
 
 void SetThreadName(const std::string& name) {
   pthread_setname_np(pthread_self(), name.substr(0, 15).c_str());
+}
+
+void SetThreadScheduling(const ThreadScheduling& scheduling) {
+  SetSchedulingPolicy(SCHED_OTHER, getpriority(PRIO_PROCESS, 0) + scheduling.nice_increment,
+                      scheduling.time_slice);
 }
 
 void LowerThreadPriority() { SetBackgroundPolicy(SCHED_BATCH); }

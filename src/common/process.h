@@ -20,6 +20,13 @@ Duration GetProcessCpuTime();
 
 // Names the calling thread in profiles; Linux keeps 15 characters.
 void SetThreadName(const std::string& name);
+struct ThreadScheduling {
+  int nice_increment = 0;
+  // Since Linux 6.12, a waking thread preempts one with a longer slice. The default is up to 3 ms.
+  Duration time_slice{};
+};
+// Applies to the calling thread.
+void SetThreadScheduling(const ThreadScheduling& scheduling);
 // Lowers the calling thread's CPU priority below that of the query threads, which then preempt it.
 void LowerThreadPriority();
 // Any other thread then preempts the calling thread, which gets 0.3% of a busy core. Irreversible.

@@ -41,8 +41,6 @@ struct LoadedVersion : cluster::LoadedManifest {
   // Of the sample queries that have expected answers.
   index::Canary canary;
   mutable std::atomic<TimePoint> last_use_time = Clock::now();
-  // The same without bulk sub-queries.
-  mutable std::atomic<TimePoint> last_ordinary_use_time = TimePoint();
 
   static constexpr uint32_t kWarmUpK = 300;
 

@@ -51,15 +51,8 @@ void Worker::RunLoop() {
     RunReadyHandlers(context_);
     const TimePoint now = Clock::now();
     if (now >= GetGroupStartTime()) StartGatheredCalls(now);
-    const bool may_have_output = has_work_;
     if (has_work_) RunDueWork(now);
-    if (local_node_ != nullptr && local_node_->HasPendingSearches()) {
-      // The responses that are ready do not wait for the searches.
-      if (may_have_output) RunReadyHandlers(context_);
-      local_node_->RunPendingSearches();
-    } else {
-      WaitForEvent();
-    }
+    WaitForEvent();
   }
   StartSubmittedCalls();
   StartGatheredCalls(Clock::now());

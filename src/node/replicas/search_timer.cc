@@ -4,7 +4,6 @@
 #include <cmath>
 #include <numeric>
 
-#include "cluster/query_filter.h"
 #include "common/process.h"
 
 namespace lockstep::node {
@@ -23,32 +22,32 @@ size_t CountBatches(const SearchSample& sample) {
 }
 
 absl::StatusOr<SearchCost> TimeBatch(const SearchSample& sample, size_t batch_index,
-                                     TaskSearcher& searcher) {
-  const auto tasks = std::span(sample.tasks).subspan(batch_index * sample.batch_size);
+                                     const FaultInjector& faults, index::SearchScratch& scratch) {
+  auto tasks = std::span(sample.tasks).subspan(batch_index * sample.batch_size);
+  tasks = tasks.first(std::min(sample.batch_size, tasks.size()));
   const Duration start_time = GetThreadCpuTime();
-  auto results = searcher.SearchTasks(tasks.first(std::min(sample.batch_size, tasks.size())));
+  SearchTasks(tasks, faults, scratch);
   SearchCost cost;
-  for (size_t i = 0; i < results.size(); ++i) {
-    LOCKSTEP_ASSIGN_OR_RETURN(tasks[i]->result, std::move(results[i]));
-    cost.scanned_row_count += tasks[i]->result.scanned_row_count;
+  for (const TaskPointer& task : tasks) {
+    if (task->code != internal::SUB_REPLY_CODE_OK) {
+      return absl::InvalidArgumentError("a sample query is not valid for the version");
+    }
+    cost.scanned_row_count += task->result.scanned_row_count;
     internal::SubReply reply;
-    FillReply(*tasks[i], reply);
+    FillReply(*task, reply);
   }
   cost.cpu_seconds = ToSeconds(GetThreadCpuTime() - start_time);
   return cost;
 }
 
 // The changes come and go with each export, so the cost of a version is that of its segments.
-std::shared_ptr<const VersionSnapshot> MakeBaseSnapshot(const ServedVersion& version,
-                                                        std::span<const uint32_t> shards) {
-  auto snapshot = std::make_shared<VersionSnapshot>();
-  snapshot->shards.resize(version.replicas.size());
-  for (const uint32_t shard : shards) {
-    const index::Segment* segment = version.replicas[shard]->segment;
-    snapshot->shards[shard] = std::make_shared<index::ShardSnapshot>(
-        index::ShardSnapshot{{segment}, segment->GetRowCount(), segment->GetRowCount()});
-  }
-  return snapshot;
+// ResolveTarget would also record a use of the version, which delays its retirement.
+TargetPointer MakeBaseTarget(const std::shared_ptr<const Catalog>& catalog,
+                             const ServedVersion& version, std::span<const uint32_t> shards) {
+  SearchTarget target{
+      .shards = {shards.begin(), shards.end()}, .catalog = catalog, .version = &version};
+  for (const uint32_t shard : shards) target.segments.push_back(version.replicas[shard]->segment);
+  return std::make_shared<const SearchTarget>(std::move(target));
 }
 
 }  // namespace
@@ -57,24 +56,17 @@ void AddSubQuery(const std::shared_ptr<const Catalog>& catalog, const ServedVers
                  std::span<const uint32_t> shards, internal::SubQuery query, SearchSample& sample) {
   ++sample.query_count;
   if (shards.empty()) return;
-  query.mutable_shards()->Add(shards.begin(), shards.end());
   const double share = static_cast<double>(shards.size()) / version.replicas.size();
   query.set_limit(std::ceil(query.limit() * std::pow(share, kLimitExponent)));
-  // PrepareTask would record a use of the version, which delays its retirement.
   SearchTask& task = *sample.tasks.emplace_back(std::make_unique<SearchTask>());
   task.query = std::move(query);
-  task.catalog = catalog;
-  task.version = &version;
-  task.snapshot = MakeBaseSnapshot(version, shards);
-  task.filter = cluster::MakeIndexFilter(cluster::NormalizeFilterTags(task.query.filter()),
-                                         task.query.attribute_query());
-  task.code = internal::SUB_REPLY_CODE_OK;
+  task.target = MakeBaseTarget(catalog, version, shards);
 }
 
 absl::StatusOr<std::vector<SearchCost>> TimeSearches(std::span<const SearchSample> samples,
                                                      const FaultInjector& faults,
                                                      const std::stop_token& stop_token) {
-  TaskSearcher searcher(faults);
+  index::SearchScratch scratch;
   size_t max_batch_count = 0;
   // By sample and batch.
   std::vector<std::vector<double>> min_seconds;
@@ -89,7 +81,8 @@ absl::StatusOr<std::vector<SearchCost>> TimeSearches(std::span<const SearchSampl
       if (stop_token.stop_requested()) return absl::CancelledError("the measurement was cancelled");
       for (size_t i = 0; i < samples.size(); ++i) {
         if (batch >= min_seconds[i].size()) continue;
-        LOCKSTEP_ASSIGN_OR_RETURN(const SearchCost cost, TimeBatch(samples[i], batch, searcher));
+        LOCKSTEP_ASSIGN_OR_RETURN(const SearchCost cost,
+                                  TimeBatch(samples[i], batch, faults, scratch));
         min_seconds[i][batch] = std::min(min_seconds[i][batch], cost.cpu_seconds);
         if (pass == 0)
           costs[i].scanned_row_count += cost.scanned_row_count / samples[i].query_count;

@@ -8,7 +8,7 @@
 #include <stop_token>
 #include <vector>
 
-#include "node/serving/search_task.h"
+#include "node/serving/task_search.h"
 
 namespace lockstep::node {
 

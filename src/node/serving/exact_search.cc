@@ -1,10 +1,11 @@
 #include "node/serving/exact_search.h"
 
+#include <algorithm>
 #include <future>
 #include <thread>
 
 #include "common/process.h"
-#include "node/serving/search_task.h"
+#include "node/serving/task_search.h"
 
 namespace lockstep::node {
 namespace {
@@ -34,59 +35,41 @@ class ScanPacer {
 absl::Status CheckOutcome(const SearchTask& task) {
   if (task.code == internal::SUB_REPLY_CODE_OK) return absl::OkStatus();
   if (task.code == internal::SUB_REPLY_CODE_NOT_RESIDENT) {
-    return absl::UnavailableError(fmt::format("shard {} is not resident", task.query.shards(0)));
+    return absl::UnavailableError(fmt::format("shard {} is not resident", task.target->shards[0]));
   }
   if (task.code == internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE) {
     return absl::UnavailableError(
-        fmt::format("the node lacks the state at log position {}", task.query.log_position()));
+        fmt::format("the node lacks the state at log position {}", task.target->log_position));
   }
   return absl::InvalidArgumentError("the query is not valid for the version");
 }
 
-// Adds the hits or the item vector that `shard` has for each query to the query's reply.
-absl::Status SearchShard(const internal::ExactSearchRequest& request,
-                         const internal::LogPoint& point, uint32_t shard,
-                         const std::shared_ptr<const Catalog>& catalog, TaskSearcher& searcher,
-                         ScanPacer& pacer, internal::ExactSearchResponse& response) {
-  std::vector<TaskPointer> searches;
-  std::vector<internal::SubReply*> replies;
-  for (int position = 0; position < request.queries_size(); ++position) {
-    auto task = std::make_unique<SearchTask>();
-    task->query = request.queries(position);
-    task->query.set_manifest_digest(request.queries(0).manifest_digest());
-    task->query.set_log_position(point.position());
-    task->query.set_log_term(point.term());
-    task->query.clear_shards();
-    task->query.add_shards(shard);
-    PrepareTask(*task, catalog, Clock::now());
-    task->is_brute_force = true;
-    if (task->IsFinished()) {
-      LOCKSTEP_RETURN_IF_ERROR(CheckOutcome(*task));
-      internal::SubReply lookup;
-      FillReply(*task, lookup);
-      response.mutable_replies(position)->mutable_item_vector()->MergeFrom(lookup.item_vector());
-    } else {
-      searches.push_back(std::move(task));
-      replies.push_back(response.mutable_replies(position));
-    }
+// Adds the hits or the item vector that `target` has for `query` to `reply`.
+absl::Status SearchShard(const internal::SubQuery& query, const TargetPointer& target,
+                         index::SearchScratch& scratch, internal::SubReply& reply) {
+  const TaskPointer task = std::make_unique<SearchTask>();
+  task->query = query;
+  task->is_brute_force = true;
+  PrepareTask(*task, target, Clock::now());
+  if (task->IsFinished()) {
+    LOCKSTEP_RETURN_IF_ERROR(CheckOutcome(*task));
+    internal::SubReply lookup;
+    FillReply(*task, lookup);
+    reply.mutable_item_vector()->MergeFrom(lookup.item_vector());
+    return absl::OkStatus();
   }
-
-  for (size_t position = 0; position < searches.size(); ++position) {
-    SearchTask& task = *searches[position];
-    internal::SubReply& reply = *replies[position];
-    index::SearchResult earlier;
-    for (int rank = 0; rank < reply.ids_size(); ++rank) {
-      earlier.hits.push_back({reply.ids(rank), reply.scores(rank)});
-    }
-    MergeResult(std::move(earlier), task);
-    MergeResult(std::move(searcher.SearchTasks({&searches[position], 1}).front()), task);
-    pacer.PauseAfterScan();
-    LOCKSTEP_RETURN_IF_ERROR(CheckOutcome(task));
-    reply.Clear();
-    for (const index::Hit& hit : task.result.hits) {
-      reply.add_ids(hit.id);
-      reply.add_scores(hit.score);
-    }
+  SearchTasks({&task, 1}, FaultInjector(), scratch);
+  LOCKSTEP_RETURN_IF_ERROR(CheckOutcome(*task));
+  std::vector<index::Hit>& hits = task->result.hits;
+  for (int rank = 0; rank < reply.ids_size(); ++rank) {
+    hits.push_back({reply.ids(rank), reply.scores(rank)});
+  }
+  std::ranges::inplace_merge(hits, hits.end() - reply.ids_size(), target->GetRankOrder());
+  hits.resize(std::min<size_t>(hits.size(), query.limit()));
+  reply.Clear();
+  for (const index::Hit& hit : hits) {
+    reply.add_ids(hit.id);
+    reply.add_scores(hit.score);
   }
   return absl::OkStatus();
 }
@@ -107,13 +90,18 @@ absl::Status SearchExactly(const internal::ExactSearchRequest& request, CatalogH
     SetThreadName("exact-search");
     // At idle priority, a search on a busy host would never end.
     LowerThreadPriority();
-    const FaultInjector no_faults;
-    TaskSearcher searcher(no_faults);
+    index::SearchScratch scratch;
     ScanPacer pacer(request.is_paced());
     for (const uint32_t shard : request.queries(0).shards()) {
       if (is_cancelled()) return absl::CancelledError("the exact search was cancelled");
-      LOCKSTEP_RETURN_IF_ERROR(
-          SearchShard(request, point, shard, catalog.GetCatalog(), searcher, pacer, response));
+      const TargetPointer target =
+          ResolveTarget(catalog.GetCatalog(), request.queries(0).manifest_digest(), {&shard, 1},
+                        point.position(), point.term(), Clock::now());
+      for (int position = 0; position < request.queries_size(); ++position) {
+        LOCKSTEP_RETURN_IF_ERROR(SearchShard(request.queries(position), target, scratch,
+                                             *response.mutable_replies(position)));
+        pacer.PauseAfterScan();
+      }
     }
     for (internal::SubReply& reply : *response.mutable_replies()) {
       reply.set_log_position(point.position());

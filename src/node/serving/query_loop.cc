@@ -9,34 +9,25 @@
 
 #include "cluster/cluster_hash.h"
 #include "common/process.h"
-#include "net/event_loop.h"
 
 namespace lockstep::node {
 namespace {
 
 namespace asio = boost::asio;
 
-// The most search time that a loop keeps for itself.
-constexpr Duration kInlineTimeSlice = std::chrono::milliseconds(2);
-constexpr Duration kMinSearchTime = std::chrono::microseconds(20);
-constexpr size_t kMaxFreeTaskCount = 256;
+constexpr size_t kMaxFreeTaskCount = 512;
 // Larger messages are not kept for reuse, so that one of them does not hold its memory for ever.
 constexpr size_t kMaxReusedFrameBytes = 256 << 10;
-
-prometheus::Counter& GetDemotedCounter() {
-  static prometheus::Counter& counter = GetCounter(
-      "lockstep_node_demoted_sub_queries_total", "Costly sub-queries that continued as bulk work.");
-  return counter;
-}
 
 prometheus::Counter& GetClosedCounter(const std::string& cause) {
   return GetCounter("lockstep_node_connections_closed_total", "Router connections that ended.",
                     {{"cause", cause}});
 }
 
-bool HasScanBudget(const SearchTask& task) {
-  return task.version != nullptr && !task.query.is_bulk() && !task.query.has_lookup_id() &&
-         !task.version->loaded->GetSearchTraits().scans_all_rows;
+bool HaveSameTarget(const internal::SubQuery& left, const internal::SubQuery& right) {
+  return left.log_position() == right.log_position() && left.log_term() == right.log_term() &&
+         left.manifest_digest() == right.manifest_digest() &&
+         std::ranges::equal(left.shards(), right.shards());
 }
 
 // Two bytes on the wire become a whole SubQuery in memory, so fields are counted before parsing.
@@ -59,19 +50,14 @@ QueryLoop::QueryLoop(uint32_t loop_index, asio::io_context* shared_context,
     : loop_index_(loop_index),
       dependencies_(std::move(dependencies)),
       own_context_(shared_context == nullptr ? std::make_unique<asio::io_context>(1) : nullptr),
-      context_(shared_context == nullptr ? *own_context_ : *shared_context),
-      searcher_(dependencies_.faults) {
-  GetDemotedCounter();  // Exports the counter before its first increment.
+      context_(shared_context == nullptr ? *own_context_ : *shared_context) {
   if (own_context_ != nullptr) thread_ = std::jthread([this] { RunOwnThread(); });
 }
 
 void QueryLoop::RunOwnThread() {
   SetThreadName("query");
   const auto work_guard = asio::make_work_guard(context_);
-  while (HasPendingSearches() ? !context_.stopped() : context_.run_one() > 0) {
-    RunReadyHandlers(context_);
-    if (HasPendingSearches()) RunPendingSearches();
-  }
+  context_.run();
 }
 
 void QueryLoop::AdoptSocket(asio::ip::tcp::socket socket) {
@@ -82,10 +68,13 @@ void QueryLoop::AdoptSocket(asio::ip::tcp::socket socket) {
 
 void QueryLoop::DeliverTasks(std::vector<TaskPointer> tasks) {
   asio::post(context_, [this, tasks = std::move(tasks)]() mutable {
-    const TimePoint now = Clock::now();
     UpdateAnnouncement(*dependencies_.catalog.GetCatalog());
-    for (TaskPointer& task : tasks) ConcludeSearch(std::move(task), now);
-    SubmitToPool(now);
+    for (const TaskPointer& task : tasks) {
+      if (task->IsFinished()) continue;
+      const auto session = sessions_.find(task->session_id);
+      if (session != sessions_.end()) session->second->ReportCostlyTask(*task);
+    }
+    AdvanceTasks(std::move(tasks), Clock::now());
   });
 }
 
@@ -118,7 +107,7 @@ RouterSession& QueryLoop::AddSession(uint64_t session_id) {
         frame.set_cluster_hash(cluster_hash_);
         if (log_end_) *frame.mutable_log_end() = *log_end_;
         frame.set_oldest_log_position(oldest_log_position_);
-        frame.set_queue_delay_microseconds(dependencies_.pool.GetQueueDelay() /
+        frame.set_queue_delay_microseconds(dependencies_.scheduler.GetQueueDelay() /
                                            std::chrono::microseconds(1));
         // The local router stops before this node does, so it gets no stopping flag.
         frame.set_stopping(stopping_ && session_id != kLocalSessionId);
@@ -197,13 +186,11 @@ void QueryLoop::HandleFrame(uint64_t session_id, internal::RequestFrame& frame) 
   if (frame.table_number() > table_number_ && session_id != kLocalSessionId && is_own_cluster) {
     dependencies_.on_newer_table(frame.table_number(), session.peer_address);
   }
-  session.StartFrame();
   dependencies_.statistics.RecordReceived(frame.queries_size());
   const TimePoint now = Clock::now();
-  for (internal::SubQuery& query : *frame.mutable_queries()) {
-    StartTask(session_id, session, query, catalog, now);
-  }
+  std::vector<TaskPointer> tasks = PrepareTasks(session_id, frame, catalog, now);
   for (const uint64_t request_id : frame.cancelled_request_ids()) session.CancelTask(request_id);
+  AdvanceTasks(std::move(tasks), now);
   const bool is_ping = frame.queries().empty() && frame.cancelled_request_ids().empty();
   if (!is_ping) return;
   if (const ServedVersion* version = catalog->FindVersion(frame.requested_manifest_digest())) {
@@ -212,114 +199,41 @@ void QueryLoop::HandleFrame(uint64_t session_id, internal::RequestFrame& frame) 
   session.RequestFlush();
 }
 
-void QueryLoop::StartTask(uint64_t session_id, RouterSession& session, internal::SubQuery& query,
-                          const std::shared_ptr<const Catalog>& catalog, TimePoint now) {
-  if (free_tasks_.empty()) free_tasks_.push_back(std::make_unique<SearchTask>());
-  TaskPointer task = std::move(free_tasks_.back());
-  free_tasks_.pop_back();
-  task->query.Swap(&query);
-  task->loop_index = loop_index_;
-  task->session_id = session_id;
-  task->reply_group = 0;
-  task->queue_time = task->search_time = task->search_time_share = {};
-  PrepareTask(*task, catalog, now);
-  task->max_scanned_row_count =
-      HasScanBudget(*task) ? dependencies_.scan_budget.GetRowCount(task->query.shards_size())
-                           : UINT64_MAX;
-  task->is_short = !task->IsFinished() && IsShortSearch(*task);
-  if (task->IsFinished()) return FinishTask(std::move(task), now);
-  session.AddTask(*task);
-  if (!task->is_short) return pool_tasks_.push_back(std::move(task));
-  // A peer's query has a round trip to pay on top, so its search precedes the local ones.
-  auto position = short_tasks_.end();
-  if (session_id != kLocalSessionId) {
-    position = std::ranges::partition_point(short_tasks_, [](const TaskPointer& other) {
-      return other->session_id != kLocalSessionId;
-    });
+std::vector<TaskPointer> QueryLoop::PrepareTasks(uint64_t session_id, internal::RequestFrame& frame,
+                                                 const std::shared_ptr<const Catalog>& catalog,
+                                                 TimePoint now) {
+  RouterSession& session = *sessions_.at(session_id);
+  std::vector<TaskPointer> tasks;
+  tasks.reserve(frame.queries_size());
+  for (internal::SubQuery& query : *frame.mutable_queries()) {
+    TargetPointer target = !tasks.empty() && HaveSameTarget(tasks.back()->query, query)
+                               ? tasks.back()->target
+                               : ResolveTarget(catalog, query, now);
+    if (free_tasks_.empty()) free_tasks_.push_back(std::make_unique<SearchTask>());
+    SearchTask& task = *tasks.emplace_back(std::move(free_tasks_.back()));
+    free_tasks_.pop_back();
+    task.query.Swap(&query);
+    task.loop_index = loop_index_;
+    task.session_id = session_id;
+    PrepareTask(task, std::move(target), now);
+    session.AddTask(task);
   }
-  short_tasks_.insert(position, std::move(task));
+  return tasks;
 }
 
-size_t QueryLoop::ChooseInlineCount() const {
-  const size_t fitting_count =
-      kInlineTimeSlice / std::max<Duration>(short_search_time_, kMinSearchTime);
-  if (short_tasks_.size() <= fitting_count) return short_tasks_.size();
-  // With a backlog in the pool, no core is idle, and its batches are the larger ones.
-  return dependencies_.pool.HasBacklog() ? 0 : fitting_count;
-}
-
-void QueryLoop::RunPendingSearches() {
-  const TimePoint now = Clock::now();
-  for (TaskPointer& task : short_tasks_) {
-    if (FinishIfAbandoned(*task, now)) FinishTask(std::move(task), now);
+void QueryLoop::AdvanceTasks(std::vector<TaskPointer> tasks, TimePoint now) {
+  dependencies_.scheduler.SubmitTasks(tasks, now);
+  if (tasks.empty()) return;
+  dependencies_.statistics.RecordFinished(tasks, now);
+  for (TaskPointer& task : tasks) {
+    if (const auto found = sessions_.find(task->session_id); found != sessions_.end()) {
+      found->second->FinishTask(*task, dependencies_.faults.DrawReplyDelay());
+    }
+    task->search.reset();
+    task->target.reset();
+    const bool reusable = !task->query.has_filter() && task->query.exclude_ids().empty();
+    if (reusable && free_tasks_.size() < kMaxFreeTaskCount) free_tasks_.push_back(std::move(task));
   }
-  std::erase(short_tasks_, nullptr);
-  // What cannot finish within the slice goes to the pool first, where idle cores can start on it.
-  const auto inline_end = short_tasks_.begin() + ChooseInlineCount();
-  std::move(inline_end, short_tasks_.end(), std::back_inserter(pool_tasks_));
-  short_tasks_.erase(inline_end, short_tasks_.end());
-  SubmitToPool(now);
-  if (short_tasks_.empty()) return;
-  // One router's replies leave before the next router's searches start.
-  const SearchTask& first = *short_tasks_.front();
-  const auto batch_end = std::ranges::find_if(short_tasks_, [&](const TaskPointer& task) {
-    return task->session_id != first.session_id || task->version->loaded != first.version->loaded;
-  });
-  SearchInline({short_tasks_.begin(), batch_end});
-  short_tasks_.erase(short_tasks_.begin(), batch_end);
-}
-
-void QueryLoop::SearchInline(std::span<TaskPointer> tasks) {
-  const TimePoint start_time = Clock::now();
-  auto results = searcher_.SearchTasks(tasks);
-  const TimePoint now = Clock::now();
-  RecordSearchTimes(tasks, start_time, now);
-  for (size_t i = 0; i < tasks.size(); ++i) {
-    MergeResult(std::move(results[i]), *tasks[i]);
-    ConcludeSearch(std::move(tasks[i]), now);
-  }
-  SubmitToPool(now);
-}
-
-void QueryLoop::SubmitToPool(TimePoint now) {
-  if (pool_tasks_.empty()) return;
-  dependencies_.pool.SubmitTasks(pool_tasks_, now);
-  for (TaskPointer& refused_task : pool_tasks_) FinishTask(std::move(refused_task), now);
-  pool_tasks_.clear();
-}
-
-void QueryLoop::ConcludeSearch(TaskPointer task, TimePoint now) {
-  if (task->code == internal::SUB_REPLY_CODE_OK && HasScanBudget(*task)) {
-    dependencies_.scan_budget.RecordSearch(task->result.GetCost(), task->query.shards_size());
-  }
-  if (task->IsFinished()) return FinishTask(std::move(task), now);
-  GetDemotedCounter().Increment();
-  dependencies_.scan_budget.RecordExcess();
-  task->query.set_is_bulk(true);
-  task->is_short = false;
-  task->max_scanned_row_count = UINT64_MAX;
-  if (const auto found = sessions_.find(task->session_id); found != sessions_.end()) {
-    found->second->DemoteTask(*task);
-  }
-  pool_tasks_.push_back(std::move(task));
-}
-
-void QueryLoop::FinishTask(TaskPointer task, TimePoint now) {
-  dependencies_.statistics.RecordFinished(*task, now);
-  if (task->is_short && task->code == internal::SUB_REPLY_CODE_OK) {
-    // Capped, so that one preemption does not send the following tasks to the pool.
-    const Duration sample =
-        std::min(task->search_time_share, 4 * std::max(short_search_time_, kMinSearchTime));
-    short_search_time_ += (sample - short_search_time_) / 16;
-  }
-  if (const auto found = sessions_.find(task->session_id); found != sessions_.end()) {
-    found->second->FinishTask(*task, dependencies_.faults.DrawReplyDelay());
-  }
-  task->paused_search.reset();
-  task->snapshot.reset();
-  task->catalog.reset();
-  const bool reusable = !task->query.has_filter() && task->query.exclude_ids().empty();
-  if (reusable && free_tasks_.size() < kMaxFreeTaskCount) free_tasks_.push_back(std::move(task));
 }
 
 }  // namespace lockstep::node

@@ -11,10 +11,9 @@
 #include "absl/container/flat_hash_map.h"
 #include "cluster/local_node.h"
 #include "node/catalog.h"
-#include "node/core/scan_budget.h"
 #include "node/serving/query_statistics.h"
 #include "node/serving/router_session.h"
-#include "node/serving/search_pool.h"
+#include "node/serving/search_scheduler.h"
 
 namespace lockstep::node {
 
@@ -23,8 +22,7 @@ namespace lockstep::node {
 using NewerTableCallback =
     std::function<void(uint64_t table_number, const std::string& peer_address)>;
 
-// The sub-queries of one event loop. It searches the short ones, a router's at a time, on
-// the loop's own thread, which saves two thread wake-ups, and passes the rest to the search pool.
+// The sub-queries of one event loop. It passes them to the search threads, and sends the replies.
 //
 // The public methods are thread-safe, except those of LocalNode.
 class QueryLoop final : public cluster::LocalNode {
@@ -36,14 +34,13 @@ class QueryLoop final : public cluster::LocalNode {
     CatalogHolder& catalog;
     const FaultInjector& faults;
     QueryStatistics& statistics;
-    SearchPool& pool;
-    ScanBudget& scan_budget;
+    SearchScheduler& scheduler;
     frames::ConnectionOptions connection_options;
     NewerTableCallback on_newer_table;
   };
 
   // Starts a thread of its own if `shared_context` is null. Otherwise the owner of that context
-  // calls RunPendingSearches, and stops its thread before this object is destroyed.
+  // stops its thread before this object is destroyed.
   QueryLoop(uint32_t loop_index, boost::asio::io_context* shared_context,
             Dependencies dependencies);
 
@@ -52,7 +49,7 @@ class QueryLoop final : public cluster::LocalNode {
 
   // `socket` belongs to GetContext().
   void AdoptSocket(boost::asio::ip::tcp::socket socket);
-  // Sends the replies of tasks that the pool has finished.
+  // Sends the replies of tasks that the scheduler has finished, and resubmits the costly ones.
   void DeliverTasks(std::vector<TaskPointer> tasks);
   // Sends every router a frame with the stopping flag, which all later frames carry too.
   void AnnounceStopping();
@@ -63,8 +60,6 @@ class QueryLoop final : public cluster::LocalNode {
 
   void ConnectRouter(ReplyHandler on_reply) override;
   void SubmitFrame(const internal::RequestFrame& frame) override;
-  bool HasPendingSearches() const override { return !short_tasks_.empty() || !pool_tasks_.empty(); }
-  void RunPendingSearches() override;
 
  private:
   static constexpr uint64_t kLocalSessionId = 0;
@@ -77,15 +72,11 @@ class QueryLoop final : public cluster::LocalNode {
   void UpdateAnnouncement(const Catalog& catalog);
   // Takes the sub-queries out of `frame`.
   void HandleFrame(uint64_t session_id, internal::RequestFrame& frame);
-  void StartTask(uint64_t session_id, RouterSession& session, internal::SubQuery& query,
-                 const std::shared_ptr<const Catalog>& catalog, TimePoint now);
-  // Returns how many of `short_tasks_` to search on this thread.
-  size_t ChooseInlineCount() const;
-  void SearchInline(std::span<TaskPointer> tasks);
-  void SubmitToPool(TimePoint now);
-  // Finishes a task after its search, or continues it as bulk work.
-  void ConcludeSearch(TaskPointer task, TimePoint now);
-  void FinishTask(TaskPointer task, TimePoint now);
+  std::vector<TaskPointer> PrepareTasks(uint64_t session_id, internal::RequestFrame& frame,
+                                        const std::shared_ptr<const Catalog>& catalog,
+                                        TimePoint now);
+  // Submits the unfinished `tasks`, and replies for the others.
+  void AdvanceTasks(std::vector<TaskPointer> tasks, TimePoint now);
 
   const uint32_t loop_index_;
   const Dependencies dependencies_;
@@ -95,17 +86,11 @@ class QueryLoop final : public cluster::LocalNode {
   boost::asio::io_context& context_;
 
   // Used by the loop's thread only.
-  TaskSearcher searcher_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<RouterSession>> sessions_;
   uint64_t last_session_id_ = kLocalSessionId;
   internal::RequestFrame request_frame_;
-  // Those of peers come first.
-  std::vector<TaskPointer> short_tasks_;
-  std::vector<TaskPointer> pool_tasks_;
   // Finished tasks whose buffers the next sub-queries reuse.
   std::vector<TaskPointer> free_tasks_;
-  // A moving average of a short search's share of its batch, on this thread or in the pool.
-  Duration short_search_time_{};
   // What reply frames announce.
   uint64_t table_number_ = 0;
   uint64_t cluster_hash_ = 0;

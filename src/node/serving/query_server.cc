@@ -24,14 +24,13 @@ absl::StatusOr<std::unique_ptr<QueryServer>> QueryServer::Start(const QueryServe
   LOCKSTEP_ASSIGN_OR_RETURN(const auto tls_context,
                             MakeServerTlsContext(options.security, Audience::kCluster));
   std::unique_ptr<QueryServer> server(new QueryServer(catalog, statistics));
-  server->pool_.emplace(options.thread_count, faults,
-                        std::bind_front(&QueryServer::RouteFinishedTasks, server.get()));
+  server->scheduler_.emplace(options.thread_count, faults,
+                             std::bind_front(&QueryServer::RouteFinishedTasks, server.get()));
   const QueryLoop::Dependencies dependencies{
       .catalog = catalog,
       .faults = faults,
       .statistics = statistics,
-      .pool = *server->pool_,
-      .scan_budget = server->scan_budget_,
+      .scheduler = *server->scheduler_,
       .connection_options = {.tls_context = tls_context, .silence_timeout = kSilenceTimeout},
       .on_newer_table = options.on_newer_table};
   std::vector<asio::io_context*> contexts = options.shared_contexts;
@@ -52,7 +51,7 @@ absl::StatusOr<std::unique_ptr<QueryServer>> QueryServer::Start(const QueryServe
 QueryServer::~QueryServer() {
   catalog_.SetLogListener(nullptr);
   for (const auto& loop : loops_) loop->StopThread();
-  pool_.reset();
+  scheduler_.reset();
   acceptor_.reset();
 }
 
@@ -81,12 +80,10 @@ void QueryServer::StartAccepting() {
 
 void QueryServer::RouteFinishedTasks(std::vector<TaskPointer> tasks) {
   // Bulk work only fills idle time.
-  if (!tasks.empty() && !tasks.front()->query.is_bulk()) statistics_.RecordThreadTime(Clock::now());
-  std::vector<std::vector<TaskPointer>> tasks_by_loop(loops_.size());
-  for (TaskPointer& task : tasks) tasks_by_loop[task->loop_index].push_back(std::move(task));
-  for (size_t i = 0; i < loops_.size(); ++i) {
-    if (!tasks_by_loop[i].empty()) loops_[i]->DeliverTasks(std::move(tasks_by_loop[i]));
-  }
+  if (!tasks.front()->query.is_bulk()) statistics_.RecordThreadTime(Clock::now());
+  // The tasks of a cohort are from one frame.
+  QueryLoop& loop = *loops_[tasks.front()->loop_index];
+  loop.DeliverTasks(std::move(tasks));
 }
 
 size_t QueryServer::CountConnections() const {

@@ -55,9 +55,8 @@ class QueryServer {
   CatalogHolder& catalog_;
   QueryStatistics& statistics_;
   uint16_t port_ = 0;
-  ScanBudget scan_budget_;
   std::vector<std::unique_ptr<QueryLoop>> loops_;
-  std::optional<SearchPool> pool_;
+  std::optional<SearchScheduler> scheduler_;
   std::unique_ptr<Acceptor> acceptor_;
   // For the connection that is being accepted.
   QueryLoop* chosen_loop_ = nullptr;

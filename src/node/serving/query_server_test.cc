@@ -108,7 +108,6 @@ TEST_F(QueryServerTest, ConcurrentClientsGetCorrectRepliesWhileCatalogsChange) {
       TestClient client(server_->GetPort());
       for (const int query_count : {1, 120, 7}) {
         internal::RequestFrame frame;
-        // The large limit goes through the pool, and the small one runs on the connection's thread.
         for (int i = 0; i < query_count; ++i) {
           *frame.add_queries() = version_.MakeQuery(i, {0, 1, 2}, i % 3 == 0 ? 10 : 2000);
         }
@@ -154,7 +153,7 @@ TEST_F(QueryServerTest, RefusesSubQueriesInsteadOfClosingAConnectionWithUnreadRe
                                   testing::Key(internal::SUB_REPLY_CODE_OVERLOADED)));
 }
 
-TEST_F(QueryServerTest, ShortSearchesOfOneFrameGetOneReplyFrame) {
+TEST_F(QueryServerTest, SearchesOfOneFrameGetOneReplyFrame) {
   internal::RequestFrame frame;
   for (int i = 0; i < 1000; ++i) *frame.add_queries() = version_.MakeQuery(i, {0, 1});
   frame.add_cancelled_request_ids(999);

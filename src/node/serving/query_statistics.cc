@@ -21,6 +21,10 @@ QueryStatistics::QueryStatistics()
     : cancelled_counter_(GetOutcomeCounter("cancelled")),
       shard_counter_(GetCounter("lockstep_node_shard_searches_total",
                                 "Shards searched, summed over sub-queries.")),
+      cost_counter_(GetCounter("lockstep_node_search_cost_total",
+                               "The work of the searches, in units of a scanned row.")),
+      costly_counter_(GetCounter("lockstep_node_costly_sub_queries_total",
+                                 "Sub-queries that continued as bulk work because of their cost.")),
       latency_histogram_(GetLatencyHistogram("lockstep_node_sub_query_seconds",
                                              "Time from receipt to the end of the search.")) {
   outcome_counters_[internal::SUB_REPLY_CODE_OK] = &GetOutcomeCounter("ok");
@@ -32,17 +36,32 @@ QueryStatistics::QueryStatistics()
       &GetOutcomeCounter("position_unavailable");
 }
 
-void QueryStatistics::RecordFinished(const SearchTask& task, TimePoint now) {
-  ++finished_count_;
+void QueryStatistics::RecordFinished(std::span<const TaskPointer> tasks, TimePoint now) {
+  uint64_t answered_count = 0;
+  uint64_t shard_count = 0;
+  uint64_t cost = 0;
+  Duration latency_sum{};
+  for (const TaskPointer& task : tasks) {
+    if (task->is_costly) costly_counter_.Increment();
+    if (task->code != internal::SUB_REPLY_CODE_OK) {
+      const bool dropped =
+          task->code == internal::SUB_REPLY_CODE_DEADLINE_EXCEEDED && task->cancelled;
+      (dropped ? cancelled_counter_ : *outcome_counters_[task->code]).Increment();
+      continue;
+    }
+    ++answered_count;
+    shard_count += task->target->shards.size();
+    cost += task->result.GetCost();
+    latency_sum += now - task->receive_time;
+    latency_histogram_.Observe(ToSeconds(now - task->receive_time));
+  }
+  outcome_counters_[internal::SUB_REPLY_CODE_OK]->Increment(answered_count);
+  shard_counter_.Increment(shard_count);
+  cost_counter_.Increment(cost);
+  answered_count_ += answered_count;
+  latency_sum_ += latency_sum.count();
+  finished_count_ += tasks.size();
   RecordThreadTime(now);
-  const bool dropped = task.code == internal::SUB_REPLY_CODE_DEADLINE_EXCEEDED && task.cancelled;
-  (dropped ? cancelled_counter_ : *outcome_counters_[task.code]).Increment();
-  if (task.code != internal::SUB_REPLY_CODE_OK) return;
-  const Duration latency = now - task.receive_time;
-  ++answered_count_;
-  latency_sum_ += latency.count();
-  shard_counter_.Increment(task.query.shards_size());
-  latency_histogram_.Observe(ToSeconds(latency));
 }
 
 void QueryStatistics::RecordThreadTime(TimePoint now) {

@@ -25,7 +25,7 @@ class QueryStatistics {
   QueryStatistics();
 
   void RecordReceived(size_t query_count) { received_count_ += query_count; }
-  void RecordFinished(const SearchTask& task, TimePoint now);
+  void RecordFinished(std::span<const TaskPointer> tasks, TimePoint now);
   // Adds the calling thread's CPU time since its last call. RecordFinished calls it too.
   void RecordThreadTime(TimePoint now);
   QueryTotals GetTotals() const;
@@ -39,6 +39,8 @@ class QueryStatistics {
   std::array<prometheus::Counter*, internal::SubReplyCode_ARRAYSIZE> outcome_counters_{};
   prometheus::Counter& cancelled_counter_;
   prometheus::Counter& shard_counter_;
+  prometheus::Counter& cost_counter_;
+  prometheus::Counter& costly_counter_;
   prometheus::Histogram& latency_histogram_;
 };
 

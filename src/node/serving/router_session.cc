@@ -13,23 +13,17 @@ constexpr size_t kMaxReplyFrameValueCount = 32'768;
 
 void FillTimedReply(const SearchTask& task, internal::SubReply& reply) {
   FillReply(task, reply);
+  if (task.start_time == TimePoint()) return;
   constexpr std::chrono::microseconds kUnit(1);
-  reply.set_queue_microseconds(task.queue_time / kUnit);
-  reply.set_search_microseconds(task.search_time / kUnit);
+  reply.set_queue_microseconds((task.start_time - task.receive_time) / kUnit);
+  reply.set_search_microseconds((task.end_time - task.start_time) / kUnit);
 }
 
 }  // namespace
 
-void RouterSession::AddTask(SearchTask& task) {
-  unfinished_tasks_[task.query.request_id()] = &task;
-  if (!task.is_short || connection_ == nullptr) return;
-  task.reply_group = frame_count_;
-  ++unfinished_counts_by_group_[task.reply_group];
-}
-
-void RouterSession::DemoteTask(SearchTask& task) {
+void RouterSession::ReportCostlyTask(const SearchTask& task) {
   reply_frame_.add_demoted_request_ids(task.query.request_id());
-  LeaveReplyGroup(std::exchange(task.reply_group, 0));
+  RequestFlush();
 }
 
 void RouterSession::CancelTask(uint64_t request_id) {
@@ -44,8 +38,8 @@ void RouterSession::FinishTask(const SearchTask& task, Duration injected_delay) 
   } else if (!task.cancelled) {
     FillTimedReply(task, *reply_frame_.add_replies());
     CommitReply();
+    RequestFlush();
   }
-  LeaveReplyGroup(task.reply_group);
 }
 
 void RouterSession::CommitReply() {
@@ -61,17 +55,6 @@ void RouterSession::CommitReply() {
   reply_value_count_ += 1 + reply.ids_size() + reply.item_vector_size() +
                         reply.hit_values().size() / sizeof(uint64_t);
   if (connection_ != nullptr && reply_value_count_ > kMaxReplyFrameValueCount) SendReplyFrame();
-}
-
-void RouterSession::LeaveReplyGroup(uint64_t reply_group) {
-  if (reply_group != 0) {
-    const auto group = unfinished_counts_by_group_.find(reply_group);
-    if (--group->second > 0) return;
-    unfinished_counts_by_group_.erase(group);
-  }
-  if (!reply_frame_.replies().empty() || !reply_frame_.demoted_request_ids().empty()) {
-    RequestFlush();
-  }
 }
 
 void RouterSession::SendDelayedReply(const SearchTask& task, Duration delay) {

@@ -31,13 +31,9 @@ class RouterSession : public std::enable_shared_from_this<RouterSession> {
     on_local_reply_ = std::move(on_reply);
   }
 
-  // Starts a new reply group.
-  void StartFrame() { ++frame_count_; }
-  // The short searches of a request frame form a reply group, even if some of them run in the pool:
-  // a packet costs more than the wait for the last of them.
-  void AddTask(SearchTask& task);
-  // Tells the router that the task continues as bulk work. Its reply group no longer waits for it.
-  void DemoteTask(SearchTask& task);
+  void AddTask(SearchTask& task) { unfinished_tasks_[task.query.request_id()] = &task; }
+  // Tells the router that the task continues as bulk work.
+  void ReportCostlyTask(const SearchTask& task);
   void CancelTask(uint64_t request_id);
   // Replies after `injected_delay`, unless the task was cancelled. It need not have been added.
   void FinishTask(const SearchTask& task, Duration injected_delay);
@@ -56,7 +52,6 @@ class RouterSession : public std::enable_shared_from_this<RouterSession> {
  private:
   // Takes the last reply of `reply_frame_` into account, or replaces it with a refusal.
   void CommitReply();
-  void LeaveReplyGroup(uint64_t reply_group);
   void SendDelayedReply(const SearchTask& task, Duration delay);
 
   boost::asio::io_context& context_;
@@ -69,8 +64,6 @@ class RouterSession : public std::enable_shared_from_this<RouterSession> {
   bool is_local_flush_scheduled_ = false;
   // By request id.
   absl::flat_hash_map<uint64_t, SearchTask*> unfinished_tasks_;
-  uint64_t frame_count_ = 0;
-  absl::flat_hash_map<uint64_t, uint32_t> unfinished_counts_by_group_;
   internal::ReplyFrame reply_frame_;
   size_t reply_value_count_ = 0;
 };

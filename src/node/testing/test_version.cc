@@ -132,7 +132,7 @@ TaskPointer TestVersion::MakeTask(std::shared_ptr<const Catalog> catalog,
                                   internal::SubQuery query) const {
   auto task = std::make_unique<SearchTask>();
   task->query = std::move(query);
-  PrepareTask(*task, std::move(catalog), Clock::now());
+  PrepareTask(*task, ResolveTarget(std::move(catalog), task->query, Clock::now()), Clock::now());
   return task;
 }
 

@@ -1,0 +1,62 @@
+#include "node/serving/search_target.h"
+
+#include <algorithm>
+
+namespace lockstep::node {
+namespace {
+
+constexpr Duration kUseTimeResolution = std::chrono::milliseconds(10);
+
+// A repeated shard would return its hits twice.
+bool AreShardsValid(std::span<const uint32_t> shards, size_t shard_count) {
+  if (shards.empty() || std::ranges::max(shards) >= shard_count) return false;
+  if (std::ranges::adjacent_find(shards, std::greater_equal()) == shards.end()) return true;
+  std::vector<uint32_t> sorted_shards(shards.begin(), shards.end());
+  std::ranges::sort(sorted_shards);
+  return std::ranges::adjacent_find(sorted_shards) == sorted_shards.end();
+}
+
+// Sets `snapshot` and `segments`.
+internal::SubReplyCode FindSegments(SearchTarget& target) {
+  const LogWindow& log = target.catalog->log;
+  if (!log.can_answer) return internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE;
+  if (target.version == nullptr) return internal::SUB_REPLY_CODE_NOT_RESIDENT;
+  if (!AreShardsValid(target.shards, target.version->replicas.size())) {
+    return internal::SUB_REPLY_CODE_INVALID;
+  }
+  for (const uint32_t shard : target.shards) {
+    if (!target.IsResident(shard)) return internal::SUB_REPLY_CODE_NOT_RESIDENT;
+  }
+  if (!log.ContainsPoint(target.log_position, target.log_term)) {
+    return internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE;
+  }
+  target.snapshot = target.version->snapshots->GetSnapshot(target.log_position);
+  target.segments.reserve(target.shards.size());
+  for (const uint32_t shard : target.shards) {
+    const auto& state = target.snapshot->shards[shard];
+    if (state == nullptr) return internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE;
+    target.segments.insert(target.segments.end(), state->segments.begin(), state->segments.end());
+  }
+  return internal::SUB_REPLY_CODE_OK;
+}
+
+}  // namespace
+
+TargetPointer ResolveTarget(std::shared_ptr<const Catalog> catalog,
+                            std::string_view manifest_digest, std::span<const uint32_t> shards,
+                            uint64_t log_position, uint64_t log_term, TimePoint now) {
+  const auto target = std::make_shared<SearchTarget>();
+  target->shards.assign(shards.begin(), shards.end());
+  target->log_position = log_position;
+  target->log_term = log_term;
+  target->version = catalog->FindVersion(manifest_digest);
+  target->catalog = std::move(catalog);
+  target->code = FindSegments(*target);
+  if (target->version == nullptr) return target;
+  // Writes rarely, because all threads read this cache line.
+  std::atomic<TimePoint>& use_time = target->version->loaded->last_use_time;
+  if (now - use_time.load() > kUseTimeResolution) use_time = now;
+  return target;
+}
+
+}  // namespace lockstep::node
