@@ -14,8 +14,8 @@
 namespace lockstep::index {
 namespace {
 
-// In nanoseconds. A cheaper exhaustive search gains little from a shared pass.
-constexpr uint64_t kMaxPrivateCost = 30'000;
+// A cheaper exhaustive search gains little from a shared pass.
+constexpr uint64_t kMaxPrivateNanoseconds = 30'000;
 
 // `query` has at least one segment.
 absl::Status ValidateQuery(const SearchQuery& query, const Quantizer* quantizer) {
@@ -85,7 +85,7 @@ struct QuerySearch::State {
 void QuerySearch::State::StartExhaustiveStage(size_t max_passing_count,
                                               SearchScratch::State& scratch) {
   exhaustive.StartQuery(query, max_passing_count);
-  if (exhaustive.GetCost() <= kMaxPrivateCost) {
+  if (exhaustive.GetNanoseconds() <= kMaxPrivateNanoseconds) {
     exhaustive.ScanAllSegments(scratch.exact);
     return FinishExhaustiveStage(scratch);
   }

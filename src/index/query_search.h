@@ -65,8 +65,7 @@ class QuerySearch {
   bool IsFinished() const;
   // Bit p is set if the current pass needs partition p. May be 0.
   uint64_t GetPartitionMask() const;
-  // An estimate for the current pass with its FinishPass: nanoseconds of one thread, in a large
-  // batch.
+  // An estimate for the current pass with its FinishPass, in the unit of SearchResult::GetCost.
   uint64_t GetPassCost() const;
   // The number of FinishPass calls so far.
   uint32_t GetPassCount() const;

@@ -20,7 +20,6 @@ inline constexpr uint32_t kMaxK = 10'000;
 
 struct CalibratedParameters;
 class IdSet;
-class IvfSearch;
 class MergedLists;
 
 enum class Metric : uint8_t { kDot, kCosine, kL2 };
@@ -120,8 +119,6 @@ struct SearchQuery {
   float search_depth_factor = 1;
   // `vector` is that of an item, and not from the encoder of the sample queries.
   bool is_item_vector = false;
-  // From QueryPlanner, for a query without `calibration`.
-  std::string_view plan;
   // The maximum number of hits over all segments.
   uint32_t limit = 0;
   // Hits with a lower score are omitted.
@@ -141,15 +138,8 @@ struct SearchQuery {
   std::string_view group_attribute;
   // The codes of `ivf` segments. A segment that none of them holds is several times slower.
   std::span<const std::shared_ptr<const MergedLists>> merged_lists;
-  // An `ivf` search whose SearchResult::GetCost would exceed this fails with RESOURCE_EXHAUSTED. It
-  // leaves its state in `paused_search` unless that is null, and a search of the same query that
-  // finds a state there continues from it.
-  uint64_t max_scanned_row_count = std::numeric_limits<uint64_t>::max();
-  std::shared_ptr<IvfSearch>* paused_search = nullptr;
   // Scores every row that passes, whatever the index type: the true hits, for measuring recall.
   bool is_brute_force = false;
-  // For calibration: an `ivf` search omits the rounds of ExtraRowSelector.
-  bool skips_extra_rounds = false;
 };
 
 struct SearchResult {
@@ -158,7 +148,7 @@ struct SearchResult {
   static constexpr uint64_t kRescoringCost = 50;
   static constexpr uint64_t kLookupCost = 24;
 
-  // Of an `ivf` search, in scanned rows.
+  // In scanned rows.
   uint64_t GetCost() const {
     return scanned_row_count + kRefiningCost * refined_row_count +
            kRescoringCost * rescored_row_count + kLookupCost * lookup_count;
@@ -174,8 +164,9 @@ struct SearchResult {
   uint32_t refined_row_count = 0;
   uint32_t rescored_row_count = 0;
   uint32_t probed_cell_count = 0;
-  // Of one cell's centroid, or of its lists in one table.
+  // The ranges of rows that it scanned.
   uint32_t lookup_count = 0;
+  // Its passes, with those that needed no ScanPartition.
   uint32_t round_count = 0;
 };
 

@@ -131,7 +131,7 @@ void ExactSearcher::SearchBatch(std::span<const SearchQuery> queries, Metric met
   states_.resize(std::max(states_.size(), queries.size()));
   for (size_t i = 0; i < queries.size(); ++i) {
     states_[i].candidates.StartQuery(queries[i], metric, instruction_set_);
-    states_[i].scanned_row_count = 0;
+    states_[i].scanned_row_count = states_[i].rescored_row_count = 0;
   }
   for (const std::vector<SegmentQuery>& group : GroupQueriesBySegment(queries)) {
     scan_queries_.clear();
@@ -143,6 +143,7 @@ void ExactSearcher::SearchBatch(std::span<const SearchQuery> queries, Metric met
   for (size_t i = 0; i < queries.size(); ++i) {
     SearchResult result = states_[i].candidates.FinishQuery();
     result.scanned_row_count = states_[i].scanned_row_count;
+    result.rescored_row_count = states_[i].rescored_row_count;
     results.push_back(std::move(result));
     if (queries[i].limit > kMaxRetainedLimit) states_[i] = {};
   }
@@ -175,6 +176,7 @@ void ExactSearcher::RescorePassingRows(const Segment& segment, QueryState& state
   const auto rescore_rows = [&] {
     state.candidates.GetRescorer().RescoreRows(rescored_rows_);
     state.scanned_row_count += rescored_rows_.size();
+    if (segment.HasLists()) state.rescored_row_count += rescored_rows_.size();
     rescored_rows_.clear();
   };
   VisitBits(state.passing_rows, [&](uint32_t row) {

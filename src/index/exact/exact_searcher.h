@@ -31,6 +31,8 @@ class ExactSearcher {
     // In the current segment, if the query has a filter.
     std::vector<uint64_t> passing_rows;
     uint64_t scanned_row_count = 0;
+    // Of `ivf` segments.
+    uint32_t rescored_row_count = 0;
   };
 
   // Returns `queries`, some with a higher `minimum_score`.

@@ -5,8 +5,8 @@
 namespace lockstep::index {
 namespace {
 
-// In nanoseconds. Each partition rescores hits of its own, which a cheaper one would not amortize.
-constexpr uint64_t kMinPartitionCost = 200'000;
+// Each partition rescores hits of its own, which a cheaper one would not amortize.
+constexpr uint64_t kMinPartitionNanoseconds = 200'000;
 constexpr uint64_t kScannedValuesPerNanosecond = 80;
 constexpr uint64_t kScoredValuesPerNanosecond = 3;
 constexpr uint64_t kFilteredRowsPerNanosecond = 32;
@@ -28,11 +28,15 @@ void ExhaustiveSearch::StartQuery(const SearchQuery& query, size_t max_passing_c
     shard_count += i == 0 || segments[i]->GetShard() != segments[i - 1]->GetShard() ? 1 : 0;
   }
   const size_t dimension = std::max<size_t>(query.vector.size(), 32);
-  cost_ = scanned_count * dimension / kScannedValuesPerNanosecond +
-          other_count / kFilteredRowsPerNanosecond +
-          std::min(other_count, max_passing_count) * dimension / kScoredValuesPerNanosecond;
+  const size_t scored_count = std::min(other_count, max_passing_count);
+  cost_ = scanned_count +
+          scored_count * (segments.front()->HasLists() ? SearchResult::kRescoringCost : 1);
+  nanoseconds_ = scanned_count * dimension / kScannedValuesPerNanosecond +
+                 other_count / kFilteredRowsPerNanosecond +
+                 scored_count * dimension / kScoredValuesPerNanosecond;
 
-  const size_t group_count = std::clamp<size_t>(cost_ / kMinPartitionCost, 1, kPartitionCount);
+  const size_t group_count =
+      std::clamp<size_t>(nanoseconds_ / kMinPartitionNanoseconds, 1, kPartitionCount);
   partition_mask_ = 0;
   for (size_t i = 0, shard_index = 0; i < segments.size(); ++i) {
     if (i > 0 && segments[i]->GetShard() != segments[i - 1]->GetShard()) ++shard_index;
@@ -52,12 +56,12 @@ void ExhaustiveSearch::ScanPartition(std::span<ExhaustiveSearch* const> searches
   for (ExhaustiveSearch* search : searches) {
     SearchQuery& query = queries.emplace_back(search->query_);
     query.segments = search->partitions_[partition];
-    const absl::MutexLock lock(&search->mutex_);
+    const std::scoped_lock lock(search->mutex_);
     RaiseMinimumScore(search->result_, query);
   }
   std::vector<SearchResult> results = searcher.Search(queries, searches.front()->GetMetric());
   for (size_t i = 0; i < searches.size(); ++i) {
-    const absl::MutexLock lock(&searches[i]->mutex_);
+    const std::scoped_lock lock(searches[i]->mutex_);
     MergeResults(queries[i], std::move(results[i]), searches[i]->result_);
   }
 }

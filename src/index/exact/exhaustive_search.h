@@ -2,10 +2,10 @@
 
 #include <array>
 #include <cstdint>
+#include <mutex>
 #include <span>
 #include <vector>
 
-#include "absl/synchronization/mutex.h"
 #include "index/exact/exact_searcher.h"
 #include "index/query_search.h"
 #include "index/types.h"
@@ -23,6 +23,8 @@ class ExhaustiveSearch {
   uint64_t GetPartitionMask() const { return partition_mask_; }
   // See QuerySearch::GetPassCost.
   uint64_t GetCost() const { return cost_; }
+  // An estimate for one thread.
+  uint64_t GetNanoseconds() const { return nanoseconds_; }
   Metric GetMetric() const { return query_.segments.front()->GetSchema().metric; }
 
   // Each of `searches` has `partition` in its mask, and all have one metric. Thread-safe.
@@ -36,9 +38,10 @@ class ExhaustiveSearch {
   SearchQuery query_;
   uint64_t partition_mask_ = 0;
   uint64_t cost_ = 0;
+  uint64_t nanoseconds_ = 0;
   std::array<std::span<const Segment* const>, kPartitionCount> partitions_;
   // Guards `result_` during the scans.
-  absl::Mutex mutex_;
+  std::mutex mutex_;
   SearchResult result_;
 };
 

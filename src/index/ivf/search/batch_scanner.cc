@@ -110,7 +110,7 @@ void BatchScanner::ScanBatch() {
     for (FineEstimate& estimate : output.estimates) estimate.slot += output.first_row;
     CandidateSink& sink = *output.target->sink;
     {
-      const absl::MutexLock lock(&sink.mutex);
+      const std::scoped_lock lock(sink.mutex);
       sink.estimates.insert(sink.estimates.end(), output.estimates.begin(), output.estimates.end());
       sink.refined_row_count += refined_fraction * static_cast<float>(output.slot_count);
     }

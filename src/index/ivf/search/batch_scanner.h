@@ -1,10 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <mutex>
 #include <span>
 #include <vector>
 
-#include "absl/synchronization/mutex.h"
 #include "index/ivf/codes/list_scanner.h"
 #include "index/ivf/search/row_set.h"
 #include "index/ivf/search/search_pass.h"
@@ -13,7 +13,7 @@ namespace lockstep::index {
 
 // What the threads of a pass find for one query.
 struct CandidateSink {
-  absl::Mutex mutex;
+  std::mutex mutex;
   // In no particular order. The slots are row numbers of the query's RowSet.
   std::vector<FineEstimate> estimates;
   // The query's share of the rows that its batches have refined.

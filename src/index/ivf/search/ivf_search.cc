@@ -10,8 +10,6 @@ namespace {
 constexpr float kInfinity = std::numeric_limits<float>::infinity();
 // If at most this many rows per hit pass, scoring all of them is cheaper than any pass.
 constexpr size_t kMaxUnscannedRowsPerHit = 4;
-// Scoring a row that passes a filter costs as much as scanning this many slots.
-constexpr uint64_t kScoringCostInSlots = 50;
 // Sharing a shorter pass saves less than it costs.
 constexpr uint64_t kMaxPrivateSlotCount = 4096;
 // Per call, which then takes about a millisecond.
@@ -100,7 +98,7 @@ bool IvfSearch::PreparePass(InstructionSet instruction_set) {
     work_.probed_cell_count = std::max<uint32_t>(work_.probed_cell_count, plan.cells.size());
   }
   if (rows_.HasFilter() &&
-      rows_.GetMaxPassingCount() * kScoringCostInSlots < pass_.GetSlotCount()) {
+      rows_.GetMaxPassingCount() * SearchResult::kRescoringCost < pass_.GetSlotCount()) {
     return false;
   }
   work_.scanned_row_count += pass_.GetSlotCount();
@@ -111,9 +109,8 @@ bool IvfSearch::PreparePass(InstructionSet instruction_set) {
 
 uint64_t IvfSearch::GetPassCost() const {
   const uint64_t row_count = is_rescoring_ ? candidates_.estimates.size() : 2 * query_->limit;
-  const uint64_t cost = (is_rescoring_ ? 0 : pass_.GetSlotCount()) +
-                        100 * std::min<uint64_t>(row_count, GetRescoringBudget(*query_));
-  return cost * std::max<size_t>(query_->vector.size(), 128) / 192;
+  return (is_rescoring_ ? 0 : pass_.GetSlotCount()) +
+         SearchResult::kRescoringCost * std::min<uint64_t>(row_count, GetRescoringBudget(*query_));
 }
 
 IvfSearch::Status IvfSearch::FinishPass(IvfScratch& scratch) {
