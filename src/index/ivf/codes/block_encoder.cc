@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 #include <cstring>
+#include <numeric>
 #include <vector>
 
 #include "index/ivf/codes/codeword_search.h"
@@ -140,6 +141,9 @@ class BlockEncoder {
                              code_squares_[row] -
                              code_center_products_[row] * code_center_products_[row];
     }
+    const size_t scale_sum =
+        std::accumulate(factors.scales, factors.scales + row_count_, size_t{0});
+    factors.mean_bytes[0] = std::max<size_t>((scale_sum + row_count_ / 2) / row_count_, 1);
     factors.coarse_error = ComputeBlockError(factors);
     RoundTerms(rows_.biases, 0, factors.min_bias, factors.bias_step, factors);
     RoundTerms(std::span(weights_).first(row_count_), 1, factors.min_weight, factors.weight_step,
@@ -155,10 +159,12 @@ class BlockEncoder {
     minimum = std::ranges::min(values);
     step = std::max({(std::ranges::max(values) - minimum) / kMaxByte,
                      std::abs(minimum) * kMinRelativeStep, kMinCodeDivisor});
+    size_t sum = 0;
     for (uint32_t row = 0; row < values.size(); ++row) {
-      factors.terms[GetTermIndex(row)][term] =
+      sum += factors.terms[GetTermIndex(row)][term] =
           static_cast<uint8_t>(ClampByte((values[row] - minimum) / step + 0.5F));
     }
+    factors.mean_bytes[1 + term] = (sum + values.size() / 2) / values.size();
   }
 
   // Summarizes `squared_errors_` over the rows that have a residual.

@@ -37,7 +37,8 @@ struct alignas(32) BlockFactors {
   // The norms of the two codes' errors in t, which few rows of the block exceed.
   float coarse_error;
   float fine_error;
-  float padding;
+  // The rounded means of the rows' scale, bias and weight bytes, and 0.
+  std::array<uint8_t, 4> mean_bytes;
   uint8_t scales[kBlockSlotCount];
   // The bytes of the bias and the weight, at GetTermIndex(slot).
   std::array<uint8_t, 2> terms[kBlockSlotCount];

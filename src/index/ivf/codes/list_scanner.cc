@@ -121,6 +121,7 @@ struct RangeTile {
   Column<LaneFloats> alphas = {};
   Column<LaneFloats> center_products = {};
   Column<LaneFloats> coarse_units = {};
+  Column<LaneFloats> inverse_units = {};
   // Of the code's error of norm 1, in units.
   Column<LaneFloats> coarse_errors = {};
   Column<LaneFloats> coarse_margins = {};
@@ -152,20 +153,60 @@ constexpr float kRoundingOffset = 3 << 22;
   std::memcpy(output, &repeated, sizeof(repeated));
 }
 
+// What the tests of all ranges need of a block.
+struct BlockMeans {
+  [[gnu::always_inline]] explicit BlockMeans(const BlockFactors& factors)
+      : bias_byte(factors.mean_bytes[1]),
+        weight_byte(factors.mean_bytes[2]),
+        bias(factors.min_bias + bias_byte * factors.bias_step),
+        weight(factors.min_weight + weight_byte * factors.weight_step),
+        inverse_scale(1 / (factors.scale_step * factors.mean_bytes[0])) {}
+
+  float bias_byte;
+  float weight_byte;
+  float bias;
+  float weight;
+  float inverse_scale;
+};
+
+// Returns the margins, in units, of rows that need a sum of `needed_sums`. With normal scores and
+// errors, these make a row's chance to be a hit the same at the margin of every block.
+[[gnu::always_inline]] inline LaneFloats ComputeMargins(const LaneFloats& coarse_margins,
+                                                        const LaneFloats& errors,
+                                                        float coarse_error,
+                                                        const LaneFloats& needed_sums) {
+  // What a typical hit needs, in deviations of the scores.
+  constexpr float kTypicalHitDeviations = 2.8F;
+  // The inverse of the typical norm of t.
+  constexpr float kErrorPerDeviation = 1.4F;
+  const float ratio = kErrorPerDeviation * coarse_error;
+  const LaneFloats changes = ratio * (kTypicalHitDeviations * errors - ratio * needed_sums);
+  const LaneFloats limits = kMaxMarginChange * errors;
+  const LaneFloats lowered = changes < limits ? changes : limits;
+  return coarse_margins * errors + (lowered > -limits ? lowered : -limits);
+}
+
 // Writes the tests of one block for the ranges of `vector`. `rounding_variance` is that of a sum of
 // entries.
 [[gnu::always_inline]] inline void PrepareTests(const RangeTile& tile, size_t vector,
                                                 const BlockFactors& factors,
-                                                float rounding_variance, BlockTests& tests) {
+                                                const BlockMeans& means, float rounding_variance,
+                                                BlockTests& tests) {
   // The three terms of a test, whose bytes are at most 255, then have a sum below 2^15.
   constexpr float kWeightSum = 126;
   // Covers the rounding of the terms' bytes and of their weights.
   constexpr float kLimitSlack = 128;
   const size_t first = vector * kRefineLaneCount;
+  const LaneFloats needed_scores =
+      tile.thresholds[vector] -
+      (tile.alphas[vector] * means.bias + tile.center_products[vector] * means.weight);
   const LaneFloats errors = tile.coarse_errors[vector] * factors.coarse_error;
-  const LaneIntegers margins = RoundLanes(
-      tile.coarse_margins[vector] * __builtin_elementwise_sqrt(errors * errors + rounding_variance),
-      -127, 127);
+  const LaneIntegers margins =
+      RoundLanes(ComputeMargins(tile.coarse_margins[vector],
+                                __builtin_elementwise_sqrt(errors * errors + rounding_variance),
+                                factors.coarse_error,
+                                needed_scores * (tile.inverse_units[vector] * means.inverse_scale)),
+                 -127, 127);
   StoreRepeatedWords((margins & 0xFF) | margins << 8, tests.margins + first);
 
   const LaneFloats sum_steps = tile.coarse_units[vector] * factors.scale_step;
@@ -177,16 +218,12 @@ constexpr float kRoundingOffset = 3 << 22;
   const LaneIntegers bias_weights = RoundLanes(bias_steps * gains);
   const LaneIntegers weight_weights = RoundLanes(weight_steps * gains);
   StoreRepeatedWords((bias_weights & 0xFF) | weight_weights << 8, tests.term_weights + first);
-  // The rounded weights are exact for the middle of the bytes' range.
-  const LaneFloats middle_scores =
-      tile.alphas[vector] * (factors.min_bias + 127.5F * factors.bias_step) +
-      tile.center_products[vector] * (factors.min_weight + 127.5F * factors.weight_step);
-  const LaneFloats limits =
-      (tile.thresholds[vector] - middle_scores) * gains +
-      127.5F * (__builtin_bit_cast(LaneFloats, bias_weights) - 2 * kRoundingOffset +
-                __builtin_bit_cast(LaneFloats, weight_weights)) -
-      kLimitSlack;
-  StoreRepeatedWords(RoundLanes(limits, -32768, 32767), tests.limits + first);
+  // The rounded weights are exact for the mean bytes.
+  const LaneFloats mean_terms =
+      means.bias_byte * (__builtin_bit_cast(LaneFloats, bias_weights) - kRoundingOffset) +
+      means.weight_byte * (__builtin_bit_cast(LaneFloats, weight_weights) - kRoundingOffset);
+  StoreRepeatedWords(RoundLanes(needed_scores * gains + (mean_terms - kLimitSlack), -32768, 32767),
+                     tests.limits + first);
 }
 
 // Returns one bit for each range of the first `vector_count` vectors that includes `block`.
@@ -282,6 +319,7 @@ struct ListScanner::State {
       set_lane(tile.alphas, tables.alpha);
       set_lane(tile.center_products, center_product);
       set_lane(tile.coarse_units, tables.coarse_unit);
+      set_lane(tile.inverse_units, 1 / tables.coarse_unit);
       set_lane(tile.coarse_errors, tables.coarse_error * std::sqrt(squared_sine));
       set_lane(tile.coarse_margins, range.coarse_margin);
       set_lane(tile.thresholds, range.threshold);
@@ -327,9 +365,10 @@ struct ListScanner::State {
       }
       RowRefiner::BlockMatch* match = refiner.GetFreeMatches();
       const uint8_t* const bytes = list.codes.blocks + block * block_size;
-      for (size_t vector = 0; active_ranges != 0 && vector < vector_count; ++vector) {
-        PrepareTests(tile, vector, *reinterpret_cast<const BlockFactors*>(bytes), rounding_variance,
-                     tests);
+      const auto& factors = *reinterpret_cast<const BlockFactors*>(bytes);
+      const BlockMeans means(factors);
+      for (size_t vector = 0; vector < vector_count; ++vector) {
+        PrepareTests(tile, vector, factors, means, rounding_variance, tests);
       }
       size_t count = std::popcount(active_ranges);
       counts.scanned_block_count += count;

@@ -10,6 +10,8 @@
 
 namespace lockstep::index {
 
+inline constexpr float kMaxMarginChange = 0.6F;
+
 // A row's score by its fine code. The true score is normally distributed around it.
 struct FineEstimate {
   uint32_t slot;
@@ -26,7 +28,8 @@ struct ScanRange {
   uint32_t end_slot = 0;
   // A row is refined if its coarse estimate plus `coarse_margin` standard deviations of its error
   // reaches `threshold`. So a row with a score of `threshold` is lost with a probability of about
-  // Phi(-coarse_margin).
+  // Phi(-coarse_margin). The margin is up to kMaxMarginChange wider in blocks whose rows are near
+  // the threshold, which have most of the hits, and as much narrower in those far below it.
   float threshold = 0;
   float coarse_margin = 0;
   // A refined row is appended to `estimates` if its score plus `fine_margin` errors reaches this.

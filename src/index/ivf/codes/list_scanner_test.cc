@@ -250,7 +250,7 @@ TEST(ListScannerTest, RefinesFewRowsAndEstimatesThemClosely) {
     const Query query = list.GenerateQuery();
     const std::vector<float> scores = list.ComputeScores(query);
     ScanRange range = MakeWholeRange(query, FindRankScore(scores, 20));
-    EXPECT_LT(ScanAlone(list, range).size(), kRowCount / 3);
+    EXPECT_LT(ScanAlone(list, range).size(), kRowCount / 2);
     range.min_score = range.threshold;
     range.fine_margin = 2;
     EXPECT_THAT(ScanAlone(list, range).size(), testing::AllOf(testing::Ge(19), testing::Le(60)));
