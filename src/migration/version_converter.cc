@@ -9,9 +9,11 @@
 #include "builder/rebuild.h"
 #include "builder/stored_rows.h"
 #include "builder/tag_fields.h"
+#include "builder/version_calibration.h"
 #include "common/digest.h"
 #include "common/parallel.h"
-#include "index/ivf/format/ivf_index.h"
+#include "index/binary_format.h"
+#include "index/segment/segment_builder.h"
 #include "manifest/byte_view.h"
 #include "manifest/id_overrides.h"
 #include "migration/legacy_shard.h"
@@ -70,10 +72,29 @@ absl::StatusOr<builder::ManifestBuilder> ConvertHeader(store::Store& store,
   return builder;
 }
 
-// Keeps the ivf cell of each row, so that an outlier stays one.
+// Returns the outlier cell of a quantizer of format 3, the only older one whose outliers are kept.
+absl::StatusOr<std::optional<uint32_t>> ReadOutlierCell(store::Store& store,
+                                                        const legacy::Manifest& source) {
+  struct Header {
+    uint64_t checksum;
+    uint32_t format_version;
+    uint32_t metric;
+    uint32_t dimension;
+    uint32_t cell_count;
+  };
+  LOCKSTEP_ASSIGN_OR_RETURN(const PageBuffer blob, ReadLegacyBlob(store, source.quantizer()));
+  std::string_view bytes = blob.GetStringView();
+  Header header = {};
+  if (!index::ReadValue(bytes, header) || header.format_version != 3) return std::nullopt;
+  return header.cell_count;
+}
+
+// With a quantizer, the rows of `old_outlier_cell` stay outliers: the old release measured that
+// searches miss them in other cells.
 absl::StatusOr<builder::EncodedSegment> MergeLayers(const builder::ManifestBuilder& builder,
                                                     uint32_t shard,
-                                                    std::span<const ShardLayer> layers) {
+                                                    std::span<const ShardLayer> layers,
+                                                    uint32_t old_outlier_cell) {
   const size_t dimension = builder.manifest.dimension();
   builder::RowMetadata rows;
   for (const ShardLayer& layer : layers)
@@ -84,23 +105,27 @@ absl::StatusOr<builder::EncodedSegment> MergeLayers(const builder::ManifestBuild
   std::vector<uint32_t> known_cells;
   for (const ShardLayer& layer : layers) {
     const index::Segment& segment = *layer.content.segment;
-    const std::vector<uint32_t> cells = index::ListKnownCells(segment, builder.quantizer.get());
+    const uint32_t* const outliers =
+        segment.HasLists() ? segment.GetLists().FindOffsets(old_outlier_cell) : nullptr;
     for (const uint32_t row : layer.live_rows) {
       segment.ReadVectors(row, output.first(dimension));
       output = output.subspan(dimension);
-      if (builder.quantizer != nullptr)
-        known_cells.push_back(cells.empty() ? index::kUnknownCell : cells[row]);
+      if (builder.quantizer == nullptr) continue;
+      known_cells.push_back(outliers != nullptr && row >= outliers[0]
+                                ? builder.quantizer->GetModel().GetOutlierCell()
+                                : index::kUnknownCell);
     }
   }
   return builder::EncodeSegment(builder, shard, rows, std::move(vectors), known_cells);
 }
 
 absl::Status ConvertShard(store::Store& store, const legacy::Shard& source, uint32_t shard,
-                          builder::ManifestBuilder& builder) {
+                          uint32_t old_outlier_cell, builder::ManifestBuilder& builder) {
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<ShardLayer> layers, ReadShardLayers(store, source));
-  if (layers.size() == 1) return builder::PutSegment(store, layers[0].content, builder);
+  if (layers.size() == 1 && builder.quantizer == nullptr)
+    return builder::PutSegment(store, layers[0].content, builder);
   LOCKSTEP_ASSIGN_OR_RETURN(const builder::EncodedSegment merged,
-                            MergeLayers(builder, shard, layers));
+                            MergeLayers(builder, shard, layers, old_outlier_cell));
   return builder::PutSegment(store, merged, builder);
 }
 
@@ -120,6 +145,20 @@ absl::StatusOr<builder::ManifestBuilder> RebuildContent(store::Store& store,
   return builder::RebuildSegments(
       store, {.version = {.name = source.name()}, .memory_limit_bytes = memory_limit_bytes},
       header.manifest, header.samples, std::move(rows).TakeInput());
+}
+
+// Returns, by shard, the digest of all that its conversion for `builder` depends on.
+std::vector<std::string> ListShardKeys(const legacy::Manifest& source,
+                                       const builder::ManifestBuilder& builder) {
+  const std::span<const float> queries = builder.GetQueries().values;
+  const std::string context =
+      source.vector_type() + builder.manifest.quantizer().digest() +
+      ComputeDigest(manifest::ViewBytes(queries.first(
+          std::min<size_t>(queries.size(), builder::kAnsweredQueryCount * source.dimension()))));
+  std::vector<std::string> keys;
+  for (const legacy::Shard& shard : source.segments())
+    keys.push_back(ComputeDigest(context + shard.SerializeAsString()));
+  return keys;
 }
 
 }  // namespace
@@ -179,9 +218,15 @@ absl::StatusOr<std::optional<manifest::StoredManifest>> VersionConverter::FindCo
 absl::StatusOr<manifest::StoredManifest> VersionConverter::ConvertVersion(
     const std::string& legacy_digest, const legacy::Manifest& source) {
   spdlog::info("converting version \"{}\"", source.name());
-  LOCKSTEP_ASSIGN_OR_RETURN(builder::ManifestBuilder builder, ConvertContent(source));
-  internal::Manifest& manifest = builder.manifest;
   LOCKSTEP_ASSIGN_OR_RETURN(const auto base, FindConversion(source.base_manifest_digest()));
+  LOCKSTEP_ASSIGN_OR_RETURN(builder::ManifestBuilder builder,
+                            ConvertContent(source, base.has_value() ? &base->manifest : nullptr));
+  internal::Manifest& manifest = builder.manifest;
+  const std::vector<std::string> keys = ListShardKeys(source, builder);
+  for (int shard = 0; shard < source.segments_size(); ++shard) {
+    converted_shards_[keys[shard]] = {manifest.segments(shard),
+                                      builder.samples.segment_answers(shard)};
+  }
   ExportPoint exported;
   if (const auto found = export_points_.find(legacy_digest); found != export_points_.end()) {
     exported = found->second;
@@ -212,58 +257,57 @@ absl::StatusOr<manifest::StoredManifest> VersionConverter::ConvertVersion(
 }
 
 absl::StatusOr<builder::ManifestBuilder> VersionConverter::ConvertContent(
-    const legacy::Manifest& source) {
-  LOCKSTEP_ASSIGN_OR_RETURN(builder::ManifestBuilder builder, ConvertHeader(store_, source));
+    const legacy::Manifest& source, const internal::Manifest* base) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const builder::ManifestBuilder header, ConvertHeader(store_, source));
+  const auto rebuild = [&] { return RebuildContent(store_, source, header, memory_limit_bytes_); };
+  builder::ManifestBuilder builder = header;
+  std::optional<uint32_t> old_outlier_cell;
   if (source.has_quantizer()) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const PageBuffer bytes, ReadLegacyBlob(store_, source.quantizer()));
-    // The blob is intact, so a quantizer that does not parse has an older format.
-    const auto quantizer = index::Quantizer::Parse(bytes.GetStringView());
-    if (!quantizer.ok() || !source.cell_shards().empty()) {
-      return RebuildContent(store_, source, builder, memory_limit_bytes_);
-    }
-    builder.quantizer = *quantizer;
-    builder.manifest.set_calibration(source.calibration());
-    LOCKSTEP_ASSIGN_OR_RETURN(*builder.manifest.mutable_quantizer(),
-                              store::PutBlob(store_, bytes.GetStringView()));
+    LOCKSTEP_ASSIGN_OR_RETURN(old_outlier_cell, ReadOutlierCell(store_, source));
+    if (!old_outlier_cell || base == nullptr || !source.cell_shards().empty()) return rebuild();
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto converted_base,
+                              builder::LoadManifestBuilder(store_, *base));
+    builder.quantizer = converted_base.quantizer;
+    *builder.manifest.mutable_quantizer() = base->quantizer();
+    builder.manifest.set_calibration(base->calibration());
   }
-  LOCKSTEP_RETURN_IF_ERROR(ConvertShards(source, builder));
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint32_t> new_shards,
+                            ConvertShards(source, old_outlier_cell.value_or(0), builder));
+  if (source.has_quantizer()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        const index::Calibration calibration,
+        builder::CalibrateVersion(store_, new_shards, memory_limit_bytes_, builder));
+    if (!calibration.meets_gates) return rebuild();
+  }
   LOCKSTEP_RETURN_IF_ERROR(builder::AddStoredTagFields(store_, builder.manifest));
   return builder;
 }
 
-absl::Status VersionConverter::ConvertShards(const legacy::Manifest& source,
-                                             builder::ManifestBuilder& builder) {
-  const std::span<const float> queries = builder.GetQueries().values;
-  const std::string context =
-      source.vector_type() +
-      ComputeDigest(manifest::ViewBytes(queries.first(
-          std::min<size_t>(queries.size(), builder::kAnsweredQueryCount * source.dimension()))));
-  std::vector<std::pair<int, std::string>> new_shards;
+absl::StatusOr<std::vector<uint32_t>> VersionConverter::ConvertShards(
+    const legacy::Manifest& source, uint32_t old_outlier_cell, builder::ManifestBuilder& builder) {
+  const std::vector<std::string> keys = ListShardKeys(source, builder);
+  std::vector<uint32_t> new_shards;
   uint64_t largest_bytes = 1;
   for (int shard = 0; shard < source.segments_size(); ++shard) {
-    std::string key = ComputeDigest(context + source.segments(shard).SerializeAsString());
-    if (const auto found = converted_shards_.find(key); found != converted_shards_.end()) {
+    if (const auto found = converted_shards_.find(keys[shard]); found != converted_shards_.end()) {
       *builder.manifest.mutable_segments(shard) = found->second.segment;
       *builder.samples.mutable_segment_answers(shard) = found->second.answers;
     } else {
-      new_shards.emplace_back(shard, std::move(key));
+      new_shards.push_back(shard);
       largest_bytes = std::max(largest_bytes, source.segments(shard).blob().size_bytes());
     }
   }
   builder::ProgressBar progress("converting segments", new_shards.size());
   const auto convert_shard = [&](size_t index) {
-    const int shard = new_shards[index].first;
-    const absl::Status status = ConvertShard(store_, source.segments(shard), shard, builder);
+    const uint32_t shard = new_shards[index];
+    const absl::Status status = ConvertShard(store_, source.segments(static_cast<int>(shard)),
+                                             shard, old_outlier_cell, builder);
     progress.AddWork(1);
     return AddContext(status, fmt::format("shard {}", shard));
   };
   LOCKSTEP_RETURN_IF_ERROR(RunInParallel(new_shards.size(), convert_shard,
                                          memory_limit_bytes_ / kShardMemoryFactor / largest_bytes));
-  for (const auto& [shard, key] : new_shards) {
-    converted_shards_[key] = {builder.manifest.segments(shard),
-                              builder.samples.segment_answers(shard)};
-  }
-  return absl::OkStatus();
+  return new_shards;
 }
 
 }  // namespace lockstep::migration

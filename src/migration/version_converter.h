@@ -15,8 +15,9 @@
 
 namespace lockstep::migration {
 
-// A segment without deltas is copied, and one with deltas is encoded again. A version with shards
-// of cells or an older ivf quantizer is rebuilt. An upsert becomes a refresh of its base.
+// An `exact` segment without deltas is copied, and one with deltas is encoded again. A full `ivf`
+// version is rebuilt, and its refreshes get its new quantizer. An upsert becomes a refresh of its
+// base.
 class VersionConverter {
  public:
   // `store` holds a build's lock, and outlives the object.
@@ -54,13 +55,17 @@ class VersionConverter {
       const std::string& legacy_digest);
   absl::StatusOr<manifest::StoredManifest> ConvertVersion(const std::string& legacy_digest,
                                                           const legacy::Manifest& source);
-  absl::StatusOr<builder::ManifestBuilder> ConvertContent(const legacy::Manifest& source);
-  absl::Status ConvertShards(const legacy::Manifest& source, builder::ManifestBuilder& builder);
+  // `base` is the conversion of the version's base, or null.
+  absl::StatusOr<builder::ManifestBuilder> ConvertContent(const legacy::Manifest& source,
+                                                          const internal::Manifest* base);
+  // Returns the shards that no earlier version had.
+  absl::StatusOr<std::vector<uint32_t>> ConvertShards(const legacy::Manifest& source,
+                                                      uint32_t old_outlier_cell,
+                                                      builder::ManifestBuilder& builder);
 
   store::Store& store_;
   const uint64_t memory_limit_bytes_;
-  // By the digest of all that a shard's conversion depends on. Refreshes share most of their
-  // shards.
+  // By ListShardKeys. Refreshes share most of their shards.
   std::map<std::string, ConvertedShard> converted_shards_;
   // By the digest of the old manifest.
   std::map<std::string, ExportPoint> export_points_;
