@@ -4,6 +4,9 @@
 #include <oneapi/tbb/parallel_for.h>
 
 #include <algorithm>
+#include <atomic>
+#include <bit>
+#include <cmath>
 #include <numeric>
 #include <utility>
 #include <vector>
@@ -50,11 +53,14 @@ class MergedLists::Writer {
 
   absl::Status WriteLists(const ZeroedAllocator& allocate) {
     LOCKSTEP_RETURN_IF_ERROR(CountRows());
+    if (merged_.lists_.back().row_count == merged_.row_count_) MoveOutliersToExtraList();
     LOCKSTEP_RETURN_IF_ERROR(AllocateSlots(allocate));
     merged_.cell_centers_ = quantizer_.GetCenters();
-    merged_.own_centers_.resize(dimension_);
-    model_.centroids.DecodeRow(model_.GetOutlierCell(), merged_.own_centers_);
+    merged_.outlier_center_.resize(dimension_);
+    model_.centroids.DecodeRow(model_.GetOutlierCell(), merged_.outlier_center_);
     tbb::parallel_for(size_t{0}, merged_.lists_.size(), [this](size_t list) { WriteList(list); });
+    std::vector<TailBounds>& bounds = merged_.tail_bounds_;
+    for (size_t block = bounds.size(); block-- > 1;) ExtendBounds(bounds[block], bounds[block - 1]);
     return WriteFilterIndex();
   }
 
@@ -89,6 +95,19 @@ class MergedLists::Writer {
     if (merged_.row_count_ == row_count) return absl::OkStatus();
     return MakeDataLoss("{} rows of the segments are in none of the quantizer's {} cells",
                         row_count - merged_.row_count_, model_.GetCellCount());
+  }
+
+  void MoveOutliersToExtraList() {
+    const List list = std::exchange(merged_.lists_.back(), {});
+    merged_.lists_.push_back(list);
+    merged_.list_sizes_ = std::vector<BandValues>();
+    if (model_.metric != Metric::kL2) merged_.tail_bounds_.resize(list.GetBlockCount());
+    merged_.prior_threshold_ = model_.prior.threshold;
+  }
+
+  static void ExtendBounds(const TailBounds& added, TailBounds& bounds) {
+    bounds = {std::max(bounds.max_priority, added.max_priority),
+              std::min(bounds.min_norm, added.min_norm), std::max(bounds.max_norm, added.max_norm)};
   }
 
   absl::Status AllocateSlots(const ZeroedAllocator& allocate) {
@@ -139,7 +158,7 @@ class MergedLists::Writer {
     if (list.row_count == 0) return;
     const std::span<uint32_t> sources = GetSources(list);
     uint32_t* end = sources.data();
-    VisitRanges(index, [&](uint32_t, uint32_t first_source, uint32_t count) {
+    VisitRanges(std::min<size_t>(index, model_.GetOutlierCell()), [&](uint32_t, uint32_t first_source, uint32_t count) {
       std::iota(end, end + count, first_source);
       end += count;
     });
@@ -176,6 +195,9 @@ class MergedLists::Writer {
         norms[i] = rows.terms[row].norm;
         biases[i] = rows.terms[row].bias;
         slots[first + i] = sources[row];
+        if (merged_.tail_bounds_.empty()) continue;
+        ExtendBounds({model_.prior.GetPriority(norms[i], biases[i]), norms[i], norms[i]},
+                     merged_.tail_bounds_[(first_slot + first) / kBlockSlotCount]);
       }
       const size_t slot = first_slot + first;
       EncodeCodeBlock(
@@ -223,7 +245,9 @@ uint64_t MergedLists::EstimateSizeBytes(const Segment& segment, const Quantizer*
   const IvfModel& model = quantizer->GetModel();
   // The filter index is at most all but the vectors, the ids and the id lookup.
   const uint64_t row_bytes = segment.GetVectorBytes(0).size() + sizeof(uint64_t) + sizeof(uint32_t);
-  const size_t block_count = segment.GetRowCount() / kBlockSlotCount + 1;
+  const size_t full_block_count = segment.GetRowCount() / kBlockSlotCount;
+  const size_t block_count =
+      full_block_count + 1 + std::min<size_t>(model.GetCellCount() / 2, full_block_count / 16);
   return segment.GetSizeBytes() - segment.GetRowCount() * row_bytes +
          block_count * GetSlotBlockSizeBytes(model.codebook.layout);
 }
@@ -232,7 +256,9 @@ absl::StatusOr<std::unique_ptr<MergedLists>> MergedLists::Merge(
     std::span<const Segment* const> segments, const Quantizer* quantizer,
     const ZeroedAllocator& allocate) {
   LOCKSTEP_CHECK(!segments.empty() && segments.size() <= kMaxSegmentCount);
+  static std::atomic<uint64_t> last_serial_number = 0;
   auto merged = std::make_unique<MergedLists>();
+  merged->serial_number_ = ++last_serial_number;
   for (const Segment* segment : segments) {
     if (!CanMerge(*segment, quantizer)) {
       return MakeDataLoss("the segment of shard {} has no lists of the version's quantizer",
@@ -248,14 +274,25 @@ absl::StatusOr<std::unique_ptr<MergedLists>> MergedLists::Merge(
 
 CodeList MergedLists::GetCodes(size_t list) const {
   const size_t offset = list * layout_.dimension;
-  const float* const center = offset < cell_centers_->size()
-                                  ? &(*cell_centers_)[offset]
-                                  : &own_centers_[offset - cell_centers_->size()];
+  const float* const center =
+      offset < cell_centers_->size() ? &(*cell_centers_)[offset] : outlier_center_.data();
   return {layout_, blocks_, fine_codes_, {center, layout_.dimension}};
 }
 
-uint32_t MergedLists::CountExtraBlocks(size_t list, const QueryTerms&, float) const {
-  return lists_[list].GetBlockCount();
+// With t the prior's threshold, a bias is at most t - norm / priority unless the priority is the
+// highest. So a score is at most alpha * t + norm * (|u| - alpha / priority).
+uint32_t MergedLists::CountExtraBlocks(size_t list, const QueryTerms& query, float threshold) const {
+  if (tail_bounds_.empty() || query.alpha < 0) return lists_[list].GetBlockCount();
+  constexpr float kRoundingFactor = 1.001F;
+  const float offset = query.alpha * prior_threshold_;
+  const float excess = threshold - offset - (kRoundingFactor - 1) * std::abs(offset);
+  const auto may_have_hit = [&](const TailBounds& bounds) {
+    if (query.alpha > 0 && bounds.max_priority >= Prior::kMaxPriority) return true;
+    const float slope =
+        kRoundingFactor * query.norm - query.alpha / std::max(bounds.max_priority, 1e-30F);
+    return slope * (slope > 0 ? bounds.max_norm : bounds.min_norm) >= excess;
+  };
+  return std::ranges::partition_point(tail_bounds_, may_have_hit) - tail_bounds_.begin();
 }
 
 std::optional<uint32_t> MergedLists::FindSegment(const Segment& segment) const {

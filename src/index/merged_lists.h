@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <limits>
 #include <memory>
 #include <optional>
 #include <span>
@@ -24,8 +25,8 @@ class Quantizer;
 // The codes and the filter data of `ivf` segments of one quantizer. A segment stores no codes, so
 // without these a search scores every row of the lists that it selects (journal/ivf-layout.md).
 //
-// List i has the rows of the model's cell i, the outlier cell included. The extra lists follow.
-// They take the groups of outliers that are compact, and have centers of their own. A list occupies
+// List i has the rows of the model's cell i, the outlier cell included. If no other cell has a row,
+// the outliers are in one extra list instead, for which a search needs no plan. A list occupies
 // whole blocks of slots, and its rows are in descending order of priority.
 //
 // It does not refer to the segments' memory, and serves their views with deleted rows too.
@@ -46,8 +47,9 @@ class MergedLists {
     std::array<uint32_t, kBandCount> band_ends = {};
   };
 
-  // The bytes that `segment` adds, or a little more, unless a tag is frequent in other segments
-  // only; 0 if it cannot be merged. `quantizer` is null for `exact`.
+  // The bytes that `segment` adds, or a little more; 0 if it cannot be merged. `quantizer` is null
+  // for `exact`. It leaves out the growth of a tag that is frequent in other segments only, and for
+  // a small segment most of the unused slots, which are less than one block per cell and merge.
   static uint64_t EstimateSizeBytes(const Segment& segment, const Quantizer* quantizer);
 
   // Takes 1 to kMaxSegmentCount segments. One that cannot be merged gives DATA_LOSS. Runs on all
@@ -67,6 +69,8 @@ class MergedLists {
   size_t GetSizeBytes() const {
     return buffer_.GetBytes().size() + filter_buffer_.GetBytes().size();
   }
+  // Ascends with each merge of this process, from 1.
+  uint64_t GetSerialNumber() const { return serial_number_; }
   size_t GetSegmentCount() const { return segment_indexes_.size(); }
   // Returns the index of the `ivf` segment among the merged ones.
   std::optional<uint32_t> FindSegment(const Segment& segment) const;
@@ -76,7 +80,7 @@ class MergedLists {
   // At least one per cell. A cell's list may be empty.
   std::span<const List> GetLists() const { return lists_; }
   CodeList GetCodes(size_t list) const;
-  // By cell, with the outlier cell: the rows of each band.
+  // By cell, with the outlier cell: the rows of each band. Empty if there is an extra list.
   std::span<const BandValues> GetListSizes() const { return list_sizes_; }
   // Returns how many blocks of an extra list may have a row whose score reaches `threshold`, which
   // is a result of QueryTerms::ScaleScore.
@@ -94,15 +98,26 @@ class MergedLists {
  private:
   class Writer;
 
+  // Of the rows of one block and of all later blocks of its list.
+  struct TailBounds {
+    float max_priority = 0;
+    float min_norm = std::numeric_limits<float>::max();
+    float max_norm = 0;
+  };
+
   // The blocks, the fine codes and the row sources.
   PageBuffer buffer_;
   PageBuffer filter_buffer_;
+  uint64_t serial_number_ = 0;
   size_t row_count_ = 0;
   std::vector<List> lists_;
   std::vector<BandValues> list_sizes_;
   std::shared_ptr<const std::vector<float>> cell_centers_;
-  // Of the outlier cell and the extra lists.
-  std::vector<float> own_centers_;
+  // Of the outlier cell and the extra list.
+  std::vector<float> outlier_center_;
+  // By block of the extra list; empty for l2.
+  std::vector<TailBounds> tail_bounds_;
+  float prior_threshold_ = 0;
   FilterIndex filter_index_;
   CodeLayout layout_;
   uint8_t* blocks_ = nullptr;

@@ -1,11 +1,16 @@
 #include "index/live/compaction.h"
 
+#include <oneapi/tbb/task_arena.h>
+
 #include <algorithm>
 #include <numeric>
 #include <utility>
 
 #include "absl/container/flat_hash_map.h"
+#include "index/ivf/format/ivf_index.h"
+#include "index/kernels/float16.h"
 #include "index/live/item_fields.h"
+#include "index/merged_lists.h"
 #include "index/segment/segment_builder.h"
 
 namespace lockstep::index {
@@ -14,7 +19,11 @@ namespace {
 // Scoring this many rows one by one costs a query about as much as one more segment does.
 constexpr size_t kMinCompactedRowCount = 64;
 // Each segment has more than this multiple of the rows of the next one.
-constexpr size_t kSegmentSizeRatio = 4;
+constexpr size_t kExactSizeRatio = 4;
+// The same for lists, each of which costs a query more than an `exact` segment does.
+constexpr size_t kListSizeRatio = 16;
+// Scanning this many rows costs a query about as much as visiting the lists of its cells does.
+constexpr size_t kMaxUnpartitionedRowCount = 32'768;
 
 // A column is indexed again when this part of its rows has changed.
 constexpr size_t kReindexingDivisor = 16;
@@ -39,7 +48,8 @@ class TagCollector {
 // The input of BuildSegment.
 class RowCollector {
  public:
-  explicit RowCollector(const LiveShardOptions& options) : options_(options) {
+  // Unless `is_partitioned`, all rows go to the outlier cell.
+  RowCollector(const LiveShardOptions& options, bool is_partitioned) : options_(options), is_partitioned_(is_partitioned) {
     if (options.has_string_ids) columns_.string_ids.emplace();
     for (const auto& [name, type] : options.attributes) columns_.attributes.push_back({name, type});
   }
@@ -47,8 +57,15 @@ class RowCollector {
   void AddLiveRows(const Segment& segment) {
     const RowTags stored_tags = segment.GetTags().DecodeTags();
     const size_t dimension = segment.GetSchema().dimension;
+    const Quantizer* const quantizer = options_.quantizer.get();
+    const std::vector<uint32_t> cells = ListKnownCells(segment, quantizer);
     for (size_t row = 0; row < segment.GetRowCount(); ++row) {
       if (segment.IsDeleted(row)) continue;
+      if (quantizer != nullptr) {
+        const uint32_t outlier_cell = quantizer->GetModel().GetOutlierCell();
+        const bool is_known = !cells.empty() && cells[row] != outlier_cell;
+        cells_.push_back(!is_partitioned_ ? outlier_cell : is_known ? cells[row] : kUnknownCell);
+      }
       ids_.push_back(segment.GetIds()[row]);
       values_.resize(values_.size() + dimension);
       segment.ReadVectors(row, std::span(values_).last(dimension));
@@ -63,17 +80,23 @@ class RowCollector {
     }
   }
 
-  SegmentInput GetInput(const Schema& schema, uint32_t shard) const {
+  SegmentInput GetInput(Schema schema, uint32_t shard) const {
+    schema.type = options_.quantizer != nullptr ? IndexType::kIvf : IndexType::kExact;
     return {.schema = schema,
             .shard = shard,
             .ids = ids_,
             .vectors = {values_, schema.dimension},
+            .vector_type = FitsFloat16(values_) ? VectorType::kFloat16 : VectorType::kFloat32,
             .tags = &tags_.GetTags(),
-            .columns = &columns_};
+            .quantizer = options_.quantizer.get(),
+            .columns = &columns_,
+            .known_cells = cells_};
   }
 
  private:
   const LiveShardOptions& options_;
+  bool is_partitioned_;
+  std::vector<uint32_t> cells_;
   std::vector<uint64_t> ids_;
   std::vector<float> values_;
   TagCollector tags_;
@@ -113,6 +136,94 @@ absl::StatusOr<PageBuffer> WriteChangedColumns(const Segment& state,
       {.schema = state.GetSchema(), .row_count = static_cast<uint32_t>(rows.size())}, sections);
 }
 
+// At most one segment of each shard: buffers, or the results of one compaction.
+struct Tier : WrittenSegment {
+  bool HasIndex() const { return recency != kBufferRecency; }
+
+  std::vector<size_t> shards;
+};
+
+// Returns the newest tiers whose copies fit in `max_bytes`, newest first.
+std::vector<Tier> ListTiers(std::span<const std::vector<WrittenSegment>> shards, uint64_t max_bytes) {
+  std::vector<std::span<const WrittenSegment>> remaining(shards.begin(), shards.end());
+  std::vector<Tier> tiers;
+  while (true) {
+    Tier tier;
+    for (const std::span<const WrittenSegment> segments : remaining) {
+      if (!segments.empty()) tier.recency = std::max(tier.recency, segments.back().recency);
+    }
+    for (size_t shard = 0; shard < remaining.size(); ++shard) {
+      if (remaining[shard].empty() || remaining[shard].back().recency != tier.recency) continue;
+      const WrittenSegment& segment = remaining[shard].back();
+      remaining[shard] = remaining[shard].first(remaining[shard].size() - 1);
+      tier.shards.push_back(shard);
+      tier.has_lists = segment.has_lists;
+      tier.stored_row_count = segment.stored_row_count + (tier.has_lists ? 0 : tier.stored_row_count);
+      tier.live_row_count += segment.live_row_count;
+      tier.copy_bytes += segment.copy_bytes;
+      tier.needs_reindexing |= segment.needs_reindexing;
+    }
+    if (tier.shards.empty() || tier.copy_bytes > max_bytes) return tiers;
+    max_bytes -= tier.copy_bytes;
+    tiers.push_back(std::move(tier));
+  }
+}
+
+// Sets `result`, and returns its segment, or null if every row was deleted.
+absl::StatusOr<Segment*> CompactShard(const CompactionSource& source, bool is_partitioned,
+                                      CompactedSegment& result) {
+  RowCollector rows(*source.options, is_partitioned);
+  for (const Segment* segment : source.segments) rows.AddLiveRows(*segment);
+  const SegmentInput input =
+      rows.GetInput(source.segments[0]->GetSchema(), source.segments[0]->GetShard());
+  if (input.ids.empty()) return nullptr;
+  const auto owned = std::make_shared<OwnedSegment>();
+  LOCKSTEP_ASSIGN_OR_RETURN(owned->bytes, BuildSegment(input));
+  LOCKSTEP_ASSIGN_OR_RETURN(owned->segment, Segment::Open(owned->bytes.GetBytes()));
+  result.segment = {owned, owned->segment.get()};
+  result.size_bytes = owned->bytes.GetBytes().size();
+  for (const Segment* segment : source.segments) {
+    std::vector<uint32_t>& new_rows = result.new_rows.emplace_back(segment->GetRowCount());
+    for (size_t row = 0; row < new_rows.size(); ++row) {
+      new_rows[row] =
+          segment->IsDeleted(row)
+              ? CompactedSegment::kNoRow
+              : result.segment->FindRow(segment->GetIds()[row]).value_or(CompactedSegment::kNoRow);
+    }
+  }
+  return owned->segment.get();
+}
+
+absl::StatusOr<std::vector<CompactedSegment>> CompactShards(
+    std::span<const CompactionSource> sources) {
+  size_t row_count = 0;
+  for (const CompactionSource& source : sources) {
+    for (const Segment* segment : source.segments) row_count += segment->GetLiveRowCount();
+  }
+  std::vector<CompactedSegment> results(sources.size());
+  // Without the null ones.
+  std::vector<Segment*> segments;
+  for (size_t i = 0; i < sources.size(); ++i) {
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        Segment* const segment,
+        CompactShard(sources[i], row_count > kMaxUnpartitionedRowCount, results[i]));
+    if (segment != nullptr) segments.push_back(segment);
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto merged_lists,
+                            MergedLists::MergeAll(segments, sources[0].options->quantizer.get()));
+  for (const std::shared_ptr<const MergedLists>& lists : merged_lists) {
+    for (Segment* segment : segments) {
+      if (lists->FindSegment(*segment).has_value()) segment->SetOwnLists(lists);
+    }
+  }
+  for (CompactedSegment& result : results) {
+    const MergedLists* const lists = result.segment ? result.segment->GetOwnLists() : nullptr;
+    if (lists == nullptr) continue;
+    result.size_bytes += lists->GetSizeBytes() * result.segment->GetRowCount() / lists->GetRowCount();
+  }
+  return results;
+}
+
 }  // namespace
 
 bool NeedsReindexing(const Segment& segment) {
@@ -124,49 +235,59 @@ bool NeedsReindexing(const Segment& segment) {
          std::ranges::any_of(segment.GetChanges()->attributes, is_due);
 }
 
-size_t CountDueSegments(std::span<const Segment* const> segments) {
-  size_t first = segments.size();
-  size_t buffered_row_count = 0;
-  for (size_t i = segments.size(); i-- > 0;) {
-    const size_t row_count = segments[i]->GetRowCount();
-    if (!segments[i]->HasIndex()) {
-      buffered_row_count += row_count;
-      if (buffered_row_count >= kMinCompactedRowCount) first = i;
-    } else if (2 * segments[i]->GetLiveRowCount() < row_count || NeedsReindexing(*segments[i])) {
-      first = i;
-    }
+WrittenSegment DescribeSegment(const Segment& segment, uint64_t copy_bytes) {
+  WrittenSegment description = {.recency = segment.HasIndex() ? 0 : WrittenSegment::kBufferRecency,
+                                .stored_row_count = segment.GetRowCount(),
+                                .live_row_count = segment.GetLiveRowCount(),
+                                .copy_bytes = copy_bytes,
+                                .needs_reindexing = NeedsReindexing(segment)};
+  if (const MergedLists* const lists = segment.GetOwnLists()) {
+    description.recency = lists->GetSerialNumber();
+    description.stored_row_count = lists->GetRowCount();
+    description.has_lists = true;
   }
-  if (first == segments.size()) return 0;
-  size_t row_count = 0;
-  for (const Segment* segment : segments.subspan(first)) row_count += segment->GetLiveRowCount();
-  while (first > 0 && segments[first - 1]->GetLiveRowCount() <= kSegmentSizeRatio * row_count) {
-    row_count += segments[--first]->GetLiveRowCount();
-  }
-  return segments.size() - first;
+  return description;
 }
 
-absl::StatusOr<CompactedSegment> CompactSegments(std::span<const Segment* const> sources,
-                                                 const LiveShardOptions& options) {
-  RowCollector rows(options);
-  for (const Segment* source : sources) rows.AddLiveRows(*source);
-  const SegmentInput input = rows.GetInput(sources[0]->GetSchema(), sources[0]->GetShard());
-  CompactedSegment result;
-  if (input.ids.empty()) return result;
-  const auto owned = std::make_shared<OwnedSegment>();
-  LOCKSTEP_ASSIGN_OR_RETURN(owned->bytes, BuildSegment(input));
-  LOCKSTEP_ASSIGN_OR_RETURN(owned->segment, Segment::Open(owned->bytes.GetBytes()));
-  result.segment = {owned, owned->segment.get()};
-  result.size_bytes = owned->bytes.GetBytes().size();
-  for (const Segment* source : sources) {
-    std::vector<uint32_t>& new_rows = result.new_rows.emplace_back(source->GetRowCount());
-    for (size_t row = 0; row < new_rows.size(); ++row) {
-      new_rows[row] =
-          source->IsDeleted(row)
-              ? CompactedSegment::kNoRow
-              : result.segment->FindRow(source->GetIds()[row]).value_or(CompactedSegment::kNoRow);
+std::vector<size_t> CountDueSegments(std::span<const std::vector<WrittenSegment>> shards,
+                                     uint64_t max_bytes) {
+  const std::vector<Tier> tiers = ListTiers(shards, max_bytes);
+  size_t due_count = 0;
+  size_t buffered_row_count = 0;
+  for (size_t i = 0; i < tiers.size(); ++i) {
+    const Tier& tier = tiers[i];
+    if (!tier.HasIndex()) {
+      buffered_row_count += tier.stored_row_count;
+      if (buffered_row_count >= kMinCompactedRowCount) due_count = i + 1;
+      continue;
     }
+    // A newer tier is larger if its shards were loaded later.
+    const bool is_misordered =
+        i > 0 && tiers[i - 1].HasIndex() && tier.live_row_count < tiers[i - 1].live_row_count;
+    if (is_misordered || tier.needs_reindexing || 2 * tier.live_row_count < tier.stored_row_count)
+      due_count = i + 1;
   }
-  return result;
+  std::vector<size_t> counts(shards.size());
+  size_t row_count = 0;
+  for (size_t i = 0; due_count > 0 && i < tiers.size(); ++i) {
+    const size_t ratio = tiers[i].has_lists ? kListSizeRatio : kExactSizeRatio;
+    if (i >= due_count && tiers[i].live_row_count > ratio * row_count) break;
+    row_count += tiers[i].live_row_count;
+    for (const size_t shard : tiers[i].shards) ++counts[shard];
+  }
+  return counts;
+}
+
+bool CanShareLists(const LiveShardOptions& left, const LiveShardOptions& right) {
+  return left.quantizer != nullptr && right.quantizer != nullptr &&
+         left.quantizer->GetHash() == right.quantizer->GetHash() &&
+         left.attributes == right.attributes;
+}
+
+absl::StatusOr<std::vector<CompactedSegment>> CompactSegments(
+    std::span<const CompactionSource> sources) {
+  // The threads of oneTBB would compete with the searches.
+  return tbb::task_arena(1).execute([&] { return CompactShards(sources); });
 }
 
 absl::StatusOr<CompactedSegment> ReindexColumns(std::shared_ptr<const Segment> base,

@@ -13,9 +13,30 @@
 
 namespace lockstep::index {
 
-// Returns how many of the last `segments` are due for compaction. They hold a shard's written rows,
-// oldest first.
-size_t CountDueSegments(std::span<const Segment* const> segments);
+// Describes a segment of written rows, or one from each of several shards.
+struct WrittenSegment {
+  static constexpr uint64_t kBufferRecency = UINT64_MAX;
+
+  // Equal for the segments of one MergedLists, and higher for newer ones.
+  uint64_t recency = 0;
+  // With the deleted rows, and all rows of its MergedLists.
+  size_t stored_row_count = 0;
+  size_t live_row_count = 0;
+  // An upper bound on the memory of a compacted copy.
+  uint64_t copy_bytes = 0;
+  bool has_lists = false;
+  bool needs_reindexing = false;
+};
+
+WrittenSegment DescribeSegment(const Segment& segment, uint64_t copy_bytes);
+
+// Each of `shards` has the segments of one shard's written rows, oldest first. Returns by shard how
+// many of the last ones are due for a joint compaction whose copies fit in `max_bytes`.
+std::vector<size_t> CountDueSegments(std::span<const std::vector<WrittenSegment>> shards,
+                                     uint64_t max_bytes);
+
+// Returns whether the written rows of two shards can be in one MergedLists.
+bool CanShareLists(const LiveShardOptions& left, const LiveShardOptions& right);
 
 // Returns whether so many tags or values of `segment` have changed that filters are slow.
 bool NeedsReindexing(const Segment& segment);
@@ -31,9 +52,16 @@ struct CompactedSegment {
   std::vector<std::vector<uint32_t>> new_rows;
 };
 
-// `sources` is not empty, and each has changes. Thread-safe.
-absl::StatusOr<CompactedSegment> CompactSegments(std::span<const Segment* const> sources,
-                                                 const LiveShardOptions& options);
+struct CompactionSource {
+  // Not empty, and each has changes.
+  std::span<const Segment* const> segments;
+  const LiveShardOptions* options;
+};
+
+// Returns one segment per element of `sources`, which is not empty. With a quantizer they are `ivf`
+// segments that share their lists, and otherwise `exact` ones. Thread-safe.
+absl::StatusOr<std::vector<CompactedSegment>> CompactSegments(
+    std::span<const CompactionSource> sources);
 
 // Returns a view of `base` that stores the tags and attributes of `state`, which is `base` with
 // changes. It has no deleted rows. Thread-safe.

@@ -87,43 +87,6 @@ class LiveShard::State {
     history.back().snapshot.swap(snapshot);
   }
 
-  size_t CountDueSegments() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex) {
-    if (is_compacting) return 0;
-    std::vector<const Segment*> segments;
-    for (const auto& segment : items.GetSegments().subspan(1)) {
-      segments.push_back(&segment->GetNewestState());
-    }
-    return index::CountDueSegments(segments);
-  }
-
-  bool IsBaseDue() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex) {
-    return !is_compacting && NeedsReindexing(items.GetSegments().front()->GetNewestState());
-  }
-
-  // Replaces `count` segments from index `first` on, which are the base alone or hold written rows.
-  // Releases the lock while it builds the replacement.
-  absl::Status CompactSegments(size_t first, size_t count)
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex) {
-    const auto segments = items.GetSegments().subspan(first, count);
-    for (const std::shared_ptr<MutableSegment>& segment : segments) segment->StartRecording();
-    const PinnedSnapshot sources(context, segments);
-    is_compacting = true;
-    writer_mutex.Unlock();
-    const absl::StatusOr<CompactedSegment> compacted =
-        first == 0 ? ReindexColumns(base, *sources.segments.front(), context->options)
-                   : index::CompactSegments(sources.segments, context->options);
-    writer_mutex.Lock();
-    is_compacting = false;
-    if (!compacted.ok()) {
-      for (const auto& segment : items.GetSegments()) segment->StopRecording();
-      return compacted.status();
-    }
-    items.ReplaceSegments(first, count, *compacted);
-    // Otherwise the next commit publishes the result.
-    if (!has_uncommitted_changes) PublishSnapshot();
-    return absl::OkStatus();
-  }
-
   const std::shared_ptr<const Segment> base;
   const std::shared_ptr<ShardContext> context;
 
@@ -136,6 +99,113 @@ class LiveShard::State {
   absl::Mutex history_mutex;
   // Not empty, and in ascending order of position.
   std::deque<CommittedSnapshot> history ABSL_GUARDED_BY(history_mutex);
+};
+
+// One call of CompactShards. It holds at most one shard's lock, and none while it builds segments.
+class LiveShard::Compactor {
+ public:
+  Compactor(std::span<LiveShard* const> shards, uint64_t max_bytes) : free_bytes_(max_bytes) {
+    states_.reserve(shards.size());
+    for (const LiveShard* shard : shards) {
+      const absl::MutexLock lock(&shard->state_->writer_mutex);
+      if (!std::exchange(shard->state_->is_compacting, true)) states_.push_back(shard->state_.get());
+    }
+  }
+  Compactor(const Compactor&) = delete;
+  Compactor& operator=(const Compactor&) = delete;
+  ~Compactor() {
+    for (State* state : states_) {
+      const absl::MutexLock lock(&state->writer_mutex);
+      for (const auto& segment : state->items.GetSegments()) segment->StopRecording();
+      state->is_compacting = false;
+    }
+  }
+
+  absl::StatusOr<bool> CompactAll() {
+    std::vector<State*> remaining = states_;
+    while (!remaining.empty()) {
+      const State* const last = remaining.back();
+      const auto group = std::ranges::stable_partition(remaining, [&](const State* state) {
+        return state != last && !CanShareLists(state->context->options, last->context->options);
+      });
+      LOCKSTEP_RETURN_IF_ERROR(CompactWrittenRows(group));
+      remaining.erase(group.begin(), group.end());
+    }
+    for (State* state : states_) {
+      LOCKSTEP_RETURN_IF_ERROR(ReindexBase(*state));
+      state->context->memory.FreeUnreachableBlocks();
+    }
+    return has_compacted_;
+  }
+
+ private:
+  // Consecutive segments of one shard, whose further changes are recorded.
+  struct Selection {
+    State* state;
+    size_t first_index;
+    std::unique_ptr<PinnedSnapshot> snapshot;
+  };
+
+  static Selection SelectSegments(State& state, size_t first_index, size_t count) {
+    const absl::MutexLock lock(&state.writer_mutex);
+    const auto segments = state.items.GetSegments().subspan(first_index, count);
+    for (const std::shared_ptr<MutableSegment>& segment : segments) segment->StartRecording();
+    return {&state, first_index, std::make_unique<PinnedSnapshot>(state.context, segments)};
+  }
+
+  void ReplaceSegments(const Selection& selection, const CompactedSegment& compacted) {
+    State& state = *selection.state;
+    const absl::MutexLock lock(&state.writer_mutex);
+    state.items.ReplaceSegments(selection.first_index, selection.snapshot->segments.size(), compacted);
+    // Otherwise the next commit publishes the result.
+    if (!state.has_uncommitted_changes) state.PublishSnapshot();
+    free_bytes_ -= std::min(free_bytes_, compacted.size_bytes);
+    has_compacted_ = true;
+  }
+
+  absl::Status CompactWrittenRows(std::span<State* const> group) {
+    std::vector<std::vector<WrittenSegment>> written(group.size());
+    for (size_t i = 0; i < group.size(); ++i) {
+      const absl::MutexLock lock(&group[i]->writer_mutex);
+      for (const auto& segment : group[i]->items.GetSegments().subspan(1)) {
+        written[i].push_back(DescribeSegment(segment->GetNewestState(),
+                                             segment->EstimateCopyBytes(/*has_vectors=*/true)));
+      }
+    }
+    const std::vector<size_t> counts = CountDueSegments(written, free_bytes_);
+    std::vector<Selection> selections;
+    std::vector<CompactionSource> sources;
+    for (size_t i = 0; i < group.size(); ++i) {
+      if (counts[i] == 0) continue;
+      selections.push_back(SelectSegments(*group[i], 1 + written[i].size() - counts[i], counts[i]));
+      sources.push_back({selections.back().snapshot->segments, &group[i]->context->options});
+    }
+    if (sources.empty()) return absl::OkStatus();
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<CompactedSegment> results, CompactSegments(sources));
+    for (size_t i = 0; i < results.size(); ++i) ReplaceSegments(selections[i], results[i]);
+    return absl::OkStatus();
+  }
+
+  absl::Status ReindexBase(State& state) {
+    {
+      const absl::MutexLock lock(&state.writer_mutex);
+      const MutableSegment& base = *state.items.GetSegments().front();
+      if (!NeedsReindexing(base.GetNewestState()) ||
+          base.EstimateCopyBytes(/*has_vectors=*/false) > free_bytes_) {
+        return absl::OkStatus();
+      }
+    }
+    const Selection selection = SelectSegments(state, 0, 1);
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        const CompactedSegment result,
+        ReindexColumns(state.base, *selection.snapshot->segments.front(), state.context->options));
+    ReplaceSegments(selection, result);
+    return absl::OkStatus();
+  }
+
+  std::vector<State*> states_;
+  uint64_t free_bytes_;
+  bool has_compacted_ = false;
 };
 
 LiveShard::LiveShard(std::shared_ptr<const Segment> base, LiveShardOptions options)
@@ -178,23 +248,9 @@ void LiveShard::ReleaseBefore(uint64_t position) {
   state_->context->memory.FreeUnreachableBlocks();
 }
 
-bool LiveShard::NeedsCompaction() const {
-  const absl::MutexLock lock(&state_->writer_mutex);
-  return state_->IsBaseDue() || state_->CountDueSegments() > 0;
-}
-
-absl::Status LiveShard::Compact() {
-  State& state = *state_;
-  {
-    const absl::MutexLock lock(&state.writer_mutex);
-    if (const size_t count = state.CountDueSegments(); count > 0) {
-      LOCKSTEP_RETURN_IF_ERROR(
-          state.CompactSegments(state.items.GetSegments().size() - count, count));
-    }
-    if (state.IsBaseDue()) LOCKSTEP_RETURN_IF_ERROR(state.CompactSegments(0, 1));
-  }
-  state.context->memory.FreeUnreachableBlocks();
-  return absl::OkStatus();
+absl::StatusOr<bool> LiveShard::CompactShards(std::span<LiveShard* const> shards,
+                                              uint64_t max_bytes) {
+  return Compactor(shards, max_bytes).CompactAll();
 }
 
 uint64_t LiveShard::CountMissingVectors(int64_t max_time_ms) const {
@@ -208,5 +264,10 @@ std::vector<MissingVector> LiveShard::ListMissingVectors(uint64_t min_id, size_t
 }
 
 uint64_t LiveShard::GetSizeBytes() const { return state_->context->memory.GetSizeBytes(); }
+
+uint64_t LiveShard::CountTagTableBytes() const {
+  const absl::MutexLock lock(&state_->writer_mutex);
+  return state_->items.GetSegments().front()->CountTagTableBytes();
+}
 
 }  // namespace lockstep::index

@@ -34,6 +34,8 @@ struct LiveShardOptions {
   struct Attribute {
     std::string name;
     ValueType type = ValueType::kString;
+
+    bool operator==(const Attribute&) const = default;
   };
 
   // Null for `exact`.
@@ -73,11 +75,15 @@ class LiveShard {
   // snapshot refers to any more. Call it periodically, also without changes.
   void ReleaseBefore(uint64_t position);
 
-  // Searches evaluate written vectors and changed values one by one, until Compact indexes them.
-  bool NeedsCompaction() const;
-  // Changes the state of no position. It may take seconds, and blocks the other calls only briefly,
-  // so call it on a background thread. Does nothing while another call of it runs.
-  absl::Status Compact();
+  // Searches evaluate written vectors and changed values one by one, until this indexes them. Pass
+  // all shards that are searched together, because those of one quantizer share their lists.
+  // Returns whether anything was due. Changes the state of no position.
+  //
+  // It may take seconds, and blocks the other calls only briefly, so call it on a background
+  // thread. It skips the shards of another running call, and the segments whose copies would need
+  // more than `max_bytes`.
+  static absl::StatusOr<bool> CompactShards(std::span<LiveShard* const> shards,
+                                            uint64_t max_bytes = UINT64_MAX);
 
   // These two include uncommitted changes. The count is of those with a time up to `max_time_ms`.
   uint64_t CountMissingVectors(int64_t max_time_ms = INT64_MAX) const;
@@ -87,9 +93,12 @@ class LiveShard {
 
   // The memory that changes take, with the superseded values and without the base segment.
   uint64_t GetSizeBytes() const;
+  // What that grows by when a change first reads the tags of a row of the base.
+  uint64_t CountTagTableBytes() const;
 
  private:
   class State;
+  class Compactor;
 
   std::shared_ptr<State> state_;
 };

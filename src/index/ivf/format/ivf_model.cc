@@ -11,9 +11,6 @@
 namespace lockstep::index {
 namespace {
 
-// Rows that need a lower product are hits of nearly every query, and share the first band.
-constexpr float kMinNeededProduct = 0.05F;
-
 // Followed by the codebook and the arrays of IvfModel in their order, with a matrix as its codes
 // and its scales.
 struct Header {
@@ -66,8 +63,7 @@ bool ReadPrior(std::string_view bytes, IvfModel& model) {
 
 float Prior::GetPriority(float norm, float bias) const {
   if (mean_query.empty()) return norm;
-  return threshold - bias > kMinNeededProduct * norm ? norm / (threshold - bias)
-                                                     : 1 / kMinNeededProduct;
+  return (threshold - bias) * kMaxPriority > norm ? norm / (threshold - bias) : kMaxPriority;
 }
 
 absl::StatusOr<IvfModel> IvfModel::Parse(std::string_view bytes) {

@@ -52,6 +52,9 @@ struct Bands {
 
 // What the sample queries say about a row before a query is known.
 struct Prior {
+  // Rows that would have a higher one are hits of nearly every query, and share the first band.
+  static constexpr float kMaxPriority = 20;
+
   // The inverse of the product u . direction at which a row becomes a hit of a typical query.
   // Without a prior, it is the norm.
   float GetPriority(float norm, float bias) const;

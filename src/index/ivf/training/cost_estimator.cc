@@ -18,6 +18,7 @@ namespace {
 
 constexpr size_t kMaxSearchedRowCount = 1'000'000;
 constexpr size_t kMaxQueryCount = 512;
+constexpr size_t kCellCountingQueryCount = 64;
 constexpr size_t kMinHitCount = 8;
 constexpr double kHitCount = 300;
 constexpr double kRecall = 0.95;
@@ -148,35 +149,44 @@ CostEstimate CostEstimator::EstimateCost(const IvfModel& model) const {
     return ranks;
   };
 
-  const size_t hit_count = true_hits_.front().rows.size();
-  std::vector<float> hit_ranks(true_hits_.size() * hit_count);
-  tbb::parallel_for(size_t{0}, true_hits_.size(), [&](size_t query) {
-    const std::span<const uint32_t> rows = true_hits_[query].rows;
-    std::ranges::copy(rank_rows(query, rows, AssignRows(assigner, points, rows)),
-                      &hit_ranks[query * hit_count]);
-  });
-  const auto last_hit = hit_ranks.begin() + static_cast<ptrdiff_t>(kRecall * hit_ranks.size());
-  std::ranges::nth_element(hit_ranks, last_hit);
-
   std::vector<uint32_t> rows(
       std::min(std::max(kCountedRowsPerCell * cell_count, kMinCountedRowCount),
                (points.GetRowCount() + 1) / 2));
   std::iota(rows.begin(), rows.end(), points.GetRowCount() - rows.size());
   const std::vector<uint32_t> cells = AssignRows(assigner, points, rows);
-  std::atomic<size_t> row_sum = 0;
-  std::atomic<size_t> cell_sum = 0;
+  // By query and hit: how many of `rows` rank no worse.
+  const size_t hit_count = true_hits_.front().rows.size();
+  std::vector<uint32_t> depths(true_hits_.size() * hit_count);
   tbb::parallel_for(size_t{0}, true_hits_.size(), [&](size_t query) {
+    const std::span<const uint32_t> hits = true_hits_[query].rows;
+    std::vector<float> hit_ranks = rank_rows(query, hits, AssignRows(assigner, points, hits));
+    std::ranges::sort(hit_ranks);
+    const std::span counts = std::span(depths).subspan(query * hit_count, hit_count);
+    for (const float rank : rank_rows(query, rows, cells)) {
+      if (rank <= hit_ranks.back()) ++counts[std::ranges::lower_bound(hit_ranks, rank) - hit_ranks.begin()];
+    }
+    std::partial_sum(counts.begin(), counts.end(), counts.begin());
+  });
+  const auto last_hit = depths.begin() + static_cast<ptrdiff_t>(kRecall * depths.size());
+  std::ranges::nth_element(depths, last_hit);
+  const uint32_t depth = std::max(*last_hit, 1U);
+
+  const size_t query_count = std::min(true_hits_.size(), kCellCountingQueryCount);
+  std::atomic<size_t> cell_sum = 0;
+  tbb::parallel_for(size_t{0}, query_count, [&](size_t query) {
     const std::vector<float> ranks = rank_rows(query, rows, cells);
-    std::vector<uint32_t> counts(cell_count);
-    for (size_t i = 0; i < rows.size(); ++i) counts[cells[i]] += ranks[i] <= *last_hit ? 1 : 0;
-    row_sum += std::reduce(counts.begin(), counts.end());
-    cell_sum += cell_count - std::ranges::count(counts, 0);
+    std::vector<float> ordered_ranks = ranks;
+    std::ranges::nth_element(ordered_ranks, ordered_ranks.begin() + depth - 1);
+    std::vector<bool> is_visited(cell_count);
+    for (size_t i = 0; i < rows.size(); ++i) {
+      if (ranks[i] <= ordered_ranks[depth - 1]) is_visited[cells[i]] = true;
+    }
+    cell_sum += std::ranges::count(is_visited, true);
   });
 
   const auto total_row_count = static_cast<double>(sample_.total_row_count);
-  const auto query_count = static_cast<double>(true_hits_.size());
-  const double row_count = row_sum / query_count * total_row_count / rows.size();
-  const double visited_count = cell_sum / query_count;
+  const double row_count = depth * total_row_count / rows.size();
+  const double visited_count = static_cast<double>(cell_sum) / query_count;
   const double node_count = std::max(total_row_count / kRowsPerNode, kMinNodeCount);
   const double scale = points.dimension / 128.0;
   const double scan_nanoseconds = scale * kRowNanoseconds * row_count;

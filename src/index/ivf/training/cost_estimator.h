@@ -16,7 +16,7 @@ struct CostEstimate {
 };
 
 // Predicts what a query of the whole catalog costs with a candidate model. It ranks the sample's
-// rows by how far each must exceed its cell's mean score to be a hit, and counts those that precede
+// rows by how far each must exceed its cell's mean score to be a hit, and finds the depth that has
 // 95% of the true hits. It reads no clock, so equal input gives an equal choice on any machine.
 // Uses oneTBB. Immutable and thread-safe.
 class CostEstimator {

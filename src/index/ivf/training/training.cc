@@ -31,7 +31,9 @@ constexpr double kMinGain = 0.98;
 // One that lowers the scanned rows by the first factor may raise the cost by the second, or by any
 // while a query scans more of the catalog than the third.
 constexpr double kMinRowGain = 0.8;
-constexpr double kMaxLoss = 1.1;
+constexpr double kMaxLoss = 1.05;
+constexpr double kMinScannedFraction = 0.05;
+// Above it, the cells may still be too few to separate any clusters.
 constexpr double kMaxScannedFraction = 0.35;
 // More cells cannot gain if the scan takes less of the time.
 constexpr double kMinScanShare = 0.06;
@@ -102,7 +104,7 @@ class Trainer {
 
   IvfModel TrainModel() {
     const double root = std::sqrt(static_cast<double>(input_.total_row_count));
-    cell_count_ = std::clamp<size_t>(input_.cell_count.value_or(root / 16), 1, max_cell_count_);
+    cell_count_ = std::clamp<size_t>(input_.cell_count.value_or(root / 8), 1, max_cell_count_);
     ChooseMetric();
     if (!input_.cell_count.has_value()) {
       ChooseCellCount();
@@ -151,9 +153,8 @@ class Trainer {
     ChooseCellCount();
   }
 
-  bool ScansManyRows(const CostEstimate& cost) const {
-    return cost.scanned_row_count >
-           kMaxScannedFraction * static_cast<double>(input_.total_row_count);
+  double GetScannedFraction(const CostEstimate& cost) const {
+    return cost.scanned_row_count / static_cast<double>(input_.total_row_count);
   }
 
   // The cost of clustered data falls only once most clusters have their own cell, so the growth
@@ -164,19 +165,19 @@ class Trainer {
     double min_nanoseconds = cost_.nanoseconds;
     CostEstimate last = cost_;
     for (int failure_count = 0; failure_count < 2 && 3 * cell_count_ <= 2 * max_cell_count_;) {
-      if (last.scan_nanoseconds < kMinScanShare * last.nanoseconds && !ScansManyRows(last)) break;
+      if (last.scan_nanoseconds < kMinScanShare * last.nanoseconds && GetScannedFraction(last) <= kMinScannedFraction) break;
       cell_count_ = std::min(2 * cell_count_, max_cell_count_);
       const CostEstimate cost = partitioning_->GrowCells(cell_count_);
       // Fewer rows are worth a slightly higher cost: filters and idle queries read more of them.
       const bool is_affordable =
-          cost.nanoseconds < kMaxLoss * min_nanoseconds || ScansManyRows(cost_);
+          cost.nanoseconds < kMaxLoss * min_nanoseconds || GetScannedFraction(cost_) > kMinScannedFraction;
       if (cost.nanoseconds < kMinGain * min_nanoseconds ||
           (is_affordable && cost.scanned_row_count < kMinRowGain * cost_.scanned_row_count)) {
         best_cells = partitioning_->GetCells();
         best_cell_count = cell_count_;
         cost_ = cost;
       } else if (cost.scanned_row_count > kMinRowGain * last.scanned_row_count &&
-                 !ScansManyRows(cost)) {
+                 GetScannedFraction(cost) <= kMaxScannedFraction) {
         ++failure_count;
       }
       min_nanoseconds = std::min(min_nanoseconds, cost.nanoseconds);
