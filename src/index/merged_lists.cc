@@ -158,10 +158,11 @@ class MergedLists::Writer {
     if (list.row_count == 0) return;
     const std::span<uint32_t> sources = GetSources(list);
     uint32_t* end = sources.data();
-    VisitRanges(std::min<size_t>(index, model_.GetOutlierCell()), [&](uint32_t, uint32_t first_source, uint32_t count) {
-      std::iota(end, end + count, first_source);
-      end += count;
-    });
+    VisitRanges(std::min<size_t>(index, model_.GetOutlierCell()),
+                [&](uint32_t, uint32_t first_source, uint32_t count) {
+                  std::iota(end, end + count, first_source);
+                  end += count;
+                });
     const size_t run_size = kRunValueCount / dimension_ / kBlockSlotCount * kBlockSlotCount;
     TransformedRows& rows = scratch_.local();
     for (size_t first = 0; first < sources.size(); first += run_size) {
@@ -281,7 +282,8 @@ CodeList MergedLists::GetCodes(size_t list) const {
 
 // With t the prior's threshold, a bias is at most t - norm / priority unless the priority is the
 // highest. So a score is at most alpha * t + norm * (|u| - alpha / priority).
-uint32_t MergedLists::CountExtraBlocks(size_t list, const QueryTerms& query, float threshold) const {
+uint32_t MergedLists::CountExtraBlocks(size_t list, const QueryTerms& query,
+                                       float threshold) const {
   if (tail_bounds_.empty() || query.alpha < 0) return lists_[list].GetBlockCount();
   constexpr float kRoundingFactor = 1.001F;
   const float offset = query.alpha * prior_threshold_;

@@ -88,8 +88,6 @@ class MergedLists {
 
   // Its rows are the slots. An unused slot has no tag and no attribute.
   const FilterIndex& GetFilterIndex() const { return filter_index_; }
-  // For the old search only.
-  const uint8_t* GetBlocks() const { return blocks_; }
   // By slot: the segment's index times kMaxSegmentRowCount, plus the row in it. An unused slot
   // repeats the last row of its list.
   std::span<const uint32_t> GetRowSources() const { return row_sources_; }

@@ -49,7 +49,8 @@ class TagCollector {
 class RowCollector {
  public:
   // Unless `is_partitioned`, all rows go to the outlier cell.
-  RowCollector(const LiveShardOptions& options, bool is_partitioned) : options_(options), is_partitioned_(is_partitioned) {
+  RowCollector(const LiveShardOptions& options, bool is_partitioned)
+      : options_(options), is_partitioned_(is_partitioned) {
     if (options.has_string_ids) columns_.string_ids.emplace();
     for (const auto& [name, type] : options.attributes) columns_.attributes.push_back({name, type});
   }
@@ -144,7 +145,8 @@ struct Tier : WrittenSegment {
 };
 
 // Returns the newest tiers whose copies fit in `max_bytes`, newest first.
-std::vector<Tier> ListTiers(std::span<const std::vector<WrittenSegment>> shards, uint64_t max_bytes) {
+std::vector<Tier> ListTiers(std::span<const std::vector<WrittenSegment>> shards,
+                            uint64_t max_bytes) {
   std::vector<std::span<const WrittenSegment>> remaining(shards.begin(), shards.end());
   std::vector<Tier> tiers;
   while (true) {
@@ -158,7 +160,8 @@ std::vector<Tier> ListTiers(std::span<const std::vector<WrittenSegment>> shards,
       remaining[shard] = remaining[shard].first(remaining[shard].size() - 1);
       tier.shards.push_back(shard);
       tier.has_lists = segment.has_lists;
-      tier.stored_row_count = segment.stored_row_count + (tier.has_lists ? 0 : tier.stored_row_count);
+      tier.stored_row_count =
+          segment.stored_row_count + (tier.has_lists ? 0 : tier.stored_row_count);
       tier.live_row_count += segment.live_row_count;
       tier.copy_bytes += segment.copy_bytes;
       tier.needs_reindexing |= segment.needs_reindexing;
@@ -219,7 +222,8 @@ absl::StatusOr<std::vector<CompactedSegment>> CompactShards(
   for (CompactedSegment& result : results) {
     const MergedLists* const lists = result.segment ? result.segment->GetOwnLists() : nullptr;
     if (lists == nullptr) continue;
-    result.size_bytes += lists->GetSizeBytes() * result.segment->GetRowCount() / lists->GetRowCount();
+    result.size_bytes +=
+        lists->GetSizeBytes() * result.segment->GetRowCount() / lists->GetRowCount();
   }
   return results;
 }

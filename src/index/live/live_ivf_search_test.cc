@@ -39,7 +39,8 @@ class LiveIvfSearchTest : public ::testing::Test {
     for (const Segment* segment : GetVersion().segments) {
       shards_.push_back(std::make_unique<LiveShard>(
           std::shared_ptr<const Segment>(std::shared_ptr<void>(), segment),
-          LiveShardOptions{.attributes = {{"seller", ValueType::kString}}}));
+          LiveShardOptions{.quantizer = GetVersion().quantizer,
+                           .attributes = {{"seller", ValueType::kString}}}));
     }
   }
 
@@ -67,9 +68,10 @@ class LiveIvfSearchTest : public ::testing::Test {
   SearchQuery PrepareQuery(std::span<const float> vector, const TagFilter* filter = nullptr,
                            size_t shard_count = kShardCount) {
     segments_.clear();
+    std::vector<LiveShard*> shards;
+    for (const auto& shard : shards_) shards.emplace_back(shard.get())->Commit(1);
+    EXPECT_TRUE(LiveShard::CompactShards(shards).ok());
     for (const auto& shard : std::span(shards_).first(shard_count)) {
-      shard->Commit(1);
-      EXPECT_TRUE(shard->Compact().ok());
       std::ranges::copy(shard->GetSnapshot(1)->segments, std::back_inserter(segments_));
     }
     return {.segments = segments_,

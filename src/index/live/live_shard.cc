@@ -108,7 +108,8 @@ class LiveShard::Compactor {
     states_.reserve(shards.size());
     for (const LiveShard* shard : shards) {
       const absl::MutexLock lock(&shard->state_->writer_mutex);
-      if (!std::exchange(shard->state_->is_compacting, true)) states_.push_back(shard->state_.get());
+      if (!std::exchange(shard->state_->is_compacting, true))
+        states_.push_back(shard->state_.get());
     }
   }
   Compactor(const Compactor&) = delete;
@@ -156,7 +157,8 @@ class LiveShard::Compactor {
   void ReplaceSegments(const Selection& selection, const CompactedSegment& compacted) {
     State& state = *selection.state;
     const absl::MutexLock lock(&state.writer_mutex);
-    state.items.ReplaceSegments(selection.first_index, selection.snapshot->segments.size(), compacted);
+    state.items.ReplaceSegments(selection.first_index, selection.snapshot->segments.size(),
+                                compacted);
     // Otherwise the next commit publishes the result.
     if (!state.has_uncommitted_changes) state.PublishSnapshot();
     free_bytes_ -= std::min(free_bytes_, compacted.size_bytes);
@@ -181,7 +183,8 @@ class LiveShard::Compactor {
       sources.push_back({selections.back().snapshot->segments, &group[i]->context->options});
     }
     if (sources.empty()) return absl::OkStatus();
-    LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<CompactedSegment> results, CompactSegments(sources));
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<CompactedSegment> results,
+                              CompactSegments(sources));
     for (size_t i = 0; i < results.size(); ++i) ReplaceSegments(selections[i], results[i]);
     return absl::OkStatus();
   }

@@ -71,7 +71,9 @@ class ChangedShards {
     for (const TestSegment& base : GetCatalog().GetBases(type)) {
       shards_.push_back(std::make_unique<LiveShard>(
           std::shared_ptr<const Segment>(std::shared_ptr<void>(), base.segment.get()),
-          LiveShardOptions{.attributes = {{"price", ValueType::kInt64}}}));
+          LiveShardOptions{
+              .quantizer = type == IndexType::kIvf ? GetCatalog().version.quantizer : nullptr,
+              .attributes = {{"price", ValueType::kInt64}}}));
     }
   }
 
@@ -115,11 +117,13 @@ class ChangedShards {
  private:
   void CommitChanges() {
     ++position_;
+    std::vector<LiveShard*> shards;
     for (const auto& shard : shards_) {
       shard->Commit(position_);
-      LOCKSTEP_CHECK(shard->Compact().ok());
       shard->ReleaseBefore(position_ - std::min(position_, kRetainedCommitCount));
+      shards.push_back(shard.get());
     }
+    LOCKSTEP_CHECK(LiveShard::CompactShards(shards).ok());
   }
 
   std::vector<std::unique_ptr<LiveShard>> shards_;

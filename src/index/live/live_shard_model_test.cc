@@ -48,7 +48,9 @@ class LiveShardModelTest : public ::testing::TestWithParam<std::tuple<IndexType,
     const auto base = random_.BuildBase(schema_, kBaseRowCount, version_.quantizer.get(), items_);
     const Segment* const segment = base.get();
     merged_lists_ = GetValue(MergedLists::MergeAll({&segment, 1}, version_.quantizer.get()));
-    shard_ = std::make_unique<LiveShard>(base, MakeModelOptions(has_string_ids_));
+    LiveShardOptions options = MakeModelOptions(has_string_ids_);
+    options.quantizer = version_.quantizer;
+    shard_ = std::make_unique<LiveShard>(base, std::move(options));
   }
 
   void ApplyChanges(size_t change_count) {
@@ -170,12 +172,13 @@ TEST_P(LiveShardModelTest, EachPositionHasItsState) {
     SCOPED_TRACE(position);
     // One commit has more rows than a buffer holds.
     ApplyChanges(position == 60 ? 20'000 : random_.DrawIndex(10 * position));
-    if (random_.DrawIndex(4) == 0 && position != 60) ASSERT_TRUE(shard_->Compact().ok());
+    if (random_.DrawIndex(4) == 0 && position != 60)
+      ASSERT_TRUE(LiveShard::CompactShards({{shard_.get()}}).ok());
     // The changes of `position` are not committed yet.
     RecordedState& previous = states[position - 2];
     previous.snapshot = shard_->GetSnapshot(position);
     shard_->Commit(position);
-    if (random_.DrawIndex(4) == 0) ASSERT_TRUE(shard_->Compact().ok());
+    if (random_.DrawIndex(4) == 0) ASSERT_TRUE(LiveShard::CompactShards({{shard_.get()}}).ok());
     const RecordedState& current = states[position] = {items_, shard_->GetSnapshot(position + 1)};
     if (states.size() > 4) states.erase(states.begin());
     RecordedState& oldest = states.begin()->second;
@@ -214,7 +217,7 @@ TEST_P(LiveShardModelTest, ReadersRunBesideTheWriterAndCompaction) {
     const std::jthread second_reader(search, 2);
     const std::jthread compactor([&](const std::stop_token& token) {
       while (!token.stop_requested()) {
-        EXPECT_TRUE(shard_->Compact().ok());
+        EXPECT_TRUE(LiveShard::CompactShards({{shard_.get()}}).ok());
         std::this_thread::yield();
       }
     });

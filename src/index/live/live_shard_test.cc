@@ -54,8 +54,7 @@ TEST_F(LiveShardTest, FieldChangesAddNoRow) {
   }
   shard_.Commit(1);
   EXPECT_EQ(shard_.GetSnapshot(1)->stored_row_count, kRowCount);
-  ASSERT_TRUE(shard_.NeedsCompaction());
-  ASSERT_TRUE(shard_.Compact().ok());
+  ASSERT_TRUE(LiveShard::CompactShards({{&shard_}}).value());
   const auto snapshot = shard_.GetSnapshot(1);
   ASSERT_EQ(snapshot->segments.size(), 1);
   const Segment& segment = *snapshot->segments.front();
@@ -85,7 +84,7 @@ TEST_F(LiveShardTest, RepeatedChangesTakeBoundedMemoryAndSegments) {
       SetPrice(random_.DrawIndex(kRowCount), static_cast<int64_t>(position));
     }
     shard_.Commit(position);
-    ASSERT_TRUE(shard_.Compact().ok());
+    ASSERT_TRUE(LiveShard::CompactShards({{&shard_}}).ok());
     shard_.ReleaseBefore(position);
     const auto snapshot = shard_.GetSnapshot(position);
     ASSERT_LE(snapshot->segments.size(), 5);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/asio/post.hpp>
+#include <ranges>
 
 #include "absl/cleanup/cleanup.h"
 #include "common/memory_headroom.h"
@@ -23,20 +24,29 @@ constexpr uint64_t kCheckIntervalChangeCount = 16'384;
 // The last entries of a catch-up are applied under the lock, so they must be few.
 constexpr size_t kMaxFinalEntryCount = 2;
 
-void CompactReplica(const LiveReplica& replica) {
-  if (!replica.GetLiveShard().NeedsCompaction()) return;
-  absl::Status status;
+void CompactReplicas(std::span<const LiveReplicaPointer> replicas) {
+  std::vector<index::LiveShard*> shards;
+  for (const LiveReplicaPointer& replica : replicas) shards.push_back(&replica->GetLiveShard());
+  absl::StatusOr<bool> has_compacted;
   try {
-    status = replica.GetLiveShard().Compact();
+    has_compacted = index::LiveShard::CompactShards(shards);
   } catch (const std::bad_alloc&) {
-    status = absl::ResourceExhaustedError("out of memory: an allocation failed");
+    has_compacted = absl::ResourceExhaustedError("out of memory: an allocation failed");
   }
-  if (!status.ok()) {
-    spdlog::warn("cannot compact the changes of shard {}: {}", replica.GetShard(), status);
+  if (!has_compacted.ok()) {
+    spdlog::warn("cannot compact the changes of {} replicas: {}", replicas.size(),
+                 has_compacted.status());
+  } else if (!*has_compacted) {
+    return;
   }
-  GetCounter("lockstep_node_compactions_total", "Compactions of a replica's changes, by outcome.",
-             {{"outcome", status.ok() ? "compacted" : "failed"}})
+  GetCounter("lockstep_node_compactions_total", "Compactions of replicas' changes, by outcome.",
+             {{"outcome", has_compacted.ok() ? "compacted" : "failed"}})
       .Increment();
+}
+
+std::vector<LiveReplicaPointer> ListReplicas(const auto& replicas_by_key) {
+  const auto replicas = std::views::values(replicas_by_key);
+  return {replicas.begin(), replicas.end()};
 }
 
 }  // namespace
@@ -152,9 +162,7 @@ absl::Status LiveManager::RunCatchUp(CatchUp& catch_up, const std::stop_token& s
   }));
   GetCounter("lockstep_node_replayed_changes_total", "Changes read for new replicas.")
       .Increment(change_count);
-  for (const auto& [key, replica] : catch_up.GetReplicas()) {
-    if (!stop_token.stop_requested()) CompactReplica(*replica);
-  }
+  if (!stop_token.stop_requested()) CompactReplicas(ListReplicas(catch_up.GetReplicas()));
   std::vector<change_log::EntryPointer> entries;
   do {
     absl::ReleasableMutexLock lock(&mutex_);
@@ -194,19 +202,13 @@ void LiveManager::RecordFailure(const PendingReplica& pending, const absl::Statu
 void LiveManager::RunCompactionThread(const std::stop_token& stop_token) {
   SetThreadName("compact");
   while (SleepFor(kCompactionInterval, stop_token)) {
-    // A long round must not delay the unloading of the replicas that it has not reached.
-    std::vector<std::weak_ptr<LiveReplica>> replicas;
-    {
-      const absl::MutexLock lock(&mutex_);
-      for (const auto& [key, replica] : applier_.GetReplicas()) replicas.push_back(replica);
-    }
-    for (const std::weak_ptr<LiveReplica>& weak_replica : replicas) {
-      const uint64_t oldest_position = environment_.catalog.GetCatalog()->log.oldest_position;
-      const LiveReplicaPointer replica = weak_replica.lock();
-      if (!replica || stop_token.stop_requested()) continue;
+    absl::ReleasableMutexLock lock(&mutex_);
+    const std::vector<LiveReplicaPointer> replicas = ListReplicas(applier_.GetReplicas());
+    lock.Release();
+    const uint64_t oldest_position = environment_.catalog.GetCatalog()->log.oldest_position;
+    for (const LiveReplicaPointer& replica : replicas)
       replica->GetLiveShard().ReleaseBefore(oldest_position);
-      CompactReplica(*replica);
-    }
+    CompactReplicas(replicas);
   }
 }
 

@@ -24,13 +24,6 @@ struct Header {
   BandProfile profile;
 };
 
-// Ends a model that has a prior, followed by the mean query and the alpha weights.
-struct PriorHeader {
-  float threshold;
-  BandValues low_norms;
-  BandValues high_norms;
-};
-
 // `Value` consists of floats.
 template <typename Value>
 bool ReadFloats(std::string_view& bytes, size_t count, std::vector<Value>& values) {
@@ -51,11 +44,10 @@ void AppendMatrix(std::string& bytes, const Int8Matrix& matrix) {
   AppendArray(bytes, matrix.scales);
 }
 
+// A prior ends the model.
 bool ReadPrior(std::string_view bytes, IvfModel& model) {
-  std::vector<PriorHeader> header;
-  if (!ReadFloats(bytes, 1, header)) return false;
-  model.prior = {{}, header[0].threshold, header[0].low_norms, header[0].high_norms};
-  return ReadFloats(bytes, model.dimension, model.prior.mean_query) &&
+  return ReadValue(bytes, model.prior.threshold) && std::isfinite(model.prior.threshold) &&
+         ReadFloats(bytes, model.dimension, model.prior.mean_query) &&
          ReadFloats(bytes, model.dimension, model.basis.alpha_weights) && bytes.empty();
 }
 
@@ -96,7 +88,6 @@ absl::StatusOr<IvfModel> IvfModel::Parse(std::string_view bytes) {
       !ReadMatrix(bytes, cell_count + 1, dimension, model.centroids) ||
       !ReadMatrix(bytes, cell_count, dimension, model.assigner_vectors) ||
       !ReadFloats(bytes, cell_count, model.assigner_offsets) ||
-      !ReadMatrix(bytes, cell_count, dimension, model.sample_residuals) ||
       !ReadFloats(bytes, cell_count, model.cells) ||
       !ReadFloats(bytes, cell_count, model.list_fractions) ||
       (!bytes.empty() && !ReadPrior(bytes, model))) {
@@ -117,11 +108,10 @@ void IvfModel::AppendTo(std::string& bytes) const {
   AppendMatrix(bytes, centroids);
   AppendMatrix(bytes, assigner_vectors);
   AppendArray(bytes, assigner_offsets);
-  AppendMatrix(bytes, sample_residuals);
   AppendArray(bytes, cells);
   AppendArray(bytes, list_fractions);
   if (prior.mean_query.empty()) return;
-  AppendValue(bytes, PriorHeader{prior.threshold, prior.low_norms, prior.high_norms});
+  AppendValue(bytes, prior.threshold);
   AppendArray(bytes, prior.mean_query);
   AppendArray(bytes, basis.alpha_weights);
 }

@@ -46,8 +46,6 @@ struct Bands {
 
   // Descending. The last band in use, and those after it, have 0.
   BandValues min_priorities = {};
-  // A priority near the top of each band; positive.
-  BandValues typical_priorities = {};
 };
 
 // What the sample queries say about a row before a query is known.
@@ -63,9 +61,6 @@ struct Prior {
   std::vector<float> mean_query;
   // The median score of the sample queries' last hits.
   float threshold = 0;
-  // The quartiles of each band's norms; positive.
-  BandValues low_norms = {};
-  BandValues high_norms = {};
 };
 
 struct CellStatistics {
@@ -74,10 +69,6 @@ struct CellStatistics {
   float deviation = 0;
   // The root mean square of the residuals' norms.
   float residual_norm = 0;
-  // The same in the metric of the sample queries, which predicts the spread of their scores.
-  float residual_spread = 0;
-  // For l2, the product of the centroid and the cell's sample residual.
-  float sample_offset = 0;
 };
 
 // Centroids and residuals are in the space of `basis`.
@@ -115,9 +106,6 @@ struct IvfModel {
   // The input of a CellAssigner.
   Int8Matrix assigner_vectors;
   std::vector<float> assigner_offsets;
-  // One residual per cell, of unit length in the metric of the sample queries. From them a search
-  // estimates how the spread of its scores differs from that of a sample query.
-  Int8Matrix sample_residuals;
   std::vector<CellStatistics> cells;
   // By cell: the estimated fraction of the catalog's rows that each list has.
   std::vector<BandValues> list_fractions;

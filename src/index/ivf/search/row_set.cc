@@ -44,6 +44,11 @@ void RowSet::StartQuery(const SearchQuery& query, const IvfModel& model) {
   masks_deleted_rows_ = static_cast<float>(named_row_count_ - live_row_count_) >
                         kMinMaskedFraction * static_cast<float>(named_row_count_);
   for (const auto& merged : query.merged_lists) AddMergedLists(*merged);
+  for (const Segment* segment : query.segments) {
+    const MergedLists* const lists = segment->GetOwnLists();
+    if (lists != nullptr && std::ranges::count(GetTables(), lists, &Table::merged) == 0)
+      AddMergedLists(*lists);
+  }
   for (const Segment* segment : unassigned_segments_) {
     if (segment->GetRowCount() > 0) AddSegment(*segment, model.GetOutlierCell() + 1);
   }
@@ -55,6 +60,7 @@ void RowSet::AddMergedLists(const MergedLists& merged) {
   segments_.resize(first_segment + merged.GetSegmentCount());
   size_t named_row_count = 0;
   std::erase_if(unassigned_segments_, [&](const Segment* segment) {
+    if (segment->GetOwnLists() != nullptr && segment->GetOwnLists() != &merged) return false;
     const std::optional<uint32_t> index = merged.FindSegment(*segment);
     if (!index.has_value()) return false;
     segments_[first_segment + *index] = segment;
@@ -70,7 +76,7 @@ void RowSet::AddMergedLists(const MergedLists& merged) {
   if (has_conditions_ || masks_deleted_rows_) StartSegmentFilters(table);
   if (!table.has_changes) max_passing_count_ += table.matcher.GetMaxPassingCount();
   row_count_ += merged.GetRowCount();
-  list_sizes_.push_back(merged.GetListSizes());
+  if (!merged.GetListSizes().empty()) list_sizes_.push_back(merged.GetListSizes());
 }
 
 void RowSet::AddSegment(const Segment& segment, uint32_t list_count) {

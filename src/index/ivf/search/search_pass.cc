@@ -34,6 +34,7 @@ void SearchPass::SelectRanges(std::span<const CellSelection> cells, float extra_
   for (const CellSelection& cell : cells) {
     for (uint32_t table = 0; table < tables.size(); ++table) {
       if (tables[table].merged != nullptr) {
+        if (tables[table].merged->GetListSizes().empty()) continue;
         const MergedLists::List& list = tables[table].merged->GetLists()[cell.cell];
         AddCellRanges(table, cell, list.GetFirstSlot(), list.band_ends, kBlockSlotCount);
         continue;

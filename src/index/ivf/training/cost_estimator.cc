@@ -163,7 +163,8 @@ CostEstimate CostEstimator::EstimateCost(const IvfModel& model) const {
     std::ranges::sort(hit_ranks);
     const std::span counts = std::span(depths).subspan(query * hit_count, hit_count);
     for (const float rank : rank_rows(query, rows, cells)) {
-      if (rank <= hit_ranks.back()) ++counts[std::ranges::lower_bound(hit_ranks, rank) - hit_ranks.begin()];
+      if (rank <= hit_ranks.back())
+        ++counts[std::ranges::lower_bound(hit_ranks, rank) - hit_ranks.begin()];
     }
     std::partial_sum(counts.begin(), counts.end(), counts.begin());
   });

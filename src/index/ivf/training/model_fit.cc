@@ -28,7 +28,6 @@ constexpr float kMinRankOffset = 0.02F;
 // The statistics of a cell must not rest on few points, so the offset is at least this many of
 // them.
 constexpr float kMinWeightedPointCount = 40;
-constexpr size_t kMaxSpreadSampleCount = 64;
 // Every search scans the outliers, so training makes at most this many rows, or this fraction, so.
 constexpr double kMaxOutlierCount = 1000;
 constexpr double kMaxOutlierFraction = 0.002;
@@ -67,20 +66,6 @@ float FindTypicalThreshold(const TrainingSample& sample) {
     thresholds[i] = scores[rank];
   });
   return ComputeMedian(thresholds);
-}
-
-void SetBandNorms(const TrainingSample& sample, size_t point_count, IvfModel& model) {
-  if (model.prior.mean_query.empty()) return;
-  std::array<std::vector<float>, kBandCount> norms;
-  for (size_t row = 0; row < point_count; ++row) {
-    norms[model.bands.FindBand(sample.priorities[row])].push_back(sample.norms[row]);
-  }
-  for (size_t band = 0; band < kBandCount; ++band) {
-    if (norms[band].empty()) norms[band].push_back(1);
-    std::ranges::sort(norms[band]);
-    model.prior.low_norms[band] = std::max(norms[band][norms[band].size() / 4], 1e-30F);
-    model.prior.high_norms[band] = std::max(norms[band][norms[band].size() * 3 / 4], 1e-30F);
-  }
 }
 
 void SetProfile(const TrainingSample& sample, size_t point_count, IvfModel& model) {
@@ -135,7 +120,6 @@ void MeasureCell(const TrainingSample& sample, std::span<const float> weights, u
   std::vector<float> centroid(points.dimension);
   std::vector<float> residual(points.dimension);
   model.centroids.DecodeRow(cell, centroid);
-  std::vector<float> first_residuals;
   double sum = 0;
   double square_sum = 0;
   double residual_square_sum = 0;
@@ -148,47 +132,26 @@ void MeasureCell(const TrainingSample& sample, std::span<const float> weights, u
     sum += weights[point] * bias;
     square_sum += weights[point] * bias * bias;
     residual_square_sum += weights[point] * norm * norm;
-    if (first_residuals.size() < kMaxSpreadSampleCount * residual.size())
-      std::ranges::copy(residual, std::back_inserter(first_residuals));
     residual_norms[point] = static_cast<float>(norm);
     model.list_fractions[cell][model.bands.FindBand(sample.priorities[point])] += 1;
   }
-  std::vector<float> weighted = first_residuals;
-  const float variance_sum =
-      std::reduce(sample.query_variances.begin(), sample.query_variances.end());
-  for (size_t i = 0; model.metric != Metric::kL2 && i < weighted.size(); ++i) {
-    const float share = sample.query_variances[i % residual.size()] / (variance_sum + 1e-30F);
-    weighted[i] *= std::sqrt(0.02F + share * static_cast<float>(residual.size()));
-  }
-  const double spread = ComputeNorm(weighted) / std::sqrt(weighted.size() / residual.size());
-  const double first_norm = ComputeNorm(std::span(weighted).first(residual.size()));
-  for (size_t i = 0; i < residual.size(); ++i)
-    residual[i] = first_norm > 0 ? static_cast<float>(first_residuals[i] / first_norm) : 0;
-  model.sample_residuals.scales[cell] =
-      RoundToCodes(residual, kMaxCode, &model.sample_residuals.codes[cell * points.dimension]);
-  model.sample_residuals.DecodeRow(cell, residual);
   const double mean = sum / count;
   model.cells[cell] = {
       .mean = static_cast<float>(mean),
       .deviation = static_cast<float>(std::sqrt(std::max(square_sum / count - mean * mean, 0.0))),
-      .residual_norm = static_cast<float>(std::sqrt(residual_square_sum / count)),
-      .residual_spread = static_cast<float>(spread),
-      .sample_offset =
-          model.metric == Metric::kL2 ? ComputeScore(Metric::kDot, residual, centroid) : 0};
+      .residual_norm = static_cast<float>(std::sqrt(residual_square_sum / count))};
 }
 
 // A centroid fits its few sample points better than the other rows, and a list may have no sample
 // point at all, so each cell moves towards the typical one.
 void SmoothStatistics(std::span<const std::vector<uint32_t>> members, size_t point_count,
                       IvfModel& model) {
-  for (const auto member : {&CellStatistics::residual_norm, &CellStatistics::residual_spread}) {
-    std::vector<float> values(model.GetCellCount());
-    std::ranges::transform(model.cells, values.begin(), member);
-    const double typical = ComputeMedian(values);
-    for (size_t cell = 0; cell < values.size(); ++cell) {
-      model.cells[cell].*member =
-          static_cast<float>(std::hypot(values[cell], typical / std::sqrt(members[cell].size())));
-    }
+  std::vector<float> norms(model.GetCellCount());
+  std::ranges::transform(model.cells, norms.begin(), &CellStatistics::residual_norm);
+  const double typical = ComputeMedian(norms);
+  for (size_t cell = 0; cell < norms.size(); ++cell) {
+    model.cells[cell].residual_norm =
+        static_cast<float>(std::hypot(norms[cell], typical / std::sqrt(members[cell].size())));
   }
   BandValues band_counts = {};
   for (uint32_t cell = 0; cell < model.GetCellCount(); ++cell) {
@@ -347,7 +310,6 @@ IvfModel FitModel(const TrainingSample& sample, size_t point_count, MatrixView c
                                static_cast<double>(sample.total_row_count)),
       .basis = sample.basis,
       .prior = sample.prior};
-  SetBandNorms(sample, point_count, model);
   SetProfile(sample, point_count, model);
   SetAssigner(centers, model);
   std::vector<std::vector<uint32_t>> members = AssignPoints(points, model);
@@ -371,8 +333,6 @@ IvfModel FitModel(const TrainingSample& sample, size_t point_count, MatrixView c
 
   model.cells.resize(cell_count);
   model.list_fractions.resize(cell_count);
-  model.sample_residuals = {points.dimension, std::vector<int8_t>(cell_count * points.dimension),
-                            std::vector<float>(cell_count)};
   std::vector<float> ratios(point_count);
   tbb::parallel_for(size_t{0}, cell_count, [&](size_t cell) {
     // Zero rows have no direction, and their own band.

@@ -24,7 +24,6 @@ struct TrainingSample {
   std::vector<float> priorities;
   // The fraction of the rows that have a higher priority.
   std::vector<float> rank_fractions;
-  // Without the norms of the bands.
   Prior prior;
   // Rows with a higher priority are outliers.
   float max_priority = 0;

@@ -14,8 +14,6 @@ constexpr double kMinNormRatio = 1.04;
 constexpr double kMaxNormRatio = 1.4;
 constexpr double kFirstBandFraction = 1.0 / 1024;
 constexpr double kMaxBandFraction = 0.25;
-// Keeps the quotient of a score and a norm finite.
-constexpr float kMinTypicalNorm = 1e-30F;
 
 // Returns the end of each band in the descending `norms`.
 std::vector<size_t> FindBandEnds(std::span<const float> norms, double min_fraction,
@@ -53,18 +51,8 @@ Bands ChooseBands(std::span<const float> norms, double min_fraction) {
   ends.resize(std::min<size_t>(ends.size(), kBandCount));
   ends.back() = norms.size();
   Bands bands;
-  bands.typical_priorities.fill(1);
-  for (size_t band = 0, begin = 0; band < ends.size(); begin = ends[band++]) {
-    if (ends[band] < norms.size())
-      bands.min_priorities[band] = (norms[ends[band] - 1] + norms[ends[band]]) / 2;
-    // Hits become more frequent with the norm, so a high power mean represents them.
-    double sum = 0;
-    for (size_t i = begin; i < ends[band]; ++i) {
-      sum += std::pow(norms[i] / std::max(norms[begin], kMinTypicalNorm), 8);
-    }
-    const double norm =
-        norms[begin] * std::pow(sum / static_cast<double>(ends[band] - begin), 1.0 / 8);
-    bands.typical_priorities[band] = std::max(static_cast<float>(norm), kMinTypicalNorm);
+  for (size_t band = 0; band + 1 < ends.size(); ++band) {
+    bands.min_priorities[band] = (norms[ends[band] - 1] + norms[ends[band]]) / 2;
   }
   return bands;
 }

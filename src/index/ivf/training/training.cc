@@ -165,12 +165,14 @@ class Trainer {
     double min_nanoseconds = cost_.nanoseconds;
     CostEstimate last = cost_;
     for (int failure_count = 0; failure_count < 2 && 3 * cell_count_ <= 2 * max_cell_count_;) {
-      if (last.scan_nanoseconds < kMinScanShare * last.nanoseconds && GetScannedFraction(last) <= kMinScannedFraction) break;
+      if (last.scan_nanoseconds < kMinScanShare * last.nanoseconds &&
+          GetScannedFraction(last) <= kMinScannedFraction)
+        break;
       cell_count_ = std::min(2 * cell_count_, max_cell_count_);
       const CostEstimate cost = partitioning_->GrowCells(cell_count_);
       // Fewer rows are worth a slightly higher cost: filters and idle queries read more of them.
-      const bool is_affordable =
-          cost.nanoseconds < kMaxLoss * min_nanoseconds || GetScannedFraction(cost_) > kMinScannedFraction;
+      const bool is_affordable = cost.nanoseconds < kMaxLoss * min_nanoseconds ||
+                                 GetScannedFraction(cost_) > kMinScannedFraction;
       if (cost.nanoseconds < kMinGain * min_nanoseconds ||
           (is_affordable && cost.scanned_row_count < kMinRowGain * cost_.scanned_row_count)) {
         best_cells = partitioning_->GetCells();

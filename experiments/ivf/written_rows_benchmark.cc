@@ -1,0 +1,260 @@
+// The CPU time and the recall of one node's `ivf` searches as vectors are written. As in the stream
+// of `lockstep bench`, half of them move an item, and half are new items in bursts of one topic.
+// See journal/ivf-written-rows.md.
+
+#include <oneapi/tbb/global_control.h>
+#include <oneapi/tbb/parallel_for.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <cmath>
+#include <numeric>
+#include <random>
+
+#include "absl/container/flat_hash_set.h"
+#include "catalog.h"
+#include "common/process.h"
+#include "index/ivf/calibration/calibration.h"
+#include "index/ivf/planning/search_parameters.h"
+#include "index/live/live_shard.h"
+#include "index/searcher.h"
+
+namespace lockstep::experiments {
+namespace {
+
+constexpr uint64_t kFirstNewId = uint64_t{1} << 40;
+constexpr size_t kBatchSize = 256;
+constexpr size_t kRepetitionCount = 5;
+
+struct Options {
+  CatalogOptions catalog = {.uses_float16 = true};
+  // The written vectors, relative to the node's rows.
+  std::vector<double> percentages = {0.2, 1, 3, 20};
+  // The items of one topic that reach this node, and the vectors between two compactions.
+  size_t topic_size = 12;
+  size_t commit_size = 250;
+  size_t checked_count = 200;
+  uint32_t k = 300;
+};
+
+class WrittenNode {
+ public:
+  WrittenNode(const Options& options, const Catalog& catalog)
+      : options_(options),
+        catalog_(catalog),
+        lists_(index::MergedLists::MergeAll(catalog.segments, catalog.quantizer.get()).value()) {
+    for (const index::Segment* segment : catalog.segments) {
+      row_count_ += segment->GetRowCount();
+      shards_.push_back(std::make_unique<index::LiveShard>(
+          std::shared_ptr<const index::Segment>(std::shared_ptr<void>(), segment),
+          index::LiveShardOptions{.quantizer = catalog.quantizer}));
+    }
+    share_ = static_cast<double>(row_count_) / catalog.quantizer->GetModel().row_count;
+    const auto calibrate = [&] {
+      return index::CalibrateIndex(
+                 {.quantizer = catalog.quantizer.get(),
+                  .segments = catalog.segments,
+                  .item_segment_count = catalog.segments.size(),
+                  .row_fraction = share_,
+                  .queries = {catalog.calibration_queries, catalog.schema.dimension},
+                  .target_recall = 0.95})
+          .value()
+          .bytes;
+    };
+    calibration_ =
+        index::ParseCalibration(LoadOrCompute(options.catalog, "calibration", calibrate)).value();
+  }
+
+  void WriteVectors(double percentage) {
+    const Duration start_time = GetProcessCpuTime();
+    const size_t first_count = written_count_;
+    while (written_count_ < percentage / 100 * row_count_) {
+      const std::vector<float> topic = MixVectors(DrawVector(), 0.65F, DrawVector(), 0.65F);
+      for (size_t i = 0; i < options_.topic_size; ++i) {
+        std::vector<float> vector = MixVectors(topic, 1, DrawVector(), 0.3F);
+        if (i == 0) topic_items_.push_back(vector);
+        WriteVector(random_() % shards_.size(), kFirstNewId + written_count_, std::move(vector));
+        const size_t shard = random_() % shards_.size();
+        const index::Segment& segment = *catalog_.segments[shard];
+        const size_t row = random_() % segment.GetRowCount();
+        moved_ids_.insert(segment.GetIds()[row]);
+        WriteVector(shard, segment.GetIds()[row],
+                    MixVectors(segment.GetVector(row), 0.9F, DrawVector(), 0.3F));
+      }
+    }
+    CommitChanges();
+    segments_.clear();
+    uint64_t size_bytes = 0;
+    for (const auto& shard : shards_) {
+      std::ranges::copy(shard->GetSnapshot(position_)->segments, std::back_inserter(segments_));
+      size_bytes += shard->GetSizeBytes();
+    }
+    fmt::print("{}% written ({} vectors, {} segments): {:.1f} us and {} bytes per vector\n",
+               percentage, written_count_, segments_.size(),
+               1e6 * ToSeconds(GetProcessCpuTime() - start_time) /
+                   std::max<double>(written_count_ - first_count, 1),
+               size_bytes / std::max<size_t>(written_count_, 1));
+  }
+
+  // Alternates with the version alone, and prints the fastest of each.
+  void PrintTime() const {
+    const index::MatrixView vectors = {catalog_.queries, catalog_.schema.dimension};
+    index::Searcher searcher;
+    std::array<double, 2> microseconds = {1e30, 1e30};
+    std::array<uint64_t, 2> row_counts = {};
+    for (size_t run = 0; run < 2 * kRepetitionCount; ++run) {
+      const Duration start_time = GetThreadCpuTime();
+      std::vector<index::SearchQuery> queries(kBatchSize);
+      row_counts[run % 2] = 0;
+      constexpr size_t kQueryCount = 4 * kBatchSize;
+      for (size_t i = 0; i < kQueryCount; ++i) {
+        queries[i % kBatchSize] = MakeQuery(vectors.GetRow(i % vectors.GetRowCount()), options_.k);
+        if (run % 2 == 0) queries[i % kBatchSize].segments = catalog_.segments;
+        if ((i + 1) % kBatchSize != 0) continue;
+        for (const auto& result : searcher.Search(queries, catalog_.quantizer.get()))
+          row_counts[run % 2] += result.value().scanned_row_count / kQueryCount;
+      }
+      microseconds[run % 2] = std::min(
+          microseconds[run % 2], 1e6 * ToSeconds(GetThreadCpuTime() - start_time) / kQueryCount);
+    }
+    fmt::print("  {:.1f} us, {:.2f} times the version alone; rows {} and {}\n", microseconds[1],
+               microseconds[1] / microseconds[0], row_counts[1], row_counts[0]);
+  }
+
+  void PrintRecalls() {
+    const index::MatrixView vectors = {catalog_.queries, catalog_.schema.dimension};
+    PrintRecall("queries", options_.k, false, [&](size_t i) { return vectors.GetRow(i); });
+    if (topic_items_.empty()) return;
+    std::ranges::shuffle(topic_items_, random_);
+    const auto get_item = [&](size_t i) -> std::span<const float> {
+      return topic_items_[i % topic_items_.size()];
+    };
+    PrintRecall("new items by id", options_.k, true, get_item);
+    PrintRecall("new items by id", 10, true, get_item);
+    PrintRecall("new items as vectors", options_.k, false, get_item);
+  }
+
+ private:
+  std::vector<float> DrawVector() {
+    const index::Segment& segment = *catalog_.segments[random_() % catalog_.segments.size()];
+    return segment.GetVector(random_() % segment.GetRowCount());
+  }
+
+  static std::vector<float> MixVectors(std::vector<float> first, float first_weight,
+                                       const std::vector<float>& second, float second_weight) {
+    for (size_t i = 0; i < first.size(); ++i)
+      first[i] = first_weight * first[i] + second_weight * second[i];
+    return first;
+  }
+
+  void WriteVector(size_t shard, uint64_t id, std::vector<float> vector) {
+    LOCKSTEP_CHECK(shards_[shard]
+                       ->ApplyChange({.operation = index::ItemChange::Operation::kPut,
+                                      .id = id,
+                                      .vector_action = index::ItemChange::VectorAction::kSet,
+                                      .vector = std::move(vector)})
+                       .ok());
+    if (++written_count_ % options_.commit_size == 0) CommitChanges();
+  }
+
+  void CommitChanges() {
+    ++position_;
+    std::vector<index::LiveShard*> shards;
+    for (const auto& shard : shards_) shards.emplace_back(shard.get())->Commit(position_);
+    LOCKSTEP_CHECK(index::LiveShard::CompactShards(shards).ok());
+    for (index::LiveShard* shard : shards) shard->ReleaseBefore(position_);
+  }
+
+  index::SearchQuery MakeQuery(std::span<const float> vector, uint32_t k) const {
+    const double hit_count = share_ * k;
+    index::SearchQuery query = {.segments = segments_, .vector = vector};
+    query.k = k;
+    query.limit = std::min<uint32_t>(k, hit_count + 3 * std::sqrt(hit_count) + 2);
+    query.calibration = &calibration_;
+    query.merged_lists = lists_;
+    return query;
+  }
+
+  // Of the node's share of the true hits, by their kind.
+  void PrintRecall(std::string_view name, uint32_t k, bool is_item_vector,
+                   const std::function<std::span<const float>(size_t)>& get_vector) const {
+    std::array<std::atomic<size_t>, 3> true_counts = {};
+    std::array<std::atomic<size_t>, 3> found_counts = {};
+    std::atomic<size_t> row_count = 0;
+    tbb::parallel_for(size_t{0}, options_.checked_count, [&](size_t i) {
+      index::SearchQuery query = MakeQuery(get_vector(i), k);
+      query.is_item_vector = is_item_vector;
+      index::SearchQuery true_query = query;
+      true_query.limit = std::ceil(share_ * k);
+      true_query.is_brute_force = true;
+      const auto results =
+          index::Searcher().Search({{query, true_query}}, catalog_.quantizer.get());
+      row_count += results[0].value().scanned_row_count;
+      for (const index::Hit& hit : results[1].value().hits) {
+        const size_t kind = hit.id >= kFirstNewId ? 2 : moved_ids_.count(hit.id);
+        ++true_counts[kind];
+        found_counts[kind] += std::ranges::count(results[0]->hits, hit);
+      }
+    });
+    fmt::print("  {}, k={}: recall {:.3f}", name, k,
+               std::accumulate(found_counts.begin(), found_counts.end(), 0.0) /
+                   std::accumulate(true_counts.begin(), true_counts.end(), 0.0));
+    for (size_t kind = 0; kind < true_counts.size(); ++kind) {
+      fmt::print("; {:.3f} of {} {}", found_counts[kind] / std::max<double>(true_counts[kind], 1),
+                 true_counts[kind].load(), std::array{"stored", "moved", "new"}[kind]);
+    }
+    fmt::print("; rows {}\n", row_count / options_.checked_count);
+    std::fflush(stdout);
+  }
+
+  const Options& options_;
+  const Catalog& catalog_;
+  std::vector<std::shared_ptr<const index::MergedLists>> lists_;
+  index::CalibratedParameters calibration_;
+  size_t row_count_ = 0;
+  // The part of the catalog that the node has.
+  double share_ = 0;
+  std::vector<std::unique_ptr<index::LiveShard>> shards_;
+  uint64_t position_ = 0;
+  std::vector<const index::Segment*> segments_;
+  std::mt19937_64 random_{1};
+  size_t written_count_ = 0;
+  absl::flat_hash_set<uint64_t> moved_ids_;
+  // One of each topic.
+  std::vector<std::vector<float>> topic_items_;
+};
+
+int RunBenchmark(int argc, char** argv) {
+  Options options;
+  size_t thread_count = 4;
+  CLI::App app("Measures ivf searches of written rows");
+  app.add_option("directory", options.catalog.directory)->required();
+  app.add_option("--metric", options.catalog.metric);
+  app.add_option("--cache", options.catalog.cache_directory);
+  app.add_option("--loaded-shards", options.catalog.loaded_shard_count);
+  app.add_option("--percentages", options.percentages);
+  app.add_option("--topic-size", options.topic_size);
+  app.add_option("--commit-size", options.commit_size);
+  app.add_option("--checked-queries", options.checked_count);
+  app.add_option("--threads", thread_count);
+  CLI11_PARSE(app, argc, argv);
+  options.catalog.loaded_shard_count =
+      std::min(options.catalog.loaded_shard_count, options.catalog.shard_count);
+  const tbb::global_control thread_limit(tbb::global_control::max_allowed_parallelism,
+                                         thread_count);
+  const Catalog catalog = BuildCatalog(options.catalog);
+  WrittenNode node(options, catalog);
+  for (const double percentage : options.percentages) {
+    node.WriteVectors(percentage);
+    node.PrintTime();
+    node.PrintRecalls();
+  }
+  return 0;
+}
+
+}  // namespace
+}  // namespace lockstep::experiments
+
+int main(int argc, char** argv) { return lockstep::experiments::RunBenchmark(argc, argv); }
