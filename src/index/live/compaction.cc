@@ -22,8 +22,9 @@ constexpr size_t kMinCompactedRowCount = 64;
 constexpr size_t kExactSizeRatio = 4;
 // The same for lists, each of which costs a query more than an `exact` segment does.
 constexpr size_t kListSizeRatio = 16;
-// Scanning this many rows costs a query about as much as visiting the lists of its cells does.
-constexpr size_t kMaxUnpartitionedRowCount = 32'768;
+// Every query scans up to this many rows of one compaction, which costs it 3 microseconds. More are
+// divided into cells.
+constexpr size_t kMaxUnpartitionedRowCount = 8192;
 
 // A column is indexed again when this part of its rows has changed.
 constexpr size_t kReindexingDivisor = 16;

@@ -141,7 +141,47 @@ TEST_F(LiveIvfSearchTest, QueriesForAWrittenTopicDoNotScanTheLists) {
   AddItems(MakeTopicItems(600, 4, 60, 3));
   const Measurement measurement = MeasureQueries(MakeTopicItems(30, 5, 60, 3));
   EXPECT_EQ(measurement.recall, 1);
-  EXPECT_LT(measurement.mean_cost, kItemCount / 10);
+  // The written rows are scored, and the lists add little.
+  EXPECT_LT(measurement.mean_cost - 600 * SearchResult::kRescoringCost, kItemCount / 10);
+}
+
+TEST_F(LiveIvfSearchTest, ManyWrittenRowsAreSearchedByCell) {
+  const double initial_cost = MeasureQueries(queries_).mean_cost;
+  AddItems(MakeTopicItems(kItemCount / 2, 4));
+  const Measurement measurement = MeasureQueries(queries_);
+  EXPECT_GE(measurement.recall, 0.95);
+  EXPECT_LT(measurement.mean_cost, 1.5 * initial_cost);
+}
+
+TEST_F(LiveIvfSearchTest, SmallTopicsAmongManyWrittenRowsAreFound) {
+  std::vector<TestItem> items = MakeTopicItems(kItemCount / 2, 4);
+  const std::vector<TestItem> topic_items = MakeTopicItems(30 * kLimit, 5, 60, 30);
+  for (const TestItem& item : topic_items) items[item.id].vector = item.vector;
+  AddItems(items);
+  EXPECT_GE(MeasureQueries(MakeTopicItems(60, 6, 60, 30)).recall, 0.98);
+}
+
+TEST_F(LiveIvfSearchTest, ShardsShareTheListsOfTheirWrittenRows) {
+  const auto get_lists = [&](size_t shard) {
+    return shards_[shard]->GetSnapshot(1)->segments.back()->GetOwnLists();
+  };
+  const auto compact_shards = [&](size_t first, size_t end) {
+    std::vector<LiveShard*> shards;
+    for (size_t i = first; i < end; ++i) shards.emplace_back(shards_[i].get())->Commit(1);
+    return LiveShard::CompactShards(shards).value();
+  };
+  AddItems(MakeTopicItems(400, 4));
+  // The later shards are loaded after the first has compacted its rows.
+  ASSERT_TRUE(compact_shards(0, 1));
+  ASSERT_TRUE(compact_shards(1, kShardCount));
+  EXPECT_NE(get_lists(0), get_lists(1));
+  ASSERT_TRUE(compact_shards(0, kShardCount));
+  for (size_t shard = 1; shard < kShardCount; ++shard) EXPECT_EQ(get_lists(shard), get_lists(0));
+  EXPECT_EQ(get_lists(0)->GetRowCount(), 400);
+  EXPECT_FALSE(compact_shards(0, kShardCount));
+  // They are unloaded, which must free their codes.
+  ASSERT_TRUE(compact_shards(0, 1));
+  EXPECT_EQ(get_lists(0)->GetRowCount(), 400 / kShardCount);
 }
 
 TEST_F(LiveIvfSearchTest, OrdinaryWrittenRowsKeepTheRecallOfDistantQueries) {

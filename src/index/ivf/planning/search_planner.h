@@ -78,6 +78,8 @@ class SearchPlanner {
   void StartQuery(InstructionSet instruction_set, const PlannerInput& input);
 
   const PassPlan& GetPass() const { return pass_; }
+  // False once the query, or the scores that it has found, are unlike those of the calibration.
+  bool IsTrusted() const { return trust_ > 0; }
 
   // PlanNextPass needs the best this many rows, if there are so many. At least the limit.
   uint32_t GetObservedRowCount() const { return std::max(input_.limit, kProbedHitCount); }

@@ -1,6 +1,7 @@
 #include "index/ivf/search/ivf_search.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <utility>
 
@@ -15,6 +16,10 @@ constexpr uint64_t kMaxPrivateSlotCount = 4096;
 // Per call, which then takes about a millisecond.
 constexpr size_t kMaxRescoredValueCount = 1 << 21;
 constexpr size_t kMaxRetainedCandidateCount = 1 << 14;
+// Written rows are as the model predicts while they have at most this multiple of their share of
+// the best candidates, plus this many standard deviations.
+constexpr float kMaxWrittenExcess = 2;
+constexpr float kCountDeviationCount = 4;
 
 size_t GetRescoringBudget(const SearchQuery& query) {
   return kMaxRescoredValueCount / std::max<size_t>(query.vector.size(), 128);
@@ -29,7 +34,8 @@ IvfSearch::Status IvfSearch::StartQuery(const SearchQuery& query, const Quantize
   quantizer_ = &quantizer;
   work_ = {};
   candidates_.refined_row_count = 0;
-  is_plan_complete_ = is_rescoring_ = false;
+  is_plan_complete_ = is_rescoring_ = scans_written_rows_ = false;
+  rescored_written_count_ = 0;
   rescoring_budget_ = GetRescoringBudget(query);
   rows_.StartQuery(query, model);
   is_declined_ = rows_.GetMaxPassingCount() <= kMaxUnscannedRowsPerHit * (size_t{query.limit} + 1);
@@ -52,6 +58,8 @@ IvfSearch::Status IvfSearch::StartQuery(const SearchQuery& query, const Quantize
                        .minimum_score = terms_.ScaleScore(query.minimum_score),
                        .search_depth_factor = query.search_depth_factor,
                        .is_item_vector = query.is_item_vector});
+  if (!planner_.IsTrusted() && std::ranges::any_of(query.segments, HasNoCells))
+    return Status::kDeferred;
   target_ = {.rows = &rows_, .terms = &terms_, .vector = query.vector, .sink = &candidates_};
   RestartPasses(scratch.instruction_set);
   return RunPasses(scratch);
@@ -87,7 +95,11 @@ bool IvfSearch::PreparePass(InstructionSet instruction_set) {
   if (is_plan_complete_) {
     extra_threshold_ = terms_.ScaleScore(rescorer_.GetThreshold());
     target_.limits.threshold = target_.limits.min_score = extra_threshold_;
-    pass_.SelectRanges({}, extra_threshold_);
+    if (scans_written_rows_) {
+      pass_.SelectWrittenRanges(extra_threshold_);
+    } else {
+      pass_.SelectRanges({}, extra_threshold_);
+    }
   } else {
     if (plan.restarts) RestartPasses(instruction_set);
     // The extra lists have no order in which a probe without a threshold could sample them.
@@ -131,9 +143,20 @@ std::optional<IvfSearch::Status> IvfSearch::CheckPass(IvfScratch& scratch) {
     ObserveRows(scratch);
     if (planner_.PlanNextPass(scratch.observed_rows)) return std::nullopt;
     is_plan_complete_ = true;
+    scans_written_rows_ = NeedsAllWrittenRows();
+    if (scans_written_rows_) return std::nullopt;
   }
   if (terms_.ScaleScore(rescorer_.GetThreshold()) < extra_threshold_) return std::nullopt;
   return Status::kFinished;
+}
+
+bool IvfSearch::NeedsAllWrittenRows() const {
+  const float fraction = rows_.GetWrittenFraction();
+  const float expected_count = fraction * static_cast<float>(work_.rescored_row_count);
+  return fraction > 0 &&
+         (!planner_.IsTrusted() || static_cast<float>(rescored_written_count_) >
+                                       kMaxWrittenExcess * expected_count +
+                                           kCountDeviationCount * std::sqrt(expected_count + 1));
 }
 
 bool IvfSearch::RescoreCandidates(IvfScratch& scratch) {
@@ -170,6 +193,7 @@ bool IvfSearch::RescoreCandidates(IvfScratch& scratch) {
     rescorer_.RescoreRows(scratch.references);
     rescorer_.SelectBestHits();
     work_.rescored_row_count += row_count;
+    rescored_written_count_ += rows_.CountWrittenRows(scratch.rows);
     rescoring_budget_ -= std::min(rescoring_budget_, row_count);
   }
   return true;

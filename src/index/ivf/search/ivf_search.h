@@ -39,7 +39,15 @@ class IvfSearch {
     kFinished,
     // Scoring the GetMaxPassingCount rows that pass the filter is cheaper, and left to the caller.
     kDeclined,
+    // Only from StartQuery. The query is unusual, and may be for a topic of the few written rows
+    // that are in no cell. The caller scores those first, so that their hits spare it the lists.
+    kDeferred,
   };
+
+  // Whether `segment` is the cause of kDeferred.
+  static bool HasNoCells(const Segment* segment) {
+    return segment->GetOwnLists() != nullptr && segment->GetOwnLists()->GetListSizes().empty();
+  }
 
   // `query` is valid, and outlives the search with all that it refers to.
   Status StartQuery(const SearchQuery& query, const Quantizer& quantizer, IvfScratch& scratch);
@@ -71,6 +79,9 @@ class IvfSearch {
   bool RescoreCandidates(IvfScratch& scratch);
   // Fills `scratch.observed_rows` with the hits and the best candidates that are left.
   void ObserveRows(IvfScratch& scratch) const;
+  // Neither training nor calibration has seen the written rows, so the plan is valid for them only
+  // while the query's hits are as it predicts.
+  bool NeedsAllWrittenRows() const;
   // The request may reject many of the best rows. A search by id excludes only one.
   bool RejectsBestRows() const {
     return query_->exclude_ids.size() > 1 || query_->max_group_count > 0;
@@ -90,6 +101,10 @@ class IvfSearch {
   float extra_threshold_ = 0;
   // The planner is satisfied, so only the extra lists may need a pass.
   bool is_plan_complete_ = false;
+  // A pass after the plan has had, or will have, all written rows.
+  bool scans_written_rows_ = false;
+  // The part of `work_.rescored_row_count` that is written rows.
+  size_t rescored_written_count_ = 0;
   // The last pass has been scanned, and the next only continues to rescore its candidates.
   bool is_rescoring_ = false;
   bool is_declined_ = false;

@@ -44,11 +44,14 @@ void RowSet::StartQuery(const SearchQuery& query, const IvfModel& model) {
   masks_deleted_rows_ = static_cast<float>(named_row_count_ - live_row_count_) >
                         kMinMaskedFraction * static_cast<float>(named_row_count_);
   for (const auto& merged : query.merged_lists) AddMergedLists(*merged);
+  written_begin_ = slot_count_;
   for (const Segment* segment : query.segments) {
     const MergedLists* const lists = segment->GetOwnLists();
-    if (lists != nullptr && std::ranges::count(GetTables(), lists, &Table::merged) == 0)
-      AddMergedLists(*lists);
+    if (lists == nullptr || std::ranges::count(GetTables(), lists, &Table::merged) > 0) continue;
+    AddMergedLists(*lists);
+    tables_[table_count_ - 1].is_written = true;
   }
+  written_end_ = slot_count_;
   for (const Segment* segment : unassigned_segments_) {
     if (segment->GetRowCount() > 0) AddSegment(*segment, model.GetOutlierCell() + 1);
   }
@@ -98,7 +101,7 @@ RowSet::Table& RowSet::AddTable(const FilterIndex& filter_index, const RowChange
   if (tables_.size() == table_count_) tables_.emplace_back();
   Table& table = tables_[table_count_++];
   table.merged = nullptr;
-  table.has_unnamed_segments = table.has_changes = false;
+  table.has_unnamed_segments = table.has_changes = table.is_written = false;
   table.has_masks = true;
   table.first_row = slot_count_;
   table.first_segment = segments_.size();
@@ -125,6 +128,12 @@ void RowSet::StartSegmentFilters(Table& table) {
     matcher.StartFilter(segments_[i]->GetFilterIndex(), filter_, segments_[i]->GetChanges());
     max_passing_count_ += std::min(matcher.GetMaxPassingCount(), segments_[i]->GetLiveRowCount());
   }
+}
+
+size_t RowSet::CountWrittenRows(std::span<const uint32_t> rows) const {
+  return std::ranges::count_if(rows, [begin = written_begin_, end = written_end_](uint32_t row) {
+    return row - begin < end - begin;
+  });
 }
 
 float RowSet::EstimatePassingFraction() const {

@@ -29,6 +29,8 @@ class RowSet {
     bool has_unnamed_segments = false;
     // For merged lists: the masks depend on the changes of one of the segments.
     bool has_changes = false;
+    // It is the own lists of its segments.
+    bool is_written = false;
     // FillMasks may clear a bit.
     bool has_masks = false;
     // Applies changes only to a segment's own rows.
@@ -48,6 +50,11 @@ class RowSet {
   // The part of the tables' rows that is in the query's segments.
   float GetNamedFraction() const {
     return static_cast<float>(named_row_count_) / static_cast<float>(row_count_);
+  }
+  // Returns how many of `rows` are in the tables of written rows, and their share of all rows.
+  size_t CountWrittenRows(std::span<const uint32_t> rows) const;
+  float GetWrittenFraction() const {
+    return static_cast<float>(written_end_ - written_begin_) / static_cast<float>(slot_count_);
   }
   // No more rows than this pass the filter and are not deleted.
   size_t GetMaxPassingCount() const { return std::min(max_passing_count_, live_row_count_); }
@@ -104,6 +111,9 @@ class RowSet {
   // The blocklist if it counts as a filter.
   const IdSet* masked_ids_ = nullptr;
   size_t slot_count_ = 0;
+  // The rows of the tables with `is_written`.
+  uint32_t written_begin_ = 0;
+  uint32_t written_end_ = 0;
   size_t row_count_ = 0;
   size_t named_row_count_ = 0;
   // Those of them that are not deleted.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 namespace lockstep::index {
 namespace {
@@ -21,6 +22,7 @@ void SearchPass::StartQuery(const RowSet& rows, const QueryTerms& terms, const I
     if (table.merged != nullptr) extra_list_count += table.merged->GetLists().size() - cell_count_;
     slot_count += table.matcher.GetRowCount();
   }
+  scanned_bands_.assign(rows.GetWrittenFraction() > 0 ? cell_count_ : 0, 0);
   extra_block_counts_.assign(extra_list_count, 0);
   partition_stride_ =
       kPartitionCount /
@@ -32,6 +34,7 @@ void SearchPass::SelectRanges(std::span<const CellSelection> cells, float extra_
   partition_mask_ = slot_count_ = 0;
   const std::span<const RowSet::Table> tables = rows_->GetTables();
   for (const CellSelection& cell : cells) {
+    if (!scanned_bands_.empty()) scanned_bands_[cell.cell] |= cell.bands;
     for (uint32_t table = 0; table < tables.size(); ++table) {
       if (tables[table].merged != nullptr) {
         if (tables[table].merged->GetListSizes().empty()) continue;
@@ -50,7 +53,27 @@ void SearchPass::SelectRanges(std::span<const CellSelection> cells, float extra_
     }
   }
   AddExtraRanges(extra_threshold);
+  AssignPartitions();
+}
 
+void SearchPass::SelectWrittenRanges(float extra_threshold) {
+  ranges_.clear();
+  partition_mask_ = slot_count_ = 0;
+  const std::span<const RowSet::Table> tables = rows_->GetTables();
+  for (uint32_t cell = 0; cell < scanned_bands_.size(); ++cell) {
+    const uint16_t bands = std::exchange(scanned_bands_[cell], UINT16_MAX);
+    for (uint32_t table = 0; table < tables.size(); ++table) {
+      if (!tables[table].is_written || tables[table].merged->GetListSizes().empty()) continue;
+      const MergedLists::List& list = tables[table].merged->GetLists()[cell];
+      AddCellRanges(table, {cell, static_cast<uint16_t>(~bands), bands}, list.GetFirstSlot(),
+                    list.band_ends, kBlockSlotCount);
+    }
+  }
+  AddExtraRanges(extra_threshold);
+  AssignPartitions();
+}
+
+void SearchPass::AssignPartitions() {
   // The extra lists are in the partition of the outlier cell.
   const uint64_t partitions_per_cell = (uint64_t{kPartitionCount} << 32) / cell_count_;
   for (uint32_t i = 0; i < ranges_.size(); ++i) {

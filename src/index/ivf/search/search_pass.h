@@ -27,6 +27,8 @@ class SearchPass {
   // Selects the slots of `cells`, and those of the extra lists that may reach `extra_threshold`,
   // unless an earlier pass had them.
   void SelectRanges(std::span<const CellSelection> cells, float extra_threshold);
+  // Selects all slots of the written rows that no earlier pass had.
+  void SelectWrittenRanges(float extra_threshold);
 
   uint64_t GetPartitionMask() const { return partition_mask_; }
   uint64_t GetSlotCount() const { return slot_count_; }
@@ -43,6 +45,7 @@ class SearchPass {
   void AddCellRanges(uint32_t table, const CellSelection& cell, uint32_t first_slot,
                      std::span<const uint32_t, kBandCount> band_ends, uint32_t granularity);
   void AddExtraRanges(float threshold);
+  void AssignPartitions();
   void AddRange(const Range& range);
 
   const RowSet* rows_ = nullptr;
@@ -56,6 +59,8 @@ class SearchPass {
   std::array<std::pair<uint32_t, uint32_t>, kPartitionCount> partition_ranges_;
   uint64_t partition_mask_ = 0;
   uint64_t slot_count_ = 0;
+  // By cell: the bands of all passes so far. Empty without written rows.
+  std::vector<uint16_t> scanned_bands_;
   // By table and extra list.
   std::vector<uint32_t> extra_block_counts_;
 };

@@ -28,15 +28,14 @@ constexpr double kMinPriorGain = 0.9;
 constexpr double kMinDecisiveMeanQueryNorm = 0.25;
 // A candidate with more cells must lower the cost by this factor.
 constexpr double kMinGain = 0.98;
-// One that lowers the scanned rows by the first factor may raise the cost by the second, or by any
-// while a query scans more of the catalog than the third.
+// One that lowers the scanned rows by this factor may raise the cost by these nanoseconds.
 constexpr double kMinRowGain = 0.8;
-constexpr double kMaxLoss = 1.05;
-constexpr double kMinScannedFraction = 0.05;
-// Above it, the cells may still be too few to separate any clusters.
+constexpr double kMaxAddedNanoseconds = 5000;
+// While a query scans more of the catalog, the cells may be too few to separate any clusters.
 constexpr double kMaxScannedFraction = 0.35;
-// More cells cannot gain if the scan takes less of the time.
+// More cells cannot gain if the scan takes less of the time, and reads less of the catalog.
 constexpr double kMinScanShare = 0.06;
+constexpr double kMinScannedFraction = 0.01;
 
 absl::Status ValidateRows(const Schema& schema, MatrixView rows, std::string_view role) {
   if (rows.dimension != schema.dimension || rows.values.empty()) {
@@ -171,8 +170,8 @@ class Trainer {
       cell_count_ = std::min(2 * cell_count_, max_cell_count_);
       const CostEstimate cost = partitioning_->GrowCells(cell_count_);
       // Fewer rows are worth a slightly higher cost: filters and idle queries read more of them.
-      const bool is_affordable = cost.nanoseconds < kMaxLoss * min_nanoseconds ||
-                                 GetScannedFraction(cost_) > kMinScannedFraction;
+      const bool is_affordable = cost.nanoseconds < min_nanoseconds + kMaxAddedNanoseconds ||
+                                 GetScannedFraction(cost_) > kMaxScannedFraction;
       if (cost.nanoseconds < kMinGain * min_nanoseconds ||
           (is_affordable && cost.scanned_row_count < kMinRowGain * cost_.scanned_row_count)) {
         best_cells = partitioning_->GetCells();
