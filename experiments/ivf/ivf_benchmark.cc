@@ -9,6 +9,7 @@
 
 #include <oneapi/tbb/global_control.h>
 #include <oneapi/tbb/parallel_for.h>
+#include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
@@ -369,6 +370,9 @@ int RunBenchmark(int argc, char** argv) {
   app.add_option("--timed-queries", options.timed_count);
   app.add_flag("--filters", options.catalog.has_tags);
   app.add_flag("--unusual-queries", options.measures_unusual_queries);
+  app.add_flag_callback(
+      "--verbose", [] { spdlog::set_level(spdlog::level::debug); },
+      "Logs each measurement of calibration");
   CLI11_PARSE(app, argc, argv);
   options.catalog.loaded_shard_count =
       std::min(options.catalog.loaded_shard_count, options.catalog.shard_count);

@@ -133,6 +133,7 @@ class Calibrator {
       // attempt scans all lists.
       parameters.miss_tolerance *= i + 1 < kMaxTighteningCount ? std::pow(0.7F, i + 1.0F) : 0;
       parameters.tail_factor *= 1 + 0.02F * static_cast<float>(i);
+      parameters.max_outer_share *= 0.8F;
       parameters.coarse_margin += 0.05F * static_cast<float>(i + 2);
       parameters.fine_margin += 0.05F * static_cast<float>(i + 1);
     }

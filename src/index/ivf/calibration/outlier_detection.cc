@@ -69,7 +69,7 @@ class CatalogModel {
     model_.StartQuery(GetInstructionSet(), quantizer, terms_, {&list_sizes, 1}, 1,
                       parameters_.spread_factor);
     last_score_ = query.catalog_scores[level].value_or(static_cast<float>(terms_.RestoreScore(
-        model_.PredictScore(static_cast<float>(kCalibratedKs[level]), 1.2F, {}).score)));
+        model_.PredictScore(static_cast<float>(kCalibratedKs[level]), {}).score)));
   }
 
   // The lowest score of a hit of the whole catalog.

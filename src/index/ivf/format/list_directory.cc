@@ -82,4 +82,13 @@ std::vector<uint32_t> ListDirectory::ListCells() const {
   return cells;
 }
 
+uint32_t ListDirectory::FindListKey(uint32_t row) const {
+  const size_t list = std::ranges::upper_bound(offsets_, row) - offsets_.begin() - 1;
+  const size_t rank = list / band_count_;
+  const size_t word = std::ranges::upper_bound(ranks_, rank) - ranks_.begin() - 1;
+  uint64_t cells = bitmap_[word];
+  for (size_t i = ranks_[word]; i < rank; ++i) cells &= cells - 1;
+  return GetListKey(64 * word + std::countr_zero(cells), list % band_count_);
+}
+
 }  // namespace lockstep::index

@@ -40,6 +40,9 @@ class ListDirectory {
     return &offsets_[size_t{band_count_} * (ranks_[cell / 64] + std::popcount(earlier_cells))];
   }
 
+  // Returns the list of `row`, as from GetListKey.
+  uint32_t FindListKey(uint32_t row) const;
+
   size_t GetSizeBytes() const {
     return std::span(bitmap_).size_bytes() + std::span(ranks_).size_bytes() +
            std::span(offsets_).size_bytes();

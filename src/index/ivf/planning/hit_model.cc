@@ -6,6 +6,8 @@
 #include <cstring>
 #include <limits>
 
+#include "index/ivf/format/list_directory.h"
+
 namespace lockstep::index {
 namespace {
 
@@ -16,7 +18,11 @@ constexpr float kKeyDeviationCount = 3;
 constexpr float kLinearDeviationCount = 2;
 // Lists that are more deviations from a score are alike.
 constexpr float kMinDistance = -0.9F;
-constexpr float kMaxDistance = 9;
+constexpr float kMaxDistance = 11;
+// Lists that are farther than about 8 deviations are ordered by bin: each has this probability
+// more, and the next one this part of it.
+constexpr float kFirstTieBreaker = 0x1p-48F;
+constexpr float kTieBreakerFactor = 0.7F;
 // In rows: what a cell costs besides its rows, such as the rest of a block and the first cache
 // miss.
 constexpr float kCellCost = 48;
@@ -25,8 +31,14 @@ constexpr int kNewtonStepCount = 5;
 constexpr int kMaxSolverStepCount = 60;
 constexpr float kMaxNewtonStepFactor = 8;
 constexpr float kStepFactor = 4;
+// A result may have this many times the count, unless it is extrapolated.
+constexpr float kMaxCountRatio = 1.25F;
+// Below this distance or above this probability of a typical hit, its list may lack the rows that
+// an extrapolation expects.
+constexpr float kMinSmoothDistance = 1;
+constexpr float kMaxSmoothProbability = 0.25F;
 // Below and above every hit probability. Densities are bisected by their bits.
-constexpr float kMinDensity = 0x1p-90F;
+constexpr float kMinDensity = 0x1p-80F;
 constexpr float kMaxDensity = 2;
 constexpr int kDensityStepCount = 12;
 // A class has no row that is more deviations from its mean norm and bias.
@@ -62,23 +74,38 @@ constexpr float kInfinity = std::numeric_limits<float>::infinity();
   return __builtin_bit_cast(Floats, __builtin_convertvector(bits, Integers));
 }
 
-// Of the scores of a class in each band, in the unit of the profile.
-struct ClassScores {
-  Floats means;
-  Floats variances;
-};
+// The derivative of the tail's negated logarithm.
+float GetTailSlope(float distance) { return 0.8F + 0.76F * distance; }
 
-// `mean` and `variance` are those of the products with the rows' directions.
-[[gnu::always_inline]] inline ClassScores ComputeClassScores(const BandProfile::NormClass& rows,
-                                                             float alpha, float mean,
-                                                             float variance) {
-  const Floats norms = LoadFloats(rows.mean_norms.data());
-  const Floats terms = alpha * alpha * LoadFloats(rows.bias_variances.data()) +
-                       2 * alpha * mean * LoadFloats(rows.covariances.data()) +
-                       (mean * mean + variance) * LoadFloats(rows.norm_variances.data());
-  return {alpha * LoadFloats(rows.mean_biases.data()) + mean * norms,
-          ClampLanes(terms + variance * norms * norms, 1e-30F, 1e30F)};
-}
+// Converts the distribution of a cell's products with its rows' directions to that of the scores of
+// one class in each band, in the unit of the profile.
+struct ClassTerms {
+  [[gnu::always_inline]] ClassTerms(const BandProfile::NormClass& rows, float alpha,
+                                    float tail_factor = 1)
+      : norms(LoadFloats(rows.mean_norms.data())),
+        biases(alpha * LoadFloats(rows.mean_biases.data())) {
+    const float factor = tail_factor * tail_factor;
+    constants = factor * alpha * alpha * LoadFloats(rows.bias_variances.data());
+    mean_weights = 2 * factor * alpha * LoadFloats(rows.covariances.data());
+    square_weights = factor * LoadFloats(rows.norm_variances.data());
+    variance_weights = square_weights + factor * norms * norms;
+    // Rounding cannot make a variance negative then.
+    constants = constants * 1.0001F + 1e-30F;
+    square_weights *= 1.0001F;
+  }
+
+  [[gnu::always_inline]] Floats ComputeMeans(float mean) const { return biases + mean * norms; }
+  [[gnu::always_inline]] Floats ComputeVariances(float mean, float variance) const {
+    return constants + mean * (mean_weights + mean * square_weights) + variance * variance_weights;
+  }
+
+  Floats norms;
+  Floats biases;
+  Floats constants;
+  Floats mean_weights;
+  Floats square_weights;
+  Floats variance_weights;
+};
 
 }  // namespace
 
@@ -150,11 +177,13 @@ void HitModel::FillBins(const CellDistributions& cells,
       row_counts[indexes[cell]] += LoadFloats(sizes[cell].data());
   }
   bins_.clear();
+  bin_positions_.fill(0);
   row_count_ = 0;
   for (uint8_t index = 0; index < kMaxBinCount; ++index) {
     const float row_count = SumLanes(row_counts[index]);
     if (row_count == 0) continue;
     row_count_ += row_count;
+    bin_positions_[index] = static_cast<uint8_t>(bins_.size());
     const Moments means = moments[index] / moments[index].x;
     const float spread = spread_factor * means.w;
     bins_.push_back({.row_counts = row_counts[index],
@@ -166,101 +195,137 @@ void HitModel::FillBins(const CellDistributions& cells,
   }
 }
 
-bool HitModel::IsExhausted() const {
-  return std::ranges::all_of(bins_, [](const Bin& bin) {
-    return (GetLaneBits(bin.row_counts > 0) & ~bin.scanned_bands) == 0;
-  });
-}
-
 HitModel::Prediction HitModel::PredictHits(float score, Offsets offsets, float tail_factor) {
   const float scanned_score = (score - origin_ - offsets.scanned) / unit_;
   const float unscanned_score = (score - origin_ - offsets.unscanned) / unit_;
   return CallVectorized(instruction_set_, [&] {
-    for (Bin& bin : bins_) bin.probabilities = 0;
+    // The loops over the bins have few enough live vectors for the registers of AVX2.
+    std::array<Floats, kMaxBinCount> required_scores;
+    float tie_breaker = kFirstTieBreaker;
+    for (size_t i = 0; i < bins_.size(); ++i, tie_breaker *= kTieBreakerFactor) {
+      bins_[i].probabilities = tie_breaker;
+      required_scores[i] = GetLanes(bins_[i].scanned_bands) ? scanned_score : unscanned_score;
+    }
     Floats precision_sums = 0;
-    Floats slope_sums = 0;
+    Floats distance_sums = 0;
     Floats deviation_sums = 0;
-    const float precision_factor = 1 / tail_factor;
     for (const BandProfile::NormClass& rows :
          std::span(model_->profile.classes).first(class_count_)) {
-      for (Bin& bin : bins_) {
-        const ClassScores scores = ComputeClassScores(rows, alpha_, bin.mean, bin.variance);
-        const Floats precisions = ApproximateInverseRoot(scores.variances) * precision_factor;
-        const Floats required = GetLanes(bin.scanned_bands) ? scanned_score : unscanned_score;
+      const ClassTerms terms(rows, alpha_, tail_factor);
+      Floats class_deviations = 0;
+      for (size_t i = 0; i < bins_.size(); ++i) {
+        Bin& bin = bins_[i];
+        const Floats precisions =
+            ApproximateInverseRoot(terms.ComputeVariances(bin.mean, bin.variance));
         const Floats distances =
-            ClampLanes((required - scores.means) * precisions, kMinDistance, kMaxDistance);
+            ClampLanes((required_scores[i] - terms.ComputeMeans(bin.mean)) * precisions,
+                       kMinDistance, kMaxDistance);
         const Floats probabilities = ApproximateTail(distances) * LoadFloats(rows.fractions.data());
         bin.probabilities += probabilities;
         // The rows of a list that is far above the score do not depend on it.
         const Floats weights =
             distances > kMinDistance ? probabilities * bin.row_counts * precisions : 0;
         precision_sums += weights;
-        slope_sums += weights * distances;
-        deviation_sums += weights * LoadFloats(rows.mean_norms.data()) * bin.deviation;
+        distance_sums += weights * distances;
+        class_deviations += weights * bin.deviation;
       }
+      deviation_sums += class_deviations * terms.norms;
     }
     Floats scanned = 0;
     Floats unscanned = 0;
+    Floats saturated = 0;
     for (const Bin& bin : bins_) {
       const Floats hit_counts = bin.probabilities * bin.row_counts;
       const Integers lanes = GetLanes(bin.scanned_bands);
       scanned += lanes ? hit_counts : 0;
       unscanned += lanes ? 0 : hit_counts;
+      saturated += hit_counts * bin.probabilities;
     }
     const float hit_count = SumLanes(scanned + unscanned) + 1e-37F;
     const float precision_sum = SumLanes(precision_sums) + 1e-37F;
+    const float distance = SumLanes(distance_sums) / precision_sum;
     return Prediction{
         .score = score,
         .scanned_hit_count = row_fraction_ * SumLanes(scanned),
         .unscanned_hit_count = row_fraction_ * SumLanes(unscanned),
         .deviation = unit_ * (SumLanes(deviation_sums) / precision_sum),
-        .slope = (0.8F * precision_sum + 0.76F * SumLanes(slope_sums)) / hit_count / unit_};
+        .slope = GetTailSlope(std::max(distance, 0.0F)) * precision_sum / hit_count / unit_,
+        .distance = SumLanes(saturated) < kMaxSmoothProbability * hit_count ? distance : 0};
   });
 }
 
 HitModel::Prediction HitModel::GuessScore(Offsets offsets) {
-  const Bin& bin = bins_.front();
-  const ClassScores scores =
-      ComputeClassScores(model_->profile.classes[0], alpha_, bin.mean, bin.variance);
-  const Floats deviations = __builtin_elementwise_sqrt(scores.variances);
-  const float score =
-      __builtin_reduce_max(bin.row_counts > 0 ? scores.means + deviations : -kInfinity);
+  const float score = CallVectorized(instruction_set_, [&] {
+    const Bin& bin = bins_.front();
+    const ClassTerms terms(model_->profile.classes[0], alpha_);
+    const Floats scores = terms.ComputeMeans(bin.mean);
+    return __builtin_reduce_max(bin.row_counts > 0 ? scores : -kInfinity);
+  });
   return PredictHits(origin_ + std::max(offsets.scanned, offsets.unscanned) + unit_ * score,
                      offsets);
 }
 
-// Newton's method on the logarithm of the count. Tight clusters make that a step function, for
-// which the steps double until they enclose the result, and then bisect.
-HitModel::Prediction HitModel::PredictScore(float hit_count, float max_ratio, Offsets offsets,
+// Newton's method on the logarithm of the count, whose last step needs no evaluation where that is
+// smooth. Tight clusters make it a step function, for which the steps grow until they enclose the
+// result, and then bisect.
+HitModel::Prediction HitModel::PredictScore(float hit_count, Offsets offsets,
                                             const Prediction* start) {
   const float row_count = offsets.unscanned > -kInfinity ? row_count_ : scanned_row_count_;
-  if (hit_count * max_ratio >= row_fraction_ * row_count) return PredictHits(kNoThreshold, offsets);
-  const float target_count = hit_count * std::sqrt(max_ratio);
+  if (hit_count * kMaxCountRatio >= row_fraction_ * row_count)
+    return PredictHits(kNoThreshold, offsets);
   Prediction last = start != nullptr ? *start : GuessScore(offsets);
-  Prediction low = {.score = -kInfinity};
+  float low = -kInfinity;
   float high = kInfinity;
   float step_size = 0;
   for (int step = 0; step < kMaxSolverStepCount; ++step) {
-    const float count = last.GetHitCount();
-    if (count >= hit_count && count <= max_ratio * hit_count) return last;
-    if (count < hit_count) {
-      high = last.score;
-    } else {
-      low = last;
+    const float ratio = hit_count / last.GetHitCount();
+    const float growth = std::log(ratio);
+    // The slope falls as the score does.
+    const float curvature = 0.38F / std::pow(GetTailSlope(std::max(last.distance, 0.0F)), 2.0F);
+    const float newton_size =
+        std::abs(growth) / last.slope * std::clamp(1 + curvature * growth, 0.7F, 1.5F);
+    if (last.distance >= kMinSmoothDistance && growth >= -1 && growth <= last.distance) {
+      last.score -= std::copysign(newton_size, growth);
+      last.distance -= growth / GetTailSlope(last.distance);
+      last.slope /= 1 + 2 * curvature * growth;
+      last.scanned_hit_count *= ratio;
+      last.unscanned_hit_count *= ratio;
+      return last;
     }
-    const float newton_size = std::abs(std::log(count / target_count)) / last.slope;
+    if (ratio <= 1.02F && ratio * kMaxCountRatio >= 1) return last;
+    (ratio > 1 ? high : low) = last.score;
     const float scale = std::max(step_size, last.deviation + 1e-6F * std::abs(last.score) + 1e-37F);
     step_size = step >= kNewtonStepCount ? kStepFactor * scale
                                          : std::min(kMaxNewtonStepFactor * scale, newton_size);
-    float score = last.score + (count < hit_count ? -step_size : step_size);
-    if (!(score > low.score && score < high)) score = low.score / 2 + high / 2;
-    if (!(score > low.score && score < high)) {
-      if (std::isfinite(high - low.score)) break;
-      continue;
+    float score = last.score + (ratio > 1 ? -step_size : step_size);
+    if (!(score > low && score < high)) score = low / 2 + high / 2;
+    if (score > low && score < high) {
+      last = PredictHits(score, offsets);
+    } else if (std::isfinite(high - low)) {
+      break;
     }
-    last = PredictHits(score, offsets);
   }
-  return PredictHits(std::max(low.score, kNoThreshold), offsets);
+  return PredictHits(low > kNoThreshold ? low : kNoThreshold, offsets);
+}
+
+bool HitModel::HasHitsInOuterHalf(std::span<const uint32_t> list_keys, float max_hit_count) const {
+  thread_local std::vector<float> probabilities;
+  probabilities.clear();
+  for (const uint32_t key : list_keys) {
+    if (key / kBandCount >= model_->GetCellCount()) continue;
+    const Bin& bin = bins_[bin_positions_[bin_indexes_[key / kBandCount]]];
+    probabilities.push_back(bin.probabilities[key % kBandCount]);
+  }
+  if (static_cast<float>(probabilities.size()) <= max_hit_count) return false;
+  const auto last = probabilities.begin() + static_cast<ptrdiff_t>(max_hit_count);
+  std::ranges::nth_element(probabilities, last);
+  return CallVectorized(instruction_set_, [&] {
+    Floats row_counts = 0;
+    for (const Bin& bin : bins_)
+      row_counts +=
+          (GetLanes(bin.scanned_bands) & (bin.probabilities <= *last)) ? bin.row_counts : 0;
+    return 2 * SumLanes(row_counts) <= scanned_row_count_;
+  });
 }
 
 [[gnu::always_inline]] inline float HitModel::MarkScanned(Bin& bin, const Integers& lanes) {
@@ -326,8 +391,9 @@ float HitModel::SelectBestCells(size_t cell_count, float score) {
     Integers lanes = class_count_ == 1 && model_->metric == Metric::kL2 ? -1 : 0;
     for (const BandProfile::NormClass& rows :
          std::span(model_->profile.classes).first(class_count_)) {
-      const ClassScores scores = ComputeClassScores(rows, alpha_, query_norm_, 0);
-      lanes |= scores.means + kClassDeviationCount * __builtin_elementwise_sqrt(scores.variances) >=
+      const ClassTerms terms(rows, alpha_, kClassDeviationCount);
+      lanes |= terms.ComputeMeans(query_norm_) +
+                   __builtin_elementwise_sqrt(terms.ComputeVariances(query_norm_, 0)) >=
                (score - origin_) / unit_;
     }
     float row_count = 0;

@@ -49,6 +49,8 @@ class HitModel {
     float deviation = 0;
     // The derivative of the logarithm of the hit count by the negated score.
     float slope = 0;
+    // Between `score` and the mean of a typical hit's list, in its standard deviations.
+    float distance = 0;
   };
 
   // What SelectLists chooses, in descending order of precedence.
@@ -70,15 +72,16 @@ class HitModel {
   // Without the outlier cell.
   float GetScannedRowCount() const { return scanned_row_count_; }
   float GetRowCount() const { return row_count_; }
-  bool IsExhausted() const;
 
   // `tail_factor` multiplies all deviations.
   Prediction PredictHits(float score, Offsets offsets, float tail_factor = 1);
-  // Returns the prediction for a score that `hit_count` to `max_ratio` times as many rows reach, or
-  // else a lower one, down to kNoThreshold. The search for it starts from `start` unless that is
-  // null.
-  Prediction PredictScore(float hit_count, float max_ratio, Offsets offsets,
-                          const Prediction* start = nullptr);
+  // Returns the prediction for a score that about `hit_count` rows reach, or if there is none, for
+  // a lower one, down to kNoThreshold. The search for it starts from `start` unless that is null.
+  Prediction PredictScore(float hit_count, Offsets offsets, const Prediction* start = nullptr);
+
+  // Returns whether over `max_hit_count` of `list_keys` are in the half of the scanned rows that
+  // the last prediction gave the fewest hits.
+  bool HasHitsInOuterHalf(std::span<const uint32_t> list_keys, float max_hit_count) const;
 
   // Makes the unscanned lists with the most hits per row, by the last prediction, scanned. Returns
   // their rows.
@@ -91,7 +94,7 @@ class HitModel {
   void TakeSelection(bool repeats_lists, std::vector<CellSelection>& cells);
 
  private:
-  static constexpr size_t kMaxBinCount = 48;
+  static constexpr size_t kMaxBinCount = 40;
 
   struct Bin {
     Floats row_counts;
@@ -130,6 +133,8 @@ class HitModel {
   std::vector<Bin> bins_;
   // By cell: Bin::index.
   std::vector<uint8_t> bin_indexes_;
+  // By Bin::index: the position in `bins_`.
+  std::array<uint8_t, kMaxBinCount> bin_positions_ = {};
 };
 
 }  // namespace lockstep::index

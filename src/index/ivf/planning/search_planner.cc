@@ -4,6 +4,8 @@
 #include <cmath>
 #include <functional>
 
+#include "index/ivf/format/list_directory.h"
+
 namespace lockstep::index {
 namespace {
 
@@ -11,8 +13,9 @@ constexpr float kInfinity = std::numeric_limits<float>::infinity();
 
 // Calibration measures neither filters nor a k above its last. Both reach deeper into the catalog.
 constexpr float kDeepSearchTrust = 0.5F;
-// The parameters at a trust of 0. The tolerance is a multiple of the allowed miss.
+// The parameters at a trust of 0. The first two are multiples of the allowed miss.
 constexpr float kUntrustedTolerance = 0.4F;
+constexpr float kUntrustedOuterShare = 0.8F;
 constexpr float kUntrustedExtraMargin = 0.5F;
 constexpr float kUntrustedCountError = 4;
 constexpr size_t kUntrustedCellCount = 4;
@@ -23,14 +26,18 @@ constexpr float kCountDeviationCount = 1.5F;
 constexpr float kMinLimitFraction = 0.4F;
 // A minimum score lowers the hits that a search plans for by at most this factor.
 constexpr float kMinHitFraction = 1.0F / 16;
-// Of PredictScore, for the last hit and for the floor.
-constexpr float kScorePrecision = 1.15F;
-constexpr float kFloorPrecision = 1.5F;
 // The threshold is this many deviations above the floor, at most. The coarse margin then finds
 // most rows even at the floor.
 constexpr float kFloorDeviationCount = 0.55F;
 constexpr float kMinimumScoreMargin = 1.5F;
 constexpr float kRestartFactor = 16;
+// A search with too many hits in its outer half adds this many times its rows.
+constexpr float kWideningFactor = 2;
+// The error of a fine estimate, in deviations. A node returns more hits than its share, and their
+// distance from the last one that matters replaces this part of the fine margin, down to a minimum.
+constexpr float kFineError = 0.11F;
+constexpr float kSpareHitWeight = 0.6F;
+constexpr float kMinFineMargin = 0.7F;
 // A search ends within this factor of its tolerance, which spares it a last short pass.
 constexpr float kToleranceSlack = 1.3F;
 
@@ -73,7 +80,7 @@ void SearchPlanner::StartQuery(InstructionSet instruction_set, const PlannerInpu
                                       : std::clamp(catalog_fraction * static_cast<float>(input.k),
                                                    kMinLimitFraction * limit, limit);
   const float distance = model_.GetCentroidDistance();
-  if (distance > kMaxDistanceRatio * calibration.distances.max) calibrated_.miss_tolerance = 0;
+  is_distant_ = distance > kMaxDistanceRatio * calibration.distances.max;
   trust_ = 1;
   if (!calibration.alphas.Contains(input.query->alpha) ||
       !calibration.distances.Contains(distance)) {
@@ -84,7 +91,7 @@ void SearchPlanner::StartQuery(InstructionSet instruction_set, const PlannerInpu
   floor_ = kNoThreshold;
   floor_factor_ = 1;
   pass_count_ = 0;
-  PlanPass(kNoThreshold, /*is_filled=*/false);
+  PlanPass({});
 }
 
 void SearchPlanner::LimitTrust(float max_trust) {
@@ -92,9 +99,15 @@ void SearchPlanner::LimitTrust(float max_trust) {
   const auto raise = [&](float value, float untrusted_value) {
     return std::lerp(std::max(value, untrusted_value), value, trust_);
   };
-  const float tolerance = kUntrustedTolerance * GetRequestParameters(input_).allowed_miss;
+  const auto lower = [&](float value, float untrusted_value) {
+    return std::min(value, std::pow(value, trust_) * std::pow(untrusted_value, 1 - trust_));
+  };
+  const float allowed_miss = GetRequestParameters(input_).allowed_miss;
   parameters_.miss_tolerance =
-      -raise(-calibrated_.miss_tolerance, -tolerance) / std::max(input_.search_depth_factor, 1e-2F);
+      lower(calibrated_.miss_tolerance, kUntrustedTolerance * allowed_miss) /
+      std::max(input_.search_depth_factor, 1e-2F);
+  parameters_.max_outer_share =
+      lower(calibrated_.max_outer_share, kUntrustedOuterShare * allowed_miss);
   parameters_.tail_factor =
       raise(calibrated_.tail_factor, std::max(1 / calibrated_.spread_factor, 1.0F));
   parameters_.coarse_margin = calibrated_.coarse_margin + (1 - trust_) * kUntrustedExtraMargin;
@@ -112,58 +125,69 @@ bool SearchPlanner::IsPredicted(float score, float row_count) {
 // the search, so they raise all lists. Lower ones may be due to rows that the request rejects,
 // which say nothing about the unscanned lists.
 void SearchPlanner::FitOffsets(float score, float row_count) {
-  const float predicted_score =
-      model_.PredictScore(row_count / std::sqrt(kScorePrecision), kScorePrecision, {0, -kInfinity})
-          .score;
+  const float predicted_score = model_.PredictScore(row_count, {0, -kInfinity}).score;
   if (score == kNoThreshold || predicted_score == kNoThreshold) return;
   const float offset = score - predicted_score;
   offsets_ = {offset, trust_ < 1 || input_.rejects_best_rows ? std::max(offset, 0.0F) : offset};
 }
 
-bool SearchPlanner::PlanNextPass(std::span<float> scores) {
+bool SearchPlanner::PlanNextPass(std::span<float> scores, std::span<const uint32_t> list_keys) {
   const auto find_score = [&](size_t rank) {
     if (rank > scores.size() || rank == 0) return kNoThreshold;
     std::ranges::nth_element(scores, scores.begin() + static_cast<ptrdiff_t>(rank - 1),
                              std::greater());
     return scores[rank - 1];
   };
-  const float limit_score = find_score(input_.limit);
-  const bool is_filled = limit_score >= floor_ || floor_ <= input_.minimum_score;
+  Evidence evidence = {.limit_score = find_score(input_.limit)};
+  evidence.is_filled = evidence.limit_score >= floor_ || floor_ <= input_.minimum_score;
+  const auto hit_count = static_cast<float>(std::min<size_t>(list_keys.size(), scores.size()));
+  const auto is_too_narrow = [&] {
+    const float count = parameters_.max_outer_share * hit_count;
+    return !is_partial_ &&
+           model_.HasHitsInOuterHalf(list_keys, count + kCountDeviationCount * std::sqrt(count));
+  };
   // The lowest score down to which the rows are complete.
-  const float score = std::max(pass_.is_probe ? find_score(kProbedHitCount) : limit_score, floor_);
+  const float score =
+      std::max(pass_.is_probe ? find_score(kProbedHitCount) : evidence.limit_score, floor_);
   const auto row_count = static_cast<float>(
       std::ranges::count_if(scores, [&](float observed) { return observed >= score; }));
-  if (score > kNoThreshold && trust_ > 0 && !IsPredicted(score, row_count)) LimitTrust(0);
-  if (trust_ == 1 && !input_.rejects_best_rows && !is_partial_ && is_filled &&
-      limit_score > kNoThreshold) {
+  const bool is_as_planned = !is_partial_ && evidence.is_filled && score <= last_hit_score_;
+  if (trust_ > 0 && (is_too_narrow() ||
+                     (score > kNoThreshold && !is_as_planned && !IsPredicted(score, row_count)))) {
+    LimitTrust(0);
+  }
+  if (trust_ == 1 && !input_.rejects_best_rows && !is_partial_ && evidence.is_filled &&
+      evidence.limit_score > kNoThreshold) {
     return false;
   }
+  evidence.is_too_narrow = trust_ == 0 && is_too_narrow();
+  // The rows near a distant query may have lists of their own.
+  const uint32_t first_key = GetListKey(input_.quantizer->GetModel().GetOutlierCell(), 0);
+  const auto unmodelled_count = static_cast<size_t>(
+      std::ranges::count_if(list_keys, [&](uint32_t key) { return key >= first_key; }));
+  if (2 * unmodelled_count > list_keys.size()) is_distant_ = false;
   if (score > input_.minimum_score) FitOffsets(score, row_count + 0.5F);
-  return PlanPass(limit_score, is_filled);
+  return PlanPass(evidence);
 }
 
-bool SearchPlanner::PlanPass(float limit_score, bool is_filled) {
-  const bool is_first = pass_count_++ == 0;
-  // The estimates of a probe are no bound.
-  const float known_score =
-      std::max(input_.minimum_score, is_first || pass_.is_probe ? kNoThreshold : limit_score);
-  const auto limit = static_cast<float>(input_.limit);
-  HitModel::Prediction last_hit = model_.PredictScore(hit_count_, kScorePrecision, offsets_);
+HitModel::Prediction SearchPlanner::SelectLists(const Evidence& evidence) {
+  const bool is_first = pass_count_ == 0;
+  HitModel::Prediction last_hit = model_.PredictScore(hit_count_, offsets_);
   if (last_hit.score < input_.minimum_score) {
     last_hit = model_.PredictHits(input_.minimum_score, offsets_);
     if (last_hit.GetHitCount() < kMinHitFraction * hit_count_)
-      last_hit = model_.PredictScore(kMinHitFraction * hit_count_, kScorePrecision, offsets_);
+      last_hit = model_.PredictScore(kMinHitFraction * hit_count_, offsets_);
   }
   const HitModel::Prediction tail =
-      parameters_.tail_factor == 1
-          ? last_hit
-          : model_.PredictHits(last_hit.score, offsets_, parameters_.tail_factor);
-
+      model_.PredictHits(last_hit.score, offsets_, parameters_.tail_factor);
+  const float allowed_count = is_distant_ ? 0 : parameters_.miss_tolerance * tail.GetHitCount();
   const float row_fraction = input_.named_fraction * input_.passing_fraction;
+  const float scanned_count = model_.GetScannedRowCount();
   const float typical_row_count = parameters_.scanned_fraction * model_.GetRowCount();
-  const float allowed_count = parameters_.miss_tolerance * tail.GetHitCount();
   HitModel::Goal goal = {
-      .min_row_count = kMinRowsPerHit * limit / row_fraction - model_.GetScannedRowCount(),
+      .min_row_count = std::max(kMinRowsPerHit * static_cast<float>(input_.limit) / row_fraction,
+                                parameters_.min_scanned_fraction * model_.GetRowCount()) -
+                       scanned_count,
       .max_row_count = std::max(kMaxPassRowCount, kMaxPassFactor * typical_row_count),
       .max_missed_hit_count = allowed_count};
   pass_.is_probe = is_first && (input_.rejects_best_rows || trust_ < 1 ||
@@ -175,38 +199,65 @@ bool SearchPlanner::PlanPass(float limit_score, bool is_filled) {
     if (!is_partial_ && tail.unscanned_hit_count <= kToleranceSlack * allowed_count)
       goal.max_missed_hit_count = kInfinity;
     // Without a floor, only more rows can fill the limit.
-    if (limit_score == kNoThreshold && input_.minimum_score == kNoThreshold &&
-        floor_ == kNoThreshold)
-      goal.min_row_count = std::max(model_.GetScannedRowCount(), 1.0F);
+    const bool lacks_rows = std::max(evidence.limit_score, floor_) == kNoThreshold;
+    if (evidence.is_too_narrow || lacks_rows)
+      goal.min_row_count = std::max({goal.min_row_count, kWideningFactor * scanned_count, 1.0F});
   }
-  goal.min_row_count = std::min(goal.min_row_count, kMaxPassRowCount);
+  if (!pass_.is_probe) goal.min_row_count = std::min(goal.min_row_count, goal.max_row_count);
   pass_.row_count = model_.SelectLists(goal);
   is_partial_ = pass_.is_probe || pass_.row_count >= goal.max_row_count;
-  if (trust_ == 0 && !pass_.is_probe)
+  if (trust_ == 0 && !pass_.is_probe) {
     pass_.row_count +=
-        model_.SelectBestCells(kUntrustedCellCount, std::max(known_score, last_hit.score));
-  if (!is_first && pass_.row_count == 0 && is_filled) return false;
+        model_.SelectBestCells(kUntrustedCellCount, std::max(input_.minimum_score, last_hit.score));
+  }
+  return last_hit;
+}
 
-  pass_.restarts = !is_first && !is_filled &&
-                   (pass_.row_count == 0 ||
-                    model_.PredictHits(floor_, offsets_).GetHitCount() < AddCountMargin(limit));
-  if (pass_.restarts && pass_count_ > 2) floor_factor_ *= kRestartFactor;
-  const float floor_count = floor_factor_ * parameters_.max_count_error * AddCountMargin(limit);
+void SearchPlanner::ChooseThresholds(const HitModel::Prediction& last_hit, float known_score) {
+  const auto limit = static_cast<float>(input_.limit);
+  // An observation makes the prediction more precise.
+  const float count_error = pass_count_ == 0
+                                ? parameters_.max_count_error
+                                : std::min(parameters_.max_count_error, kMaxUnprobedCountError);
   HitModel::Prediction floor =
-      model_.PredictScore(floor_count, kFloorPrecision, offsets_, &last_hit);
+      model_.PredictScore(floor_factor_ * count_error * AddCountMargin(limit), offsets_, &last_hit);
   if (pass_.is_probe) {
-    const HitModel::Prediction probed_floor = model_.PredictScore(
-        parameters_.max_count_error * kProbedHitCount, kFloorPrecision, {0, -kInfinity});
+    const HitModel::Prediction probed_floor =
+        model_.PredictScore(count_error * kProbedHitCount, {0, -kInfinity});
     if (probed_floor.score < floor.score) floor = probed_floor;
   }
   const float gap = kFloorDeviationCount * floor.deviation;
-  pass_.floor = std::max(std::min(floor.score, last_hit.score - gap), known_score);
-  pass_.threshold = std::max(std::min(floor.score + gap, last_hit.score), known_score);
+  // In this order, the maximum replaces a NaN.
+  pass_.floor = std::max(known_score, std::min(floor.score, last_hit.score - gap));
+  pass_.threshold = std::max(pass_.floor, std::min(floor.score + gap, last_hit.score));
   pass_.coarse_margin = parameters_.coarse_margin;
-  // Its caller may have a hit at that score already, and expects it again.
+  // The caller may have a hit at that score already, and expect it again.
   if (pass_.threshold > kNoThreshold && pass_.threshold == input_.minimum_score)
     pass_.coarse_margin += kMinimumScoreMargin;
+  const float spare_margin =
+      std::log(limit / hit_count_) / (last_hit.slope * last_hit.deviation * kFineError);
   pass_.fine_margin = parameters_.fine_margin;
+  if (spare_margin > 0 && trust_ == 1 && last_hit.distance > 0) {
+    pass_.fine_margin = std::max(pass_.fine_margin - kSpareHitWeight * spare_margin,
+                                 std::min(pass_.fine_margin, kMinFineMargin));
+  }
+  last_hit_score_ = last_hit.score;
+}
+
+bool SearchPlanner::PlanPass(const Evidence& evidence) {
+  const bool is_first = pass_count_ == 0;
+  // The estimates of a probe are no bound.
+  const float known_score = std::max(
+      input_.minimum_score, is_first || pass_.is_probe ? kNoThreshold : evidence.limit_score);
+  const HitModel::Prediction last_hit = SelectLists(evidence);
+  if (!is_first && pass_.row_count == 0 && evidence.is_filled) return false;
+
+  pass_.restarts = !is_first && !evidence.is_filled &&
+                   (pass_.row_count == 0 || model_.PredictHits(floor_, offsets_).GetHitCount() <
+                                                AddCountMargin(static_cast<float>(input_.limit)));
+  if (pass_.restarts && pass_count_ > 1) floor_factor_ *= kRestartFactor;
+  ChooseThresholds(last_hit, known_score);
+  ++pass_count_;
   floor_ = pass_.restarts ? pass_.floor : std::max(floor_, pass_.floor);
   model_.TakeSelection(pass_.restarts, pass_.cells);
   if (pass_.restarts) pass_.row_count = model_.GetScannedRowCount();

@@ -82,16 +82,28 @@ class SearchPlanner {
   bool IsTrusted() const { return trust_ > 0; }
 
   // PlanNextPass needs the best this many rows, if there are so many. At least the limit.
-  uint32_t GetObservedRowCount() const { return std::max(input_.limit, kProbedHitCount); }
+  uint32_t GetObservedRowCount() const {
+    return std::max(input_.limit, pass_.is_probe ? kProbedHitCount : 0);
+  }
   // Returns false if the search is complete, or else plans another pass. A complete search has
-  // `limit` hits, or has had every row above the minimum score as a candidate. `scores` are those
-  // of the rows of all passes that the request does not reject, in any order, which this changes.
-  // The search may also end after a probe.
-  bool PlanNextPass(std::span<float> scores);
+  // `limit` hits, or has had every row above the minimum score as a candidate. The search may also
+  // end after a probe. `scores` are those of the best rows of all passes that the request does not
+  // reject, in any order, which this changes. `list_keys` are the lists of about the same rows.
+  bool PlanNextPass(std::span<float> scores, std::span<const uint32_t> list_keys);
 
  private:
   // The rank whose score a probe observes.
   static constexpr uint32_t kProbedHitCount = 24;
+
+  // What the passes so far have shown.
+  struct Evidence {
+    // That of the last hit, if there are `limit`.
+    float limit_score = kNoThreshold;
+    // No row that reaches it has been dropped for the floor of a pass.
+    bool is_filled = false;
+    // The outer half of the scanned rows has too many hits.
+    bool is_too_narrow = false;
+  };
 
   // Moves the parameters towards those that assume nothing about the query, unless they are nearer.
   void LimitTrust(float max_trust);
@@ -99,9 +111,11 @@ class SearchPlanner {
   // for the sample queries.
   bool IsPredicted(float score, float row_count);
   void FitOffsets(float score, float row_count);
-  // Returns false if no further pass is needed. `limit_score` is that of the last hit so far, if
-  // there are `limit`. `is_filled` says that they all reach the floors of the passes.
-  bool PlanPass(float limit_score, bool is_filled);
+  // Returns false if no further pass is needed.
+  bool PlanPass(const Evidence& evidence);
+  // Selects the lists of the next pass, and returns the prediction for the last hit.
+  HitModel::Prediction SelectLists(const Evidence& evidence);
+  void ChooseThresholds(const HitModel::Prediction& last_hit, float known_score);
 
   PlannerInput input_;
   HitModel model_;
@@ -111,6 +125,8 @@ class SearchPlanner {
   float trust_ = 1;
   // The hits of this search that are expected among the best k of the catalog.
   float hit_count_ = 0;
+  // Its prediction for the last pass.
+  float last_hit_score_ = 0;
   HitModel::Offsets offsets_;
   // The highest of the passes since the last restart.
   float floor_ = kNoThreshold;
@@ -119,6 +135,8 @@ class SearchPlanner {
   uint32_t pass_count_ = 0;
   // The last pass has left lists that the tolerance requires.
   bool is_partial_ = false;
+  // See kMaxDistanceRatio.
+  bool is_distant_ = false;
   PassPlan pass_;
 };
 

@@ -88,7 +88,7 @@ class SearchPlannerTest : public ::testing::TestWithParam<Metric> {
         if (score >= pass.floor && (bands[key / kBandCount] >> key % kBandCount & 1) != 0)
           search.scores.push_back(score);
       }
-    } while (planner_.PlanNextPass(search.scores) && search.passes.size() < 100);
+    } while (planner_.PlanNextPass(search.scores, {}) && search.passes.size() < 100);
     std::ranges::sort(search.scores, std::greater());
     const size_t hit_count = std::min<size_t>(input.k, rows.size());
     search.scores.resize(std::min(search.scores.size(), hit_count));

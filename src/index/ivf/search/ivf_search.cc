@@ -68,6 +68,7 @@ IvfSearch::Status IvfSearch::StartQuery(const SearchQuery& query, const Quantize
 void IvfSearch::RestartPasses(InstructionSet instruction_set) {
   const IvfModel& model = quantizer_->GetModel();
   candidates_.estimates.clear();
+  rescored_estimates_.clear();
   rescorer_.StartQuery(*query_, model.metric, instruction_set, planner_.GetObservedRowCount());
   pass_.StartQuery(rows_, terms_, model);
   extra_threshold_ = kInfinity;
@@ -134,14 +135,16 @@ IvfSearch::Status IvfSearch::FinishPass(IvfScratch& scratch) {
 std::optional<IvfSearch::Status> IvfSearch::CheckPass(IvfScratch& scratch) {
   if (planner_.GetPass().is_probe && !RejectsBestRows() && !is_rescoring_ && !is_plan_complete_) {
     ObserveRows(scratch);
-    if (planner_.PlanNextPass(scratch.observed_rows)) return std::nullopt;
+    if (planner_.PlanNextPass(scratch.observed_scores, scratch.observed_list_keys))
+      return std::nullopt;
     // The estimates may be those of deleted rows, so only true hits can end the search.
   }
   is_rescoring_ = !RescoreCandidates(scratch);
   if (is_rescoring_) return Status::kNeedsPass;
   if (!is_plan_complete_) {
     ObserveRows(scratch);
-    if (planner_.PlanNextPass(scratch.observed_rows)) return std::nullopt;
+    if (planner_.PlanNextPass(scratch.observed_scores, scratch.observed_list_keys))
+      return std::nullopt;
     is_plan_complete_ = true;
     scans_written_rows_ = NeedsAllWrittenRows();
     if (scans_written_rows_) return std::nullopt;
@@ -178,17 +181,21 @@ bool IvfSearch::RescoreCandidates(IvfScratch& scratch) {
         FindThreshold(scratch.instruction_set, scratch.keys, std::min(step_size, rescoring_budget_),
                       step_size / 16, threshold);
     scratch.rows.resize(estimates.size());
+    const size_t first_rescored = rescored_estimates_.size();
+    rescored_estimates_.resize(first_rescored + estimates.size());
     size_t row_count = 0;
     size_t kept_count = 0;
     for (size_t i = 0; i < estimates.size(); ++i) {
       const SortKey key = scratch.keys[i];
       scratch.rows[row_count] = estimates[i].slot;
+      rescored_estimates_[first_rescored + row_count] = estimates[i];
       row_count += key >= min_key ? 1 : 0;
       estimates[kept_count] = estimates[i];
       kept_count += key < min_key && key >= threshold ? 1 : 0;
     }
     estimates.resize(kept_count);
     scratch.rows.resize(row_count);
+    rescored_estimates_.resize(first_rescored + row_count);
     rows_.ResolveRows(scratch.rows, scratch.references);
     rescorer_.RescoreRows(scratch.references);
     rescorer_.SelectBestHits();
@@ -200,9 +207,15 @@ bool IvfSearch::RescoreCandidates(IvfScratch& scratch) {
 }
 
 void IvfSearch::ObserveRows(IvfScratch& scratch) const {
-  scratch.observed_rows.clear();
+  scratch.observed_scores.clear();
   for (const Hit& hit : rescorer_.GetHits()) {
-    scratch.observed_rows.push_back(terms_.ScaleScore(hit.score));
+    scratch.observed_scores.push_back(terms_.ScaleScore(hit.score));
+  }
+  scratch.observed_list_keys.clear();
+  const float threshold = terms_.ScaleScore(rescorer_.GetThreshold());
+  for (const FineEstimate& estimate : rescored_estimates_) {
+    if (estimate.score >= threshold)
+      scratch.observed_list_keys.push_back(rows_.FindListKey(estimate.slot));
   }
   const std::vector<FineEstimate>& estimates = candidates_.estimates;
   if (estimates.empty()) return;
@@ -213,7 +226,9 @@ void IvfSearch::ObserveRows(IvfScratch& scratch) const {
   const SortKey min_key =
       FindThreshold(scratch.instruction_set, scratch.keys, planner_.GetObservedRowCount(), 0);
   for (size_t i = 0; i < estimates.size(); ++i) {
-    if (scratch.keys[i] >= min_key) scratch.observed_rows.push_back(estimates[i].score);
+    if (scratch.keys[i] < min_key) continue;
+    scratch.observed_scores.push_back(estimates[i].score);
+    scratch.observed_list_keys.push_back(rows_.FindListKey(estimates[i].slot));
   }
 }
 
@@ -222,6 +237,7 @@ SearchResult IvfSearch::TakeResult() {
   result.refined_row_count = static_cast<uint32_t>(candidates_.refined_row_count);
   if (candidates_.estimates.capacity() > kMaxRetainedCandidateCount) {
     candidates_.estimates = std::vector<FineEstimate>();
+    rescored_estimates_ = std::vector<FineEstimate>();
   }
   if (!is_declined_) MergeResults(*query_, rescorer_.FinishQuery(), result);
   return result;

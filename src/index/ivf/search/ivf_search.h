@@ -24,7 +24,8 @@ struct IvfScratch {
   std::vector<SortKey> keys;
   std::vector<uint32_t> rows;
   std::vector<RowReference> references;
-  std::vector<float> observed_rows;
+  std::vector<float> observed_scores;
+  std::vector<uint32_t> observed_list_keys;
 };
 
 // One query's search of segments with lists. Each pass of its SearchPlanner yields candidates with
@@ -77,7 +78,8 @@ class IvfSearch {
   // Rescores candidates, best first, until none can be a hit. Returns false if it uses up
   // `rescoring_budget_` before.
   bool RescoreCandidates(IvfScratch& scratch);
-  // Fills `scratch.observed_rows` with the hits and the best candidates that are left.
+  // Fills the observed scores and lists of `scratch` with the hits and the best candidates that are
+  // left.
   void ObserveRows(IvfScratch& scratch) const;
   // Neither training nor calibration has seen the written rows, so the plan is valid for them only
   // while the query's hits are as it predicts.
@@ -97,6 +99,8 @@ class IvfSearch {
   ScanTarget target_;
   Rescorer rescorer_;
   SearchResult work_;
+  // The candidates that have been rescored, or some more than the best of them.
+  std::vector<FineEstimate> rescored_estimates_;
   // The extra lists have been scanned for rows that may reach this.
   float extra_threshold_ = 0;
   // The planner is satisfied, so only the extra lists may need a pass.

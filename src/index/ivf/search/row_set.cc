@@ -261,6 +261,21 @@ RowReference RowSet::ResolveSlot(const Table& table, uint32_t slot) const {
   return {segments_[table.first_segment + source / kSegmentRowCount], source % kSegmentRowCount};
 }
 
+uint32_t RowSet::FindListKey(uint32_t row) const {
+  const Table& table = FindTable(row);
+  const uint32_t slot = row - table.first_row;
+  if (table.merged == nullptr) return GetSegment(table).GetLists().FindListKey(slot);
+  // The last list that starts at or before the slot, without unpredictable branches.
+  const std::span<const MergedLists::List> lists = table.merged->GetLists();
+  size_t index = 0;
+  for (size_t count = lists.size(); count > 1; count -= count / 2)
+    index += lists[index + count / 2].GetFirstSlot() <= slot ? count / 2 : 0;
+  uint32_t band = 0;
+  for (const uint32_t end : lists[index].band_ends)
+    band += end <= slot - lists[index].GetFirstSlot() ? 1 : 0;
+  return GetListKey(index, std::min(band, kBandCount - 1));
+}
+
 void RowSet::ResolveRows(std::span<const uint32_t> rows,
                          std::vector<RowReference>& references) const {
   for (const uint32_t row : rows) {

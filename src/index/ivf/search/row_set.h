@@ -69,6 +69,9 @@ class RowSet {
   // Requires a table without merged lists.
   const Segment& GetSegment(const Table& table) const { return *segments_[table.first_segment]; }
   void ResolveRows(std::span<const uint32_t> rows, std::vector<RowReference>& references) const;
+  // Returns the cell and band of `row`, as from GetListKey. A row of an extra list has a cell above
+  // the outlier cell.
+  uint32_t FindListKey(uint32_t row) const;
 
  private:
   // The filter on one segment of merged lists.
