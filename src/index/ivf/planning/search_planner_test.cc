@@ -119,7 +119,6 @@ TEST_P(SearchPlannerTest, MeetsTheTargetInAProbeAndOnePass) {
     pass_count += search.passes.size();
     for (const PassPlan& pass : search.passes) row_count += pass.row_count;
   }
-  fmt::print("{} {} {}\n", recall, pass_count, row_count / 40);
   EXPECT_GE(recall, 0.95);
   EXPECT_LE(pass_count, 2.2 * static_cast<double>(queries_.size()));
   EXPECT_LT(row_count, queries_.size() * kItemCount / 5);
