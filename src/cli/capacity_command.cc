@@ -29,7 +29,7 @@ void PrintCost(const internal::Manifest& manifest, const capacity::VersionCost& 
   fmt::print("version     {} items in {} shards, {}\n", manifest::GetRowCount(manifest),
              manifest.segments_size(), FormatSize(capacity::CountIndexBytes(manifest)));
   for (const capacity::BatchCost& batch : cost.batches) {
-    fmt::print("batch of {:<2} {:.0f} us per query\n", batch.batch_size,
+    fmt::print("batch of {:<3} {:.0f} us per query\n", batch.batch_size,
                ToMicroseconds(batch.GetQueryTime()));
   }
   fmt::print("split       {:.0f} us more for each further host\n",

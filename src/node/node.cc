@@ -159,10 +159,13 @@ class NodeRole final : public Node {
         break;
       gate.AddRestartedNodes(report);
       report.set_stopping(is_last);
-      reporter.PublishReport(std::move(report), statistics_.GetTotals().cpu_time);
+      reporter.PublishReport(std::move(report));
       if (const TimePoint now = Clock::now(); now >= tick_time) {
         tick_time = now + kTickInterval;
-        pacer_.ObserveQueries(statistics_.GetTotals(), now);
+        const QueryTotals totals = statistics_.GetTotals();
+        reporter.ObserveLoad(totals.cpu_time, query_server_->GetScanTotals(),
+                             manager_.GetBatchCosts());
+        pacer_.ObserveQueries(totals, now);
         staging_rate_gauge_.Set(pacer_.GetBytesPerSecond());
         CatchUpIfBehind();
       }

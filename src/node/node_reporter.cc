@@ -55,15 +55,28 @@ NodeReporter::NodeReporter(internal::NodeReport identity, cluster::Member& membe
       member_(member),
       throttle_(absl::Uniform(absl::BitGen(), 0.0, 1.0)) {}
 
-void NodeReporter::PublishReport(internal::NodeReport report, Duration query_cpu_time) {
+void NodeReporter::ObserveLoad(Duration loop_cpu_time, const ScanTotals& scan,
+                               const BatchCosts& batch_costs) {
+  const TimePoint now = Clock::now();
+  if (now - window_start_ < kBusyWindow) return;
+  const ScanTotals start = std::exchange(window_start_scan_, scan);
+  const double step_seconds = scan.step_seconds - start.step_seconds;
+  const double batch_size =
+      step_seconds > 0 ? (scan.task_seconds - start.task_seconds) / step_seconds : 0;
+  const double busy_seconds =
+      ToSeconds(loop_cpu_time - std::exchange(window_start_loop_time_, loop_cpu_time)) +
+      ToSeconds(scan.cpu_time - start.cpu_time) * batch_costs.GetFullBatchFraction(batch_size);
+  const double busy_count = busy_seconds / ToSeconds(now - std::exchange(window_start_, now));
+  GetGauge("lockstep_node_batch_size", "The mean number of searches that share a scan.")
+      .Set(batch_size);
+  GetGauge("lockstep_node_load_ratio", "The query load over the capacity with full batches.")
+      .Set(busy_count / identity_.search_thread_count());
+  if (std::abs(busy_count - busy_thread_count_) > kMinBusyChange * identity_.search_thread_count())
+    busy_thread_count_ = busy_count;
+}
+
+void NodeReporter::PublishReport(internal::NodeReport report) {
   report.MergeFrom(identity_);
-  if (const TimePoint now = Clock::now(); now - window_start_ >= kBusyWindow) {
-    const double busy_count =
-        ToSeconds(query_cpu_time - std::exchange(window_start_cpu_time_, query_cpu_time)) /
-        ToSeconds(now - std::exchange(window_start_, now));
-    if (std::abs(busy_count - busy_thread_count_) > kMinBusyChange * report.search_thread_count())
-      busy_thread_count_ = busy_count;
-  }
   report.set_busy_thread_count(busy_thread_count_);
   report.set_resident_set_bytes(GetResidentSetBytes());
   if (!throttle_.AdmitReport(report, *member_.GetTable(), Clock::now())) return;

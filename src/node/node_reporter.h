@@ -2,7 +2,9 @@
 
 #include "cluster/membership/member.h"
 #include "lockstep/internal/reports.pb.h"
+#include "node/core/batch_costs.h"
 #include "node/core/report_throttle.h"
+#include "node/serving/circular_scan.h"
 
 namespace lockstep::node {
 
@@ -13,15 +15,17 @@ class NodeReporter {
   // `identity` has the fields that never change. `member` outlives the reporter.
   NodeReporter(internal::NodeReport identity, cluster::Member& member);
 
-  // `query_cpu_time` is QueryTotals::cpu_time.
-  void PublishReport(internal::NodeReport report, Duration query_cpu_time);
+  // Updates NodeReport.busy_thread_count. `loop_cpu_time` is QueryTotals::cpu_time.
+  void ObserveLoad(Duration loop_cpu_time, const ScanTotals& scan, const BatchCosts& batch_costs);
+  void PublishReport(internal::NodeReport report);
 
  private:
   const internal::NodeReport identity_;
   cluster::Member& member_;
   ReportThrottle throttle_;
   TimePoint window_start_ = Clock::now();
-  Duration window_start_cpu_time_{};
+  Duration window_start_loop_time_{};
+  ScanTotals window_start_scan_;
   double busy_thread_count_ = 0;
 };
 

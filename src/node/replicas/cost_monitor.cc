@@ -14,8 +14,11 @@
 namespace lockstep::node {
 namespace {
 
-// Each node draws its own, so that the median over the nodes also averages over more queries.
-constexpr size_t kSampleQueryCount = 64;
+// Each node draws its own queries, so that the median over the nodes averages over more of them.
+constexpr size_t kMinSampleQueryCount = 64;
+// About what a revolution holds at saturation, for an `ivf` search of 250 us.
+constexpr size_t kBatchSizePerThread = 32;
+constexpr size_t kMaxBatchSize = 128;
 // The cost of an exact scan per query falls little in larger batches.
 constexpr size_t kScanBatchSize = 32;
 // A search of a tiny segment is mostly fixed cost, so it counts as this part of an average shard.
@@ -39,6 +42,11 @@ Shards ListResidentShards(const ServedVersion& version) {
 struct Part {
   const ServedVersion& version;
   Shards shards;
+  // The batch and the sample are this many times smaller than those of a saturated node.
+  size_t batch_divisor = 1;
+  size_t sample_divisor = 1;
+  // The results of TimeParts.
+  size_t batch_size = 0;
   SearchCost cost;
 
   bool IsScanned() const { return version.loaded->GetSearchTraits().scans_all_rows; }
@@ -56,9 +64,9 @@ struct Part {
   double GetShare() const { return GetWeight() / version.replicas.size(); }
 };
 
-// Sets the cost of each part.
 absl::Status TimeParts(const std::shared_ptr<const Catalog>& catalog, std::span<Part> parts,
-                       const FaultInjector& faults, const std::stop_token& stop_token) {
+                       size_t thread_count, const FaultInjector& faults,
+                       const std::stop_token& stop_token) {
   const size_t first_row = absl::Uniform<uint32_t>(absl::BitGen());
   std::vector<SearchSample> samples;
   std::vector<double> scales;
@@ -69,10 +77,15 @@ absl::Status TimeParts(const std::shared_ptr<const Catalog>& catalog, std::span<
     // The cost of a scan is proportional to its rows, so the largest shard is enough.
     if (part.IsScanned()) {
       part.shards = {std::ranges::max(part.shards, {}, std::bind_front(&Part::WeighShard, &part))};
-      sample.batch_size = kScanBatchSize;
     }
     scales.push_back(weight / part.GetWeight());
-    const size_t query_count = part.IsScanned() ? kScanBatchSize : kSampleQueryCount;
+    const size_t full_batch_size =
+        part.IsScanned() ? kScanBatchSize
+                         : std::min(kMaxBatchSize, kBatchSizePerThread * thread_count);
+    sample.batch_size = std::max<size_t>(1, full_batch_size / part.batch_divisor);
+    const size_t query_count =
+        std::max(full_batch_size, part.IsScanned() ? 0 : kMinSampleQueryCount) /
+        part.sample_divisor;
     const index::MatrixView queries = loaded.GetSampleQueries();
     for (size_t i = 0; i < query_count && !queries.values.empty(); ++i) {
       const std::span<const float> vector = queries.GetRow((first_row + i) % queries.GetRowCount());
@@ -84,6 +97,7 @@ absl::Status TimeParts(const std::shared_ptr<const Catalog>& catalog, std::span<
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const auto costs, TimeSearches(samples, faults, stop_token));
   for (size_t i = 0; i < parts.size(); ++i) {
+    parts[i].batch_size = samples[i].batch_size;
     parts[i].cost = {scales[i] * costs[i].cpu_seconds, costs[i].scanned_row_count};
   }
   return absl::OkStatus();
@@ -104,11 +118,12 @@ double CompareCosts(const Part& candidate, const Part& reference) {
                     time_ratio * std::min(scale, 1.0), time_ratio * std::max(scale, 1.0));
 }
 
-// Sets the cost fields of `costs`. `active` may be null.
+// Sets `batch_costs` and the cost fields of `costs`. `active` may be null.
 absl::Status MeasureCosts(const std::shared_ptr<const Catalog>& catalog,
                           const ServedVersion& version, const ServedVersion* active,
-                          const FaultInjector& faults, const std::stop_token& stop_token,
-                          internal::ManifestReport& costs) {
+                          size_t thread_count, const FaultInjector& faults,
+                          const std::stop_token& stop_token, internal::ManifestReport& costs,
+                          BatchCosts& batch_costs) {
   const Shards shards = ListResidentShards(version);
   // Only these are compared, because a refresh shares lists with its base until it is active.
   Shards changed = shards;
@@ -124,13 +139,24 @@ absl::Status MeasureCosts(const std::shared_ptr<const Catalog>& catalog,
   });
   first_group.resize(1 + (shards.size() - 1) / std::max<size_t>(2, version.merged_lists.size()));
   std::ranges::sort(first_group);
-  // All shards come first, and the candidate and the reference last.
-  std::vector<Part> parts = {{version, shards}, {version, first_group}};
+  // The candidate and the reference come last.
+  std::vector<Part> parts = {
+      {version, shards},
+      {version, first_group},
+      {version, shards, /*batch_divisor=*/8, /*sample_divisor=*/2},
+      {version, shards, /*batch_divisor=*/kMaxBatchSize, /*sample_divisor=*/8}};
   if (!changed.empty()) {
     if (changed != shards) parts.push_back({version, changed});
     parts.push_back({*active, ListResidentShards(*active)});
   }
-  LOCKSTEP_RETURN_IF_ERROR(TimeParts(catalog, parts, faults, stop_token));
+  LOCKSTEP_RETURN_IF_ERROR(TimeParts(catalog, parts, thread_count, faults, stop_token));
+
+  // Per row, because the samples differ.
+  for (const Part& part : {parts[3], parts[2], parts[0]}) {
+    if (part.cost.cpu_seconds == 0) continue;
+    batch_costs.points.emplace_back(part.batch_size,
+                                    part.cost.cpu_seconds / (1 + part.cost.scanned_row_count));
+  }
 
   const double seconds = parts[0].cost.cpu_seconds;
   const double weight = parts[0].GetWeight();
@@ -144,7 +170,7 @@ absl::Status MeasureCosts(const std::shared_ptr<const Catalog>& catalog,
   if (active != nullptr) costs.set_cost_ratio(1);
   if (!changed.empty() && parts.back().cost.cpu_seconds > 0) {
     costs.set_cost_ratio(std::lerp(1.0,
-                                   CompareCosts(parts[changed == shards ? 0 : 2], parts.back()),
+                                   CompareCosts(parts[changed == shards ? 0 : 4], parts.back()),
                                    static_cast<double>(changed.size()) / shards.size()));
   }
   return absl::OkStatus();
@@ -207,6 +233,7 @@ void CostMonitor::AmendReport(const internal::RoutingTable& table,
       }
     }
   }
+  active_batch_costs_ = active ? measurements_[active->loaded->digest].batch_costs : BatchCosts();
   warm_digests_.clear();
   for (const internal::ReplicaReport& replica : report.replicas()) {
     if (replica.state() == internal::REPLICA_STATE_WARM) {
@@ -232,15 +259,18 @@ void CostMonitor::StartMeasurement(std::shared_ptr<const Catalog> catalog,
     internal::ManifestReport& costs = result_.costs;
     absl::Status status;
     try {
-      status = MeasureCosts(catalog, version, active, faults_, stop_token, costs);
+      status = MeasureCosts(catalog, version, active, thread_count_, faults_, stop_token, costs,
+                            result_.batch_costs);
     } catch (const std::bad_alloc&) {
       status = absl::ResourceExhaustedError("out of memory: an allocation failed");
     }
     if (status.ok()) {
       spdlog::info(
-          "a query of version {:?} costs {:.0f} us on {:.1f} shards, {:.0f} us of it fixed{}", name,
-          1e6 * costs.cpu_seconds_per_shard_query() * costs.measured_shard_count(),
+          "a query of version {:?} costs {:.0f} us on {:.1f} shards, {:.0f} us of it fixed, and "
+          "{:.1f} times as much alone{}",
+          name, 1e6 * costs.cpu_seconds_per_shard_query() * costs.measured_shard_count(),
           costs.measured_shard_count(), 1e6 * costs.cpu_seconds_per_sub_query(),
+          1 / result_.batch_costs.GetFullBatchFraction(1),
           active ? fmt::format(": {:.2f}x the active version", costs.cost_ratio()) : "");
     } else if (!stop_token.stop_requested()) {
       spdlog::warn("cannot measure the cost of version {:?}: {}", name, status);

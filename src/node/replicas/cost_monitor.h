@@ -9,6 +9,7 @@
 #include "cluster/table.h"
 #include "lockstep/internal/reports.pb.h"
 #include "node/catalog.h"
+#include "node/core/batch_costs.h"
 #include "node/fault_injector.h"
 
 namespace lockstep::node {
@@ -18,15 +19,19 @@ namespace lockstep::node {
 // thread. See journal/warm-gate.md. Not thread-safe.
 class CostMonitor {
  public:
-  // `faults` outlives the monitor. The measuring thread calls `on_measured` when it ends.
-  CostMonitor(const FaultInjector& faults, std::function<void()> on_measured)
-      : faults_(faults), on_measured_(std::move(on_measured)) {}
+  // `thread_count` is that of the searches. `faults` outlives the monitor. The measuring thread
+  // calls `on_measured` when it ends.
+  CostMonitor(size_t thread_count, const FaultInjector& faults, std::function<void()> on_measured)
+      : thread_count_(thread_count), faults_(faults), on_measured_(std::move(on_measured)) {}
 
   // Starts a measurement if one is due, and adds the costs to `report`, which describes `catalog`.
   // Until a staged version is measured, its last replicas are reported as warming, so that
   // the capacity gate has the result before the activation.
   void AmendReport(const internal::RoutingTable& table,
                    const std::shared_ptr<const Catalog>& catalog, internal::NodeReport& report);
+
+  // Of the active version at the last AmendReport.
+  const BatchCosts& GetBatchCosts() const { return active_batch_costs_; }
 
   // Releases the catalog that a measurement holds.
   void CancelMeasurement() { thread_ = {}; }
@@ -43,15 +48,18 @@ class CostMonitor {
     Layout layout;
     // The digest and the cost fields.
     internal::ManifestReport costs;
+    BatchCosts batch_costs;
   };
 
   void StartMeasurement(std::shared_ptr<const Catalog> catalog, const ServedVersion& version,
                         const ServedVersion* active, Layout layout);
 
+  const size_t thread_count_;
   const FaultInjector& faults_;
   const std::function<void()> on_measured_;
   // By manifest digest.
   std::map<std::string, Measurement> measurements_;
+  BatchCosts active_batch_costs_;
   // Of the replicas that the last report listed as warm.
   std::set<std::string> warm_digests_;
   // Belongs to `thread_` until it sets `has_result_`.

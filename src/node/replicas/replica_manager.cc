@@ -83,7 +83,7 @@ ReplicaManager::ReplicaManager(const ReplicaManagerOptions& options, cluster::Bl
                                {blob, cluster::ChoosePeers(*GetTable(), environment_.node_name)});
                          },
                      .request_step = [this] { ApplyChange([] {}); }}),
-      cost_monitor_(faults, [this] { ApplyChange([] {}); }),
+      cost_monitor_(options.thread_count, faults, [this] { ApplyChange([] {}); }),
       cache_thread_(std::bind_front(&ReplicaManager::RunCacheThread, this)) {
   boost::asio::post(unmapper_, [] {
     SetThreadName("unmap");

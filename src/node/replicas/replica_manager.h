@@ -44,6 +44,8 @@ class ReplicaManager {
   // and publishes a catalog, and returns the replica and manifest fields of a report that is true
   // of that catalog.
   internal::NodeReport RunStep(TimePoint deadline, const std::stop_token& stop_token);
+  // Must not overlap with RunStep.
+  const BatchCosts& GetBatchCosts() const { return cost_monitor_.GetBatchCosts(); }
 
   // Returns whether Reconciler::IsLoadingVersionInUse has been false at least once, with the lists
   // of the active version merged and the changes of the log applied.

@@ -21,12 +21,22 @@ size_t CountBatches(const SearchSample& sample) {
   return (sample.tasks.size() + sample.batch_size - 1) / sample.batch_size;
 }
 
+// The batches share their search states, as those of a node do.
+void SwapSearches(std::span<const TaskPointer> tasks,
+                  std::vector<std::unique_ptr<index::QuerySearch>>& searches) {
+  searches.resize(std::max(searches.size(), tasks.size()));
+  for (size_t i = 0; i < tasks.size(); ++i) tasks[i]->search.swap(searches[i]);
+}
+
 absl::StatusOr<SearchCost> TimeBatch(const SearchSample& sample, size_t batch_index,
-                                     const FaultInjector& faults, index::SearchScratch& scratch) {
+                                     const FaultInjector& faults, index::SearchScratch& scratch,
+                                     std::vector<std::unique_ptr<index::QuerySearch>>& searches) {
   auto tasks = std::span(sample.tasks).subspan(batch_index * sample.batch_size);
   tasks = tasks.first(std::min(sample.batch_size, tasks.size()));
   const Duration start_time = GetThreadCpuTime();
+  SwapSearches(tasks, searches);
   SearchTasks(tasks, faults, scratch);
+  SwapSearches(tasks, searches);
   SearchCost cost;
   for (const TaskPointer& task : tasks) {
     if (task->code != internal::SUB_REPLY_CODE_OK) {
@@ -67,6 +77,7 @@ absl::StatusOr<std::vector<SearchCost>> TimeSearches(std::span<const SearchSampl
                                                      const FaultInjector& faults,
                                                      const std::stop_token& stop_token) {
   index::SearchScratch scratch;
+  std::vector<std::unique_ptr<index::QuerySearch>> searches;
   size_t max_batch_count = 0;
   // By sample and batch.
   std::vector<std::vector<double>> min_seconds;
@@ -82,7 +93,7 @@ absl::StatusOr<std::vector<SearchCost>> TimeSearches(std::span<const SearchSampl
       for (size_t i = 0; i < samples.size(); ++i) {
         if (batch >= min_seconds[i].size()) continue;
         LOCKSTEP_ASSIGN_OR_RETURN(const SearchCost cost,
-                                  TimeBatch(samples[i], batch, faults, scratch));
+                                  TimeBatch(samples[i], batch, faults, scratch, searches));
         min_seconds[i][batch] = std::min(min_seconds[i][batch], cost.cpu_seconds);
         if (pass == 0)
           costs[i].scanned_row_count += cost.scanned_row_count / samples[i].query_count;

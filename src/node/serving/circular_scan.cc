@@ -1,5 +1,7 @@
 #include "node/serving/circular_scan.h"
 
+#include <pthread.h>
+
 #include <algorithm>
 #include <bit>
 #include <utility>
@@ -11,12 +13,17 @@ namespace {
 
 // Once a pass has lasted this long, the estimate of its time was wrong, and all threads run.
 constexpr Duration kOverdueTime = 2 * CircularScan::kRevolutionTime;
-// Further cohorts queue. More searches per revolution would hardly lower the cost of each.
-constexpr Duration kMaxRevolutionTime = std::chrono::milliseconds(8);
 // Fewer steps per phase take the mutex less often, and more balance the threads better.
 constexpr size_t kStepsPerThread = 6;
 constexpr size_t kMaxQueuedBytes = 256 << 20;
 constexpr size_t kMaxFreeSearchCount = 512;
+
+Duration ReadCpuTime(std::jthread& thread) {
+  clockid_t clock{};
+  timespec time{};
+  if (pthread_getcpuclockid(thread.native_handle(), &clock) == 0) clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
 
 uint64_t GetPartitionBit(size_t partition) { return uint64_t{1} << partition; }
 
@@ -79,6 +86,14 @@ CircularScan::~CircularScan() {
 void CircularScan::LimitThreadCount(size_t thread_count) {
   const absl::MutexLock lock(&mutex_);
   max_thread_count_ = std::clamp<size_t>(thread_count, 1, options_.thread_count);
+}
+
+ScanTotals CircularScan::GetTotals() {
+  Duration cpu_time{};
+  for (std::jthread& thread : threads_) cpu_time += ReadCpuTime(thread);
+  const absl::MutexLock lock(&mutex_);
+  totals_.cpu_time = cpu_time;
+  return totals_;
 }
 
 void CircularScan::SubmitTasks(std::span<TaskPointer> tasks, TimePoint now) {
@@ -162,6 +177,8 @@ void CircularScan::RunThread() {
     now = Clock::now();
     mutex_.Lock();
     unrecorded_time_ += now - start_time;
+    totals_.step_seconds += ToSeconds(now - start_time);
+    totals_.task_seconds += ToSeconds(now - start_time) * active_task_count_;
     if (std::vector<TaskPointer> tasks = CompleteStep(step, now); !tasks.empty()) {
       mutex_.Unlock();
       for (const TaskPointer& task : tasks) task->end_time = now;

@@ -16,6 +16,14 @@
 
 namespace lockstep::node {
 
+// Sums since the start of a scan.
+struct ScanTotals {
+  Duration cpu_time{};
+  double step_seconds = 0;
+  // The same with each step weighted by the number of tasks in the scan.
+  double task_seconds = 0;
+};
+
 // Runs searches on a set of threads, so that concurrent ones share the reads of the index. The
 // threads sweep over the partitions with one cursor. The tasks of one submission form a cohort,
 // which joins at the cursor and leaves after one revolution. A thread takes one short step at a
@@ -27,6 +35,8 @@ namespace lockstep::node {
 class CircularScan {
  public:
   static constexpr Duration kRevolutionTime = std::chrono::milliseconds(3);
+  // Further cohorts queue. More searches per revolution would hardly lower the cost of each.
+  static constexpr Duration kMaxRevolutionTime = std::chrono::milliseconds(8);
   static constexpr size_t kMaxCohortSize = 1024;
 
   // Receives, on a search thread, the tasks of a cohort that have finished or whose next pass would
@@ -49,6 +59,8 @@ class CircularScan {
   void SubmitTasks(std::span<TaskPointer> tasks, TimePoint now);
 
   void LimitThreadCount(size_t thread_count);
+
+  ScanTotals GetTotals();
 
   // How long the oldest cohort that could not join had waited when the queue last changed.
   Duration GetQueueDelay() const { return queue_delay_.load(std::memory_order_relaxed); }
@@ -95,6 +107,7 @@ class CircularScan {
   std::vector<std::unique_ptr<index::QuerySearch>> free_searches_ ABSL_GUARDED_BY(mutex_);
   // Of the steps since the last call of AdmissionControl::RecordSearch.
   Duration unrecorded_time_ ABSL_GUARDED_BY(mutex_){};
+  ScanTotals totals_ ABSL_GUARDED_BY(mutex_);
   size_t max_thread_count_ ABSL_GUARDED_BY(mutex_) = options_.thread_count;
   size_t running_thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
   size_t waking_thread_count_ ABSL_GUARDED_BY(mutex_) = 0;

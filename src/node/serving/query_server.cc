@@ -79,8 +79,6 @@ void QueryServer::StartAccepting() {
 }
 
 void QueryServer::RouteFinishedTasks(std::vector<TaskPointer> tasks) {
-  // Bulk work only fills idle time.
-  if (!tasks.front()->query.is_bulk()) statistics_.RecordThreadTime(Clock::now());
   // The tasks of a cohort are from one frame.
   QueryLoop& loop = *loops_[tasks.front()->loop_index];
   loop.DeliverTasks(std::move(tasks));

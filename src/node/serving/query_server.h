@@ -34,6 +34,7 @@ class QueryServer {
   ~QueryServer();
 
   uint16_t GetPort() const { return port_; }
+  ScanTotals GetScanTotals() { return scheduler_->GetTotals(); }
 
   // `loop_index` is an index into QueryServerOptions::shared_contexts.
   cluster::LocalNode& GetLocalNode(size_t loop_index) { return *loops_.at(loop_index); }

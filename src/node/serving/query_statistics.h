@@ -15,7 +15,7 @@ struct QueryTotals {
   uint64_t answered_count = 0;
   // From receipt to the end of the search, over the answered sub-queries.
   Duration latency_sum{};
-  // Of the threads that have called RecordThreadTime.
+  // Of the event loops, which call RecordFinished.
   Duration cpu_time{};
 };
 
@@ -26,11 +26,12 @@ class QueryStatistics {
 
   void RecordReceived(size_t query_count) { received_count_ += query_count; }
   void RecordFinished(std::span<const TaskPointer> tasks, TimePoint now);
-  // Adds the calling thread's CPU time since its last call. RecordFinished calls it too.
-  void RecordThreadTime(TimePoint now);
   QueryTotals GetTotals() const;
 
  private:
+  // Adds the calling thread's CPU time since its last call.
+  void RecordThreadTime(TimePoint now);
+
   std::atomic<uint64_t> received_count_ = 0;
   std::atomic<uint64_t> finished_count_ = 0;
   std::atomic<uint64_t> answered_count_ = 0;

@@ -22,7 +22,8 @@ class SearchScheduler {
   // Takes the unfinished tasks of one frame out of `tasks`, or finishes them as OVERLOADED.
   void SubmitTasks(std::vector<TaskPointer>& tasks, TimePoint now);
 
-  // Of the ordinary tasks.
+  // Both are of the ordinary tasks, because bulk work only fills idle time.
+  ScanTotals GetTotals() { return ordinary_scan_.GetTotals(); }
   Duration GetQueueDelay() const { return ordinary_scan_.GetQueueDelay(); }
 
  private:

@@ -14,6 +14,7 @@
 #include "index/quantizer.h"
 #include "manifest/manifest.h"
 #include "node/replicas/search_timer.h"
+#include "node/serving/circular_scan.h"
 #include "router/core/queries/hit_selector.h"
 
 namespace lockstep::capacity {
@@ -21,8 +22,8 @@ namespace {
 
 // The cost of a further host comes from a query that is split this many ways.
 constexpr uint32_t kSplitHostCount = 4;
-// A larger batch is measured only if a host of that split takes at most this long for it.
-constexpr Duration kMaxBatchTime = std::chrono::milliseconds(10);
+// A saturated node forms such batches however long they take.
+constexpr uint32_t kMinFullBatchSize = 32;
 
 absl::StatusOr<PageBuffer> ReadIntoPages(store::Store& store, const internal::BlobReference& blob) {
   LOCKSTEP_ASSIGN_OR_RETURN(PageBuffer buffer, PageBuffer::Allocate(blob.size_bytes()));
@@ -186,9 +187,15 @@ absl::StatusOr<VersionCost> MeasureCost(store::Store& store, const internal::Man
   LOCKSTEP_RETURN_IF_ERROR(meter.SplitShards(1));
   const int host_count = std::min<int>(kSplitHostCount, manifest.segments_size());
   VersionCost cost;
-  for (const uint32_t batch_size : {1, 4, 16, 64}) {
+  // The threads of all hosts of that split share a revolution.
+  const Duration max_batch_time =
+      host_count * options.thread_count * node::CircularScan::kMaxRevolutionTime;
+  for (const uint32_t batch_size : {1, 8, 32, 128, 256}) {
+    if (batch_size > kMinFullBatchSize &&
+        batch_size * cost.batches.back().search_time > max_batch_time) {
+      break;
+    }
     LOCKSTEP_ASSIGN_OR_RETURN(const BatchCost batch, meter.MeasureBatchSize(batch_size));
-    if (batch_size > 1 && batch_size * batch.GetQueryTime() > host_count * kMaxBatchTime) break;
     cost.batches.push_back(batch);
   }
   if (host_count == 1) return cost;

@@ -32,7 +32,7 @@ struct BatchCost {
 };
 
 struct VersionCost {
-  // On one host with all shards: in batches of 1, 4, 16 and 64, as far as they are timely.
+  // On one host with all shards: in batches of 1, 8, 32, 128 and 256, as far as a node forms them.
   std::vector<BatchCost> batches;
   // What each further host of a query adds to the last of them.
   Duration sub_query_time{};
