@@ -65,6 +65,7 @@ describes the code of its time; [the manual](../README.md#documentation) describ
 - [The planner](planner.md)
 - [Replica layout](replica-layout.md)
 - [Nodes without a zone](default-zone.md)
+- [Readiness of a node with a new name](joining-nodes.md)
 - [Takedowns](takedowns.md)
 - [The launcher: ports, credentials and resuming](launcher.md)
 

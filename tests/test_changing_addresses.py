@@ -2,73 +2,17 @@
 
 import asyncio
 import contextlib
-import itertools
 import json
-import select
-import socket
-import socketserver
-import struct
-import threading
 
 import grpc
 import lockstep
 import pytest
 from harness import make_catalog, make_queries, run_lockstep, wait_until
-from harness.known_issues import check_guarantee, mark_known_issue
+from harness.proxies import DnsServer, TcpBalancer, serve_in_background
 from harness.recovery import replace_flags
 from harness.servers import reserve_address
 from lockstep.v1 import search_pb2
 from test_go_client import CHANNEL_OPTIONS_PATH
-
-
-class TcpBalancer(socketserver.ThreadingTCPServer):
-    """Assigns each connection to the next backend, as a Kubernetes Service does."""
-
-    def __init__(self, backends, listen_address=("127.0.0.1", 0)):
-        super().__init__(listen_address, None)
-        self._backends = itertools.cycle(backends)
-        self._is_closed = False
-
-    def finish_request(self, request, client_address):
-        backend_address = next(self._backends).grpc_address.split(":")
-        with contextlib.suppress(OSError), socket.create_connection(backend_address) as backend:
-            while not self._is_closed:
-                for source in select.select([request, backend], [], [], 0.05)[0]:
-                    if not (data := source.recv(1 << 16)):
-                        return
-                    (backend if source is request else request).sendall(data)
-
-    def server_close(self):
-        """Returns once every connection is closed."""
-        self._is_closed = True
-        super().server_close()
-
-
-class DnsServer(socketserver.UDPServer):
-    """Answers each query of type A with its attribute host, and a TTL of 0."""
-
-    def __init__(self, host):
-        super().__init__(("127.0.0.1", 0), None)
-        self.host = host
-
-    def finish_request(self, request, client_address):
-        query, server_socket = request
-        question = query[12 : query.index(0, 12) + 5]
-        answer = b""
-        if question.endswith(struct.pack(">2H", 1, 1)):
-            answer = struct.pack(">3HIH", 0xC00C, 1, 1, 0, 4) + socket.inet_aton(self.host)
-        header = query[:2] + struct.pack(">5H", 0x8180, 1, bool(answer), 0, 0)
-        server_socket.sendto(header + question + answer, client_address)
-
-
-@contextlib.contextmanager
-def serve_in_background(server):
-    threading.Thread(target=server.serve_forever, args=(0.05,), daemon=True).start()
-    with server:
-        try:
-            yield server
-        finally:
-            server.shutdown()
 
 
 @pytest.fixture(scope="module")
@@ -141,8 +85,10 @@ def test_client_follows_a_dns_name_to_a_new_address(cluster, connect_client):
         wait_until(try_get_epoch, "an answer from the new address", timeout_s=15)
 
 
-@mark_known_issue("A server with a new name is ready before it holds any replica")
-def test_rolling_replacement_that_waits_for_readiness_keeps_every_shard(store, start_cluster):
+@pytest.mark.parametrize("stops_first", [False, True])
+def test_rolling_replacement_that_waits_for_readiness_keeps_every_shard(
+    store, start_cluster, stops_first
+):
     store.build_version("v1", make_catalog())
     # The replacement ends within the grace period, also on a slow machine.
     cluster = start_cluster(
@@ -150,6 +96,8 @@ def test_rolling_replacement_that_waits_for_readiness_keeps_every_shard(store, s
     )
     cluster.run_command("rollout", "v1", "--wait-for=complete")
     for index, old_server in enumerate(cluster.servers):
+        if stops_first:
+            old_server.terminate()
         name = f"new-{index}"
         flags = {"name": name, "data-directory": cluster.directory / name}
         with contextlib.ExitStack() as stack:
@@ -159,6 +107,10 @@ def test_rolling_replacement_that_waits_for_readiness_keeps_every_shard(store, s
             argv = replace_flags(old_server.argv, flags)
             server = cluster.add_process(name, "server", argv, cluster.directory, *addresses[:2])
             wait_until(server.is_ready, f"{name} to be ready")
-        old_server.terminate()
-    answer = cluster.try_search(make_queries(1)[0], router=server, timeout_ms=2000)
-    check_guarantee(answer is not None, "the search failed although each new server was ready")
+        if not stops_first:
+            old_server.terminate()
+        answer = cluster.try_search(make_queries(1)[0], router=server, timeout_ms=2000)
+        assert answer is not None, f"the search failed although {name} was ready"
+    # The old servers are missing in three zones, which must not stop an activation.
+    store.build_version("v2", make_catalog())
+    cluster.run_command("rollout", "v2")

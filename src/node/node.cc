@@ -134,6 +134,10 @@ class NodeRole final : public Node {
       return absl::UnavailableError("the node is loading its replicas of the versions in use");
     }
     const internal::NodeEntry* entry = cluster::FindNode(*table, server_.name);
+    if (table->has_active() && (entry == nullptr || entry->is_joining())) {
+      return absl::UnavailableError(
+          "the node is new, and waits for a controller to finish moving and repairing replicas");
+    }
     if (entry != nullptr &&
         entry->query_address() != server_.GetAdvertisedAddress(query_server_->GetPort())) {
       return absl::UnavailableError(

@@ -45,12 +45,16 @@ struct SegmentList {
   std::vector<PlacementSegment> segments;
 };
 
+bool IsLost(const TableUpdate& update, const internal::NodeEntry& node) {
+  return node.suspect() && (update.observations.GetAbsence(node.name(), update.now) >=
+                                update.options.repair_grace_period ||
+                            HasJoiningNode(update.table));
+}
+
 // Waves fill the nodes only while two versions are resident, and repairs have priority over writes.
 bool KeepsLiveReserve(const TableUpdate& update) {
   const auto needs_replacement = [&](const internal::NodeEntry& node) {
-    return node.draining() ||
-           (node.suspect() && update.observations.GetAbsence(node.name(), update.now) >=
-                                  update.options.repair_grace_period);
+    return node.draining() || IsLost(update, node);
   };
   return update.GetState().has_live_reserve_bytes() &&
          (update.table.has_next() || update.table.has_previous()) &&
@@ -65,9 +69,9 @@ std::vector<PlacementNode> ReadNodes(const TableUpdate& update) {
   std::vector<PlacementNode> nodes;
   for (const internal::NodeEntry& node : update.table.nodes()) {
     const FailureDomain& domain = domains[nodes.size()];
-    const bool lost = update.observations.GetAbsence(node.name(), update.now) >=
-                      update.options.repair_grace_period;
-    const NodeHealth missing_health = lost ? NodeHealth::kLost : NodeHealth::kSuspect;
+    const NodeHealth missing_health =
+        IsLost(update, node) ? NodeHealth::kLost : NodeHealth::kSuspect;
+    const bool is_superseded = node.suspect() && HasJoiningNode(update.table);
     uint64_t limit_bytes = node.index_memory_limit_bytes();
     if (keeps_reserve) {
       limit_bytes -= std::min(limit_bytes, (limit_bytes / kLiveReserveDivisor) +
@@ -77,7 +81,7 @@ std::vector<PlacementNode> ReadNodes(const TableUpdate& update) {
                      .zone = zones.try_emplace(domain.name, zones.size()).first->second,
                      .limit_bytes = limit_bytes,
                      .health = node.suspect() ? missing_health : NodeHealth::kLive,
-                     .draining = node.draining() || domain.is_excluded});
+                     .draining = node.draining() || domain.is_excluded || is_superseded});
   }
   return nodes;
 }

@@ -5,6 +5,7 @@
 #include "cluster/etcd/table_codec.h"
 #include "common/digest.h"
 #include "common/testing/assertions.h"
+#include "controller/core/membership.h"
 #include "controller/core/versions.h"
 #include "controller/testing/rollout_fixture.h"
 #include "manifest/manifest.h"
@@ -391,6 +392,47 @@ TEST(TableSizeTest, TheMostShardsFitOnTheDocumentedNodeCount) {
   const internal::RoutingTable& table = cluster.GetTable();
   EXPECT_LT(cluster::EncodeTable(table).value.size() + table.active().ByteSizeLong(),
             cluster::kMaxEncodedTableBytes);
+}
+
+// No time passes, so no repair grace period ends.
+TEST(JoinTest, NewNodeIsReadyOnlyOnceAnotherMayStop) {
+  for (const bool stops_first : {false, true}) {
+    for (const bool has_staged_version : {false, true}) {
+      SCOPED_TRACE(fmt::format("stops_first={} staged={}", stops_first, has_staged_version));
+      TestCluster cluster(6);
+      ASSERT_OK(cluster.CompleteRollout(MakeVersion("v1", "a")));
+      if (has_staged_version) {
+        ASSERT_OK(cluster.BeginRollout(MakeVersion("v2", "b"), MakeHoldOptions()));
+        cluster.RunUntilStable();
+      }
+      for (uint32_t index = 0; index < 6; ++index) {
+        if (stops_first) cluster.GetNode(index).live = false;
+        cluster.AddNode(index % 3);
+        cluster.RunStep();
+        for (int step = 0; HasJoiningNode(cluster.GetTable()); ++step) {
+          ASSERT_LT(step, 1000);
+          cluster.RunStep();
+        }
+        EXPECT_THAT(cluster.ListHolders(cluster.GetTable().active()), Each(SizeIs(3)));
+        cluster.GetNode(index).live = false;
+        cluster.RunStep();
+        EXPECT_FALSE(IsFrozen(cluster.GetTable()));
+      }
+      EXPECT_GE(cluster.fewest_active_replicas, 2);
+    }
+  }
+}
+
+TEST_F(CoreTest, NewNodeIsNotReadyWhileARepairLoads) {
+  cluster_.GetNode(0).live = false;
+  cluster_.AddNode(0);
+  cluster_.GetNode(6).stalled = true;
+  cluster_.RunUntilStable();
+  EXPECT_TRUE(HasJoiningNode(GetTable()));
+  cluster_.GetNode(6).stalled = false;
+  cluster_.RunUntilStable();
+  EXPECT_FALSE(HasJoiningNode(GetTable()));
+  EXPECT_EQ(cluster_.GetAssignedBytes("node-0"), 0);
 }
 
 TEST(LargeClusterTest, LeaseExpiriesShareOneTableWrite) {

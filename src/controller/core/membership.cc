@@ -111,7 +111,9 @@ void UpdateNodes(TableUpdate& update) {
   for (const internal::NodeEntry& node : nodes) known_names.insert(node.name());
   for (const auto& [name, report] : update.reports.nodes) {
     if (known_names.contains(name) || report->stopping()) continue;
-    nodes.Add()->set_name(name);
+    internal::NodeEntry& node = *nodes.Add();
+    node.set_name(name);
+    node.set_is_joining(update.table.has_active());
   }
   std::sort(nodes.pointer_begin(), nodes.pointer_end(),
             [](const auto* left, const auto* right) { return left->name() < right->name(); });
@@ -149,6 +151,34 @@ bool RecordRestart(const Reports& reports, const internal::RestartedNode& restar
     node.set_grpc_address(restart.grpc_address());
   }
   return !node.has_stopped() && node.grpc_address() == restart.grpc_address();
+}
+
+bool HasJoiningNode(const internal::RoutingTable& table) {
+  return std::ranges::any_of(table.nodes(),
+                             [](const auto& node) { return node.is_joining() && !node.suspect(); });
+}
+
+void CompleteJoins(TableUpdate& update, bool is_plan_settled) {
+  if (!HasJoiningNode(update.table)) return;
+  const ShardsByDigest active = IndexShards(update.table.active());
+  const ShardsByDigest previous = IndexShards(update.table.previous());
+  const bool is_frozen = IsFrozen(update.table);
+  if (!is_frozen && IsUnloading(update)) return;
+  for (const internal::NodeEntry& node : update.table.nodes()) {
+    const internal::NodeReport* report = FindLiveReport(update.reports, node.name());
+    for (const internal::Assignment& assignment : node.assignments()) {
+      const std::string& digest = assignment.segment_digest();
+      const bool is_loading = report != nullptr && !assignment.routable() &&
+                              (active.contains(digest) || previous.contains(digest)) &&
+                              !IsReportedFailed(*report, assignment);
+      // The planner replaces a missing node's replicas only after the waves of a staged version.
+      const bool is_leaving = assignment.draining() || (report == nullptr && !is_plan_settled);
+      if (is_leaving ? !is_frozen : is_loading) return;
+    }
+  }
+  for (internal::NodeEntry& node : *update.table.mutable_nodes()) {
+    if (!node.suspect()) node.set_is_joining(false);
+  }
 }
 
 bool IsRouterLive(const Reports& reports, const std::string& name,

@@ -34,6 +34,13 @@ bool RecordRestart(const Reports& reports, const internal::RestartedNode& restar
 // wait for it as for any missing node.
 bool IsReplacedNode(const internal::NodeEntry& node);
 
+// Returns whether a live node is joining. It may be a replacement, so the missing nodes are then
+// drained without the repair grace period. See journal/joining-nodes.md.
+bool HasJoiningNode(const internal::RoutingTable& table);
+
+// Makes the joining nodes ready once the planned table moves no replica of a version in use.
+void CompleteJoins(TableUpdate& update, bool is_plan_settled);
+
 // Returns whether a router with `name` or with `grpc_address` holds a lease.
 bool IsRouterLive(const Reports& reports, const std::string& name, const std::string& grpc_address);
 

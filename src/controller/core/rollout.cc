@@ -319,6 +319,7 @@ Progress AdvanceRollout(TableUpdate& update, CachingPlanner& planner) {
                   .unloading = IsUnloading(update),
                   .lagging_node = update.observations.FindLaggingNode(update.table, update.now)});
   WritePlacement(placement, update);
+  CompleteJoins(update, plan.settled);
   // The shortfall that a missing node causes ends with its return.
   if (plan.shortfall.replica_count > 0 &&
       std::ranges::none_of(update.table.nodes(), &internal::NodeEntry::suspect)) {
