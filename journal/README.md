@@ -28,6 +28,7 @@ describes the code of its time; [the manual](../README.md#documentation) describ
 - [Named rollback](named-rollback.md)
 - [The gates beside a log](gates-with-a-log.md)
 - [Migrating a store](migration.md)
+- [Ingesting from Kafka](kafka-ingest.md)
 
 ## Indexes
 

@@ -10,8 +10,10 @@ void EntryBuilder::AddAppend(PendingAppend& append) {
   if (append.commands) entry_.mutable_commands()->MergeFrom(*append.commands);
   if (!append.producer_id.empty()) {
     const auto queued = sequences_.find(append.producer_id);
-    if (append.sequence <=
-        (queued != sequences_.end() ? queued->second : fold_.GetLastSequence(append.producer_id))) {
+    const uint64_t last_sequence =
+        queued != sequences_.end() ? queued->second : fold_.GetLastSequence(append.producer_id);
+    if (append.sequence <= last_sequence ||
+        append.expected_last_sequence.value_or(last_sequence) != last_sequence) {
       return;
     }
   }

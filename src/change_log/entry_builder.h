@@ -16,6 +16,7 @@ struct PendingAppend {
   ValidatedWrite write;
   std::string producer_id;
   uint64_t sequence = 0;
+  std::optional<uint64_t> expected_last_sequence;
 
   // Set once the entry is durable.
   std::optional<internal::LogPoint> result;

@@ -126,7 +126,8 @@ class StoreLogWriter final : public LogWriter {
       LOCKSTEP_RETURN_IF_ERROR(write.status());
       *response.mutable_schema() = DescribeSchema(*schema, *state);
     }
-    if (is_repeated) {
+    if (is_repeated || (request.has_if_last_sequence() &&
+                        request.if_last_sequence() != response.last_sequence())) {
       // The caller may not have received the first response. One part does not tell the indexes.
       if (write.ok() && !request.has_part())
         response.mutable_errors()->Add(write->errors.begin(), write->errors.end());
@@ -140,6 +141,7 @@ class StoreLogWriter final : public LogWriter {
     }
     const auto append = std::make_shared<PendingAppend>(std::nullopt, *std::move(write),
                                                         request.producer_id(), request.sequence());
+    if (request.has_if_last_sequence()) append->expected_last_sequence = request.if_last_sequence();
     LOCKSTEP_ASSIGN_OR_RETURN(const internal::LogPoint point, Append(append));
     response.set_log_position(point.position());
     response.mutable_errors()->Add(append->write.errors.begin(), append->write.errors.end());

@@ -71,6 +71,29 @@ TEST_F(LogWriterTest, RepeatedSequenceChangesNothingUnderAnyLeader) {
   EXPECT_THAT(ReplayPrices(*writer_), ElementsAre(Pair("x", 2)));
 }
 
+TEST_F(LogWriterTest, OneOfConcurrentWritesAfterOneLastSequenceIsApplied) {
+  {
+    std::vector<std::jthread> processes;
+    processes.reserve(8);
+    for (int sequence = 1; sequence <= 8; ++sequence) {
+      processes.emplace_back([&, sequence] {
+        v1::WriteRequest request = MakePriceWrite(fmt::to_string(sequence), sequence);
+        request.set_producer_id("partition");
+        request.set_sequence(sequence);
+        request.set_if_last_sequence(0);
+        EXPECT_OK(writer_->AppendWrite(request));
+      });
+    }
+  }
+  v1::WriteRequest request = MakePriceWrite("late", 1);
+  request.set_producer_id("partition");
+  request.set_sequence(9);
+  request.set_if_last_sequence(0);
+  const uint64_t last_sequence = writer_->AppendWrite(request).value().last_sequence();
+  EXPECT_THAT(ReplayPrices(*writer_),
+              ElementsAre(Pair(fmt::to_string(last_sequence), last_sequence)));
+}
+
 TEST_F(LogWriterTest, LostResponseOfTheStoreGivesOneEntry) {
   log_.store.lost_response_count = 2;
   EXPECT_EQ(writer_->AppendWrite(MakePriceWrite("x", 1)).value().log_position(), 2);

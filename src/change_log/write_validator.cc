@@ -279,6 +279,7 @@ class ChangeValidator {
 
 absl::Status ValidateProducer(const v1::WriteRequest& request) {
   if (request.producer_id().empty()) {
+    if (request.has_if_last_sequence()) return MakeError("if_last_sequence needs a producer_id");
     return request.sequence() == 0 ? absl::OkStatus() : MakeError("sequence needs a producer_id");
   }
   if (request.sequence() == 0 && !request.changes().empty()) {
@@ -289,6 +290,7 @@ absl::Status ValidateProducer(const v1::WriteRequest& request) {
 
 v1::CatalogSchema DescribeSchema(const WriteSchema& schema, const internal::LogState& state) {
   v1::CatalogSchema description;
+  description.set_cluster_id(state.history().cluster_id());
   description.set_id_type(schema.versions.front().columns().id_type());
   // The first version that has an attribute gives its type.
   for (const internal::VersionEntry& version : schema.versions) {

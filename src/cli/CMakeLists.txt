@@ -5,7 +5,7 @@ lockstep_use_precompiled_headers(lockstep product)
 target_compile_definitions(lockstep PRIVATE LOCKSTEP_VERSION="${PROJECT_VERSION}")
 target_link_libraries(lockstep PRIVATE CLI11::CLI11 nlohmann_json::nlohmann_json)
 foreach(module config net store builder generator node router server controller
-               client bench capacity launcher migration)
+               client bench capacity ingest launcher migration)
   target_link_libraries(lockstep PRIVATE $<TARGET_NAME_IF_EXISTS:lockstep_${module}>)
 endforeach()
 if(NOT LOCKSTEP_SANITIZERS)

@@ -255,7 +255,7 @@ class WritePart(google.protobuf.message.Message):
 
     is_last: builtins.bool
     """Only the last part is answered with a position. Its errors count changes over all parts, and
-    only its `probes`, `producer_id`, `sequence` and `wait_until_visible` are read.
+    only its fields beside `changes` are read.
     """
 
     def __init__(self,
@@ -277,6 +277,7 @@ class WriteRequest(google.protobuf.message.Message):
     PART_FIELD_NUMBER: builtins.int
     ALL_OR_NOTHING_FIELD_NUMBER: builtins.int
     RETURN_SCHEMA_FIELD_NUMBER: builtins.int
+    IF_LAST_SEQUENCE_FIELD_NUMBER: builtins.int
     @property
     def changes(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___Change]: ...
     @property
@@ -304,6 +305,11 @@ class WriteRequest(google.protobuf.message.Message):
     return_schema: builtins.bool
     """Sets WriteResponse.schema."""
 
+    if_last_sequence: builtins.int
+    """With `producer_id`: the request changes nothing, and succeeds, unless the producer's last
+    sequence has this value. For a producer that two processes may run at once.
+    """
+
     def __init__(self,
         *,
         changes: typing.Optional[typing.Iterable[global___Change]] = ...,
@@ -314,9 +320,11 @@ class WriteRequest(google.protobuf.message.Message):
         part: typing.Optional[global___WritePart] = ...,
         all_or_nothing: builtins.bool = ...,
         return_schema: builtins.bool = ...,
+        if_last_sequence: typing.Optional[builtins.int] = ...,
         ) -> None: ...
-    def HasField(self, field_name: typing_extensions.Literal["part",b"part"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["all_or_nothing",b"all_or_nothing","changes",b"changes","part",b"part","probes",b"probes","producer_id",b"producer_id","return_schema",b"return_schema","sequence",b"sequence","wait_until_visible",b"wait_until_visible"]) -> None: ...
+    def HasField(self, field_name: typing_extensions.Literal["_if_last_sequence",b"_if_last_sequence","if_last_sequence",b"if_last_sequence","part",b"part"]) -> builtins.bool: ...
+    def ClearField(self, field_name: typing_extensions.Literal["_if_last_sequence",b"_if_last_sequence","all_or_nothing",b"all_or_nothing","changes",b"changes","if_last_sequence",b"if_last_sequence","part",b"part","probes",b"probes","producer_id",b"producer_id","return_schema",b"return_schema","sequence",b"sequence","wait_until_visible",b"wait_until_visible"]) -> None: ...
+    def WhichOneof(self, oneof_group: typing_extensions.Literal["_if_last_sequence",b"_if_last_sequence"]) -> typing.Optional[typing_extensions.Literal["if_last_sequence"]]: ...
 global___WriteRequest = WriteRequest
 
 class ChangeError(google.protobuf.message.Message):
@@ -357,6 +365,7 @@ class CatalogSchema(google.protobuf.message.Message):
     DERIVED_TAG_FIELDS_FIELD_NUMBER: builtins.int
     DECLARED_TAG_FIELDS_FIELD_NUMBER: builtins.int
     DEFAULT_TYPE_ATTRIBUTES_FIELD_NUMBER: builtins.int
+    CLUSTER_ID_FIELD_NUMBER: builtins.int
     id_type: lockstep.v1.search_pb2.IdType.ValueType
     """Of the active version."""
 
@@ -378,6 +387,9 @@ class CatalogSchema(google.protobuf.message.Message):
         type. A client should not convert numbers to strings for them.
         """
         pass
+    cluster_id: typing.Text
+    """A restore keeps it."""
+
     def __init__(self,
         *,
         id_type: lockstep.v1.search_pb2.IdType.ValueType = ...,
@@ -386,8 +398,9 @@ class CatalogSchema(google.protobuf.message.Message):
         derived_tag_fields: typing.Optional[typing.Iterable[typing.Text]] = ...,
         declared_tag_fields: typing.Optional[typing.Iterable[typing.Text]] = ...,
         default_type_attributes: typing.Optional[typing.Iterable[typing.Text]] = ...,
+        cluster_id: typing.Text = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["attributes",b"attributes","declared_tag_fields",b"declared_tag_fields","default_type_attributes",b"default_type_attributes","derived_tag_fields",b"derived_tag_fields","id_type",b"id_type","tag_fields",b"tag_fields"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["attributes",b"attributes","cluster_id",b"cluster_id","declared_tag_fields",b"declared_tag_fields","default_type_attributes",b"default_type_attributes","derived_tag_fields",b"derived_tag_fields","id_type",b"id_type","tag_fields",b"tag_fields"]) -> None: ...
 global___CatalogSchema = CatalogSchema
 
 class WriteResponse(google.protobuf.message.Message):

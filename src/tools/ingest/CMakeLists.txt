@@ -1,0 +1,1 @@
+lockstep_add_module(ingest DEPENDENCIES lockstep_client PkgConfig::rdkafka)
