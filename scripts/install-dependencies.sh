@@ -55,7 +55,7 @@ run_in_temporary_directory() (
 install_conda_tools() {
   [[ -x $tools_directory/bin/conda-python ]] && return
   if ! command -v micromamba >/dev/null; then
-    echo "micromamba is not on PATH: tests that need MinIO, grpcurl or Parquet are skipped." >&2
+    echo "micromamba is not on PATH: tests that need MinIO, grpcurl, Helm or Parquet are skipped." >&2
     return
   fi
   # --quiet would also hide the cause of a failure.
@@ -64,6 +64,14 @@ install_conda_tools() {
     types-protobuf types-requests >/dev/null
   ln -sf ../conda/bin/{grpcurl,minio,mypy,ruff} "$tools_directory/bin/"
   ln -sf ../conda/bin/python "$tools_directory/bin/conda-python"
+}
+
+install_helm() {
+  [[ -x $tools_directory/bin/helm ]] && return
+  command -v micromamba >/dev/null || return 0
+  micromamba create -y -p "$tools_directory/helm" -c conda-forge --override-channels \
+    kubernetes-helm >/dev/null
+  ln -sf ../helm/bin/helm "$tools_directory/bin/"
 }
 
 install_packages scripts/packages.txt
@@ -75,4 +83,5 @@ if [[ ${1:-} == --tests ]]; then
   unpack_program prometheus prometheus
   unpack_program prometheus promtool
   install_conda_tools
+  install_helm
 fi
