@@ -33,3 +33,16 @@ thread keeps polling, so that backpressure causes no rebalance.
 ## The default group
 
 A fixed default would let a staging cluster take half of production's partitions, without any error. The default therefore contains the cluster's id.
+
+## Cost
+
+One run against the mock cluster, with three partitions and a directory store, on a 32-core machine with a load average above 100. CPU is the consumer's.
+
+| Messages | Time | CPU |
+|---|---|---|
+| 120,000 with one price | 2.7 s | 0.72 s |
+| 3,600 with one vector of 16 values, and its 8 probes | 0.22 s | 0.20 s |
+| 3 with 50,000 prices each | 0.95 s | 0.91 s |
+| 3,600 that lack their probes | 8.4 s | 2.6 s |
+
+A refused message takes three calls. A message's probes are 8 times its vector, so producers should put many changes in a message.
