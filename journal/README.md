@@ -28,6 +28,7 @@ describes the code of its time; [the manual](../README.md#documentation) describ
 - [Named rollback](named-rollback.md)
 - [The gates beside a log](gates-with-a-log.md)
 - [Migrating a store](migration.md)
+- [Ingesting from Kafka](kafka-ingest.md)
 
 ## Indexes
 
@@ -65,6 +66,7 @@ describes the code of its time; [the manual](../README.md#documentation) describ
 - [The planner](planner.md)
 - [Replica layout](replica-layout.md)
 - [Nodes without a zone](default-zone.md)
+- [Readiness of a node with a new name](joining-nodes.md)
 - [Takedowns](takedowns.md)
 - [The launcher: ports, credentials and resuming](launcher.md)
 

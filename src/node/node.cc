@@ -134,6 +134,10 @@ class NodeRole final : public Node {
       return absl::UnavailableError("the node is loading its replicas of the versions in use");
     }
     const internal::NodeEntry* entry = cluster::FindNode(*table, server_.name);
+    if (table->has_active() && (entry == nullptr || entry->is_joining())) {
+      return absl::UnavailableError(
+          "the node is new, and waits for a controller to finish moving and repairing replicas");
+    }
     if (entry != nullptr &&
         entry->query_address() != server_.GetAdvertisedAddress(query_server_->GetPort())) {
       return absl::UnavailableError(
@@ -159,10 +163,13 @@ class NodeRole final : public Node {
         break;
       gate.AddRestartedNodes(report);
       report.set_stopping(is_last);
-      reporter.PublishReport(std::move(report), statistics_.GetTotals().cpu_time);
+      reporter.PublishReport(std::move(report));
       if (const TimePoint now = Clock::now(); now >= tick_time) {
         tick_time = now + kTickInterval;
-        pacer_.ObserveQueries(statistics_.GetTotals(), now);
+        const QueryTotals totals = statistics_.GetTotals();
+        reporter.ObserveLoad(totals.cpu_time, query_server_->GetScanTotals(),
+                             manager_.GetBatchCosts());
+        pacer_.ObserveQueries(totals, now);
         staging_rate_gauge_.Set(pacer_.GetBytesPerSecond());
         CatchUpIfBehind();
       }
