@@ -205,7 +205,7 @@ class WrittenNode {
       fmt::print("; {:.3f} of {} {}", found_counts[kind] / std::max<double>(true_counts[kind], 1),
                  true_counts[kind].load(), std::array{"stored", "moved", "new"}[kind]);
     }
-    fmt::print("; rows {}\n", row_count / options_.checked_count);
+    fmt::print("; rows {}\n", row_count / std::max<size_t>(options_.checked_count, 1));
     std::fflush(stdout);
   }
 
