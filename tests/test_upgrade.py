@@ -155,9 +155,15 @@ def test_versions_with_refreshes_and_upserts_keep_their_items(store, start_clust
     assert manifests[-1]["tag_fields"] == ["size"]
     has_overrides = any("id_overrides" in segment for segment in manifests[-1]["segments"])
     assert has_overrides == (sharding == "assigned")
-    if sharding != "cells":
+    if index == "exact":
         old_manifest = json.loads((store.path / "versions/refresh.json").read_text())
         assert list_segment_digests(manifests[1]) == list_segment_digests(old_manifest)
+    if sharding != "cells":
+        assert all(
+            manifest.get("quantizer") == manifests[0].get("quantizer") for manifest in manifests
+        )
+        digest_pairs = zip(*map(list_segment_digests, manifests[:2]), strict=True)
+        assert [shard for shard, (old, new) in enumerate(digest_pairs) if old != new] == [1]
     cluster = start_cluster(**SMALL_CLUSTER)
     deleted_ids = []
     for version in versions:

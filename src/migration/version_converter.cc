@@ -72,9 +72,8 @@ absl::StatusOr<builder::ManifestBuilder> ConvertHeader(store::Store& store,
   return builder;
 }
 
-// Returns the outlier cell of a quantizer of format 3, the only older one whose outliers are kept.
-absl::StatusOr<std::optional<uint32_t>> ReadOutlierCell(store::Store& store,
-                                                        const legacy::Manifest& source) {
+// Returns the outlier cell of a quantizer of format 3, and kUnknownCell for an earlier one.
+absl::StatusOr<uint32_t> ReadOutlierCell(store::Store& store, const legacy::Manifest& source) {
   struct Header {
     uint64_t checksum;
     uint32_t format_version;
@@ -85,7 +84,7 @@ absl::StatusOr<std::optional<uint32_t>> ReadOutlierCell(store::Store& store,
   LOCKSTEP_ASSIGN_OR_RETURN(const PageBuffer blob, ReadLegacyBlob(store, source.quantizer()));
   std::string_view bytes = blob.GetStringView();
   Header header = {};
-  if (!index::ReadValue(bytes, header) || header.format_version != 3) return std::nullopt;
+  if (!index::ReadValue(bytes, header) || header.format_version != 3) return index::kUnknownCell;
   return header.cell_count;
 }
 
@@ -261,10 +260,10 @@ absl::StatusOr<builder::ManifestBuilder> VersionConverter::ConvertContent(
   LOCKSTEP_ASSIGN_OR_RETURN(const builder::ManifestBuilder header, ConvertHeader(store_, source));
   const auto rebuild = [&] { return RebuildContent(store_, source, header, memory_limit_bytes_); };
   builder::ManifestBuilder builder = header;
-  std::optional<uint32_t> old_outlier_cell;
+  uint32_t old_outlier_cell = index::kUnknownCell;
   if (source.has_quantizer()) {
+    if (base == nullptr || !source.cell_shards().empty()) return rebuild();
     LOCKSTEP_ASSIGN_OR_RETURN(old_outlier_cell, ReadOutlierCell(store_, source));
-    if (!old_outlier_cell || base == nullptr || !source.cell_shards().empty()) return rebuild();
     LOCKSTEP_ASSIGN_OR_RETURN(const auto converted_base,
                               builder::LoadManifestBuilder(store_, *base));
     builder.quantizer = converted_base.quantizer;
@@ -272,7 +271,7 @@ absl::StatusOr<builder::ManifestBuilder> VersionConverter::ConvertContent(
     builder.manifest.set_calibration(base->calibration());
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint32_t> new_shards,
-                            ConvertShards(source, old_outlier_cell.value_or(0), builder));
+                            ConvertShards(source, old_outlier_cell, builder));
   if (source.has_quantizer()) {
     LOCKSTEP_ASSIGN_OR_RETURN(
         const index::Calibration calibration,

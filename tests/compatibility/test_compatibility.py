@@ -114,6 +114,24 @@ def test_versions_roll_out_and_serve_as_a_base(fixture_directory, store, start_c
     assert cluster.get_status()["active"]["version"] == "new"
 
 
+def test_refresh_shares_the_quantizer_and_its_unchanged_segments_with_its_base(
+    fixture_directory, store
+):
+    def compare_segments(base, refresh):
+        pairs = zip(base["segments"], refresh["segments"], strict=True)
+        return [left["blob"] == right["blob"] for left, right in pairs]
+
+    copy_versions(fixture_directory, store)
+    names = ("ivf", "refresh")
+    old_manifests = [
+        json.loads((store.path / f"versions/{name}.json").read_text()) for name in names
+    ]
+    base, refresh = (read_manifest(store, name) for name in names)
+    assert refresh["quantizer"] == base["quantizer"] != old_manifests[0]["quantizer"]
+    assert compare_segments(base, refresh) == compare_segments(*old_manifests)
+    assert any(compare_segments(base, refresh))
+
+
 def test_rebuilt_versions_have_the_same_items(fixture_directory, store, start_cluster):
     copy_versions(fixture_directory, store)
     cluster = start_cluster(**CLUSTER_FLAGS)
