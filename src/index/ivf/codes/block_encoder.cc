@@ -21,8 +21,8 @@ constexpr float kMinCodeProduct = 0.02F;
 constexpr float kMinRelativeStep = 2e-5F;
 // A block's error is the root mean square of its rows', or this fraction of the largest one.
 constexpr float kMaxErrorFraction = 0.8F;
-// Rounding to 16 levels shrinks a normal variable by this factor.
-constexpr float kFineShrinkage = 0.988F;
+// Limits the corrections of a fine code's last components, in mean squares of a component.
+constexpr float kFeedbackDamping = 2;
 
 using SlotValues = std::array<float, kBlockSlotCount>;
 using LaneBytes = uint8_t __attribute__((ext_vector_type(kLaneCount)));
@@ -85,7 +85,7 @@ class BlockEncoder {
     codebook_.fine_rotation.RotateVector(center);
     // The remaining components share the correction of an error along the center. The initial value
     // limits the corrections of the last ones.
-    float remaining_square = 2.0F / static_cast<float>(dimension_);
+    float remaining_square = kFeedbackDamping / static_cast<float>(dimension_);
     for (size_t i = dimension_; i-- > 0;) {
       remaining_square += center[i] * center[i];
       memory_.feedback_gains[i] = center[i] / remaining_square;
@@ -181,7 +181,8 @@ class BlockEncoder {
     return std::sqrt(std::max(maximum * kMaxErrorFraction * kMaxErrorFraction, sum / count));
   }
 
-  // Each component's rounding compensates for the earlier ones' error along the center.
+  // Each component's rounding compensates for the earlier ones' errors along the center and along
+  // the residual, because a query that has the row as a hit is long in both directions.
   [[gnu::always_inline]] void WriteFineCodes(size_t first_row, uint8_t* fine_codes) {
     Floats* const columns = memory_.columns.data();
     TransposeRows(GetResidual(first_row), dimension_, columns);
@@ -191,14 +192,20 @@ class BlockEncoder {
     const float* const center = memory_.rotated_center.data();
     const float* const feedback_gains = memory_.feedback_gains.data();
     Floats center_errors = 0;
+    Floats residual_errors = 0;
+    Floats remaining_squares = 1 + kFeedbackDamping / static_cast<float>(dimension_);
     Floats squared_errors = 0;
     for (size_t i = 0; i < dimension_; ++i) {
-      const Floats values = columns[i] * lengths + center_multiples * center[i];
-      const Floats targets = values * (1 / kFineShrinkage) + (kFineCodeCenter + 0.5F) -
-                             center_errors * feedback_gains[i];
+      const Floats residual = columns[i];
+      const Floats values = residual * lengths + center_multiples * center[i];
+      const Floats targets =
+          values + (kFineCodeCenter + 0.5F) -
+          (center_errors * feedback_gains[i] + residual_errors * (residual / remaining_squares));
       const Integers levels = __builtin_convertvector(ClampLanes(targets, 0, 15), Integers);
       const Floats errors = __builtin_convertvector(levels, Floats) - (values + kFineCodeCenter);
       center_errors += errors * center[i];
+      residual_errors += errors * residual;
+      remaining_squares -= residual * residual;
       squared_errors += errors * errors;
       columns[i] = __builtin_bit_cast(Floats, levels);
     }

@@ -25,8 +25,8 @@ constexpr int kIterationCount = 16;
 constexpr size_t kMaxSampleValueCount = size_t{1} << 23;
 // Random residuals join the sample, so that the codewords span the axes that the sample leaves out.
 constexpr size_t kRandomRowCount = 128;
-// The best step of 16 equidistant levels for a standard normal variable.
-constexpr double kFineStepPerDeviation = 0.335;
+// Above the best step of 16 levels for a normal variable, 0.335, because the norm of t varies.
+constexpr double kFineStepPerDeviation = 0.375;
 
 // Unit residuals in tiles of kLaneCount rows, each with one column per axis.
 struct ResidualSample {

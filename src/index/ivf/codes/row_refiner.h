@@ -22,7 +22,7 @@ struct RefinedRange {
 
   // The rounding of the query's weights, and what the encoder leaves of a fine code's error along
   // the center, as a fraction of the variance for a query that is orthogonal to the center.
-  static constexpr float kCenterErrorVariance = 0.03F;
+  static constexpr float kCenterErrorVariance = 0.04F;
   // The standard deviation of a bias or a weight, in steps.
   static constexpr float kTermError = 0.29F;
 
