@@ -18,6 +18,9 @@ namespace {
 
 constexpr size_t kMaxTrainingSizeBytes = size_t{1} << 30;
 constexpr size_t kMinPointsPerCell = 32;
+// The first candidate has this many cells per cube root of the rows, which suits trained
+// embeddings.
+constexpr double kCellsPerCubeRoot = 1.4;
 // The statistics of a candidate come from this many points per cell, and at least from the second.
 constexpr size_t kMeasuredPointsPerCell = 64;
 constexpr size_t kMinMeasuredPointCount = 200'000;
@@ -102,8 +105,8 @@ class Trainer {
             std::clamp<size_t>(input.rows.GetRowCount() / kMinPointsPerCell, 1, kMaxCellCount)) {}
 
   IvfModel TrainModel() {
-    const double root = std::sqrt(static_cast<double>(input_.total_row_count));
-    cell_count_ = std::clamp<size_t>(input_.cell_count.value_or(root / 8), 1, max_cell_count_);
+    const double first_count = kCellsPerCubeRoot * std::cbrt(input_.total_row_count);
+    cell_count_ = std::clamp<size_t>(input_.cell_count.value_or(first_count), 1, max_cell_count_);
     ChooseMetric();
     if (!input_.cell_count.has_value()) {
       ChooseCellCount();
