@@ -10,7 +10,9 @@
   `--min-replicas`, which the scattered assignments left no room for at 1.4 times on 12 nodes.
 - **Cost:** While another version is staged, such a segment is retried only where it failed.
 - **Test:** `test_rollback_from_a_lost_version_fits_in_rationed_memory`.
-- **Open:** That test hung once, and left no logs. Over 40 runs on a loaded machine, 15 with random pauses and 300 random
-  orders of failures in the core's model did not repeat it. It does hang if one of three servers dies during the rollback.
-  The claim to one replica probably explains that: each of the other two needs 1.5 times its steady memory. Without the
-  claim, an evicted segment no longer counts as lost, and would be repaired again.
+- **Second fix:** The rollback hung if one of three servers died, because each of the other two then needs a whole version
+  and half of the lost one. Dropping the claim alone made the planner repair each evicted segment again, since only a
+  failed replica marked it as lost. The leader now remembers a failure until some replica is warm, and the claim yields to
+  `--min-replicas`. A new leader learns it again from one repair.
+- **Probable cause of one earlier hang:** during its retry a failed replica is `FETCHING`, so its segment was not lost for
+  that moment. It was never reproduced; the remembered failure covers it.

@@ -23,6 +23,28 @@ export records the position before it began, and every version replays what foll
 | `if_unchanged_since` | The leader replays the log from that position when the first conditional write arrives, and keeps the map for 10 minutes. | A permanent map would have to be loaded before a new leader takes any write. |
 | Assigned shards | The builder records, per hash shard, the ids that other shards hold. Each id then has one owner. | Masking an id in every shard and inserting it in its hash shard works for `put`, but `update` with `create_if_absent` needs to know whether another shard has the item. |
 
+## One round trip per entry
+
+The check after each put made a write wait for up to four round trips: 784 ms at p99 with a store latency of 100 to 200 ms.
+
+| Option | Result |
+|---|---|
+| Overlap the check with the next entry's put | Three round trips. Computed p99: about 520 ms, before any other delay |
+| Several puts in flight | A crash leaves entries beyond a gap, which look like a damaged store |
+| Check beside the put, and rely on the lease | A pause between the two loses an acknowledged write if the clock is wrong |
+| `gc` keeps each term's first entry | A follower that ends there would find its entry and not the next, and take that for the log's end |
+| `gc` overwrites that entry with a fence (chosen) | Two round trips, and 32 bytes per term in the store |
+
+A leader has one put in flight, so a deposed one can only write at its successor's first position. If that key is never
+free, the conditional put is the whole fencing. A term's first entry has no such key, and keeps the check after the put.
+
+The reads now only detect a restored store. One read is not enough: a restore between the read of entry n - 1 and the put of
+n leaves n in the store, so every later read of the last entry succeeds. Each commit therefore reads the last two. A restore
+can also lose a fence, so a writer whose lease has ended still checks after its put.
+
+`LogFencingTest` runs three writers that ignore leases, with pauses, beside `gc`. With deletions in place of fences it loses
+entries.
+
 ## Merging a fork
 
 For each item that the fork changed, `restore` appends the fork's changes followed by the log's own since the fork, compacted. So a

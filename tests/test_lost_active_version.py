@@ -51,8 +51,13 @@ def test_cluster_returns_to_the_base(store, start_cluster, refresh_count, retent
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("layout", [{"servers": 3}, {"nodes": 12}])
-def test_rollback_from_a_lost_version_fits_in_rationed_memory(store, start_cluster, layout):
+@pytest.mark.parametrize(
+    ("layout", "loses_node"),
+    [({"servers": 3}, False), ({"nodes": 12}, False), ({"servers": 3}, True)],
+)
+def test_rollback_from_a_lost_version_fits_in_rationed_memory(
+    store, start_cluster, layout, loses_node
+):
     store.build_version("v1", make_catalog(item_count=24_000, shard_count=24))
     backup_paths = set(store.path.glob("objects/*"))
     store.build_version("v2", make_catalog(24_000, seed=1, shard_count=24, space="model-b"))
@@ -63,7 +68,9 @@ def test_rollback_from_a_lost_version_fits_in_rationed_memory(store, start_clust
     for version in ["v1", "v2"]:
         cluster.run_command("rollout", version, "--retain=0s", "--wait-for=complete")
     lose_new_blobs(cluster, store, backup_paths)
+    if loses_node:
+        cluster.nodes[-1].kill()
     cluster.run_command("rollback", "--from=v2")
     assert wait_until(lambda: cluster.try_search(make_queries(1)[0]), "an answer").version == "v1"
-    for router in cluster.routers:
+    for router in cluster.routers[: -1 if loses_node else None]:
         wait_until(router.is_ready, "a ready router")

@@ -125,6 +125,25 @@ def test_leader_that_starts_before_the_servers_loses_no_takedown(cluster, is_col
     check_items_are_absent(cluster, [1, 2, 3])
 
 
+def test_waiting_rollout_outlasts_a_restore(cluster):
+    backup = ClusterBackup(cluster)
+    cluster.run_command("rollout", "v2", "--hold")
+    request = admin_pb2.WaitForRolloutRequest(
+        rollout_id=int(cluster.get_status()["rollout"]["id"]),
+        phase=admin_pb2.ROLLOUT_PHASE_STAGED,
+        timeout_ms=100,
+    )
+    backup.restore_both()
+    restart_processes(cluster.etcd_members + cluster.controllers)
+    wait_for_live_nodes(cluster, 0)
+    response = call_admin_service(cluster, "WaitForRollout", request)
+    assert not response.reached and "restored" in response.rollout.waiting_for
+    restart_processes(cluster.servers)
+    check_changes_are_refused(cluster)
+    cluster.run_command("restore")
+    wait_until(lambda: call_admin_service(cluster, "WaitForRollout", request).reached)
+
+
 def test_restore_takes_the_entries_of_servers_that_start_without_etcd(cluster):
     cluster.run_command("rollout", "v2", "--hold")
     backup = ClusterBackup(cluster)

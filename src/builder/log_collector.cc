@@ -28,14 +28,14 @@ absl::StatusOr<uint64_t> FindLogPositionBefore(store::Store& store, const std::s
 absl::StatusOr<std::vector<store::ObjectInfo>> CollectLogGarbage(
     store::Store& store, const std::string& cluster_name,
     std::chrono::system_clock::time_point time, bool dry_run, const std::stop_token& stop_token) {
-  LOCKSTEP_ASSIGN_OR_RETURN(std::vector<store::ObjectInfo> garbage,
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto garbage,
                             change_log::ListLogGarbage(store, cluster_name, time));
-  if (dry_run) return garbage;
-  for (const store::ObjectInfo& object : garbage) {
+  for (const change_log::ReplacedObject& object : garbage) {
+    if (dry_run) break;
     if (stop_token.stop_requested()) return absl::CancelledError("interrupted");
-    LOCKSTEP_RETURN_IF_ERROR(store.DeleteObject(object.key));
+    LOCKSTEP_RETURN_IF_ERROR(change_log::RemoveLogObject(store, object.key, object.starts_term));
   }
-  return garbage;
+  return std::vector<store::ObjectInfo>(garbage.begin(), garbage.end());
 }
 
 }  // namespace lockstep::builder

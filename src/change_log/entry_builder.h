@@ -17,6 +17,9 @@ struct PendingAppend {
   std::string producer_id;
   uint64_t sequence = 0;
   std::optional<uint64_t> expected_last_sequence;
+  std::vector<NodeCost> costs;
+  // Why the write is still in the queue, if it waits for memory.
+  absl::Status admission;
 
   // Set once the entry is durable.
   std::optional<internal::LogPoint> result;

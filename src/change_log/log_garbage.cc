@@ -57,7 +57,7 @@ absl::StatusOr<ReplayResult> ReplayStoredChanges(store::Store& store,
   return log_store.MakeReader(log).ReplayChanges(position, visitor);
 }
 
-absl::StatusOr<std::vector<store::ObjectInfo>> ListLogGarbage(
+absl::StatusOr<std::vector<ReplacedObject>> ListLogGarbage(
     store::Store& store, const std::string& cluster_name,
     std::chrono::system_clock::time_point time) {
   const LogStore log_store(GetThreadScheduler(), store, cluster_name);
@@ -73,7 +73,7 @@ absl::StatusOr<std::vector<store::ObjectInfo>> ListLogGarbage(
     for (store::ObjectInfo& replaced : garbage) replaced.key.insert(0, log_store.GetPrefix());
     return garbage;
   }
-  return std::vector<store::ObjectInfo>();
+  return std::vector<ReplacedObject>();
 }
 
 }  // namespace lockstep::change_log

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "change_log/entry.h"
+#include "change_log/log_store.h"
 #include "store/store.h"
 
 namespace lockstep::change_log {
@@ -25,8 +26,9 @@ absl::StatusOr<ReplayResult> ReplayStoredChanges(store::Store& store,
                                                  const ChangeVisitor& visitor);
 
 // Returns the objects of a cluster's log that were written before `time` and that newer checkpoints
-// have replaced. Delete them in this order. That needs no lock, and stops no write.
-absl::StatusOr<std::vector<store::ObjectInfo>> ListLogGarbage(
+// have replaced. Pass them to RemoveLogObject in this order. That needs no lock, and stops no
+// write.
+absl::StatusOr<std::vector<ReplacedObject>> ListLogGarbage(
     store::Store& store, const std::string& cluster_name,
     std::chrono::system_clock::time_point time);
 

@@ -73,9 +73,8 @@ absl::Status ExtendLog(TaskScheduler& scheduler, const LogStore& store, uint64_t
   LOCKSTEP_ASSIGN_OR_RETURN(const auto checkpoint, store.CopyCheckpoint(reader));
   // A deposed leader could otherwise append to the entries before the checkpoint.
   LOCKSTEP_ASSIGN_OR_RETURN(const auto replaced, store.ListReplacedObjects(checkpoint));
-  for (const store::ObjectInfo& object : replaced) {
-    LOCKSTEP_RETURN_IF_ERROR(store.DeleteObject(object.key));
-  }
+  for (const ReplacedObject& object : replaced)
+    LOCKSTEP_RETURN_IF_ERROR(store.RemoveObject(object));
   return CopyEntries(scheduler, store, reader.GetCheckpointPosition(), reader);
 }
 
@@ -99,8 +98,11 @@ absl::Status MoveOrphans(const LogStore& store, uint64_t end_position,
       if (object.key <= last_key) continue;
       const std::string orphan_key = fmt::format("{}{}", kOrphanPrefix, object.key);
       spdlog::warn("{} does not continue the log; moving it to {}", object.key, orphan_key);
-      LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes, store.ReadObject(object.key));
-      LOCKSTEP_RETURN_IF_ERROR(store.PutObject(orphan_key, bytes));
+      // A fence has no content.
+      if (const auto bytes = store.ReadObject(object.key); !absl::IsNotFound(bytes.status())) {
+        LOCKSTEP_RETURN_IF_ERROR(bytes.status());
+        LOCKSTEP_RETURN_IF_ERROR(store.PutObject(orphan_key, *bytes));
+      }
       LOCKSTEP_RETURN_IF_ERROR(store.DeleteObject(object.key));
     }
   }

@@ -12,11 +12,22 @@ namespace {
 
 // The limit of protobuf.
 constexpr uint64_t kMaxObjectBytes = (uint64_t{1} << 31) - 1;
+// Shorter than every entry, and long enough for a ranged read of its digest.
+constexpr std::string_view kFence = "a leader's term started here...\n";
+static_assert(kFence.size() == kEntryDigestBytes);
 
 }  // namespace
 
+absl::Status RemoveLogObject(store::Store& store, const std::string& key, bool starts_term) {
+  return starts_term ? store.PutObject(key, kFence, store::PutMode::kReplace)
+                     : store.DeleteObject(key);
+}
+
 absl::StatusOr<std::string> LogStore::ReadObject(const std::string& key) const {
-  return store::ReadWholeObject(store_, prefix_ + key, kMaxObjectBytes);
+  absl::StatusOr<std::string> bytes =
+      store::ReadWholeObject(store_, prefix_ + key, kMaxObjectBytes);
+  if (bytes.ok() && *bytes == kFence) return absl::NotFoundError(key + " has been collected");
+  return bytes;
 }
 
 absl::Status LogStore::PutObject(const std::string& key, std::string_view bytes,
@@ -99,12 +110,13 @@ absl::StatusOr<bool> LogStore::HoldsEnd(const internal::LogHistory& history) con
   return checkpoint.ok() && checkpoint->state().history().end_digest() == history.end_digest();
 }
 
-absl::Status LogStore::AppendEntry(const Entry& entry, const internal::LogHistory& history) const {
+absl::Status LogStore::PutEntry(const Entry& entry) const {
   const std::string key = GetEntryKey(entry.GetPosition());
   if (const absl::Status status = PutObject(key, entry.bytes, store::PutMode::kIfAbsent);
       absl::IsAlreadyExists(status)) {
     // An earlier attempt may have succeeded without a response.
-    const absl::StatusOr<std::string> stored = ReadObject(key);
+    const absl::StatusOr<std::string> stored =
+        store::ReadWholeObject(store_, prefix_ + key, kMaxObjectBytes);
     if (!stored.ok()) return absl::UnavailableError(stored.status().message());
     if (*stored != entry.bytes) {
       return absl::AbortedError(
@@ -113,8 +125,34 @@ absl::Status LogStore::AppendEntry(const Entry& entry, const internal::LogHistor
   } else if (!status.ok()) {
     return absl::UnavailableError(status.message());
   }
+  return absl::OkStatus();
+}
+
+absl::Status LogStore::AppendEntry(const Entry& entry, const internal::LogHistory& history) const {
+  LOCKSTEP_RETURN_IF_ERROR(PutEntry(entry));
   // The write also succeeds on a key that gc has freed, and in a store that was restored.
   return CheckEnd(history);
+}
+
+absl::Status LogStore::AppendEntryInTerm(const Entry& entry, const internal::LogHistory& history,
+                                         const internal::LogHistory* earlier) const {
+  absl::Status status;
+  absl::Status end_status;
+  absl::Status earlier_status;
+  {
+    const auto start_check = [this](const internal::LogHistory* checked, absl::Status& result) {
+      if (checked == nullptr) return std::unique_ptr<Task>();
+      return scheduler_.StartTask("log-check", [this, checked, &result](const std::stop_token&) {
+        result = CheckEnd(*checked);
+      });
+    };
+    const std::unique_ptr<Task> end_task = start_check(&history, end_status);
+    const std::unique_ptr<Task> earlier_task = start_check(earlier, earlier_status);
+    status = PutEntry(entry);
+  }
+  status.Update(end_status);
+  status.Update(earlier_status);
+  return status;
 }
 
 absl::Status LogStore::CheckEnd(const internal::LogHistory& history) const {
@@ -148,12 +186,16 @@ absl::StatusOr<internal::LogCheckpoint> LogStore::CopyCheckpoint(const LogReader
   return checkpoint;
 }
 
-absl::StatusOr<std::vector<store::ObjectInfo>> LogStore::ListReplacedObjects(
+absl::StatusOr<std::vector<ReplacedObject>> LogStore::ListReplacedObjects(
     const internal::LogCheckpoint& checkpoint) const {
   const uint64_t position = checkpoint.state().history().end().position();
   std::set<std::string> used_keys;
   for (const PartReference& part : ListParts(checkpoint)) used_keys.insert(part.GetKey());
-  std::vector<store::ObjectInfo> replaced;
+  std::set<std::string> term_keys;
+  for (const internal::LogPoint& start : checkpoint.state().history().term_starts()) {
+    if (start.position() > 1) term_keys.insert(GetEntryKey(start.position()));
+  }
+  std::vector<ReplacedObject> replaced;
   // A later checkpoint has only parts of this one, and parts with later positions.
   for (const auto& [prefix, end_key] :
        {std::pair(kCheckpointPrefix, GetCheckpointKey(position)),
@@ -161,8 +203,10 @@ absl::StatusOr<std::vector<store::ObjectInfo>> LogStore::ListReplacedObjects(
         std::pair(kPartPrefix, PartReference{position + 1}.GetKey())}) {
     LOCKSTEP_ASSIGN_OR_RETURN(auto objects, ListObjects(prefix));
     for (store::ObjectInfo& object : objects) {
-      if (object.key < end_key && !used_keys.contains(object.key)) {
-        replaced.push_back(std::move(object));
+      const bool starts_term = term_keys.contains(object.key);
+      const bool is_fence = starts_term && object.size_bytes == kFence.size();
+      if (object.key < end_key && !used_keys.contains(object.key) && !is_fence) {
+        replaced.push_back({std::move(object), starts_term});
       }
     }
   }

@@ -19,6 +19,16 @@ struct StoredLog {
   uint64_t GetCheckpointPosition() const { return checkpoint.state().history().end().position(); }
 };
 
+// An object that a checkpoint replaces.
+struct ReplacedObject : store::ObjectInfo {
+  // It is the first entry of a term, so the leader before that term would use its key next.
+  bool starts_term = false;
+};
+
+// Deletes the object at `key`. The first entry of a term is overwritten with a fence instead, which
+// reads as a missing entry, and keeps the key in use.
+absl::Status RemoveLogObject(store::Store& store, const std::string& key, bool starts_term);
+
 // One cluster's log in the store, or in a process's copy of it. Keys are those of log_keys.h.
 // Thread-safe.
 class LogStore {
@@ -33,6 +43,9 @@ class LogStore {
   absl::Status PutObject(const std::string& key, std::string_view bytes,
                          store::PutMode mode = store::PutMode::kReplace) const;
   absl::Status DeleteObject(const std::string& key) const;
+  absl::Status RemoveObject(const ReplacedObject& object) const {
+    return RemoveLogObject(store_, prefix_ + object.key, object.starts_term);
+  }
   // The keys of the result are relative to the cluster's prefix too.
   absl::StatusOr<std::vector<store::ObjectInfo>> ListObjects(std::string_view prefix) const;
   // Returns the positions below kEntryPrefix or kCheckpointPrefix, ascending.
@@ -51,16 +64,24 @@ class LogStore {
   // another writer has used its position, and with DATA_LOSS if the store has lost the entry before
   // it. After any other error the entry may or may not be stored.
   absl::Status AppendEntry(const Entry& entry, const internal::LogHistory& history) const;
+  // AppendEntry in one round trip, for the writer that has appended the last entry of `history`:
+  // if it is deposed, the key of `entry` has an entry or a fence. Concurrently it checks that
+  // entry, and `earlier` unless that is null. A restore may still precede the write, so the store
+  // is known to have all of `history` only after a later check of its end.
+  absl::Status AppendEntryInTerm(const Entry& entry, const internal::LogHistory& history,
+                                 const internal::LogHistory* earlier) const;
   // HoldsEnd, with the two final errors of AppendEntry in place of false.
   absl::Status CheckEnd(const internal::LogHistory& history) const;
 
   // Stores the reader's checkpoint with those of its parts that are missing, and returns it.
   absl::StatusOr<internal::LogCheckpoint> CopyCheckpoint(const LogReader& reader) const;
-  // Returns the objects that `checkpoint` replaces, in the order in which to delete them.
-  absl::StatusOr<std::vector<store::ObjectInfo>> ListReplacedObjects(
+  // Returns the objects that `checkpoint` replaces, in the order in which to remove them.
+  absl::StatusOr<std::vector<ReplacedObject>> ListReplacedObjects(
       const internal::LogCheckpoint& checkpoint) const;
 
  private:
+  absl::Status PutEntry(const Entry& entry) const;
+
   TaskScheduler& scheduler_;
   store::Store& store_;
   const std::string prefix_;

@@ -27,6 +27,7 @@ constexpr uint64_t kMaxQueuedBytes = 256 << 20;
 constexpr uint64_t kMaxGroupBytes = 32 << 20;
 // VectorPositions is kept this long after the last conditional write.
 constexpr Duration kVectorPositionLifetime = 10min;
+constexpr Duration kMemoryRefusalLifetime = 1min;
 
 bool IsFinal(const absl::Status& health) {
   return absl::IsAborted(health) || absl::IsDataLoss(health);
@@ -102,6 +103,19 @@ class StoreLogWriter final : public LogWriter {
     schema_ = std::move(shared_schema);
   }
 
+  void SetClusterMemory(ClusterMemory memory) override {
+    auto shared_memory = std::make_shared<const ClusterMemory>(std::move(memory));
+    const absl::MutexLock lock(&mutex_);
+    memory_.swap(shared_memory);
+    ledger_.SettleCosts(*memory_);
+    if (!queue_.empty()) changed_->NotifyAll();
+  }
+
+  absl::Status GetMemoryRefusal() const override {
+    const absl::MutexLock lock(&mutex_);
+    return scheduler_.GetTime() < memory_refusal_expiry_ ? memory_refusal_ : absl::OkStatus();
+  }
+
   absl::StatusOr<v1::WriteResponse> AppendWrite(v1::WriteRequest request) override {
     const bool is_complete = !request.has_part() || request.part().is_last();
     if (is_complete) LOCKSTEP_RETURN_IF_ERROR(ValidateProducer(request));
@@ -119,6 +133,7 @@ class StoreLogWriter final : public LogWriter {
     }
     const StatePointer state = state_;
     const std::shared_ptr<const WriteSchema> schema = schema_;
+    const std::shared_ptr<const ClusterMemory> memory = memory_;
     lock.Release();
 
     absl::StatusOr<ValidatedWrite> write = ValidateWrite(request, *schema, *state);
@@ -142,6 +157,7 @@ class StoreLogWriter final : public LogWriter {
     const auto append = std::make_shared<PendingAppend>(std::nullopt, *std::move(write),
                                                         request.producer_id(), request.sequence());
     if (request.has_if_last_sequence()) append->expected_last_sequence = request.if_last_sequence();
+    append->costs = EstimateCosts(append->write.changes, *memory);
     LOCKSTEP_ASSIGN_OR_RETURN(const internal::LogPoint point, Append(append));
     response.set_log_position(point.position());
     response.mutable_errors()->Add(append->write.errors.begin(), append->write.errors.end());
@@ -167,6 +183,7 @@ class StoreLogWriter final : public LogWriter {
 
  private:
   using AppendPointer = std::shared_ptr<PendingAppend>;
+  using HistoryPointer = std::shared_ptr<const internal::LogHistory>;
 
   // Until the writer has appended, its predecessor may have added entries that it has not read.
   bool KnowsEnd() const {
@@ -181,6 +198,19 @@ class StoreLogWriter final : public LogWriter {
                     health_.ok() ? absl::UnavailableError("it is slow") : health_));
   }
 
+  // Returns whether the nodes have memory for the write once they have reported all earlier ones.
+  bool FitsAlone(PendingAppend& append) const ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+    const absl::Status status =
+        ledger_.CheckCosts(append.costs, *memory_, /*counts_pending_costs=*/false);
+    if (!status.ok()) append.admission = status;
+    return status.ok();
+  }
+
+  absl::Status RecordAdmission(const PendingAppend& append) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    memory_refusal_expiry_ = scheduler_.GetTime() + kMemoryRefusalLifetime;
+    return memory_refusal_ = append.admission;
+  }
+
   absl::StatusOr<internal::LogPoint> Append(const AppendPointer& append,
                                             const std::stop_token& stop_token = {}) {
     const uint64_t size_bytes = append->write.size_bytes;
@@ -188,6 +218,7 @@ class StoreLogWriter final : public LogWriter {
     if (size_bytes > 0 && queued_bytes_ > 0 && queued_bytes_ + size_bytes > kMaxQueuedBytes) {
       return absl::ResourceExhaustedError("the leader's queue of writes is full; try again");
     }
+    if (!FitsAlone(*append)) return RecordAdmission(*append);
     queue_.push_back(append);
     queued_bytes_ += size_bytes;
     changed_->NotifyAll();
@@ -195,11 +226,14 @@ class StoreLogWriter final : public LogWriter {
         kAppendTimeout + FromSeconds((queued_bytes_ + committing_bytes_) / kMinStoreBytesPerSecond);
     changed_->WaitUntil(mutex_, scheduler_.GetTime() + timeout, stop_token,
                         [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
-                          return append->result.has_value() || IsFinal(health_);
+                          return append->result.has_value() || IsFinal(health_) ||
+                                 (!append->admission.ok() && !FitsAlone(*append));
                         });
+    if (size_bytes > 0) RecordAdmission(*append).IgnoreError();
     if (append->result) return *append->result;
     if (std::erase(queue_, append) > 0) queued_bytes_ -= size_bytes;
-    return MakeAppendError();
+    changed_->NotifyAll();
+    return append->admission.ok() ? MakeAppendError() : append->admission;
   }
 
   // Makes `vector_positions_` cover the changes after `position`.
@@ -234,7 +268,7 @@ class StoreLogWriter final : public LogWriter {
       if (message) {
         if (!CommitEntry(*EncodeEntry(*std::move(message)), stop_token)) return;
       } else if (group.empty() && !stop_token.stop_requested()) {
-        SetHealth(store_.CheckEnd(tail_.GetHistory()));
+        SetHealth(CheckIdleLog());
         continue;
       }
       {
@@ -247,31 +281,72 @@ class StoreLogWriter final : public LogWriter {
     }
   }
 
+  bool AdmitAppend(PendingAppend& append) const ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+    append.admission = ledger_.CheckCosts(append.costs, *memory_, /*counts_pending_costs=*/true);
+    return append.admission.ok();
+  }
+
   // Waits for appends, moves some to `group`, and returns their entry if they need one.
   std::optional<internal::LogEntry> TakeGroup(std::vector<AppendPointer>& group,
                                               const std::stop_token& stop_token) {
     const absl::MutexLock lock(&mutex_);
-    changed_->WaitUntil(mutex_, scheduler_.GetTime() + kIdleCheckInterval, stop_token,
-                        [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return !queue_.empty(); });
+    changed_->WaitUntil(
+        mutex_, scheduler_.GetTime() + kIdleCheckInterval, stop_token,
+        [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+          return std::ranges::any_of(
+              queue_, [&](const AppendPointer& append) ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+                return append->commands || (append == queue_.front() && AdmitAppend(*append));
+              });
+        });
     if (queue_.empty() && scheduler_.GetTime() > vector_position_expiry_) vector_positions_.reset();
     EntryBuilder builder(fold_, vector_positions_ ? &*vector_positions_ : nullptr);
     std::deque<AppendPointer> remaining;
     for (AppendPointer& append : queue_) {
       const uint64_t size_bytes = append->write.size_bytes;
+      // Writes keep their order, so that small ones do not starve one that waits for memory.
+      if (!append->commands && !remaining.empty()) append->admission = remaining.front()->admission;
       if (!append->commands &&
-          (!remaining.empty() ||
+          (!remaining.empty() || !AdmitAppend(*append) ||
            (committing_bytes_ > 0 && committing_bytes_ + size_bytes > kMaxGroupBytes))) {
         remaining.push_back(std::move(append));
         continue;
       }
       queued_bytes_ -= size_bytes;
       builder.AddAppend(*append);
+      if (!builder.IsEmpty()) ledger_.AddCosts(append->costs, fold_.GetPosition() + 1);
       committing_bytes_ += size_bytes;
       group.push_back(std::move(append));
     }
     queue_ = std::move(remaining);
     if (builder.IsEmpty()) return std::nullopt;
     return builder.FinishEntry(term_, scheduler_.GetWallTimeMs(), state_->history().cluster_id());
+  }
+
+  // Returns the end that the store may have lost just before it took the last entry, or null.
+  HistoryPointer GetUncheckedEnd() const {
+    const absl::MutexLock lock(&mutex_);
+    // gc may delete what precedes a checkpoint, which was written after a check of its own.
+    if (unchecked_end_ && unchecked_end_->end().position() < checkpoint_position_) return nullptr;
+    return unchecked_end_;
+  }
+
+  absl::Status CheckIdleLog() {
+    if (const HistoryPointer end = GetUncheckedEnd())
+      LOCKSTEP_RETURN_IF_ERROR(store_.CheckEnd(*end));
+    SetUncheckedEnd(nullptr);
+    return store_.CheckEnd(tail_.GetHistory());
+  }
+
+  void SetUncheckedEnd(HistoryPointer end) {
+    const absl::MutexLock lock(&mutex_);
+    unchecked_end_ = std::move(end);
+  }
+
+  absl::Status StoreEntry(const Entry& entry, const HistoryPointer& history) {
+    if (history->end().term() != term_) return store_.AppendEntry(entry, *history);
+    LOCKSTEP_RETURN_IF_ERROR(store_.AppendEntryInTerm(entry, *history, GetUncheckedEnd().get()));
+    // A restore of the store may have lost the successor's fence.
+    return options_.is_elected() ? absl::OkStatus() : store_.CheckEnd(*history);
   }
 
   // Repeats the same bytes until the outcome is known, so that a term has one entry per position.
@@ -281,9 +356,9 @@ class StoreLogWriter final : public LogWriter {
     static prometheus::Counter& change_count =
         GetCounter("lockstep_log_changes_total", "Changes of items that this leader has stored.");
     const TimePoint start_time = scheduler_.GetTime();
-    const internal::LogHistory history = tail_.GetHistory();
+    const auto history = std::make_shared<const internal::LogHistory>(tail_.GetHistory());
     for (Backoff backoff(20ms, 500ms);;) {
-      const absl::Status status = store_.AppendEntry(entry, history);
+      const absl::Status status = StoreEntry(entry, history);
       SetHealth(status);
       if (status.ok()) break;
       if (IsFinal(status) || !scheduler_.SleepFor(backoff.TakeDelay(), stop_token)) return false;
@@ -293,6 +368,7 @@ class StoreLogWriter final : public LogWriter {
     LOCKSTEP_CHECK(tail_.AppendEntry(entry).ok());
     const absl::MutexLock lock(&mutex_);
     LOCKSTEP_CHECK(fold_.ApplyEntry(entry).ok());
+    if (history->end().term() == term_) unchecked_end_ = history;
     if (vector_positions_) {
       for (const v1::Change& change : entry.message.changes()) {
         vector_positions_->RecordChange(entry.GetPosition(), change);
@@ -325,7 +401,13 @@ class StoreLogWriter final : public LogWriter {
       const LogReader reader(scheduler_, {std::bind_front(&LogTail::ReadObject, &tail_)},
                              started->state().history(),
                              previous.state().history().end().position());
-      auto checkpoint = WriteCheckpoint(*std::move(started), previous, reader, store_, stop_token);
+      // Otherwise the checkpoint could hide a restore, and refer to parts that it has lost.
+      const HistoryPointer unchecked_end = GetUncheckedEnd();
+      const absl::Status status =
+          unchecked_end ? store_.CheckEnd(*unchecked_end) : absl::OkStatus();
+      auto checkpoint =
+          status.ok() ? WriteCheckpoint(*std::move(started), previous, reader, store_, stop_token)
+                      : status;
       if (!checkpoint.ok()) {
         if (stop_token.stop_requested()) return;
         spdlog::warn("cannot write a checkpoint of the change log: {}", checkpoint.status());
@@ -373,9 +455,15 @@ class StoreLogWriter final : public LogWriter {
   const std::unique_ptr<TaskCondition> changed_ = scheduler_.CreateCondition();
   LogFold fold_ ABSL_GUARDED_BY(mutex_);
   StatePointer state_ ABSL_GUARDED_BY(mutex_);
+  HistoryPointer unchecked_end_ ABSL_GUARDED_BY(mutex_);
   absl::Status health_ ABSL_GUARDED_BY(mutex_);
   std::shared_ptr<const WriteSchema> schema_ ABSL_GUARDED_BY(mutex_) =
       std::make_shared<const WriteSchema>();
+  std::shared_ptr<const ClusterMemory> memory_ ABSL_GUARDED_BY(mutex_) =
+      std::make_shared<const ClusterMemory>();
+  MemoryLedger ledger_ ABSL_GUARDED_BY(mutex_);
+  absl::Status memory_refusal_ ABSL_GUARDED_BY(mutex_);
+  TimePoint memory_refusal_expiry_ ABSL_GUARDED_BY(mutex_);
   WriteAssembler assembler_ ABSL_GUARDED_BY(mutex_);
   std::deque<AppendPointer> queue_ ABSL_GUARDED_BY(mutex_);
   uint64_t queued_bytes_ ABSL_GUARDED_BY(mutex_) = 0;

@@ -8,6 +8,7 @@
 
 #include "change_log/entry.h"
 #include "change_log/log_source.h"
+#include "change_log/memory_admission.h"
 #include "common/task_scheduler.h"
 #include "lockstep/internal/version_entry.pb.h"
 #include "store/store.h"
@@ -68,6 +69,11 @@ class LogWriter : public LogSource {
 
   // Applies to the writes that arrive from now on.
   virtual void SetWriteSchema(WriteSchema schema) = 0;
+  // A write that a node has no memory for fails with RESOURCE_EXHAUSTED. One that fits without the
+  // writes after the node's report waits for a later report.
+  virtual void SetClusterMemory(ClusterMemory memory) = 0;
+  // The error of the last write, if that was refused for its size within the last minute.
+  virtual absl::Status GetMemoryRefusal() const = 0;
   // Implements WriteService.Write, apart from `wait_until_visible`.
   virtual absl::StatusOr<v1::WriteResponse> AppendWrite(v1::WriteRequest request) = 0;
 

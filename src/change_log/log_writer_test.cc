@@ -126,6 +126,55 @@ TEST_F(LogWriterTest, LeaderDoesNotAppendAfterALostEntry) {
   EXPECT_TRUE(absl::IsDataLoss(writer_->GetHealth()));
 }
 
+// The leader has checked its last entry, and is paused before its write.
+TEST_F(LogWriterTest, LeaderThatIsDeposedDuringAnAppendFindsAFence) {
+  const std::function<void()> replace_leader = [&, read_count = log_.store.read_count.load()] {
+    ASSERT_TRUE(WaitUntil([&] { return log_.store.read_count > read_count; }));
+    std::shared_ptr<LogWriter> successor = log_.StartLeader(/*checkpoint_entry_count=*/5);
+    WriteUntilCheckpoint(*successor);
+    log_.ReplaceLeader(successor);
+    log_.CollectGarbage();
+  };
+  log_.store.before_put = &replace_leader;
+  EXPECT_THAT(writer_->AppendWrite(MakePriceWrite("x", 1)),
+              HasError(StatusCode::kUnavailable, "another leader"));
+  EXPECT_THAT(*ListLogGarbage(log_.store, "shop/1", std::chrono::system_clock::time_point::max()),
+              IsEmpty());
+}
+
+TEST_F(LogWriterTest, RestoreBetweenTheCheckAndTheWriteStopsTheNextAppend) {
+  log_.SaveBackup();
+  ASSERT_OK(writer_->AppendWrite(MakePriceWrite("x", 1)));
+  const std::function<void()> restore_store = [&, read_count = log_.store.read_count.load()] {
+    ASSERT_TRUE(WaitUntil([&] { return log_.store.read_count >= read_count + 2; }));
+    log_.RestoreBackup();
+  };
+  log_.store.before_put = &restore_store;
+  writer_->AppendWrite(MakePriceWrite("x", 2)).IgnoreError();
+  EXPECT_THAT(writer_->AppendWrite(MakePriceWrite("x", 3)),
+              HasError(StatusCode::kUnavailable, "lockstep restore"));
+}
+
+TEST_F(LogWriterTest, WriteWaitsForAReportOrIsRefusedForItsSize) {
+  const v1::WriteRequest request = MakePriceWrite("x", 1);
+  ClusterMemory memory = {.versions = {VersionLayout(internal::VersionEntry())},
+                          .nodes = {{"node-1", {.shards = {{0}}}}}};
+  memory.versions[0].id_type = v1::ID_TYPE_STRING;
+  writer_->SetClusterMemory(memory);
+  EXPECT_THAT(writer_->AppendWrite(request), HasError(StatusCode::kResourceExhausted, "node-1"));
+  EXPECT_OK(writer_->AppendCommands(MakeTakedown(1)));
+
+  NodeMemory& node = memory.nodes.at("node-1");
+  node.free_bytes = EstimateCosts({&request.changes(0), 1}, memory).at(0).size_bytes;
+  writer_->SetClusterMemory(memory);
+  node.log_position = writer_->AppendWrite(request).value().log_position();
+  std::jthread producer([&] {
+    EXPECT_EQ(writer_->AppendWrite(request).value().log_position(), node.log_position + 4);
+  });
+  for (int id = 2; id < 5; ++id) EXPECT_OK(writer_->AppendCommands(MakeTakedown(id)));
+  writer_->SetClusterMemory(memory);
+}
+
 TEST_F(LogWriterTest, CheckpointsReplaceEntriesAtEveryExportPosition) {
   log_.ReplaceLeader(writer_, /*checkpoint_entry_count=*/7);
   std::vector<std::pair<uint64_t, std::string>> writes;

@@ -183,12 +183,7 @@ def check_memory_limit(record):
     """P7: index bytes stay within the limit, and the resident set within a constant of it.
 
     A node that is short of memory reports a lower limit, which its earlier peak may exceed.
-    An excess that the memory of changes explains is a known issue.
     """
-    # Between two statuses, a second version may have held the same changes.
-    peak_live_bytes = 2 * max(
-        (node["live_bytes"] for status in record.statuses for node in status["nodes"]), default=0
-    )
     highest_limits = Counter()
     for status in record.statuses:
         buffer_limits = {
@@ -201,15 +196,14 @@ def check_memory_limit(record):
             overhead_bytes = MAX_OVERHEAD_BYTES + buffer_limits.get(node["name"], 0)
             current_limit = node["index_memory_limit_bytes"]
             highest_limits[node["name"]] = max(highest_limits[node["name"]], current_limit)
-            for name, limit_bytes, live_bytes in [
-                ("index_bytes", current_limit, node["live_bytes"]),
-                ("peak_index_bytes", highest_limits[node["name"]], peak_live_bytes),
-                ("resident_set_bytes", current_limit + overhead_bytes, 0),
+            for name, limit_bytes in [
+                ("index_bytes", current_limit),
+                ("peak_index_bytes", highest_limits[node["name"]]),
+                ("resident_set_bytes", current_limit + overhead_bytes),
             ]:
                 if node[name] > limit_bytes:
                     message = f"{node['name']} has {name}={node[name]}, limit {limit_bytes}"
-                    is_known_issue = node[name] - live_bytes <= limit_bytes
-                    yield Violation("P7", status["start_time"], message, is_known_issue)
+                    yield Violation("P7", status["start_time"], message)
 
 
 def check_min_replicas(record):

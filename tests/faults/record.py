@@ -28,8 +28,6 @@ class Violation:
     # Unix time.
     time: float
     message: str
-    # docs/known-issues.md lists its cause.
-    is_known_issue: bool = False
 
 
 @dataclass

@@ -348,19 +348,10 @@ def test_removal_binds_a_router_that_has_a_lease_during_a_fault_of_etcd():
     assert list_broken_promises(answers, statuses, [BLOCK, UNBLOCK], faults=faults)
 
 
-@pytest.mark.parametrize(
-    ("name", "excess_bytes", "is_known_issue"),
-    [
-        ("index_bytes", 10, True),
-        ("index_bytes", 11, False),
-        ("peak_index_bytes", 20, True),
-        ("peak_index_bytes", 21, False),
-    ],
-)
-def test_only_the_excess_of_changes_is_a_known_issue(name, excess_bytes, is_known_issue):
-    status = make_status(2, live_bytes=10, **{name: LIMIT_BYTES + excess_bytes})
-    violations = check_memory_limit(Record([], [status], []))
-    assert {violation.is_known_issue for violation in violations} == {is_known_issue}
+@pytest.mark.parametrize("name", ["index_bytes", "peak_index_bytes"])
+def test_excess_of_changes_breaks_p7(name):
+    status = make_status(2, live_bytes=10, **{name: LIMIT_BYTES + 1})
+    assert list(check_memory_limit(Record([], [status], [])))
 
 
 def test_answer_of_a_bad_version_breaks_p10():

@@ -5,8 +5,9 @@ from pathlib import Path
 
 import pytest
 from harness import BackgroundLoad, make_catalog, make_queries, wait_until
-from harness.item_model import make_item_model, make_put
-from harness.known_issues import check_guarantee, mark_known_issue
+from harness.item_model import WriteError, make_item_model, make_put
+from harness.recovery import replace_flags
+from harness.replicas import has_replica_count
 from harness.store import read_manifest
 
 SPACES = ["model-a", "model-b"]
@@ -42,16 +43,47 @@ def test_peak_resident_set_follows_the_limit(store, start_cluster):
     assert steady_bytes < max(growth_bytes) <= limit_bytes + MAX_GROWTH_BEYOND_LIMIT_BYTES
 
 
-@mark_known_issue("neither a write nor a load is checked against the memory that changes take")
+def count_segment_bytes(store, name):
+    segments = read_manifest(store, name)["segments"]
+    return sum(int(segment["blob"]["size_bytes"]) for segment in segments)
+
+
+def check_peaks(cluster, limit_bytes):
+    peaks = [node.get_metric("lockstep_node_peak_index_bytes") for node in cluster.nodes]
+    assert max(peaks) <= limit_bytes
+
+
 def test_changes_stay_within_the_limit(store, start_cluster):
     model = make_item_model(6000)
     model.build_export(store, "v1")
-    segments = read_manifest(store, "v1")["segments"]
-    limit_bytes = int(0.7 * sum(int(segment["blob"]["size_bytes"]) for segment in segments))
+    limit_bytes = int(0.7 * count_segment_bytes(store, "v1"))
     cluster = start_cluster(nodes=6, index_memory_limit=limit_bytes)
     cluster.run_command("rollout", "v1", "--wait-for=complete")
-    model.write_changes(cluster, *(make_put(row, 10**6 + row) for row in range(3000)))
+    changes = [make_put(row, 10**6 + row) for row in range(3000)]
+    with pytest.raises(WriteError, match=r"RESOURCE_EXHAUSTED.*split it"):
+        model.write_changes(cluster, *changes)
+    with pytest.raises(WriteError, match=r"RESOURCE_EXHAUSTED.*memory"):
+        for first in range(0, len(changes), 50):
+            model.write_changes(cluster, *changes[first : first + 50], wait_until_visible=False)
+    assert first > 0
+    cluster.wait_for_status(lambda status: all(node["log_lag"] == 0 for node in status["nodes"]))
+    check_peaks(cluster, limit_bytes)
+    assert has_replica_count(cluster.get_status())
+    model.check_cluster(cluster, "v1")
+
+
+def test_replay_stays_within_the_limit(store, start_cluster):
+    """A node returns with a limit that holds its segments, but not their changes."""
+    model = make_item_model(6000)
+    model.build_export(store, "v1")
+    cluster = start_cluster(nodes=3)
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    model.write_changes(cluster, *(make_put(row, 10**6 + row) for row in range(6000)))
+    limit_bytes = int(1.2 * count_segment_bytes(store, "v1"))
     node = cluster.nodes[0]
-    wait_until(lambda: node.get_metric("lockstep_node_memory_full"))
-    peak_bytes = node.get_metric("lockstep_node_peak_index_bytes")
-    check_guarantee(peak_bytes <= limit_bytes, f"the peak is {peak_bytes}, limit {limit_bytes}")
+    node.argv = replace_flags(node.argv, {"index-memory-limit": limit_bytes})
+    node.restart()
+    wait_until(lambda: node.get_metric("lockstep_node_replicas", state="warm") > 0)
+    wait_until(lambda: node.request_http("GET", "/readyz").ok)
+    assert node.get_metric("lockstep_node_peak_index_bytes") <= limit_bytes
+    model.check_cluster(cluster, "v1")

@@ -29,13 +29,9 @@ def test_promises_hold(name, tmp_path):
     run_scenario(SCENARIOS[name], SEED, tmp_path)
     record, violations = check_directory(tmp_path)
     print(summarize_record(record))
-    new_violations = [violation for violation in violations if not violation.is_known_issue]
-    assert not new_violations, format_violations(record, new_violations)
+    assert not violations, format_violations(record, violations)
     assert len(record.faults) == len(SCENARIOS[name].faults)
     role = "server" if SCENARIOS[name].uses_servers else "router"
     assert {answer.client for answer in record.list_answers()} >= {"both", f"{role}-0", f"{role}-1"}
     if SCENARIOS[name].replicas == SCENARIOS[name].node_count > 3:
         assert count_forwarded_queries(tmp_path) > 0
-    if violations:
-        # test_peak_memory.py has the strict expected failure.
-        pytest.xfail(f"changes exceed --index-memory-limit: {violations[0].message}")

@@ -32,14 +32,16 @@ internal::LogCommands MakeTakedown(uint64_t id) {
 
 absl::Status FaultyStore::ReadObject(const std::string& key, store::ByteRange range,
                                      const store::ChunkConsumer& consumer) {
+  const absl::Status status = is_down ? absl::UnavailableError("the store is down")
+                                      : store_.ReadObject(key, range, consumer);
   ++read_count;
-  if (is_down) return absl::UnavailableError("the store is down");
-  return store_.ReadObject(key, range, consumer);
+  return status;
 }
 
 absl::Status FaultyStore::PutObject(const std::string& key, std::string_view bytes,
                                     store::PutMode mode) {
   if (is_down) return absl::UnavailableError("the store is down");
+  if (const auto hook = before_put.exchange(nullptr)) (*hook)();
   absl::Status status = store_.PutObject(key, bytes, mode);
   if (lost_response_count == 0) return status;
   --lost_response_count;
@@ -179,7 +181,8 @@ void TestLog::CollectGarbage() {
                                       std::chrono::system_clock::time_point::max());
   ASSERT_OK(garbage);
   EXPECT_FALSE(garbage->empty());
-  for (const store::ObjectInfo& object : *garbage) EXPECT_OK(store.DeleteObject(object.key));
+  for (const ReplacedObject& object : *garbage)
+    EXPECT_OK(RemoveLogObject(store, object.key, object.starts_term));
 }
 
 void TestLog::SetSource(const std::string& address, std::shared_ptr<LogSource> source) {

@@ -43,7 +43,10 @@ class FaultyStore final : public store::Store {
   std::atomic<bool> is_down = false;
   // This many of the next writes take effect and fail.
   std::atomic<int> lost_response_count = 0;
+  // Of the reads that have ended.
   std::atomic<int> read_count = 0;
+  // If set, the next write calls it first.
+  std::atomic<const std::function<void()>*> before_put = nullptr;
 
  private:
   store::Store& store_;

@@ -122,7 +122,8 @@ absl::Status AdminService::WaitForRollout(const rpc::BlockingCall&,
                                           v1::WaitForRolloutResponse& response) {
   const auto is_decided = [&](const LeaderState& state) {
     const v1::Rollout* rollout = FindRollout(state, request.rollout_id());
-    return rollout == nullptr || HasEnded(*rollout) || rollout->phase() >= request.phase() ||
+    if (rollout == nullptr) return state.has_all_commands;
+    return HasEnded(*rollout) || rollout->phase() >= request.phase() ||
            !CheckNotHeldAgain(*rollout).ok();
   };
   const Duration timeout = std::min<Duration>(request.timeout_ms() * 1ms, kMaxWaitTimeout);
@@ -130,6 +131,11 @@ absl::Status AdminService::WaitForRollout(const rpc::BlockingCall&,
                             leader_.WaitForState(timeout, is_decided));
   LOCKSTEP_RETURN_IF_ERROR(CheckClusterExists(*state->snapshot.table));
   const v1::Rollout* rollout = FindRollout(*state, request.rollout_id());
+  if (rollout == nullptr && !state->has_all_commands) {
+    response.mutable_rollout()->set_id(request.rollout_id());
+    response.mutable_rollout()->set_waiting_for("the change log to be read or restored");
+    return absl::OkStatus();
+  }
   if (rollout == nullptr) {
     return absl::NotFoundError(
         fmt::format("no recent rollout has rollout_id {}", request.rollout_id()));

@@ -61,7 +61,7 @@ bool KeepsLiveReserve(const TableUpdate& update) {
          std::ranges::none_of(update.table.nodes(), needs_replacement);
 }
 
-std::vector<PlacementNode> ReadNodes(const TableUpdate& update) {
+std::vector<PlacementNode> ReadNodes(const TableUpdate& update, uint64_t min_reserve_bytes) {
   const bool keeps_reserve = KeepsLiveReserve(update);
   std::map<std::string, uint32_t> zones;
   const std::vector<FailureDomain> domains =
@@ -72,11 +72,15 @@ std::vector<PlacementNode> ReadNodes(const TableUpdate& update) {
     const NodeHealth missing_health =
         IsLost(update, node) ? NodeHealth::kLost : NodeHealth::kSuspect;
     const bool is_superseded = node.suspect() && HasJoiningNode(update.table);
+    const internal::NodeReport* report = FindLiveReport(update.reports, node.name());
+    uint64_t reserve_bytes =
+        std::max(min_reserve_bytes, report != nullptr ? report->required_live_bytes() : 0);
     uint64_t limit_bytes = node.index_memory_limit_bytes();
     if (keeps_reserve) {
-      limit_bytes -= std::min(limit_bytes, (limit_bytes / kLiveReserveDivisor) +
-                                               update.GetState().live_reserve_bytes());
+      reserve_bytes = std::max(reserve_bytes, (limit_bytes / kLiveReserveDivisor) +
+                                                  update.GetState().live_reserve_bytes());
     }
+    limit_bytes -= std::min(limit_bytes, reserve_bytes);
     nodes.push_back({.name = node.name(),
                      .zone = zones.try_emplace(domain.name, zones.size()).first->second,
                      .limit_bytes = limit_bytes,
@@ -128,20 +132,16 @@ ReplicaStatus GetStatus(const internal::NodeReport* report,
 // A failure is the content's fault, so a segment that has failed and is warm on no node is lost. If
 // its version is outgoing, its replicas are planned as warm: a repair would fill every node with
 // failed replicas, at the expense of the goal version, and those cannot be evicted.
-Placement MarkLostSegments(Placement placement) {
-  const auto is_warm = [&](const Replica& replica) {
-    return replica.status == ReplicaStatus::kWarm &&
-           placement.GetNodes()[replica.node].health != NodeHealth::kLost;
-  };
+Placement MarkLostSegments(Placement placement, const Observations& observations) {
   for (SegmentIndex segment = 0; segment < placement.GetSegments().size(); ++segment) {
-    if (placement.IsGoal(segment) || std::ranges::any_of(placement.GetReplicas(segment), is_warm)) {
+    if (placement.IsGoal(segment) ||
+        !observations.HasFailedSegment(placement.GetSegments()[segment].digest)) {
       continue;
     }
+    placement.MarkLost(segment);
     for (Replica replica : std::vector(placement.GetReplicas(segment))) {
-      if (replica.status != ReplicaStatus::kFailed) continue;
       replica.status = ReplicaStatus::kWarm;
       placement.UpdateReplica(segment, replica);
-      placement.MarkLost(segment);
     }
   }
   return placement;
@@ -179,7 +179,7 @@ void WriteNode(const Placement& placement, NodeIndex node, uint64_t table_number
 
 }  // namespace
 
-Placement ReadPlacement(const TableUpdate& update) {
+Placement ReadPlacement(const TableUpdate& update, uint64_t min_reserve_bytes) {
   const internal::RoutingTable& table = update.table;
   SegmentList list;
   list.AddVersion(table.active(), &PlacementSegment::in_active);
@@ -198,9 +198,24 @@ Placement ReadPlacement(const TableUpdate& update) {
                   assignment.leaving()});
     }
   }
-  Placement placement(ChoosePolicy(update), ReadNodes(update), std::move(list.segments));
+  Placement placement(ChoosePolicy(update), ReadNodes(update, min_reserve_bytes),
+                      std::move(list.segments));
   for (const auto& [segment, replica] : replicas) placement.AddReplica(segment, replica);
-  return MarkLostSegments(std::move(placement));
+  return MarkLostSegments(std::move(placement), update.observations);
+}
+
+void EvictForLiveReserve(const TableUpdate& update, Placement& placement) {
+  if (!KeepsLiveReserve(update) || !placement.AreAllNodesLive()) return;
+  for (NodeIndex node = 0; node < placement.GetNodes().size(); ++node) {
+    std::vector<SegmentIndex> segments = placement.GetNodeSegments(node);
+    std::ranges::stable_partition(segments,
+                                  [&](SegmentIndex segment) { return !placement.IsGoal(segment); });
+    for (const SegmentIndex segment : segments) {
+      if (placement.HasFreeBytes(node, 0)) break;
+      if (placement.IsEvictable(segment, node, Priority::kStagedMinimum))
+        placement.RemoveReplica(segment, node);
+    }
+  }
 }
 
 void WritePlacement(const Placement& placement, TableUpdate& update) {

@@ -4,6 +4,8 @@
 #include <optional>
 #include <tuple>
 
+#include "absl/container/flat_hash_map.h"
+#include "cluster/table.h"
 #include "controller/core/membership.h"
 
 namespace lockstep::controller {
@@ -44,6 +46,36 @@ absl::Status CheckMemoryForWrites(const Snapshot& snapshot) {
       "writes are refused because the index memory of {} is full; retire the previous version, "
       "roll out a newer export, or raise --index-memory-limit",
       FormatNames(names)));
+}
+
+change_log::ClusterMemory DescribeClusterMemory(const Snapshot& snapshot) {
+  change_log::ClusterMemory memory;
+  // By segment digest: the first version that lists it, and its shard.
+  absl::flat_hash_map<std::string_view, std::pair<size_t, uint32_t>> shards;
+  for (const internal::VersionEntry* version : cluster::ListVersions(*snapshot.table)) {
+    for (int shard = 0; shard < version->segments_size(); ++shard)
+      shards.try_emplace(version->segments(shard).digest(), memory.versions.size(), shard);
+    memory.versions.emplace_back(*version);
+  }
+  for (const internal::NodeEntry& entry : snapshot.table->nodes()) {
+    const internal::NodeReport* report = FindLiveReport(snapshot.reports, entry.name());
+    if (report == nullptr) continue;
+    change_log::NodeMemory& node = memory.nodes[entry.name()];
+    node.log_position = report->live_log_position();
+    node.tag_table_bytes = report->tag_table_bytes();
+    node.shards.resize(memory.versions.size());
+    uint64_t assigned_bytes = 0;
+    for (const internal::Assignment& assignment : entry.assignments()) {
+      if (!assignment.draining()) assigned_bytes += assignment.size_bytes();
+      if (const auto shard = shards.find(assignment.segment_digest()); shard != shards.end())
+        node.shards[shard->second.first].push_back(shard->second.second);
+    }
+    const uint64_t live_bytes = report->live_bytes();
+    const uint64_t used_bytes = std::max(report->index_bytes(), assigned_bytes + live_bytes) +
+                                change_log::GetLiveMarginBytes(live_bytes);
+    node.free_bytes = std::max(report->index_memory_limit_bytes(), used_bytes) - used_bytes;
+  }
+  return memory;
 }
 
 }  // namespace lockstep::controller

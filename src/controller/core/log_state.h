@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "change_log/memory_admission.h"
 #include "common/status.h"
 #include "controller/core/snapshot.h"
 
@@ -26,5 +27,8 @@ MissingVectors CountMissingVectors(const internal::RoutingTable& table, const Re
 
 // Fails with RESOURCE_EXHAUSTED, and names the nodes, while one has no memory for more changes.
 absl::Status CheckMemoryForWrites(const Snapshot& snapshot);
+
+// A node's free memory excludes its planned loads, and the margin that makes its memory full.
+change_log::ClusterMemory DescribeClusterMemory(const Snapshot& snapshot);
 
 }  // namespace lockstep::controller

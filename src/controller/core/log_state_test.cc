@@ -195,6 +195,33 @@ TEST_F(LogStateTest, WavesLeavePartOfTheMemoryForChangesIfAllDoesNotFit) {
   }
 }
 
+TEST_F(LogStateTest, RolloutIsRefusedIfItDoesNotFitBesideTheChanges) {
+  cluster_.RationMemory(2.05);
+  for (auto& [name, node] : cluster_.nodes) node.live_bytes = 7 * kTestSegmentBytes;
+  EXPECT_THAT(cluster_.BeginRollout(MakeVersion("new")),
+              HasError(StatusCode::kResourceExhausted, "changes take"));
+}
+
+TEST_F(LogStateTest, ReplicasOfARepairYieldToChangesWhenTheNodeReturns) {
+  cluster_.RationMemory(2.05);
+  for (auto& [name, node] : cluster_.nodes) node.live_bytes = kTestSegmentBytes;
+  RunRollout(MakeVersion("new"), MakeHoldOptions());
+  cluster_.GetNode(0).live = false;
+  cluster_.RunUntilStable();
+  cluster_.AdvanceTime(1min);
+  cluster_.RunUntilStable();
+  const auto has_room = [&](const auto& item) {
+    return cluster_.GetAssignedBytes(item.first) + (2 * kTestSegmentBytes) <=
+           item.second.limit_bytes;
+  };
+  ASSERT_FALSE(std::ranges::all_of(cluster_.nodes, has_room));
+  cluster_.GetNode(0).live = true;
+  cluster_.RunUntilStable();
+  cluster_.AdvanceTime(1min);
+  cluster_.RunUntilStable();
+  EXPECT_TRUE(std::ranges::all_of(cluster_.nodes, has_room));
+}
+
 TEST_F(LogStateTest, TakedownWaitsForEveryNodeThatMayRunAndForNoRouter) {
   cluster_.routers.at("router-0").stalled = true;
   cluster_.routers.erase("router-1");

@@ -46,6 +46,7 @@ void Observations::RecordSnapshot(const Snapshot& snapshot) {
   RecordLoadingNodes(snapshot);
   RecordLogPositions(snapshot);
   RecordLostRouters(snapshot);
+  RecordFailedSegments(snapshot);
   if (IsPreviousVersionLoading(snapshot)) previous_loading_time_ = now;
   double fallback_qps = 0;
   for (const auto& [name, router] : reports.routers) fallback_qps += router->fallback_qps();
@@ -71,6 +72,26 @@ void Observations::RecordSnapshot(const Snapshot& snapshot) {
          now - std::next(table_times_.begin())->second > kTableTimeRetention) {
     table_times_.erase(table_times_.begin());
   }
+}
+
+// A failure outlasts its replica's retries and its eviction.
+void Observations::RecordFailedSegments(const Snapshot& snapshot) {
+  for (const auto state : {internal::REPLICA_STATE_FAILED, internal::REPLICA_STATE_WARM}) {
+    for (const auto& [name, report] : snapshot.reports.nodes) {
+      for (const internal::ReplicaReport& replica : report->replicas()) {
+        if (replica.state() != state) continue;
+        if (state == internal::REPLICA_STATE_FAILED)
+          failed_digests_.insert(replica.segment_digest());
+        if (state == internal::REPLICA_STATE_WARM) failed_digests_.erase(replica.segment_digest());
+      }
+    }
+    if (failed_digests_.empty()) return;
+  }
+  const ShardsByDigest active = IndexShards(snapshot.table->active());
+  const ShardsByDigest previous = IndexShards(snapshot.table->previous());
+  std::erase_if(failed_digests_, [&](const std::string& digest) {
+    return !active.contains(digest) && !previous.contains(digest);
+  });
 }
 
 void Observations::RecordLoadingNodes(const Snapshot& snapshot) {

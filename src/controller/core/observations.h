@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -30,6 +31,10 @@ class Observations {
   bool WasPreviousVersionLoading(Duration period, TimePoint now) const {
     return previous_loading_time_ && now - *previous_loading_time_ < period;
   }
+  // Returns whether a replica of the segment has failed, and none has been warm since.
+  bool HasFailedSegment(const std::string& digest) const {
+    return failed_digests_.contains(digest);
+  }
   // Returns the live nodes that have long lacked an entry of the log.
   std::vector<std::string> ListStaleNodes(TimePoint now) const;
   // The last reports of the routers that have lost their lease without announcing their shutdown,
@@ -45,6 +50,7 @@ class Observations {
 
   void RecordLoadingNodes(const Snapshot& snapshot);
   void RecordLogPositions(const Snapshot& snapshot);
+  void RecordFailedSegments(const Snapshot& snapshot);
   void RecordLostRouters(const Snapshot& snapshot);
 
   std::map<std::string, TimePoint> absent_since_;
@@ -56,6 +62,7 @@ class Observations {
   // When `loading_names_` last changed.
   TimePoint lag_start_;
   std::map<std::string, AwaitedPosition> awaited_positions_;
+  std::set<std::string> failed_digests_;
   decltype(Reports::routers) routers_;
   decltype(Reports::routers) lost_routers_;
 };

@@ -158,7 +158,9 @@ void AddLogProblems(const Snapshot& snapshot, const Progress& progress, v1::Clus
                fmt::format("{} lag behind the change log, so routers avoid them",
                            FormatNames(progress.stale_nodes)));
   }
-  if (const absl::Status memory = CheckMemoryForWrites(snapshot); !memory.ok())
+  absl::Status memory = CheckMemoryForWrites(snapshot);
+  memory.Update(snapshot.memory_refusal);
+  if (!memory.ok())
     AddProblem(status, "memory_full", Severity::kCritical, std::string(memory.message()));
   const internal::VersionEntry& active = snapshot.table->active();
   const MissingVectors missing = CountMissingVectors(*snapshot.table, snapshot.reports, active);

@@ -221,10 +221,11 @@ TEST_F(RollbackTest, PassesNoCapacityGate) {
 // The order in which the nodes return and report their failures decides where the repairs put the
 // lost segments.
 TEST(LostVersionTest, RollbackFitsInRationedMemoryAfterAnyOrderOfFailures) {
-  for (uint64_t seed = 0; seed < 12; ++seed) {
+  for (uint64_t seed = 0; seed < 16; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
-    TestCluster cluster(seed % 3 == 0 ? 3 : 12);
+    const bool loses_node = seed >= 12;
+    TestCluster cluster(seed % 3 == 0 || loses_node ? 3 : 12);
     const Candidate intact = MakeCandidate("v1", "a", MakeSkewedSizes(24, 1.1, seed));
     const Candidate lost = MakeCandidate("v2", "b", MakeSkewedSizes(24, 1.1, seed + 1));
     ASSERT_OK(cluster.CompleteRollout(intact));
@@ -256,9 +257,13 @@ TEST(LostVersionTest, RollbackFitsInRationedMemoryAfterAnyOrderOfFailures) {
     if (!id.ok()) continue;
     run_random_steps();
     for (auto& [name, node] : cluster.nodes) node.stalled = false;
+    cluster.GetNode(seed % 3).live = !loses_node;
     for (int step = 0; step < 200 && cluster.GetTable().active().name() != "v1"; ++step)
       cluster.RunStep();
     EXPECT_EQ(cluster.GetTable().active().name(), "v1") << cluster.GetRollout().ShortDebugString();
+    cluster.RunUntilStable();
+    EXPECT_THAT(cluster.ListHolders(intact.version),
+                testing::Each(testing::SizeIs(testing::Ge(2))));
   }
 }
 

@@ -314,6 +314,7 @@ absl::Status CheckNotHeldAgain(const v1::Rollout& rollout) {
 Progress AdvanceRollout(TableUpdate& update, CachingPlanner& planner) {
   Progress progress{.waiting_for = UpdateVersions(update)};
   Placement placement = ReadPlacement(update);
+  if (!IsFrozen(update.table)) EvictForLiveReserve(update, placement);
   const PlanResult plan = planner.PlanNextWave(
       placement, {.frozen = IsFrozen(update.table),
                   .unloading = IsUnloading(update),

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "change_log/memory_admission.h"
 #include "common/units.h"
 #include "controller/core/assignments.h"
 #include "controller/core/membership.h"
@@ -88,9 +89,10 @@ absl::Status CheckTableSize(const TableUpdate& update, const internal::VersionEn
       replicas, update.table.nodes_size(), max_shard_count, shard_count));
 }
 
-// Requires a next version and no previous one.
-absl::StatusOr<v1::RolloutPlan> PredictStaging(const TableUpdate& update) {
-  Placement placement = ReadPlacement(update);
+// Requires a next version and no previous one. Each node keeps at least `reserve_bytes` free.
+absl::StatusOr<v1::RolloutPlan> PredictStaging(const TableUpdate& update,
+                                               uint64_t reserve_bytes = 0) {
+  Placement placement = ReadPlacement(update, reserve_bytes);
   // A segment that no node can load through the active manifest is tried through the staged one.
   for (SegmentIndex segment = 0; segment < placement.GetSegments().size(); ++segment) {
     if (placement.CountServing(segment) > 0 || !placement.GetSegments()[segment].in_next) continue;
@@ -103,19 +105,29 @@ absl::StatusOr<v1::RolloutPlan> PredictStaging(const TableUpdate& update) {
   return PredictRollout(placement);
 }
 
-// Leaves as much of the memory that changes need as the rollout allows. A newer export is what
-// frees that memory, so no rollout is refused for it.
+// The changes of --min-replicas of the active version stay in memory throughout the rollout.
+absl::Status CheckFitsBesideChanges(const TableUpdate& update, uint64_t live_bytes) {
+  const PlacementPolicy& policy = update.options.placement;
+  return AddContext(
+      PredictStaging(update, live_bytes * policy.min_replicas / policy.replicas).status(),
+      fmt::format("changes take {} on a node, which refreshes of a few shards at a time free",
+                  FormatSize(live_bytes)));
+}
+
+// Leaves as much of the memory that changes need as the rollout allows.
 absl::StatusOr<v1::RolloutPlan> ChooseLiveReserve(TableUpdate& update) {
   uint64_t live_bytes = 0;
   for (const auto& [name, report] : update.reports.nodes)
     live_bytes = std::max(live_bytes, report->live_bytes());
-  // A node needs a further quarter for compaction, and the staged version may replay as much again.
-  const uint64_t active_bytes = live_bytes + (live_bytes / 4);
+  // The staged version may replay as much again.
+  const uint64_t active_bytes = live_bytes + change_log::GetLiveMarginBytes(live_bytes);
   for (const uint64_t reserve_bytes :
        std::set<uint64_t, std::greater<>>{2 * active_bytes, active_bytes, active_bytes / 2, 0}) {
     update.GetMutableState().set_live_reserve_bytes(reserve_bytes);
     absl::StatusOr<v1::RolloutPlan> plan = PredictStaging(update);
     if (!plan.ok() || !CheckPeakIsCarried(*plan, CountSearchThreads(update.reports)).ok()) continue;
+    if (reserve_bytes == 0 && live_bytes > 0)
+      LOCKSTEP_RETURN_IF_ERROR(CheckFitsBesideChanges(update, live_bytes));
     for (int node = 0; node < plan->nodes_size(); ++node) {
       plan->mutable_nodes(node)->set_index_memory_limit_bytes(
           update.table.nodes(node).index_memory_limit_bytes());
@@ -123,7 +135,9 @@ absl::StatusOr<v1::RolloutPlan> ChooseLiveReserve(TableUpdate& update) {
     return plan;
   }
   update.GetMutableState().clear_live_reserve_bytes();
-  return PredictStaging(update);
+  LOCKSTEP_ASSIGN_OR_RETURN(v1::RolloutPlan plan, PredictStaging(update));
+  if (live_bytes > 0) LOCKSTEP_RETURN_IF_ERROR(CheckFitsBesideChanges(update, live_bytes));
+  return plan;
 }
 
 // Makes `version` the one to activate, and predicts its waves. A resident version needs none.

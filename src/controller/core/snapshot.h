@@ -49,6 +49,8 @@ struct Snapshot {
   std::shared_ptr<const internal::LogState> log = std::make_shared<internal::LogState>();
   // Unless this is OK, no decision but a command's needs the log, so repairs continue.
   absl::Status log_health;
+  // As LogWriter::GetMemoryRefusal. Only status reports have it.
+  absl::Status memory_refusal;
 };
 
 // Returns `reports` with those of another cluster's processes set aside, and without the node

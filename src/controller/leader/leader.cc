@@ -98,7 +98,10 @@ absl::StatusOr<LeaderStatePointer> Leader::WaitForState(
 absl::StatusOr<Snapshot> Leader::GetCurrentSnapshot() const {
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, GetState());
   Snapshot snapshot = state->snapshot;
-  if (const auto writer = GetWriter(); writer.ok()) snapshot.log = (*writer)->GetState();
+  if (const auto writer = GetWriter(); writer.ok()) {
+    snapshot.log = (*writer)->GetState();
+    snapshot.memory_refusal = (*writer)->GetMemoryRefusal();
+  }
   return snapshot;
 }
 
@@ -478,7 +481,8 @@ absl::Status Leader::FinishStep(Step step, Decision decision) {
     step.snapshot.log = step.log_term->writer->GetState();
   }
   PublishState(std::make_shared<LeaderState>(term_->id, std::move(step.snapshot),
-                                             std::move(decision.progress), has_writer));
+                                             std::move(decision.progress), has_writer,
+                                             has_writer && log_.HasAppended()));
   for (const std::string& router : decision.expired_routers) {
     spdlog::warn("router {} has not confirmed the epoch; revoking its lease", router);
     GetCounter("lockstep_controller_revoked_leases_total", "Router leases revoked.").Increment();
@@ -489,6 +493,7 @@ absl::Status Leader::FinishStep(Step step, Decision decision) {
 
 void Leader::UpdateWriteSchema(const Step& step) {
   const internal::RoutingTable& table = *step.snapshot.table;
+  step.log_term->writer->SetClusterMemory(DescribeClusterMemory(step.snapshot));
   change_log::WriteSchema schema{.refusal = CheckMemoryForWrites(step.snapshot)};
   std::vector<const internal::VersionEntry*> versions;
   if (table.has_active()) versions = cluster::ListVersions(table);

@@ -37,6 +37,8 @@ struct LeaderState {
   Progress progress;
   // The log was open at this decision.
   bool has_writer = false;
+  // The term has appended, so the table lacks no command that a restore could recover.
+  bool has_all_commands = false;
   // etcd's table is behind, and the log cannot replace it. No decision is made, and the snapshot
   // has the newest known table.
   bool is_blocked = false;

@@ -100,7 +100,7 @@ uint32_t Placement::GetZoneCap(uint32_t replica_count) const {
 
 uint32_t Placement::GetProtectedCount(SegmentIndex segment, Priority priority) const {
   const PlacementSegment& entry = segments_[segment];
-  if (entry.is_lost) return IsInUse(segment) ? 1 : 0;
+  if (entry.is_lost) return IsInUse(segment) && priority >= Priority::kActiveExtra ? 1 : 0;
   if (entry.in_active && priority >= Priority::kActiveExtra) return policy_.replicas;
   if (priority == Priority::kOtherExtra) return policy_.replicas;
   if ((entry.in_active && priority >= Priority::kActiveMinimum) ||

@@ -68,7 +68,8 @@ struct PlacementSegment {
   bool in_active = false;
   bool in_previous = false;
   bool in_next = false;
-  // No node can load it, and its version is outgoing. It keeps one replica, whose node retries it.
+  // No node can load it, and its version is outgoing. It keeps one replica, whose node retries it,
+  // unless --min-replicas of another segment need the memory.
   bool is_lost = false;
   // Nodes that probably have the segment in their disk cache.
   std::vector<NodeIndex> cached_nodes;

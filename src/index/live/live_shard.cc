@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <iterator>
+#include <ranges>
 #include <utility>
 
 #include "absl/synchronization/mutex.h"
@@ -87,11 +88,15 @@ class LiveShard::State {
     history.back().snapshot.swap(snapshot);
   }
 
-  size_t CountDueSegments() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex) {
+  // Of the newest segments whose copies fit in `max_bytes`.
+  size_t CountDueSegments(uint64_t max_bytes) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_mutex) {
     if (is_compacting) return 0;
     std::vector<const Segment*> segments;
-    for (const auto& segment : items.GetSegments().subspan(1)) {
-      segments.push_back(&segment->GetNewestState());
+    uint64_t size_bytes = 0;
+    for (const auto& segment : std::views::reverse(items.GetSegments().subspan(1))) {
+      size_bytes += segment->EstimateCopyBytes(/*has_vectors=*/true);
+      if (size_bytes > max_bytes) break;
+      segments.insert(segments.begin(), &segment->GetNewestState());
     }
     return index::CountDueSegments(segments);
   }
@@ -180,18 +185,21 @@ void LiveShard::ReleaseBefore(uint64_t position) {
 
 bool LiveShard::NeedsCompaction() const {
   const absl::MutexLock lock(&state_->writer_mutex);
-  return state_->IsBaseDue() || state_->CountDueSegments() > 0;
+  return state_->IsBaseDue() || state_->CountDueSegments(UINT64_MAX) > 0;
 }
 
-absl::Status LiveShard::Compact() {
+absl::Status LiveShard::Compact(uint64_t max_bytes) {
   State& state = *state_;
   {
     const absl::MutexLock lock(&state.writer_mutex);
-    if (const size_t count = state.CountDueSegments(); count > 0) {
+    const uint64_t max_size_bytes = std::max(max_bytes, max_bytes + GetSizeBytes());
+    if (const size_t count = state.CountDueSegments(max_bytes); count > 0) {
       LOCKSTEP_RETURN_IF_ERROR(
           state.CompactSegments(state.items.GetSegments().size() - count, count));
     }
-    if (state.IsBaseDue()) LOCKSTEP_RETURN_IF_ERROR(state.CompactSegments(0, 1));
+    const uint64_t base_bytes = state.items.GetSegments().front()->EstimateCopyBytes(false);
+    if (state.IsBaseDue() && GetSizeBytes() + base_bytes <= max_size_bytes)
+      LOCKSTEP_RETURN_IF_ERROR(state.CompactSegments(0, 1));
   }
   state.context->memory.FreeUnreachableBlocks();
   return absl::OkStatus();
@@ -208,5 +216,10 @@ std::vector<MissingVector> LiveShard::ListMissingVectors(uint64_t min_id, size_t
 }
 
 uint64_t LiveShard::GetSizeBytes() const { return state_->context->memory.GetSizeBytes(); }
+
+uint64_t LiveShard::CountTagTableBytes() const {
+  const absl::MutexLock lock(&state_->writer_mutex);
+  return state_->items.GetSegments().front()->CountTagTableBytes();
+}
 
 }  // namespace lockstep::index

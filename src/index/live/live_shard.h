@@ -76,8 +76,9 @@ class LiveShard {
   // Searches evaluate written vectors and changed values one by one, until Compact indexes them.
   bool NeedsCompaction() const;
   // Changes the state of no position. It may take seconds, and blocks the other calls only briefly,
-  // so call it on a background thread. Does nothing while another call of it runs.
-  absl::Status Compact();
+  // so call it on a background thread. Does nothing while another call of it runs. Leaves out
+  // the segments whose copies would need more than `max_bytes`.
+  absl::Status Compact(uint64_t max_bytes = UINT64_MAX);
 
   // These two include uncommitted changes. The count is of those with a time up to `max_time_ms`.
   uint64_t CountMissingVectors(int64_t max_time_ms = INT64_MAX) const;
@@ -87,6 +88,8 @@ class LiveShard {
 
   // The memory that changes take, with the superseded values and without the base segment.
   uint64_t GetSizeBytes() const;
+  // What that grows by when a change first reads the tags of a row of the base.
+  uint64_t CountTagTableBytes() const;
 
  private:
   class State;

@@ -40,6 +40,12 @@ MutableSegment::MutableSegment(std::shared_ptr<ShardContext> context,
       newest_state_(stored_->WithChanges(&changes_)) {
   CreateColumns(stored_->GetRowCount());
   AddOwnedBytes(static_cast<int64_t>(owned_bytes));
+  const TagIndex& tags = stored_->GetTags();
+  if (tags.GetTagCount() > 0) tag_table_bytes_ = (stored_->GetRowCount() + 1) * sizeof(uint64_t);
+  for (size_t tag = 0; tag < tags.GetTagCount(); ++tag) {
+    tag_table_bytes_ += sizeof(std::string) + tags.GetName(tag).size() +
+                        (tags.GetRows(tag).row_count * sizeof(uint32_t));
+  }
 }
 
 MutableSegment::MutableSegment(std::shared_ptr<ShardContext> context, const Segment& base)
@@ -127,13 +133,20 @@ void MutableSegment::DeleteRow(uint32_t row) { SetValue(kDeletedColumn, row, {})
 std::vector<std::string> MutableSegment::ReadRowTags(uint32_t row) {
   if (stored_tags_.offsets.empty() && newest_state_.GetTags().GetTagCount() > 0) {
     stored_tags_ = newest_state_.GetTags().DecodeTags();
-    size_t size_bytes = std::span(stored_tags_.offsets).size_bytes() +
-                        std::span(stored_tags_.name_indexes).size_bytes();
-    for (const std::string& name : stored_tags_.names)
-      size_bytes += sizeof(std::string) + name.size();
-    AddOwnedBytes(static_cast<int64_t>(size_bytes));
+    AddOwnedBytes(static_cast<int64_t>(tag_table_bytes_));
   }
   return ReadTags(newest_state_, stored_tags_, row);
+}
+
+uint64_t MutableSegment::EstimateCopyBytes(bool has_vectors) const {
+  // Per row: a value, and its entries in the column's index.
+  constexpr uint64_t kColumnBytes = 24;
+  const uint64_t row_count = newest_state_.GetRowCount();
+  if (has_vectors) return owned_bytes_ + (row_count * columns_.size() * kColumnBytes);
+  const uint64_t column_count =
+      std::ranges::count_if(changes_.attributes, &ColumnChanges::DiffersFromBase);
+  return (changes_.tags.DiffersFromBase() ? tag_table_bytes_ : 0) +
+         (row_count * column_count * kColumnBytes);
 }
 
 void MutableSegment::SetTags(uint32_t row, std::span<const std::string> tags) {

@@ -54,6 +54,12 @@ class MutableSegment {
   void DeleteRow(uint32_t row);
   // The first call for a segment with an index takes time in proportion to its tags.
   std::vector<std::string> ReadRowTags(uint32_t row);
+  // The memory that such a first call would still allocate.
+  uint64_t CountTagTableBytes() const {
+    return stored_tags_.offsets.empty() ? tag_table_bytes_ : 0;
+  }
+  // An upper bound on the memory of a compacted copy, or of the base's reindexed columns.
+  uint64_t EstimateCopyBytes(bool has_vectors) const;
   void SetTags(uint32_t row, std::span<const std::string> tags);
   // `attribute` is an index in LiveShardOptions::attributes.
   void SetAttribute(uint32_t row, size_t attribute, std::string_view value);
@@ -96,6 +102,8 @@ class MutableSegment {
   // Null after a change.
   std::shared_ptr<const Segment> captured_state_;
   RowTags stored_tags_;
+  // Of `stored_tags_`, once it is decoded.
+  uint64_t tag_table_bytes_ = 0;
   std::optional<std::vector<uint32_t>> recorded_rows_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "change_log/memory_admission.h"
 #include "cluster/table.h"
 #include "node/core/segment_sources.h"
 
@@ -18,9 +19,6 @@ constexpr size_t kMaxReorderedCount = 48;
 constexpr double kMinLimitGrowth = 1.05;
 // A shard with this many serving replicas survives the loss of one.
 constexpr size_t kRedundantReplicaCount = 2;
-// Writes are refused unless this share of the live bytes is free: for those that are on their way
-// when the leader learns of it, and for compaction, which copies a part of the changes.
-constexpr uint64_t kLiveBytesPerReservedByte = 4;
 // A stream that has just begun soon outgrows any multiple of its changes.
 constexpr uint64_t kLimitBytesPerGrowthByte = 50;
 
@@ -103,7 +101,7 @@ void Reconciler::UpdateReservations(const std::vector<LoadAction>& candidates) {
                                 replica.merged_share_bytes;
     reserved_bytes_ += size_bytes - *std::exchange(replica.reserved_bytes, size_bytes);
   }
-  peak_index_bytes_ = std::max(peak_index_bytes_, CountIndexBytes() + live_bytes_);
+  peak_index_bytes_ = std::max(peak_index_bytes_, CountIndexBytes() + live_.size_bytes);
 }
 
 std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidates,
@@ -138,12 +136,18 @@ std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidate
     }
     if (!replica.backoff) replica.error.clear();
     if (CountIndexBytes(size_bytes, merged_bytes, deferred_bytes) > limit_bytes_) continue;
-    // The changes may outgrow any plan, so a load leaves them room only if memory can be freed.
+    // The changes may outgrow any plan, so a load lets them grow only if memory can be freed.
     if (const uint64_t index_bytes = CountIndexBytes(size_bytes, merged_bytes, 0);
         index_bytes + CountChangeRoom() > limit_bytes_) {
       const bool has_surplus_lists = index_bytes > reserved_bytes_ + size_bytes;
       is_blocked_by_merged_lists_ |= has_surplus_lists;
       if (is_releasing || has_surplus_lists) continue;
+      if (index_bytes + live_.size_bytes > limit_bytes_) {
+        replica.error = fmt::format("waiting for {} bytes beside {} bytes of changes", size_bytes,
+                                    live_.size_bytes);
+        RecordShortage(live_.replaying_bytes, now);
+        continue;
+      }
     }
     if (is_retry) replica.failed_manifest_digests.clear();
     replica.manifest_digest = candidate.manifest.digest();
@@ -151,7 +155,7 @@ std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidate
     replica.merged_share_bytes = merged_bytes;
     reserved_bytes_ += size_bytes;
     merged_share_bytes_ += merged_bytes;
-    peak_index_bytes_ = std::max(peak_index_bytes_, CountIndexBytes() + live_bytes_);
+    peak_index_bytes_ = std::max(peak_index_bytes_, CountIndexBytes() + live_.size_bytes);
     ++fetch_count;
     loads.push_back(std::move(candidate));
   }
@@ -221,17 +225,25 @@ bool Reconciler::ReserveMergedBytes(uint64_t size_bytes) {
     return false;
   }
   merged_bytes_ += size_bytes;
-  peak_index_bytes_ = std::max(peak_index_bytes_, CountIndexBytes() + live_bytes_);
+  peak_index_bytes_ = std::max(peak_index_bytes_, CountIndexBytes() + live_.size_bytes);
   return true;
 }
 
-void Reconciler::SetLiveBytes(uint64_t size_bytes) {
-  live_bytes_ = size_bytes;
-  peak_index_bytes_ = std::max(peak_index_bytes_, CountIndexBytes() + live_bytes_);
+void Reconciler::SetLiveUsage(const LiveUsage& usage, TimePoint now) {
+  live_ = usage;
+  peak_index_bytes_ = std::max(peak_index_bytes_, CountIndexBytes() + live_.size_bytes);
+  if (now >= shortage_expiry_time_) shortage_bytes_.reset();
+  if (usage.refused_bytes > 0) RecordShortage(usage.refused_bytes, now);
+}
+
+void Reconciler::RecordShortage(uint64_t size_bytes, TimePoint now) {
+  shortage_bytes_ = std::max(shortage_bytes_.value_or(0), size_bytes);
+  shortage_expiry_time_ = now + kFailedRetryDelay;
 }
 
 uint64_t Reconciler::CountChangeRoom() const {
-  return live_bytes_ == 0 ? 0 : (2 * live_bytes_) + (limit_bytes_ / kLimitBytesPerGrowthByte);
+  return live_.size_bytes == 0 ? 0
+                               : (2 * live_.size_bytes) + (limit_bytes_ / kLimitBytesPerGrowthByte);
 }
 
 bool Reconciler::IsUnloading() const {
@@ -284,9 +296,14 @@ void Reconciler::FillReport(internal::NodeReport& report) const {
   report.set_cluster_id(cluster_id_);
   report.set_table_number(table_number_);
   report.set_index_memory_limit_bytes(std::max(limit_bytes_, CountIndexBytes()));
-  report.set_index_bytes(CountIndexBytes() + live_bytes_);
-  report.set_live_bytes(live_bytes_);
-  report.set_is_memory_full(report.index_bytes() + live_bytes_ / kLiveBytesPerReservedByte >
+  report.set_index_bytes(CountIndexBytes() + live_.size_bytes);
+  report.set_live_bytes(live_.size_bytes);
+  report.set_live_log_position(live_.log_position);
+  report.set_tag_table_bytes(live_.tag_table_bytes);
+  report.set_required_live_bytes(
+      shortage_bytes_ ? live_.size_bytes - live_.replaying_bytes + *shortage_bytes_ : 0);
+  report.set_is_memory_full(report.index_bytes() +
+                                change_log::GetLiveMarginBytes(live_.size_bytes) >
                             report.index_memory_limit_bytes());
   report.set_peak_index_bytes(peak_index_bytes_);
   report.clear_replicas();

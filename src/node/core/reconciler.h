@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -13,6 +14,7 @@
 #include "lockstep/internal/reports.pb.h"
 #include "lockstep/internal/table.pb.h"
 #include "node/core/assigned_segments.h"
+#include "node/core/live_usage.h"
 
 namespace lockstep::node {
 
@@ -63,9 +65,11 @@ class Reconciler {
   // Returns whether a load waits only because merged lists exceed the shares.
   bool IsBlockedByMergedLists() const { return is_blocked_by_merged_lists_; }
 
-  // The memory of the log's changes. Near the limit it stops writes, but no load: the controller
-  // waits for each load that it has planned, and only a newer version frees this memory.
-  void SetLiveBytes(uint64_t size_bytes);
+  // If a load or a replay does not fit beside the changes, the reports of the next
+  // kFailedRetryDelay make the controller plan with their memory.
+  void SetLiveUsage(const LiveUsage& usage, TimePoint now);
+  // Returns the memory that the replicas and the merged lists leave to changes.
+  uint64_t GetLiveLimit() const { return limit_bytes_ - std::min(limit_bytes_, CountIndexBytes()); }
 
   bool IsUnloading() const;
   // Returns whether the replica is loading or queued, without an error so far.
@@ -109,6 +113,7 @@ class Reconciler {
                                      TimePoint now);
   // The memory that lets the changes double, as a second version's replay makes them, and grow.
   uint64_t CountChangeRoom() const;
+  void RecordShortage(uint64_t size_bytes, TimePoint now);
   bool IsRestoration(const internal::RoutingTable& table, const LoadAction& load) const;
 
   std::string node_name_;
@@ -120,7 +125,10 @@ class Reconciler {
   // The sums over the replicas.
   uint64_t reserved_bytes_ = 0;
   uint64_t merged_share_bytes_ = 0;
-  uint64_t live_bytes_ = 0;
+  LiveUsage live_;
+  // Set until the expiry of a shortage: what it needed beyond the changes of the serving replicas.
+  std::optional<uint64_t> shortage_bytes_;
+  TimePoint shortage_expiry_time_;
   // Of the merged lists that exist or are being built.
   uint64_t merged_bytes_ = 0;
   // Of the largest ReserveMergedBytes call that waits for unloading replicas.

@@ -67,20 +67,32 @@ TEST_F(ReconcilerTest, LoadWaitsUntilUnloadedBytesAreFree) {
   EXPECT_EQ(GetReport().peak_index_bytes(), 300);
 }
 
-TEST_F(ReconcilerTest, ChangesDelayNoLoadUnlessMemoryIsBeingFreed) {
+TEST_F(ReconcilerTest, LoadThatDoesNotFitBesideTheChangesIsReported) {
   LoadAll({"a0"});
-  reconciler_.SetLiveBytes(110);
+  reconciler_.SetLiveUsage({.size_bytes = 110}, now_);
   EXPECT_FALSE(GetReport().is_memory_full());
+  EXPECT_EQ(GetReport().required_live_bytes(), 0);
   AssignSegments(table_, {"a0", "b0"});
+  EXPECT_THAT(StartLoads(), IsEmpty());
+  EXPECT_EQ(GetReport().required_live_bytes(), 110);
+  reconciler_.SetLiveUsage({.size_bytes = 100}, now_);
   EXPECT_THAT(StartLoads(), ElementsAre("b0"));
   EXPECT_TRUE(GetReport().is_memory_full());
-  EXPECT_EQ(GetReport().index_bytes(), 310);
+  EXPECT_EQ(GetReport().peak_index_bytes(), 300);
   EXPECT_EQ(GetReport().index_memory_limit_bytes(), 300);
+}
+
+TEST_F(ReconcilerTest, RefusedReplayIsReportedUntilTheRetryDelayEnds) {
+  reconciler_.SetLiveUsage({.size_bytes = 10, .refused_bytes = 50}, now_);
+  reconciler_.SetLiveUsage({.size_bytes = 30, .replaying_bytes = 20}, now_);
+  EXPECT_EQ(GetReport().required_live_bytes(), 60);
+  reconciler_.SetLiveUsage({.size_bytes = 10}, now_ + Reconciler::kFailedRetryDelay);
+  EXPECT_EQ(GetReport().required_live_bytes(), 0);
 }
 
 TEST_F(ReconcilerTest, LoadWaitsForTheMemoryOfChangesWhileAReplicaUnloads) {
   LoadAll({"a0", "a1"});
-  reconciler_.SetLiveBytes(10);
+  reconciler_.SetLiveUsage({.size_bytes = 10}, now_);
   AssignSegments(table_, {"a0", "b0"});
   EXPECT_THAT(StartLoads(), IsEmpty());
   EXPECT_FALSE(GetReport().is_memory_full());
@@ -92,7 +104,7 @@ TEST_F(ReconcilerTest, LoadWaitsForTheMemoryOfChangesWhileAReplicaUnloads) {
 TEST_F(ReconcilerTest, SurplusMergedListsYieldToALoadBesideChanges) {
   LoadAll({"a0"});
   ASSERT_TRUE(reconciler_.ReserveMergedBytes(90));
-  reconciler_.SetLiveBytes(20);
+  reconciler_.SetLiveUsage({.size_bytes = 20}, now_);
   AssignSegments(table_, {"a0", "b0"});
   EXPECT_THAT(StartLoads(), IsEmpty());
   EXPECT_TRUE(reconciler_.IsBlockedByMergedLists());
@@ -111,7 +123,7 @@ TEST_F(ReconcilerTest, LoadedSegmentCountsTheIdOverridesOfItsCurrentVersion) {
 
 TEST_F(ReconcilerTest, OptionalMergedListsLeaveRoomForChanges) {
   LoadAll({"a0", "a1"});
-  reconciler_.SetLiveBytes(30);
+  reconciler_.SetLiveUsage({.size_bytes = 30}, now_);
   EXPECT_FALSE(reconciler_.ReserveMergedBytes(35));
   EXPECT_TRUE(reconciler_.ReserveMergedBytes(34));
   EXPECT_FALSE(GetReport().is_memory_full());
@@ -119,9 +131,9 @@ TEST_F(ReconcilerTest, OptionalMergedListsLeaveRoomForChanges) {
 
 TEST_F(ReconcilerTest, MemoryIsFullBeforeTheChangesReachTheLimit) {
   LoadAll({"a0", "a1"});
-  reconciler_.SetLiveBytes(90);
+  reconciler_.SetLiveUsage({.size_bytes = 90}, now_);
   EXPECT_TRUE(GetReport().is_memory_full());
-  reconciler_.SetLiveBytes(10);
+  reconciler_.SetLiveUsage({.size_bytes = 10}, now_);
   EXPECT_FALSE(GetReport().is_memory_full());
 }
 

@@ -187,13 +187,23 @@ bool LiveManager::IsCatchingUp(const std::string& manifest_digest) const {
   return false;
 }
 
-uint64_t LiveManager::CountLiveBytes() const {
+LiveUsage LiveManager::MeasureLiveUsage() const {
+  LiveUsage usage = {.log_position = applier_.GetEnd().position()};
+  for (const auto& [key, replica] : replaying_replicas_)
+    usage.replaying_bytes += replica->GetSizeBytes();
+  usage.size_bytes = usage.replaying_bytes;
+  for (const auto& [key, replica] : applier_.GetReplicas())
+    usage.size_bytes += replica->GetSizeBytes();
+  return usage;
+}
+
+LiveUsage LiveManager::TakeLiveUsage() {
   const absl::MutexLock lock(&mutex_);
-  uint64_t size_bytes = 0;
-  for (const auto* replicas : {&applier_.GetReplicas(), &replaying_replicas_}) {
-    for (const auto& [key, replica] : *replicas) size_bytes += replica->GetSizeBytes();
-  }
-  return size_bytes;
+  LiveUsage usage = MeasureLiveUsage();
+  usage.refused_bytes = std::exchange(refused_bytes_, 0);
+  for (const auto& [key, replica] : applier_.GetReplicas())
+    usage.tag_table_bytes += replica->GetLiveShard().CountTagTableBytes();
+  return usage;
 }
 
 void LiveManager::Stop() {

@@ -8,6 +8,7 @@
 #include "cluster/blobs/blob_cache.h"
 #include "common/stoppable_condition.h"
 #include "node/catalog.h"
+#include "node/core/live_usage.h"
 #include "node/live/change_applier.h"
 
 namespace lockstep::node {
@@ -24,6 +25,8 @@ class LiveManager {
     boost::asio::thread_pool& unmapper;
     ReplayFunction replay_changes;
     std::function<absl::StatusOr<cluster::LoadedBlob>(const internal::BlobReference&)> load_blob;
+    // As Reconciler::GetLiveLimit. Called without a lock.
+    std::function<uint64_t()> get_live_limit;
     // Requests a call of PublishReplicas. Called without a lock.
     std::function<void()> request_step;
   };
@@ -43,8 +46,8 @@ class LiveManager {
 
   // Returns whether the last PublishReplicas left out a replica of the version that can catch up.
   bool IsCatchingUp(const std::string& manifest_digest) const;
-  // The memory of all changes.
-  uint64_t CountLiveBytes() const;
+  // Returns each refused replay once.
+  LiveUsage TakeLiveUsage();
 
   // Ends the threads, and drops all replicas, so that the log is not replayed again.
   void Stop();
@@ -76,9 +79,17 @@ class LiveManager {
   absl::StatusOr<LiveReplicaPointer> CreateReplica(const PendingReplica& pending) const;
   absl::Status CatchUpBatch(const std::vector<PendingReplica>& batch,
                             const std::stop_token& stop_token);
-  absl::Status RunCatchUp(CatchUp& catch_up, const std::stop_token& stop_token);
-  // Fails if the catch-up is no longer needed, or the process is short of memory.
-  absl::Status CheckCatchUp(const std::stop_token& stop_token) const;
+  // A change adds at most `change_bytes` to the replicas.
+  absl::Status RunCatchUp(CatchUp& catch_up, uint64_t change_bytes,
+                          const std::stop_token& stop_token);
+  // Returns how many more changes the catch-up has memory for. Fails if that is none, or if it is
+  // no longer needed.
+  absl::StatusOr<uint64_t> AdmitChanges(const CatchUp& catch_up, uint64_t change_bytes,
+                                        const std::stop_token& stop_token);
+  LiveUsage MeasureLiveUsage() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
+  // Returns the memory for compactions and replays, which leaves some to writes on their way.
+  uint64_t CountFreeBytes() const ABSL_LOCKS_EXCLUDED(mutex_);
+  void CompactReplica(const LiveReplica& replica) const ABSL_LOCKS_EXCLUDED(mutex_);
   void RecordFailure(const PendingReplica& pending, const absl::Status& status);
   void RunCompactionThread(const std::stop_token& stop_token);
 
@@ -95,6 +106,7 @@ class LiveManager {
   // By key.
   std::map<std::string, Failure> failures_ ABSL_GUARDED_BY(mutex_);
   LiveReplicaSet::ReplicasByKey replaying_replicas_ ABSL_GUARDED_BY(mutex_);
+  uint64_t refused_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   std::jthread catch_up_thread_;
   std::jthread compaction_thread_;
 };

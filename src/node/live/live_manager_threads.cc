@@ -6,6 +6,7 @@
 #include <boost/asio/post.hpp>
 
 #include "absl/cleanup/cleanup.h"
+#include "change_log/memory_admission.h"
 #include "common/memory_headroom.h"
 #include "common/metrics.h"
 #include "common/process.h"
@@ -18,16 +19,29 @@ using namespace std::chrono_literals;
 
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kCompactionInterval = 200ms;
-// A replay calls CheckCatchUp after this many changes.
+// A replay calls AdmitChanges after at most this many changes.
 constexpr uint64_t kCheckIntervalChangeCount = 16'384;
+// Compactions and replays leave this share of the live bytes to the writes on their way.
+constexpr uint64_t kLiveBytesPerWriteByte = 16;
+// Snapshots keep the sources of a compaction for seconds, in which other replicas compact too.
+constexpr uint64_t kFreeBytesPerCompactionByte = 4;
 // The last entries of a catch-up are applied under the lock, so they must be few.
 constexpr size_t kMaxFinalEntryCount = 2;
 
-void CompactReplica(const LiveReplica& replica) {
+}  // namespace
+
+uint64_t LiveManager::CountFreeBytes() const {
+  const uint64_t limit_bytes = environment_.get_live_limit();
+  const absl::MutexLock lock(&mutex_);
+  const uint64_t live_bytes = MeasureLiveUsage().size_bytes;
+  return limit_bytes - std::min(limit_bytes, live_bytes + (live_bytes / kLiveBytesPerWriteByte));
+}
+
+void LiveManager::CompactReplica(const LiveReplica& replica) const {
   if (!replica.GetLiveShard().NeedsCompaction()) return;
   absl::Status status;
   try {
-    status = replica.GetLiveShard().Compact();
+    status = replica.GetLiveShard().Compact(CountFreeBytes() / kFreeBytesPerCompactionByte);
   } catch (const std::bad_alloc&) {
     status = absl::ResourceExhaustedError("out of memory: an allocation failed");
   }
@@ -38,8 +52,6 @@ void CompactReplica(const LiveReplica& replica) {
              {{"outcome", status.ok() ? "compacted" : "failed"}})
       .Increment();
 }
-
-}  // namespace
 
 std::vector<LiveManager::PendingReplica> LiveManager::ChooseBatch(TimePoint now) const {
   std::vector<PendingReplica> batch;
@@ -136,17 +148,25 @@ absl::Status LiveManager::CatchUpBatch(const std::vector<PendingReplica>& batch,
     applier_.CancelCatchUp();
   };
   CatchUp catch_up(std::move(replicas));
-  return RunCatchUp(catch_up, stop_token);
+  const internal::Manifest& manifest = batch.front().version->manifest;
+  return RunCatchUp(
+      catch_up, change_log::EstimateRowBytes(manifest.dimension(), manifest.columns().id_type()),
+      stop_token);
 }
 
-absl::Status LiveManager::RunCatchUp(CatchUp& catch_up, const std::stop_token& stop_token) {
+absl::Status LiveManager::RunCatchUp(CatchUp& catch_up, uint64_t change_bytes,
+                                     const std::stop_token& stop_token) {
   uint64_t change_count = 0;
+  uint64_t admitted_count = 0;
   LOCKSTEP_RETURN_IF_ERROR(catch_up.ReplayChanges([&](uint64_t start, const auto& visitor) {
     return environment_.replay_changes(
         start, [&](uint64_t position, int64_t time_ms, const v1::Change& change) -> absl::Status {
-          if (++change_count % kCheckIntervalChangeCount == 0) {
-            LOCKSTEP_RETURN_IF_ERROR(CheckCatchUp(stop_token));
+          if (admitted_count == 0) {
+            LOCKSTEP_ASSIGN_OR_RETURN(admitted_count,
+                                      AdmitChanges(catch_up, change_bytes, stop_token));
           }
+          --admitted_count;
+          ++change_count;
           return visitor(position, time_ms, change);
         });
   }));
@@ -175,15 +195,37 @@ absl::Status LiveManager::RunCatchUp(CatchUp& catch_up, const std::stop_token& s
   return absl::OkStatus();
 }
 
-absl::Status LiveManager::CheckCatchUp(const std::stop_token& stop_token) const {
+absl::StatusOr<uint64_t> LiveManager::AdmitChanges(const CatchUp& catch_up, uint64_t change_bytes,
+                                                   const std::stop_token& stop_token) {
   LOCKSTEP_RETURN_IF_ERROR(CheckMemoryHeadroom(0));
-  const absl::MutexLock lock(&mutex_);
-  for (const PendingReplica& pending : pending_replicas_) {
-    if (!stop_token.stop_requested() && replaying_replicas_.contains(pending.key)) {
-      return absl::OkStatus();
-    }
+  // The first change of a replica may allocate its tag table.
+  uint64_t setup_bytes = 0;
+  uint64_t replayed_bytes = 0;
+  for (const auto& [key, replica] : catch_up.GetReplicas()) {
+    setup_bytes = std::max(setup_bytes, replica->GetLiveShard().CountTagTableBytes());
+    replayed_bytes += replica->GetSizeBytes();
   }
-  return absl::CancelledError("the replicas are no longer needed");
+  uint64_t free_bytes = CountFreeBytes();
+  // A full buffer of rows doubles, which compaction prevents.
+  if (free_bytes < 2 * replayed_bytes) {
+    for (const auto& [key, replica] : catch_up.GetReplicas()) CompactReplica(*replica);
+    free_bytes = CountFreeBytes();
+  }
+  const absl::MutexLock lock(&mutex_);
+  if (stop_token.stop_requested() ||
+      std::ranges::none_of(pending_replicas_, [&](const PendingReplica& pending) {
+        return catch_up.GetReplicas().contains(pending.key);
+      })) {
+    return absl::CancelledError("the replicas are no longer needed");
+  }
+  const uint64_t change_count = free_bytes / (change_bytes + setup_bytes);
+  if (change_count > 0) return std::min(change_count, kCheckIntervalChangeCount);
+  const LiveUsage usage = MeasureLiveUsage();
+  refused_bytes_ = usage.replaying_bytes + change_bytes + setup_bytes +
+                   change_log::GetLiveMarginBytes(usage.size_bytes);
+  return absl::ResourceExhaustedError(
+      fmt::format("its changes need more than the {} bytes that the index memory limit leaves",
+                  usage.replaying_bytes + free_bytes));
 }
 
 void LiveManager::RecordFailure(const PendingReplica& pending, const absl::Status& status) {

@@ -82,6 +82,11 @@ ReplicaManager::ReplicaManager(const ReplicaManagerOptions& options, cluster::Bl
                            return environment_.blob_cache.LoadBlob(
                                {blob, cluster::ChoosePeers(*GetTable(), environment_.node_name)});
                          },
+                     .get_live_limit =
+                         [this] {
+                           const absl::MutexLock lock(&mutex_);
+                           return reconciler_.GetLiveLimit();
+                         },
                      .request_step = [this] { ApplyChange([] {}); }}),
       cost_monitor_(options.thread_count, faults, [this] { ApplyChange([] {}); }),
       cache_thread_(std::bind_front(&ReplicaManager::RunCacheThread, this)) {
@@ -143,7 +148,7 @@ bool ReplicaManager::HasCaughtUp() const {
 internal::NodeReport ReplicaManager::RunStep(TimePoint deadline,
                                              const std::stop_token& stop_token) {
   WaitForChange(deadline, stop_token);
-  Step step = ReconcileReplicas(live_manager_.CountLiveBytes());
+  Step step = ReconcileReplicas(live_manager_.TakeLiveUsage());
   step.catalog.versions = JoinVersions(step.versions, step.warm_replicas);
   {
     const absl::MutexLock lock(&mutex_);
@@ -167,13 +172,13 @@ void ReplicaManager::WaitForChange(TimePoint deadline, const std::stop_token& st
   changed_ = false;
 }
 
-ReplicaManager::Step ReplicaManager::ReconcileReplicas(uint64_t live_bytes) {
+ReplicaManager::Step ReplicaManager::ReconcileReplicas(const LiveUsage& live_usage) {
   std::vector<std::jthread> ended_threads;
   const absl::MutexLock lock(&mutex_);
   ended_threads.swap(ended_threads_);
-  reconciler_.SetLiveBytes(live_bytes);
 
   const TimePoint now = Clock::now();
+  reconciler_.SetLiveUsage(live_usage, now);
   if (reconciler_.NeedsMemoryHeadroom(now)) {
     reconciler_.SetMemoryHeadroom(MeasureMemoryHeadroom(), now);
   }

@@ -64,7 +64,7 @@ class ReplicaManager {
 
   void WaitForChange(TimePoint deadline, const std::stop_token& stop_token);
   // The part of RunStep that starts and cancels loads.
-  Step ReconcileReplicas(uint64_t live_bytes) ABSL_LOCKS_EXCLUDED(mutex_);
+  Step ReconcileReplicas(const LiveUsage& live_usage) ABSL_LOCKS_EXCLUDED(mutex_);
   // Runs `change` under the mutex, and wakes RunStep.
   void ApplyChange(const std::function<void()>& change);
   void RunStagingThread(const LoadAction& action, const std::stop_token& stop_token);

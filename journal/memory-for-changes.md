@@ -1,0 +1,38 @@
+# Keeping changes within the memory limit
+
+## Problem
+
+The leader refused writes only after a node had reported full memory. One large write, or the replay in a new replica, could
+exceed `--index-memory-limit` by any amount, and loads ignored the changes so that no planned wave would hang. The fault suite
+needed an allowance for that.
+
+## Decisions
+
+| Question | Option | Result |
+|---|---|---|
+| Who enforces it for writes | The node stops applying, or drops replicas | Every replica of a shard fills at the same moment, so one write would stop takedowns or answers |
+| | The leader admits by an estimate (chosen) | An entry is unconditional, so this is the only place that can refuse |
+| What a write costs a node | Its whole size | Refuses a write at 1/48 of what 48 nodes hold |
+| | By hash shard and version (chosen) | Assigned shards still pay the whole size |
+| Reports lag by up to a second | Refuse while earlier costs are unreported | A value is counted as its whole block of 64, so a stream would be refused with most memory free |
+| | Keep the write queued until the next report (chosen) | Only a write that does not fit by itself is refused |
+| A load that does not fit beside the changes | The planner always subtracts them | Each report changes its input. A replay raises them, which cancels its own load, which lowers them |
+| | The node reports a shortage for 30 s (chosen) | The planner's input changes only then. It evicts extra replicas, or reports the shortfall |
+| Compaction | All due segments or none | A large merge that does not fit blocks the small ones, and searches slow down |
+| | The newest segments that fit in a quarter of the free memory (chosen) | |
+
+Only the choices were built. A shard's tag table, about 12 bytes a row, is allocated by the first change that reads a tag, so
+nodes report it separately. Charging it with the write's own estimate refused the second write of a stream: the report that
+included the table was compared with an estimate from before it.
+
+In the one-machine peak hour, a server kept 33 segments instead of 32 after another had been lost during staging, and refused
+writes until the retirement. Repairs may use the reserve, and nothing took it back. Replicas above `--min-replicas` now yield
+when the node returns.
+
+## What remains
+
+- The estimate is an upper bound for a write's own rows and values, but one row can double a full buffer of up to 4,096. The
+  margin of a quarter covers that only while compaction keeps buffers small.
+- A write that is in the store's round trip when a wave is planned is counted by neither. Nor does a new leader know the costs
+  that its predecessor had not seen reported.
+- A cluster can take so many changes that no full rollout fits. It used to exceed the limit then, and now needs refreshes.

@@ -1,0 +1,92 @@
+// Admits a write only if every node has memory for it. No I/O.
+
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/status.h"
+#include "lockstep/internal/version_entry.pb.h"
+#include "lockstep/v1/write.pb.h"
+
+namespace lockstep::change_log {
+
+// An upper bound on the memory that a node needs for one written vector.
+uint64_t EstimateRowBytes(uint32_t dimension, v1::IdType id_type);
+
+// The memory that writes leave free on a node, for compaction and for the replay after a restart.
+inline uint64_t GetLiveMarginBytes(uint64_t live_bytes) { return live_bytes / 4; }
+
+// What the cost of a change in one version depends on.
+struct VersionLayout {
+  explicit VersionLayout(const internal::VersionEntry& version);
+
+  v1::IdType id_type;
+  uint32_t shard_count;
+  // An id may then belong to any shard.
+  bool has_assigned_shards;
+  uint64_t shard_row_count;
+  uint64_t row_bytes;
+  uint32_t attribute_count;
+};
+
+struct NodeMemory {
+  // For the changes after `log_position`.
+  uint64_t free_bytes = 0;
+  uint64_t log_position = 0;
+  // As in NodeReport.
+  uint64_t tag_table_bytes = 0;
+  // For each of ClusterMemory::versions, the shards that are assigned to the node.
+  std::vector<std::vector<uint32_t>> shards;
+};
+
+// What the nodes have reported last.
+struct ClusterMemory {
+  std::vector<VersionLayout> versions;
+  std::map<std::string, NodeMemory> nodes;
+};
+
+struct NodeCost {
+  std::string node_name;
+  uint64_t size_bytes = 0;
+  // The allocations that only the first of several writes causes.
+  uint64_t setup_bytes = 0;
+  // It also needs NodeMemory::tag_table_bytes.
+  bool reads_tags = false;
+};
+
+// Omits the nodes that `changes` do not affect.
+std::vector<NodeCost> EstimateCosts(std::span<const v1::Change> changes,
+                                    const ClusterMemory& memory);
+
+// The costs of the admitted writes that the nodes' reports do not include yet. Not thread-safe.
+class MemoryLedger {
+ public:
+  // Drops the costs that `memory` includes.
+  void SettleCosts(const ClusterMemory& memory);
+  // Fails with RESOURCE_EXHAUSTED if a node lacks the memory. With `counts_pending_costs`, the next
+  // reports may change that, since the costs are upper bounds.
+  absl::Status CheckCosts(std::span<const NodeCost> costs, const ClusterMemory& memory,
+                          bool counts_pending_costs) const;
+  // `log_position` never decreases.
+  void AddCosts(std::span<const NodeCost> costs, uint64_t log_position);
+
+ private:
+  struct EntryCost {
+    uint64_t log_position = 0;
+    uint64_t size_bytes = 0;
+  };
+  struct PendingCosts {
+    std::deque<EntryCost> entries;
+    uint64_t size_bytes = 0;
+  };
+
+  // By node name.
+  std::map<std::string, PendingCosts> pending_costs_;
+};
+
+}  // namespace lockstep::change_log
