@@ -24,7 +24,15 @@ from typing import Any
 
 import numpy as np
 import psutil
-from local_cluster import REPOSITORY, LocalCluster, request_http, run_lockstep, start_cluster
+from local_cluster import (
+    REPOSITORY,
+    LocalCluster,
+    get_cpu_seconds,
+    request_http,
+    run_lockstep,
+    start_cluster,
+)
+from numpy.typing import NDArray
 
 
 def wait_until_listening(port: int) -> None:
@@ -108,23 +116,66 @@ def kill_process(process: dict[str, Any]) -> None:
         psutil.Process(process["pid"]).wait()
 
 
-def measure_restart_seconds(server: dict[str, Any]) -> float:
-    """Kills the server, times its restart until it is ready, and kills it again."""
+@contextlib.contextmanager
+def restart_server(cluster: LocalCluster, figure_name: str) -> Iterator[None]:
+    """Kills the first server, prints the time until it is ready again, and kills it on exit."""
+    description = json.loads(cluster.cluster_file.read_text())
+    server = next(entry for entry in description["processes"] if entry["role"] == "server")
     kill_process(server)
     start_time = time.monotonic()
     with subprocess.Popen(server["argv"], stderr=subprocess.DEVNULL) as process:
-        while True:
-            with contextlib.suppress(OSError):
-                request_http(server, "/readyz")
-                process.kill()
-                return time.monotonic() - start_time
-            time.sleep(0.05)
+        try:
+            server["pid"] = process.pid
+            cluster.cluster_file.write_text(json.dumps(description))
+            while True:
+                with contextlib.suppress(OSError):
+                    request_http(server, "/readyz")
+                    break
+                time.sleep(0.05)
+            print_figure(f"{figure_name}, s", time.monotonic() - start_time)
+            print_figure(f"{figure_name}, CPU s", get_cpu_seconds(process.pid))
+            yield
+        finally:
+            process.kill()
+
+
+def print_figure(name: str, value: float) -> None:
+    print(f"{name}: {value:.4g}", flush=True)
+
+
+def measure_change_costs(cluster: LocalCluster, flags: list[str], change_rate: int) -> None:
+    """Prints the CPU time of a stream beside almost no queries."""
+    names = ("lockstep_log_changes_total", "lockstep_log_commit_seconds_count")
+    server_count = len(cluster.list_processes("server"))
+
+    def read_totals() -> NDArray[np.float64]:
+        seconds = [
+            cluster.get_cpu_seconds("server") / server_count,
+            cluster.get_cpu_seconds("controller"),
+        ]
+        return np.array([*seconds, *(cluster.sum_metric("controller", name) for name in names)])
+
+    for rate in (0, 100, change_rate):
+        start_totals, start_time = read_totals(), time.monotonic()
+        cluster.run_bench(
+            *flags,
+            "--qps=1",
+            f"--changes-per-second={rate}",
+            "--duration=10s",
+            "--samples=0",
+            "--seed=3",
+        )
+        server, controllers, changes, entries = (read_totals() - start_totals) / (
+            time.monotonic() - start_time
+        )
+        print(
+            f"{changes:.0f} changes and {entries:.1f} entries a second: {1000 * server:.1f} ms of CPU "
+            f"a second in a server, {1000 * controllers:.1f} in the controllers",
+            flush=True,
+        )
 
 
 def measure_stream(cluster: LocalCluster, flags: list[str], stream_flags: list[str]) -> None:
-    def print_figure(name: str, value: float) -> None:
-        print(f"{name}: {value:.4g}", flush=True)
-
     print_figure("us per query before", measure_query_microseconds(cluster, flags))
     report = cluster.run_bench(*flags, *stream_flags, "--duration=60s", "--window=10s")
     for name in (
@@ -136,13 +187,15 @@ def measure_stream(cluster: LocalCluster, flags: list[str], stream_flags: list[s
     for name in ("mean", "first_percentile", "written_items"):
         print_figure(f"recall {name}", report["recall"][name])
     print_figure("us per query after", measure_query_microseconds(cluster, flags))
+
+
+def measure_failover(cluster: LocalCluster, flags: list[str], stream_flags: list[str]) -> None:
     leader_name = cluster.get_status()["leader"]
     [leader] = [entry for entry in cluster.list_processes() if entry["name"] == leader_name]
     threading.Timer(3, kill_process, [leader]).start()
     report = cluster.run_bench(*flags, *stream_flags, "--duration=15s", "--samples=0", "--seed=2")
     print_figure("ms without writes after the leader's death", report["acknowledgement_max_ms"])
     print_figure("failed changes then", report["failed_change_count"])
-    print_figure("restart seconds", measure_restart_seconds(cluster.list_processes("server")[0]))
 
 
 def main() -> None:
@@ -155,15 +208,21 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as name, start_store(Path(name, "minio")) as store_port:
         directory = Path(name)
         os.environ["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{store_port}"
-        flags = [*build_version(directory, arguments.items), f"--qps={arguments.qps}"]
+        flags = build_version(directory, arguments.items)
         proxy_port = start_proxy(store_port, *arguments.store_delay_ms)
         os.environ["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{proxy_port}"
         up_flags = ("--servers=6", "--node-flag=--threads=4")
         with start_cluster(directory / "cluster", "s3://store", *up_flags) as cluster:
             cluster.run_command("rollout", "v1", "--wait-for=complete")
             cluster.run_command("space", "create", "a", "--dimension=128", "--unverified")
-            stream_flags = [f"--changes-per-second={arguments.changes_per_second}"]
-            measure_stream(cluster, flags, [*stream_flags, f"--catalogs={directory}/catalogs.json"])
+            catalog_flag = f"--catalogs={directory}/catalogs.json"
+            stream_flags = [f"--changes-per-second={arguments.changes_per_second}", catalog_flag]
+            with restart_server(cluster, "restart before"):
+                measure_stream(cluster, [*flags, f"--qps={arguments.qps}"], stream_flags)
+                measure_change_costs(cluster, [*flags, catalog_flag], arguments.changes_per_second)
+                measure_failover(cluster, [*flags, f"--qps={arguments.qps}"], stream_flags)
+                with restart_server(cluster, "restart after"):
+                    pass
 
 
 if __name__ == "__main__":
