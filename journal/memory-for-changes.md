@@ -21,8 +21,11 @@ needed an allowance for that.
 | Compaction | All due segments or none | A large merge that does not fit blocks the small ones, and searches slow down |
 | | The newest segments that fit in a quarter of the free memory (chosen) | |
 
-Only the choices were built. A shard's tag table, about 12 bytes a row, is allocated by the first change that reads a tag, so
-nodes report it separately. Charging it with the write's own estimate refused the second write of a stream: the report that
+Only the choices were built. A shard's table from rows to tags, about 12 bytes a row, is allocated by the first change that
+reads a tag. It was most of the 800 KiB that 1,100 changes took in `test_full_rollout_fits_beside_a_day_of_changes`, which had
+passed only by exceeding the limit. A shard with up to 64 tags now needs none. For the others, nodes report it separately.
+Of the remaining 480 KB, 290 are superseded values that expire after 5 s, so a rollout is refused only for half of the changes.
+ Charging it with the write's own estimate refused the second write of a stream: the report that
 included the table was compared with an estimate from before it.
 
 In the one-machine peak hour, a server kept 33 segments instead of 32 after another had been lost during staging, and refused

@@ -76,3 +76,5 @@ def test_full_rollout_fits_beside_a_day_of_changes(store, start_cluster):
     model.write_changes(cluster, *draw_changes(model, random, 100, SPACES))
     cluster.run_command("rollout", "v2")
     model.check_cluster(cluster, "v2", SPACES[1], routers=cluster.routers[:1])
+    for node in cluster.get_status()["nodes"]:
+        assert node["peak_index_bytes"] <= node["index_memory_limit_bytes"]

@@ -169,8 +169,8 @@ def measure_change_costs(cluster: LocalCluster, flags: list[str], change_rate: i
             time.monotonic() - start_time
         )
         print(
-            f"{changes:.0f} changes and {entries:.1f} entries a second: {1000 * server:.1f} ms of CPU "
-            f"a second in a server, {1000 * controllers:.1f} in the controllers",
+            f"{changes:.0f} changes and {entries:.1f} entries a second: {1000 * server:.1f} ms of "
+            f"CPU a second in a server, {1000 * controllers:.1f} in the controllers",
             flush=True,
         )
 

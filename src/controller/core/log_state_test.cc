@@ -197,7 +197,7 @@ TEST_F(LogStateTest, WavesLeavePartOfTheMemoryForChangesIfAllDoesNotFit) {
 
 TEST_F(LogStateTest, RolloutIsRefusedIfItDoesNotFitBesideTheChanges) {
   cluster_.RationMemory(2.05);
-  for (auto& [name, node] : cluster_.nodes) node.live_bytes = 7 * kTestSegmentBytes;
+  for (auto& [name, node] : cluster_.nodes) node.live_bytes = 14 * kTestSegmentBytes;
   EXPECT_THAT(cluster_.BeginRollout(MakeVersion("new")),
               HasError(StatusCode::kResourceExhausted, "changes take"));
 }

@@ -105,11 +105,12 @@ absl::StatusOr<v1::RolloutPlan> PredictStaging(const TableUpdate& update,
   return PredictRollout(placement);
 }
 
-// The changes of --min-replicas of the active version stay in memory throughout the rollout.
+// The changes of --min-replicas of the active version stay in memory throughout the rollout. Half
+// of `live_bytes` may be copies that snapshots keep for seconds, for which the rollout can wait.
 absl::Status CheckFitsBesideChanges(const TableUpdate& update, uint64_t live_bytes) {
   const PlacementPolicy& policy = update.options.placement;
   return AddContext(
-      PredictStaging(update, live_bytes * policy.min_replicas / policy.replicas).status(),
+      PredictStaging(update, live_bytes / 2 * policy.min_replicas / policy.replicas).status(),
       fmt::format("changes take {} on a node, which refreshes of a few shards at a time free",
                   FormatSize(live_bytes)));
 }

@@ -178,4 +178,18 @@ RowTags TagIndex::DecodeTags() const {
   return tags;
 }
 
+std::vector<std::string> TagIndex::FindRowTags(uint32_t row) const {
+  std::vector<std::string> names;
+  for (size_t tag = 0; tag < GetTagCount(); ++tag) {
+    const TaggedRows rows = GetRows(tag);
+    if (rows.bitmap.empty() ? !std::ranges::binary_search(rows.rows, row)
+                            : (rows.bitmap[row / 64] >> row % 64 & 1) == 0) {
+      continue;
+    }
+    const auto alias = std::ranges::find(aliases_, tag, &Alias::tag);
+    names.emplace_back(alias != aliases_.end() ? alias->normalized_name : GetName(tag));
+  }
+  return names;
+}
+
 }  // namespace lockstep::index

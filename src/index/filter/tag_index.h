@@ -85,6 +85,8 @@ class TagIndex {
 
   // Returns the tags of every row, with the names that a filter finds them by.
   RowTags DecodeTags() const;
+  // The same for one row, in time proportional to the number of tags.
+  std::vector<std::string> FindRowTags(uint32_t row) const;
 
  private:
   absl::Status ValidateEntry(size_t index) const;

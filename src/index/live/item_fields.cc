@@ -22,6 +22,8 @@ std::vector<std::string> ReadTags(const Segment& segment, const RowTags& stored_
     for (size_t i = stored_tags.offsets[row]; i < stored_tags.offsets[row + 1]; ++i) {
       tags.push_back(stored_tags.names[stored_tags.name_indexes[i]]);
     }
+  } else {
+    tags = segment.GetTags().FindRowTags(row);
   }
   return tags;
 }

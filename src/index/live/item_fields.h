@@ -23,7 +23,7 @@ struct ItemFields {
   std::vector<std::string> attributes;
 };
 
-// `stored_tags` is the result of DecodeTags for the segment's tags.
+// `stored_tags` is the result of DecodeTags for the segment's tags, or is empty.
 std::vector<std::string> ReadTags(const Segment& segment, const RowTags& stored_tags, size_t row);
 std::vector<std::string> ReadAttributes(const Segment& segment, const LiveShardOptions& options,
                                         size_t row);

@@ -130,8 +130,15 @@ void MutableSegment::SetValue(size_t column, uint32_t row, std::string_view valu
 
 void MutableSegment::DeleteRow(uint32_t row) { SetValue(kDeletedColumn, row, {}); }
 
+uint64_t MutableSegment::CountTagTableBytes() const {
+  // Up to this many, the row is searched in the rows of each tag.
+  constexpr size_t kMaxSearchedTagCount = 64;
+  const bool needs_table = newest_state_.GetTags().GetTagCount() > kMaxSearchedTagCount;
+  return needs_table && stored_tags_.offsets.empty() ? tag_table_bytes_ : 0;
+}
+
 std::vector<std::string> MutableSegment::ReadRowTags(uint32_t row) {
-  if (stored_tags_.offsets.empty() && newest_state_.GetTags().GetTagCount() > 0) {
+  if (CountTagTableBytes() > 0) {
     stored_tags_ = newest_state_.GetTags().DecodeTags();
     AddOwnedBytes(static_cast<int64_t>(tag_table_bytes_));
   }

@@ -52,12 +52,10 @@ class MutableSegment {
   uint32_t AppendRow(uint64_t id, std::string_view string_id, std::span<const float> vector);
 
   void DeleteRow(uint32_t row);
-  // The first call for a segment with an index takes time in proportion to its tags.
+  // The first call for a segment with many tags takes time in proportion to them.
   std::vector<std::string> ReadRowTags(uint32_t row);
   // The memory that such a first call would still allocate.
-  uint64_t CountTagTableBytes() const {
-    return stored_tags_.offsets.empty() ? tag_table_bytes_ : 0;
-  }
+  uint64_t CountTagTableBytes() const;
   // An upper bound on the memory of a compacted copy, or of the base's reindexed columns.
   uint64_t EstimateCopyBytes(bool has_vectors) const;
   void SetTags(uint32_t row, std::span<const std::string> tags);
