@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <iterator>
+#include <ranges>
 #include <utility>
 
 #include "absl/synchronization/mutex.h"
