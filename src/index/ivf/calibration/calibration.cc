@@ -34,7 +34,9 @@ constexpr float kRangeMargin = 0.05F;
 // beyond this quantile of the distances.
 constexpr double kDistanceQuantile = 0.98;
 constexpr uint32_t kMinSearchedK = 40;
-constexpr int kMaxTighteningCount = 8;
+// In standard errors.
+constexpr double kHeldOutMargin = 2.5;
+constexpr int kMaxTighteningCount = 10;
 
 struct ItemQueries {
   std::vector<float> values;
@@ -131,11 +133,13 @@ class Calibrator {
       }
       // The steps grow, because a query of a tight cluster finds all of its hits or none. The last
       // attempt scans all lists.
-      parameters.miss_tolerance *= i + 1 < kMaxTighteningCount ? std::pow(0.7F, i + 1.0F) : 0;
-      parameters.tail_factor *= 1 + 0.02F * static_cast<float>(i);
-      parameters.max_outer_share *= 0.8F;
-      parameters.coarse_margin += 0.05F * static_cast<float>(i + 2);
-      parameters.fine_margin += 0.05F * static_cast<float>(i + 1);
+      const float step = std::pow(1.6F, static_cast<float>(i));
+      parameters.miss_tolerance *= i + 1 < kMaxTighteningCount ? std::pow(0.93F, step) : 0;
+      parameters.tail_factor *= 1 + 0.005F * step;
+      parameters.min_scanned_fraction =
+          std::min(parameters.min_scanned_fraction * (1 + 0.03F * step), 1.0F);
+      parameters.coarse_margin += 0.015F * step;
+      parameters.fine_margin += 0.015F * step;
     }
     return true;
   }
@@ -151,7 +155,10 @@ class Calibrator {
     const RecallMeasurement measurement =
         meter_.MeasureRecall(searched_, GetSearchedK(level), QuerySubset::kHeldOut, parameters);
     if (level == kReportedLevel) reported_ = measurement;
-    return gates_.IsMet(measurement);
+    // Training has not seen these queries, so they may have a lower recall than the others.
+    RecallGates gates = gates_;
+    gates.mean_margin = kHeldOutMargin;
+    return gates.IsMet(measurement);
   }
 
   SearchedSegments searched_;

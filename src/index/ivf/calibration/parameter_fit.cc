@@ -3,9 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <array>
 #include <cmath>
-#include <limits>
 
 #include "index/ivf/planning/search_planner.h"
 #include "index/segment/segment.h"
@@ -19,17 +17,12 @@ constexpr double kMinDepth = -4;
 constexpr double kMaxDepth = 15;
 constexpr double kDepthResolution = 0.07;
 constexpr double kTailFactorPerDepth = 1.1;
-constexpr double kMaxTailFactor = 1.5;
+constexpr double kMaxTailFactor = 4;
 // The model underestimates the misses most where it selects few rows, so each search has this part
 // of the mean rows.
 constexpr double kMinRowFraction = 0.45;
 constexpr double kRowFactorPerDepth = 1.35;
-// These are tried in turn while the gates need this many times the cost of a depth of 0.
-constexpr std::array<float, 3> kOuterShares = {0.1F, 0.03F, 0.008F};
-constexpr double kMinWideningGain = 1.5;
-// For its latency, a further pass counts as this part of a search's cost.
-constexpr double kPassCost = 0.2;
-constexpr double kInfinity = std::numeric_limits<double>::infinity();
+constexpr double kMaxRowDepth = 4;
 // At a depth of 0, as a part of the allowed miss. The codes lose the rest.
 constexpr double kListMissFraction = 0.7;
 // Where all hits are in one cluster, any negative depth fits, and would fail other requests.
@@ -53,11 +46,10 @@ double GetAllowedMiss(const RecallGates& gates) { return std::max(1 - gates.mean
 // Returns the nanoseconds that `work` takes in a batch of a loaded node.
 double EstimateSearchCost(const Quantizer& quantizer, const SearchWork& work) {
   const IvfModel& model = quantizer.GetModel();
-  const double cost = (0.4 * work.scanned_row_count + 8 * work.refined_row_count +
-                       120 * work.rescored_row_count + 4.0 * model.GetCellCount()) *
-                          model.centroids.dimension / 128 +
-                      60 * work.probed_cell_count;
-  return cost * (1 + kPassCost * std::max(work.pass_count - 1, 0.0));
+  return (0.4 * work.scanned_row_count + 8 * work.refined_row_count +
+          120 * work.rescored_row_count + 4.0 * model.GetCellCount()) *
+             model.centroids.dimension / 128 +
+         60 * work.probed_cell_count;
 }
 
 // Returns the spread factor and the count error.
@@ -110,16 +102,7 @@ class DepthFitter {
     // The first measurement gives the typical rows of a search.
     MeasureDepth(0);
     base_scanned_fraction_ = parameters_.scanned_fraction;
-    const Fit first = FitCoarseMargin();
-    Fit best = FitDepth(first);
-    // Where the worst queries set the depth, widening only their searches may be cheaper.
-    for (const float share : kOuterShares) {
-      if (best.meets_gates && best.cost < kMinWideningGain * first.cost) break;
-      parameters_.max_outer_share = share;
-      const Fit fit = FitDepth(MeasureDepth(0), best.meets_gates ? best.cost : kInfinity);
-      if (fit.meets_gates && (!best.meets_gates || fit.cost < best.cost)) best = fit;
-    }
-    return best.parameters;
+    return FitDepth(FitCoarseMargin()).parameters;
   }
 
  private:
@@ -130,15 +113,15 @@ class DepthFitter {
     bool meets_gates = false;
   };
 
-  // `first` is the fit at a depth of 0. May give up above `max_cost`.
-  Fit FitDepth(const Fit& first, double max_cost = kInfinity) {
+  // `first` is the fit at a depth of 0.
+  Fit FitDepth(const Fit& first) {
     Fit best = first;
     double low = kMinDepth;
     double high = 0;
     // Deep searches are expensive to measure, so the search for a sufficient one goes upwards.
-    while (!best.meets_gates && high < kMaxDepth && best.cost < max_cost) {
+    while (!best.meets_gates && high < kMaxDepth) {
       low = high;
-      high = std::min(2 * high + 1, kMaxDepth);
+      high = std::min(high + 1 + std::min(high, 2.0), kMaxDepth);
       best = MeasureDepth(high);
     }
     while (best.meets_gates && high - low > kDepthResolution * (1 + std::max(low, 0.0))) {
@@ -159,10 +142,12 @@ class DepthFitter {
                           : 0);
     parameters.tail_factor =
         static_cast<float>(std::min(std::pow(kTailFactorPerDepth, depth), kMaxTailFactor));
-    parameters.min_scanned_fraction = static_cast<float>(std::min(
-        kMinRowFraction * base_scanned_fraction_ * std::pow(kRowFactorPerDepth, depth), 1.0));
+    parameters.min_scanned_fraction =
+        static_cast<float>(std::min(kMinRowFraction * base_scanned_fraction_ *
+                                        std::pow(kRowFactorPerDepth, std::min(depth, kMaxRowDepth)),
+                                    1.0));
     // Gates that need a high depth are missed by few queries, and often through their codes.
-    const double margin = extra_margin_ + 0.15 * excess;
+    const double margin = extra_margin_ + 0.1 * excess;
     parameters.coarse_margin = static_cast<float>(std::max(coarse_margin_ + margin, 0.5));
     parameters.fine_margin = static_cast<float>(std::max(kFineMargin + margin, 0.5));
     const RecallMeasurement measurement =
@@ -171,11 +156,10 @@ class DepthFitter {
         static_cast<float>(std::min(measurement.work.scanned_row_count / row_count_, 1.0));
     const SearchWork& work = measurement.work;
     spdlog::debug(
-        "k {} share {} depth {:.2f} spread {:.2f} count error {:.2f} margin {:.2f}: recall {:.4f}, "
+        "k {} depth {:.2f} spread {:.2f} count error {:.2f} margin {:.2f}: recall {:.4f}, "
         "low {:.2f}; rows {:.0f}, refined {:.0f}, rescored {:.0f}, cells {:.0f}, passes {:.3f}",
-        k_, parameters.max_outer_share, depth, parameters.spread_factor, parameters.max_count_error,
-        parameters.coarse_margin, measurement.mean,
-        measurement.GetQuantile(gates_.max_low_fraction), work.scanned_row_count,
+        k_, depth, parameters.spread_factor, parameters.max_count_error, parameters.coarse_margin,
+        measurement.mean, measurement.GetQuantile(gates_.max_low_fraction), work.scanned_row_count,
         work.refined_row_count, work.rescored_row_count, work.probed_cell_count, work.pass_count);
     return {parameters, measurement.mean, EstimateSearchCost(*searched_.quantizer, work),
             gates_.IsMet(measurement)};
@@ -226,7 +210,7 @@ RecallGates RecallGates::AddMargin() const {
   constexpr double kMissFactor = 0.92;
   return {.mean = 1 - kMissFactor * (1 - mean),
           .low_recall = low_recall,
-          .max_low_fraction = max_low_fraction / 2,
+          .max_low_fraction = 0.4 * max_low_fraction,
           .worst_segment = 1 - kMissFactor * (1 - worst_segment),
           .mean_margin = 2};
 }

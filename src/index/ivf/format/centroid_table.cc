@@ -119,6 +119,34 @@ void CentroidTable::ScoreCells(InstructionSet instruction_set, const QueryTerms&
   });
 }
 
+void CentroidTable::FindUpperBounds(InstructionSet instruction_set, const QueryTerms& query,
+                                    std::vector<float>& bounds) const {
+  bounds.resize(padded_cell_count_);
+  const float squared_norm = query.norm * query.norm;
+  const auto compute_roots = [](const Floats& values) {
+    return __builtin_elementwise_sqrt(values > 0 ? values : 0);
+  };
+  CallVectorized(instruction_set, [&] {
+    MultiplyCentroids(instruction_set, query.vector, bounds);
+    for (size_t cell = 0; cell < padded_cell_count_; cell += kLaneCount) {
+      const Floats products = LoadFloats(&bounds[cell]);
+      const Floats radii = model_.max_residual_ratio * LoadFloats(&residual_norms_[cell]);
+      if (model_.metric == Metric::kL2) {
+        const Floats gaps =
+            compute_roots(squared_norm / 4 - products + LoadFloats(&squared_norms_[cell])) - radii;
+        StoreFloats(squared_norm / 4 - (gaps > 0 ? gaps * gaps : 0), &bounds[cell]);
+        continue;
+      }
+      // The directions of a cell are within an angle of its centroid, whose sine is the radius.
+      const Floats cosines = compute_roots(1 - radii * radii);
+      const Floats edges =
+          products * cosines + compute_roots(squared_norm - products * products) * radii;
+      StoreFloats(((products >= query.norm * cosines) | (radii >= 1)) ? query.norm : edges,
+                  &bounds[cell]);
+    }
+  });
+}
+
 void CentroidTable::MultiplyCentroids(InstructionSet instruction_set, std::span<const float> vector,
                                       std::span<float> products) const {
   Floats maxima = 0;

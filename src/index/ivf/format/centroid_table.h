@@ -34,6 +34,10 @@ class CentroidTable {
   // Scores all cells but the outlier cell. The result is the same for every instruction set.
   void ScoreCells(InstructionSet instruction_set, const QueryTerms& query,
                   CellDistributions& cells) const;
+  // Writes the highest value of CellDistributions, without its unit and origin, that a row of each
+  // cell can have. Any other row is an outlier.
+  void FindUpperBounds(InstructionSet instruction_set, const QueryTerms& query,
+                       std::vector<float>& bounds) const;
 
  private:
   // Writes the products of `vector` with all centroids, to about 15 bits.

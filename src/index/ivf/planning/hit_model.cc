@@ -117,12 +117,13 @@ void HitModel::StartQuery(InstructionSet instruction_set, const Quantizer& quant
   quantizer.GetCentroidTable().ScoreCells(instruction_set, query, cells);
   instruction_set_ = instruction_set;
   model_ = &quantizer.GetModel();
+  centroids_ = &quantizer.GetCentroidTable();
+  query_ = &query;
   class_count_ = std::ranges::count_if(
       model_->profile.classes, [](const auto& rows) { return rows.fractions != BandValues(); });
   origin_ = cells.origin;
   unit_ = cells.unit * model_->profile.unit;
   alpha_ = query.alpha;
-  query_norm_ = query.norm;
   centroid_distance_ = cells.distance;
   row_fraction_ = row_fraction;
   scanned_row_count_ = 0;
@@ -386,22 +387,29 @@ float HitModel::SelectLists(const Goal& goal) {
   });
 }
 
-float HitModel::SelectBestCells(size_t cell_count, float score) {
+float HitModel::SelectReachableLists(size_t cell_count, float max_row_count, float score) {
+  thread_local std::vector<float> cell_bounds;
+  centroids_->FindUpperBounds(instruction_set_, *query_, cell_bounds);
+  std::array<float, kMaxBinCount> bounds;
+  bounds.fill(-kInfinity);
+  for (size_t cell = 0; cell < model_->GetCellCount(); ++cell)
+    bounds[bin_indexes_[cell]] = std::max(bounds[bin_indexes_[cell]], cell_bounds[cell]);
   return CallVectorized(instruction_set_, [&] {
-    Integers lanes = class_count_ == 1 && model_->metric == Metric::kL2 ? -1 : 0;
-    for (const BandProfile::NormClass& rows :
-         std::span(model_->profile.classes).first(class_count_)) {
-      const ClassTerms terms(rows, alpha_, kClassDeviationCount);
-      lanes |= terms.ComputeMeans(query_norm_) +
-                   __builtin_elementwise_sqrt(terms.ComputeVariances(query_norm_, 0)) >=
-               (score - origin_) / unit_;
-    }
     float row_count = 0;
-    auto remaining_count = static_cast<float>(cell_count);
+    size_t visited_count = 0;
     for (Bin& bin : bins_) {
-      if (remaining_count <= 0) break;
+      if (visited_count >= cell_count || row_count >= max_row_count) break;
+      visited_count += static_cast<size_t>(bin.cell_count);
+      const float bound = bounds[bin.index];
+      Integers lanes = 0;
+      for (const BandProfile::NormClass& rows :
+           std::span(model_->profile.classes).first(class_count_)) {
+        const ClassTerms terms(rows, alpha_, kClassDeviationCount);
+        const Floats scores = terms.ComputeMeans(bound) +
+                              __builtin_elementwise_sqrt(terms.ComputeVariances(bound, 0));
+        lanes |= (LoadFloats(rows.fractions.data()) > 0) & ~(scores < score / model_->profile.unit);
+      }
       row_count += MarkScanned(bin, lanes);
-      remaining_count -= bin.cell_count;
     }
     return row_count;
   });

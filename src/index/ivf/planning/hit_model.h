@@ -62,7 +62,8 @@ class HitModel {
   };
 
   // `list_sizes` is that of PlannerInput, and `row_fraction` the part of those rows that can be
-  // hits. `spread_factor` multiplies the cells' deviations.
+  // hits. `spread_factor` multiplies the cells' deviations. `quantizer` and `query` outlive the
+  // following calls.
   void StartQuery(InstructionSet instruction_set, const Quantizer& quantizer,
                   const QueryTerms& query, std::span<const std::span<const BandValues>> list_sizes,
                   float row_fraction, float spread_factor);
@@ -86,9 +87,10 @@ class HitModel {
   // Makes the unscanned lists with the most hits per row, by the last prediction, scanned. Returns
   // their rows.
   float SelectLists(const Goal& goal);
-  // Makes those lists of the best `cell_count` cells, or a few more, scanned whose rows can reach
-  // `score` at all. Returns their rows.
-  float SelectBestCells(size_t cell_count, float score);
+  // Makes those lists of the best `cell_count` cells, or a few more, scanned in which a row with
+  // any residual that is no outlier's can reach `score`. Stops after `max_row_count`, and returns
+  // their rows.
+  float SelectReachableLists(size_t cell_count, float max_row_count, float score);
   // Writes the lists that have become scanned since its last call, or with `repeats_lists` all
   // scanned ones.
   void TakeSelection(bool repeats_lists, std::vector<CellSelection>& cells);
@@ -119,12 +121,13 @@ class HitModel {
 
   InstructionSet instruction_set_ = InstructionSet::kPortable;
   const IvfModel* model_ = nullptr;
+  const CentroidTable* centroids_ = nullptr;
+  const QueryTerms* query_ = nullptr;
   size_t class_count_ = 0;
   // A score is `origin_` plus `unit_` times the value that the bins and the profile give.
   float origin_ = 0;
   float unit_ = 1;
   float alpha_ = 0;
-  float query_norm_ = 0;
   float centroid_distance_ = 0;
   float row_fraction_ = 1;
   float row_count_ = 0;

@@ -16,7 +16,6 @@ bool IsValid(const RequestParameters& request) {
            FeatureRange{0.1F, 100}.Contains(level.coarse_margin) &&
            FeatureRange{0.1F, 100}.Contains(level.fine_margin) &&
            FeatureRange{0, 1}.Contains(level.min_scanned_fraction) &&
-           FeatureRange{0, 1}.Contains(level.max_outer_share) &&
            FeatureRange{1, 100}.Contains(level.max_count_error) &&
            FeatureRange{0, 1}.Contains(level.scanned_fraction);
   };
@@ -34,7 +33,6 @@ void TightenParameters(const SearchParameters& other, SearchParameters& paramete
       parameters.tail_factor, other.tail_factor * other.spread_factor / parameters.spread_factor);
   parameters.min_scanned_fraction =
       std::max(parameters.min_scanned_fraction, other.min_scanned_fraction);
-  parameters.max_outer_share = std::min(parameters.max_outer_share, other.max_outer_share);
   parameters.coarse_margin = std::max(parameters.coarse_margin, other.coarse_margin);
   parameters.fine_margin = std::max(parameters.fine_margin, other.fine_margin);
   parameters.max_count_error = std::max(parameters.max_count_error, other.max_count_error);

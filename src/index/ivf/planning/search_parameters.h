@@ -23,8 +23,6 @@ struct SearchParameters {
   float tail_factor = 1;
   // A search scans at least this fraction of the rows, however few the model selects.
   float min_scanned_fraction = 0;
-  // A search is widened while the outer half of its rows has more than this fraction of its hits.
-  float max_outer_share = 0.35F;
   // See PassPlan.
   float coarse_margin = 2.2F;
   float fine_margin = 2.3F;

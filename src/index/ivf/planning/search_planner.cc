@@ -4,8 +4,6 @@
 #include <cmath>
 #include <functional>
 
-#include "index/ivf/format/list_directory.h"
-
 namespace lockstep::index {
 namespace {
 
@@ -13,9 +11,8 @@ constexpr float kInfinity = std::numeric_limits<float>::infinity();
 
 // Calibration measures neither filters nor a k above its last. Both reach deeper into the catalog.
 constexpr float kDeepSearchTrust = 0.5F;
-// The parameters at a trust of 0. The first two are multiples of the allowed miss.
+// The parameters at a trust of 0. The tolerance is a multiple of the allowed miss.
 constexpr float kUntrustedTolerance = 0.4F;
-constexpr float kUntrustedOuterShare = 0.8F;
 constexpr float kUntrustedExtraMargin = 0.5F;
 constexpr float kUntrustedCountError = 4;
 constexpr size_t kUntrustedCellCount = 4;
@@ -31,7 +28,9 @@ constexpr float kMinHitFraction = 1.0F / 16;
 constexpr float kFloorDeviationCount = 0.55F;
 constexpr float kMinimumScoreMargin = 1.5F;
 constexpr float kRestartFactor = 16;
-// A search with too many hits in its outer half adds this many times its rows.
+// The outer half of the scanned rows may have this multiple of the allowed miss as its share of the
+// hits. Otherwise the search adds a multiple of its rows.
+constexpr float kMaxOuterShare = 0.8F;
 constexpr float kWideningFactor = 2;
 // The error of a fine estimate, in deviations. A node returns more hits than its share, and their
 // distance from the last one that matters replaces this part of the fine margin, down to a minimum.
@@ -106,8 +105,6 @@ void SearchPlanner::LimitTrust(float max_trust) {
   parameters_.miss_tolerance =
       lower(calibrated_.miss_tolerance, kUntrustedTolerance * allowed_miss) /
       std::max(input_.search_depth_factor, 1e-2F);
-  parameters_.max_outer_share =
-      lower(calibrated_.max_outer_share, kUntrustedOuterShare * allowed_miss);
   parameters_.tail_factor =
       raise(calibrated_.tail_factor, std::max(1 / calibrated_.spread_factor, 1.0F));
   parameters_.coarse_margin = calibrated_.coarse_margin + (1 - trust_) * kUntrustedExtraMargin;
@@ -131,7 +128,7 @@ void SearchPlanner::FitOffsets(float score, float row_count) {
   offsets_ = {offset, trust_ < 1 || input_.rejects_best_rows ? std::max(offset, 0.0F) : offset};
 }
 
-bool SearchPlanner::PlanNextPass(std::span<float> scores, std::span<const uint32_t> list_keys) {
+bool SearchPlanner::PlanNextPass(std::span<float> scores, ListKeyFinder find_list_keys) {
   const auto find_score = [&](size_t rank) {
     if (rank > scores.size() || rank == 0) return kNoThreshold;
     std::ranges::nth_element(scores, scores.begin() + static_cast<ptrdiff_t>(rank - 1),
@@ -140,32 +137,25 @@ bool SearchPlanner::PlanNextPass(std::span<float> scores, std::span<const uint32
   };
   Evidence evidence = {.limit_score = find_score(input_.limit)};
   evidence.is_filled = evidence.limit_score >= floor_ || floor_ <= input_.minimum_score;
-  const auto hit_count = static_cast<float>(std::min<size_t>(list_keys.size(), scores.size()));
-  const auto is_too_narrow = [&] {
-    const float count = parameters_.max_outer_share * hit_count;
-    return !is_partial_ &&
-           model_.HasHitsInOuterHalf(list_keys, count + kCountDeviationCount * std::sqrt(count));
-  };
   // The lowest score down to which the rows are complete.
   const float score =
       std::max(pass_.is_probe ? find_score(kProbedHitCount) : evidence.limit_score, floor_);
   const auto row_count = static_cast<float>(
       std::ranges::count_if(scores, [&](float observed) { return observed >= score; }));
   const bool is_as_planned = !is_partial_ && evidence.is_filled && score <= last_hit_score_;
-  if (trust_ > 0 && (is_too_narrow() ||
-                     (score > kNoThreshold && !is_as_planned && !IsPredicted(score, row_count)))) {
+  if (trust_ > 0 && score > kNoThreshold && !is_as_planned && !IsPredicted(score, row_count))
     LimitTrust(0);
-  }
   if (trust_ == 1 && !input_.rejects_best_rows && !is_partial_ && evidence.is_filled &&
       evidence.limit_score > kNoThreshold) {
     return false;
   }
-  evidence.is_too_narrow = trust_ == 0 && is_too_narrow();
-  // The rows near a distant query may have lists of their own.
-  const uint32_t first_key = GetListKey(input_.quantizer->GetModel().GetOutlierCell(), 0);
-  const auto unmodelled_count = static_cast<size_t>(
-      std::ranges::count_if(list_keys, [&](uint32_t key) { return key >= first_key; }));
-  if (2 * unmodelled_count > list_keys.size()) is_distant_ = false;
+  if (trust_ < 1 && !is_partial_) {
+    const std::span<const uint32_t> list_keys = find_list_keys();
+    const float count = kMaxOuterShare * GetRequestParameters(input_).allowed_miss / (1 - trust_) *
+                        static_cast<float>(std::min(list_keys.size(), scores.size()));
+    evidence.is_too_narrow =
+        model_.HasHitsInOuterHalf(list_keys, count + kCountDeviationCount * std::sqrt(count));
+  }
   if (score > input_.minimum_score) FitOffsets(score, row_count + 0.5F);
   return PlanPass(evidence);
 }
@@ -180,7 +170,7 @@ HitModel::Prediction SearchPlanner::SelectLists(const Evidence& evidence) {
   }
   const HitModel::Prediction tail =
       model_.PredictHits(last_hit.score, offsets_, parameters_.tail_factor);
-  const float allowed_count = is_distant_ ? 0 : parameters_.miss_tolerance * tail.GetHitCount();
+  const float allowed_count = parameters_.miss_tolerance * tail.GetHitCount();
   const float row_fraction = input_.named_fraction * input_.passing_fraction;
   const float scanned_count = model_.GetScannedRowCount();
   const float typical_row_count = parameters_.scanned_fraction * model_.GetRowCount();
@@ -207,8 +197,12 @@ HitModel::Prediction SearchPlanner::SelectLists(const Evidence& evidence) {
   pass_.row_count = model_.SelectLists(goal);
   is_partial_ = pass_.is_probe || pass_.row_count >= goal.max_row_count;
   if (trust_ == 0 && !pass_.is_probe) {
-    pass_.row_count +=
-        model_.SelectBestCells(kUntrustedCellCount, std::max(input_.minimum_score, last_hit.score));
+    const float known_score = std::max(input_.minimum_score, evidence.limit_score);
+    // A distant query waits for the score that its predicted lists give.
+    const bool is_exhaustive = is_distant_ && pass_.row_count == 0;
+    pass_.row_count += model_.SelectReachableLists(
+        is_exhaustive ? SIZE_MAX : kUntrustedCellCount, goal.max_row_count,
+        is_exhaustive ? known_score : std::max(known_score, last_hit.score));
   }
   return last_hit;
 }

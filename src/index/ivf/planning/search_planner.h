@@ -10,6 +10,7 @@
 #include <span>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "index/ivf/format/ivf_model.h"
 #include "index/ivf/format/vector_transform.h"
 #include "index/ivf/planning/hit_model.h"
@@ -74,6 +75,9 @@ float AddCountMargin(float count);
 // thread-safe.
 class SearchPlanner {
  public:
+  // Returns the lists of the hits so far, or of nearly the same rows, as from GetListKey.
+  using ListKeyFinder = absl::FunctionRef<std::span<const uint32_t>()>;
+
   // Plans the first pass.
   void StartQuery(InstructionSet instruction_set, const PlannerInput& input);
 
@@ -88,8 +92,8 @@ class SearchPlanner {
   // Returns false if the search is complete, or else plans another pass. A complete search has
   // `limit` hits, or has had every row above the minimum score as a candidate. The search may also
   // end after a probe. `scores` are those of the best rows of all passes that the request does not
-  // reject, in any order, which this changes. `list_keys` are the lists of about the same rows.
-  bool PlanNextPass(std::span<float> scores, std::span<const uint32_t> list_keys);
+  // reject, in any order, which this changes.
+  bool PlanNextPass(std::span<float> scores, ListKeyFinder find_list_keys);
 
  private:
   // The rank whose score a probe observes.

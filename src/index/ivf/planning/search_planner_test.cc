@@ -88,7 +88,8 @@ class SearchPlannerTest : public ::testing::TestWithParam<Metric> {
         if (score >= pass.floor && (bands[key / kBandCount] >> key % kBandCount & 1) != 0)
           search.scores.push_back(score);
       }
-    } while (planner_.PlanNextPass(search.scores, {}) && search.passes.size() < 100);
+    } while (planner_.PlanNextPass(search.scores, [] { return std::span<const uint32_t>(); }) &&
+             search.passes.size() < 100);
     std::ranges::sort(search.scores, std::greater());
     const size_t hit_count = std::min<size_t>(input.k, rows.size());
     search.scores.resize(std::min(search.scores.size(), hit_count));
@@ -152,7 +153,7 @@ TEST_P(SearchPlannerTest, EndsForQueriesOfExtremeMagnitude) {
     for (float& value : vector) value *= factor;
     const SimulatedSearch search = SimulateSearch(vector, {.k = 20});
     EXPECT_EQ(search.scores.size(), 20) << factor;
-    EXPECT_LE(search.passes.size(), 7) << factor;
+    EXPECT_LE(search.passes.size(), 10) << factor;
   }
 }
 

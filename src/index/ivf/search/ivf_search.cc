@@ -134,17 +134,13 @@ IvfSearch::Status IvfSearch::FinishPass(IvfScratch& scratch) {
 
 std::optional<IvfSearch::Status> IvfSearch::CheckPass(IvfScratch& scratch) {
   if (planner_.GetPass().is_probe && !RejectsBestRows() && !is_rescoring_ && !is_plan_complete_) {
-    ObserveRows(scratch);
-    if (planner_.PlanNextPass(scratch.observed_scores, scratch.observed_list_keys))
-      return std::nullopt;
+    if (PlanNextPass(scratch)) return std::nullopt;
     // The estimates may be those of deleted rows, so only true hits can end the search.
   }
   is_rescoring_ = !RescoreCandidates(scratch);
   if (is_rescoring_) return Status::kNeedsPass;
   if (!is_plan_complete_) {
-    ObserveRows(scratch);
-    if (planner_.PlanNextPass(scratch.observed_scores, scratch.observed_list_keys))
-      return std::nullopt;
+    if (PlanNextPass(scratch)) return std::nullopt;
     is_plan_complete_ = true;
     scans_written_rows_ = NeedsAllWrittenRows();
     if (scans_written_rows_) return std::nullopt;
@@ -211,12 +207,6 @@ void IvfSearch::ObserveRows(IvfScratch& scratch) const {
   for (const Hit& hit : rescorer_.GetHits()) {
     scratch.observed_scores.push_back(terms_.ScaleScore(hit.score));
   }
-  scratch.observed_list_keys.clear();
-  const float threshold = terms_.ScaleScore(rescorer_.GetThreshold());
-  for (const FineEstimate& estimate : rescored_estimates_) {
-    if (estimate.score >= threshold)
-      scratch.observed_list_keys.push_back(rows_.FindListKey(estimate.slot));
-  }
   const std::vector<FineEstimate>& estimates = candidates_.estimates;
   if (estimates.empty()) return;
   scratch.keys.resize(estimates.size());
@@ -226,10 +216,20 @@ void IvfSearch::ObserveRows(IvfScratch& scratch) const {
   const SortKey min_key =
       FindThreshold(scratch.instruction_set, scratch.keys, planner_.GetObservedRowCount(), 0);
   for (size_t i = 0; i < estimates.size(); ++i) {
-    if (scratch.keys[i] < min_key) continue;
-    scratch.observed_scores.push_back(estimates[i].score);
-    scratch.observed_list_keys.push_back(rows_.FindListKey(estimates[i].slot));
+    if (scratch.keys[i] >= min_key) scratch.observed_scores.push_back(estimates[i].score);
   }
+}
+
+bool IvfSearch::PlanNextPass(IvfScratch& scratch) {
+  ObserveRows(scratch);
+  return planner_.PlanNextPass(scratch.observed_scores, [&] {
+    const float threshold = terms_.ScaleScore(rescorer_.GetThreshold());
+    scratch.rows.clear();
+    for (const FineEstimate& estimate : rescored_estimates_) {
+      if (estimate.score >= threshold) scratch.rows.push_back(rows_.FindListKey(estimate.slot));
+    }
+    return std::span<const uint32_t>(scratch.rows);
+  });
 }
 
 SearchResult IvfSearch::TakeResult() {

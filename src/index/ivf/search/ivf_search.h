@@ -25,7 +25,6 @@ struct IvfScratch {
   std::vector<uint32_t> rows;
   std::vector<RowReference> references;
   std::vector<float> observed_scores;
-  std::vector<uint32_t> observed_list_keys;
 };
 
 // One query's search of segments with lists. Each pass of its SearchPlanner yields candidates with
@@ -78,9 +77,11 @@ class IvfSearch {
   // Rescores candidates, best first, until none can be a hit. Returns false if it uses up
   // `rescoring_budget_` before.
   bool RescoreCandidates(IvfScratch& scratch);
-  // Fills the observed scores and lists of `scratch` with the hits and the best candidates that are
+  // Fills the observed scores of `scratch` with the hits and the best candidates that are
   // left.
   void ObserveRows(IvfScratch& scratch) const;
+  // See SearchPlanner::PlanNextPass.
+  bool PlanNextPass(IvfScratch& scratch);
   // Neither training nor calibration has seen the written rows, so the plan is valid for them only
   // while the query's hits are as it predicts.
   bool NeedsAllWrittenRows() const;
