@@ -312,14 +312,14 @@ struct ListScanner::State {
       const float center_product =
           inverse_center_norm *
           ComputeLaneProduct(tables.GetVector(), center.data(), center.size());
-      const float cosine = center_product / std::max(tables.norm, kMinCodeDivisor);
+      const float cosine = center_product * tables.inverse_norm;
       const float squared_sine = std::max(1 - cosine * cosine, 0.0F);
       set_lane(tile.begin_blocks, GetBeginBlock(range));
       set_lane(tile.end_blocks, GetEndBlock(range));
       set_lane(tile.alphas, tables.alpha);
       set_lane(tile.center_products, center_product);
       set_lane(tile.coarse_units, tables.coarse_unit);
-      set_lane(tile.inverse_units, 1 / tables.coarse_unit);
+      set_lane(tile.inverse_units, tables.inverse_coarse_unit);
       set_lane(tile.coarse_errors, tables.coarse_error * std::sqrt(squared_sine));
       set_lane(tile.coarse_margins, range.coarse_margin);
       set_lane(tile.thresholds, range.threshold);

@@ -72,7 +72,8 @@ void QueryTables::BuildTables(const Codebook& codebook, float query_alpha,
                   &products[group * kCodewordCount]);
     }
     const float weight_step = std::max(FindMaxMagnitude(rotated) / kMaxFineWeight, kMinCodeDivisor);
-    norm = weight_step * ComputeWeightedNorm(query_vector, nullptr, weight_step);
+    const float norm = weight_step * ComputeWeightedNorm(query_vector, nullptr, weight_step);
+    inverse_norm = 1 / std::max(norm, kMinCodeDivisor);
     // Rows that are unlike the training sample have their errors on other axes.
     const float error = std::max(
         weight_step * ComputeWeightedNorm(query_vector, codebook.error_shares.data(), weight_step),
@@ -81,10 +82,11 @@ void QueryTables::BuildTables(const Codebook& codebook, float query_alpha,
         weight_step * ComputeWeightedNorm(query_vector, codebook.variances.data(), weight_step);
     coarse_unit = std::max({std::max(deviation, error / 2) / kUnitsPerDeviation,
                             FindMaxMagnitude(products) / kMaxTableEntry, kMinCodeDivisor});
+    inverse_coarse_unit = 1 / coarse_unit;
     coarse_error = error / coarse_unit;
     auto* const entries = reinterpret_cast<int8_t*>(lines.data());
     for (size_t i = 0; i < entry_count; i += kLaneCount) {
-      WriteRoundedBytes(LoadFloats(&products[i]) * (1 / coarse_unit), entries + i);
+      WriteRoundedBytes(LoadFloats(&products[i]) * inverse_coarse_unit, entries + i);
     }
     Integers weight_sums = 0;
     for (size_t i = 0; i < dimension; i += kLaneCount) {

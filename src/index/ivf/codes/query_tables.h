@@ -32,8 +32,9 @@ struct QueryTables {
 
   float alpha = 0;
   // Of p.
-  float norm = 0;
+  float inverse_norm = 0;
   float coarse_unit = 0;
+  float inverse_coarse_unit = 0;
   // The standard deviation of the product of p with a coarse code's error of norm 1, in units.
   float coarse_error = 0;
   // The product of p and t is `fine_unit` times the sum of the weighted codes plus `fine_offset`.
