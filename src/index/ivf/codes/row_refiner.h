@@ -107,11 +107,11 @@ class RowRefiner {
  private:
   using Quad = RefinedRange::Quad;
 
-  static constexpr size_t kMaxBlockMatchCount = 64;
+  static constexpr size_t kMaxBlockMatchCount = 128;
   // In candidates.
-  static constexpr size_t kPrefetchDistance = 64;
+  static constexpr size_t kPrefetchDistance = 96;
   // A ring of this size holds the matches of all buffered candidates.
-  static constexpr size_t kMatchCount = 256;
+  static constexpr size_t kMatchCount = 512;
   static_assert(kMatchCount >=
                 kMaxBlockMatchCount + kTileRangeCount + kPrefetchDistance + kRefineLaneCount);
 
@@ -136,7 +136,7 @@ class RowRefiner {
   }
 
   [[gnu::always_inline]] void ExpandMatches(CodeLayout layout) {
-    constexpr size_t kStep = 4;
+    constexpr size_t kStep = 6;
     const size_t old_count = candidate_count_;
     Candidate* output = &candidates_[old_count];
     size_t match_index = next_match_index_;
