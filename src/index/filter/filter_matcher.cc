@@ -10,14 +10,13 @@ constexpr size_t kMaxLazyTermCount = 8;
 
 }  // namespace
 
-void ListChangedColumns(const RowChanges& changes, const TagFilter& filter,
-                        std::vector<const ColumnChanges*>& columns) {
-  if (changes.tags.DiffersFromBase() && HasTagConditions(filter)) columns.push_back(&changes.tags);
-  const auto add_attribute = [&](std::string_view name) {
-    if (const ColumnChanges* const column = changes.FindAttribute(name)) columns.push_back(column);
+bool ReadsChangedColumn(const TagFilter& filter, const RowChanges& changes) {
+  const auto has_changed = [&](std::string_view name) {
+    return changes.FindAttribute(name) != nullptr;
   };
-  for (const ValueRange& range : filter.ranges) add_attribute(range.attribute);
-  if (!filter.excluded_values.empty()) add_attribute(filter.excluded_attribute);
+  return (changes.tags.DiffersFromBase() && HasTagConditions(filter)) ||
+         std::ranges::any_of(filter.ranges, has_changed, &ValueRange::attribute) ||
+         (!filter.excluded_values.empty() && has_changed(filter.excluded_attribute));
 }
 
 void FilterMatcher::StartFilter(const FilterIndex& index, const TagFilter* filter,

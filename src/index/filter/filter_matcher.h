@@ -24,9 +24,8 @@ inline bool HasConditions(const TagFilter* filter) {
          (HasTagConditions(*filter) || !filter->ranges.empty() || !filter->excluded_values.empty());
 }
 
-// Appends the columns of `changes` that `filter` reads and that have ever changed.
-void ListChangedColumns(const RowChanges& changes, const TagFilter& filter,
-                        std::vector<const ColumnChanges*>& columns);
+// Returns whether `filter` reads a column of `changes` that has ever changed.
+bool ReadsChangedColumn(const TagFilter& filter, const RowChanges& changes);
 
 // Evaluates a filter on ranges of rows, in time proportional to the range, so that a scan of a few
 // lists never evaluates a whole segment. The const methods are thread-safe.

@@ -15,13 +15,16 @@ size_t FindPassingRows(const Segment& segment, const TagFilter* filter,
   FilterMatcher matcher;
   matcher.StartFilter(segment.GetFilterIndex(), filter, segment.GetChanges());
   matcher.FillBitmap(bitmap);
-  if (segment.GetLiveRowCount() < segment.GetRowCount()) {
-    const ColumnChanges& deleted_rows = segment.GetChanges()->deleted_rows;
-    for (size_t i = 0; i < bitmap.size(); ++i) {
-      if (bitmap[i] != 0) bitmap[i] &= ~deleted_rows.GetRowMask(i);
-    }
-  }
+  ClearDeletedRows(segment, 0, bitmap);
   return CallVectorized(GetInstructionSet(), [&] { return CountBits(bitmap); });
+}
+
+void ClearDeletedRows(const Segment& segment, size_t first_word, std::span<uint64_t> masks) {
+  if (segment.GetLiveRowCount() == segment.GetRowCount()) return;
+  const ColumnChanges& deleted_rows = segment.GetChanges()->deleted_rows;
+  for (size_t i = 0; i < masks.size(); ++i) {
+    if (masks[i] != 0) masks[i] &= ~deleted_rows.GetRowMask(first_word + i);
+  }
 }
 
 }  // namespace lockstep::index

@@ -16,4 +16,7 @@ bool CanRejectRows(const Segment& segment, const TagFilter* filter);
 size_t FindPassingRows(const Segment& segment, const TagFilter* filter,
                        std::vector<uint64_t>& bitmap);
 
+// Clears the bits of the deleted rows in `masks`, which starts at row 64 * `first_word`.
+void ClearDeletedRows(const Segment& segment, size_t first_word, std::span<uint64_t> masks);
+
 }  // namespace lockstep::index

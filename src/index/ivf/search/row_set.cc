@@ -6,10 +6,10 @@
 #include <cmath>
 #include <cstring>
 
-#include "absl/container/inlined_vector.h"
 #include "index/filter/bitmap.h"
 #include "index/filter/excluded_ids.h"
 #include "index/filter/id_set.h"
+#include "index/filter/passing_rows.h"
 
 namespace lockstep::index {
 namespace {
@@ -76,7 +76,7 @@ void RowSet::AddMergedLists(const MergedLists& merged) {
   table.first_segment = first_segment;
   table.has_unnamed_segments = named_row_count < merged.GetRowCount();
   table.has_masks = HasFilter() || table.has_unnamed_segments;
-  if (has_conditions_ || masks_deleted_rows_) StartSegmentFilters(table);
+  if (has_conditions_ || masks_deleted_rows_) StartSegmentMatchers(table);
   if (!table.has_changes) max_passing_count_ += table.matcher.GetMaxPassingCount();
   row_count_ += merged.GetRowCount();
   if (!merged.GetListSizes().empty()) list_sizes_.push_back(merged.GetListSizes());
@@ -110,21 +110,18 @@ RowSet::Table& RowSet::AddTable(const FilterIndex& filter_index, const RowChange
   return table;
 }
 
-void RowSet::StartSegmentFilters(Table& table) {
-  segment_filters_.resize(std::max(segment_filters_.size(), segments_.size()));
+void RowSet::StartSegmentMatchers(Table& table) {
+  const auto segments = std::span(segments_).subspan(table.first_segment);
+  table.has_changes = std::ranges::any_of(segments, [&](const Segment* segment) {
+    const RowChanges* const changes = segment != nullptr ? segment->GetChanges() : nullptr;
+    return changes != nullptr &&
+           (masks_deleted_rows_ || (has_conditions_ && ReadsChangedColumn(*filter_, *changes)));
+  });
+  if (!table.has_changes) return;
+  segment_matchers_.resize(std::max(segment_matchers_.size(), segments_.size()));
   for (size_t i = table.first_segment; i < segments_.size(); ++i) {
-    SegmentFilter& state = segment_filters_[i];
-    state.changed_columns.clear();
-    state.deleted_rows = nullptr;
-    if (segments_[i] == nullptr || segments_[i]->GetChanges() == nullptr) continue;
-    const RowChanges& changes = *segments_[i]->GetChanges();
-    if (has_conditions_) ListChangedColumns(changes, *filter_, state.changed_columns);
-    if (masks_deleted_rows_) state.deleted_rows = &changes.deleted_rows;
-    table.has_changes |= state.HasChanges();
-  }
-  for (size_t i = table.first_segment; table.has_changes && i < segments_.size(); ++i) {
     if (segments_[i] == nullptr) continue;
-    FilterMatcher& matcher = segment_filters_[i].matcher;
+    FilterMatcher& matcher = segment_matchers_[i];
     matcher.StartFilter(segments_[i]->GetFilterIndex(), filter_, segments_[i]->GetChanges());
     max_passing_count_ += std::min(matcher.GetMaxPassingCount(), segments_[i]->GetLiveRowCount());
   }
@@ -149,9 +146,7 @@ float RowSet::EstimatePassingFraction() const {
     const size_t word_count = GetWordCount(table.matcher.GetRowCount());
     for (; word < word_count; word += stride) {
       uint64_t mask = 0;
-      table.matcher.FillMasks(word, {&mask, 1});
-      if (table.has_changes) ApplyChanges(table, word, {&mask, 1});
-      if (table.has_unnamed_segments) ClearUnnamedRows(table, word, {&mask, 1});
+      FillPassingMasks(table, word, {&mask, 1});
       sampled_count += std::popcount(mask);
     }
     word -= word_count;
@@ -163,43 +158,58 @@ float RowSet::EstimatePassingFraction() const {
 }
 
 void RowSet::FillMasks(const Table& table, size_t first_word, std::span<uint64_t> masks) const {
-  table.matcher.FillMasks(first_word, masks);
-  if (table.has_changes) ApplyChanges(table, first_word, masks);
-  if (table.has_unnamed_segments) ClearUnnamedRows(table, first_word, masks);
+  FillPassingMasks(table, first_word, masks);
   if (masked_ids_ != nullptr && table.merged != nullptr) ClearBlockedRows(table, first_word, masks);
 }
 
-void RowSet::ApplyChanges(const Table& table, size_t first_word, std::span<uint64_t> masks) const {
-  // By segment: the word that was evaluated last, its changed rows, and those of them that pass.
-  struct Word {
-    uint32_t index = UINT32_MAX;
-    uint64_t changed_rows = 0;
-    uint64_t passing_rows = 0;
-  };
-  absl::InlinedVector<Word, 16> words(table.merged->GetSegmentCount());
-  const std::span<const uint32_t> sources =
-      table.merged->GetRowSources().subspan(64 * first_word, 64 * masks.size());
-  for (size_t slot = 0; slot < sources.size(); ++slot) {
-    const SegmentFilter& filter =
-        segment_filters_[table.first_segment + sources[slot] / kSegmentRowCount];
-    if (!filter.HasChanges()) continue;
-    Word& word = words[sources[slot] / kSegmentRowCount];
-    const uint32_t row = sources[slot] % kSegmentRowCount;
-    if (word.index != row / 64) {
-      word = {.index = row / 64};
-      for (const ColumnChanges* column : filter.changed_columns) {
-        word.changed_rows |= column->is_reindexed ? ~uint64_t{0} : column->GetRowMask(word.index);
-      }
-      if (word.changed_rows != 0) filter.matcher.FillMasks(word.index, {&word.passing_rows, 1});
-      const uint64_t deleted_rows =
-          filter.deleted_rows != nullptr ? filter.deleted_rows->GetRowMask(word.index) : 0;
-      word.changed_rows |= deleted_rows;
-      word.passing_rows &= ~deleted_rows;
-    }
-    const uint64_t changed = (word.changed_rows >> row % 64 & 1) << slot % 64;
-    const uint64_t passing = word.passing_rows >> row % 64 << slot % 64;
-    masks[slot / 64] = (masks[slot / 64] & ~changed) | (passing & changed);
+void RowSet::FillPassingMasks(const Table& table, size_t first_word,
+                              std::span<uint64_t> masks) const {
+  if (table.has_changes) return GatherMasks(table, first_word, masks);
+  table.matcher.FillMasks(first_word, masks);
+  if (table.has_unnamed_segments) ClearUnnamedRows(table, first_word, masks);
+}
+
+// A segment orders its rows by list too, so those of a range of slots are near each other.
+void RowSet::GatherMasks(const Table& table, size_t first_word, std::span<uint64_t> masks) const {
+  const size_t segment_count = table.merged->GetSegmentCount();
+  const uint32_t* const sources = &table.merged->GetRowSources()[64 * first_word];
+  // By segment: its lowest and highest source, and what turns a source into a bit of `words`.
+  std::array<uint32_t, MergedLists::kMaxSegmentCount> lowest;
+  std::array<uint32_t, MergedLists::kMaxSegmentCount> highest;
+  std::array<uint32_t, MergedLists::kMaxSegmentCount> offsets;
+  std::fill_n(lowest.begin(), segment_count, UINT32_MAX);
+  std::fill_n(highest.begin(), segment_count, 0);
+  for (const uint32_t source : std::span(sources, 64 * masks.size())) {
+    const uint32_t segment = source / kSegmentRowCount;
+    lowest[segment] = std::min(lowest[segment], source);
+    highest[segment] = std::max(highest[segment], source);
   }
+  MaskBuffer words;
+  for (size_t i = 0; i < segment_count; ++i) {
+    if (lowest[i] > highest[i]) continue;
+    const size_t begin = words.size();
+    offsets[i] = 64 * (begin - lowest[i] / 64);
+    words.resize(begin + highest[i] / 64 - lowest[i] / 64 + 1);
+    const Segment* const segment = segments_[table.first_segment + i];
+    if (segment == nullptr) continue;
+    const std::span<uint64_t> segment_words = std::span(words).subspan(begin);
+    const size_t first_row_word = lowest[i] % kSegmentRowCount / 64;
+    segment_matchers_[table.first_segment + i].FillMasks(first_row_word, segment_words);
+    if (masks_deleted_rows_) ClearDeletedRows(*segment, first_row_word, segment_words);
+  }
+  const uint64_t* const bits = words.data();
+  CallVectorized(GetInstructionSet(), [&] {
+    for (size_t i = 0; i < masks.size(); ++i) {
+      uint64_t mask = 0;
+#pragma clang loop vectorize(disable) unroll_count(8)
+      for (size_t lane = 64; lane-- > 0;) {
+        const uint32_t source = sources[64 * i + lane];
+        const uint32_t bit = source + offsets[source / kSegmentRowCount];
+        mask = 2 * mask + (bits[bit / 64] >> bit % 64 & 1);
+      }
+      masks[i] = mask;
+    }
+  });
 }
 
 void RowSet::ClearUnnamedRows(const Table& table, size_t first_word,

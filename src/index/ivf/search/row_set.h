@@ -74,24 +74,16 @@ class RowSet {
   uint32_t FindListKey(uint32_t row) const;
 
  private:
-  // The filter on one segment of merged lists.
-  struct SegmentFilter {
-    bool HasChanges() const { return !changed_columns.empty() || deleted_rows != nullptr; }
-
-    // The changed columns that the filter reads.
-    std::vector<const ColumnChanges*> changed_columns;
-    // Null unless those are masked.
-    const ColumnChanges* deleted_rows = nullptr;
-    FilterMatcher matcher;
-  };
-
   void AddMergedLists(const MergedLists& merged);
   void AddSegment(const Segment& segment, uint32_t list_count);
   Table& AddTable(const FilterIndex& filter_index, const RowChanges* changes);
-  void StartSegmentFilters(Table& table);
-  // Each takes the arguments of FillMasks, and a table of merged lists.
-  void ApplyChanges(const Table& table, size_t first_word, std::span<uint64_t> masks) const;
+  void StartSegmentMatchers(Table& table);
+  // Each takes the arguments of FillMasks, and a table of merged lists. The first applies the
+  // matchers of its segments, which know their changes, in place of the table's.
+  void GatherMasks(const Table& table, size_t first_word, std::span<uint64_t> masks) const;
   void ClearUnnamedRows(const Table& table, size_t first_word, std::span<uint64_t> masks) const;
+  // FillMasks without the blocklist.
+  void FillPassingMasks(const Table& table, size_t first_word, std::span<uint64_t> masks) const;
   void ClearBlockedRows(const Table& table, size_t first_word, std::span<uint64_t> masks) const;
   const Table& FindTable(uint32_t row) const;
   RowReference ResolveSlot(const Table& table, uint32_t slot) const;
@@ -106,7 +98,7 @@ class RowSet {
   std::vector<const Segment*> segments_;
   std::vector<const Segment*> unassigned_segments_;
   // By element of `segments_`, for the tables with `has_changes`.
-  std::vector<SegmentFilter> segment_filters_;
+  std::vector<FilterMatcher> segment_matchers_;
   const TagFilter* filter_ = nullptr;
   bool has_conditions_ = false;
   // The size of the blocklist over that of the catalog.
