@@ -257,6 +257,34 @@ TEST(ListScannerTest, RefinesFewRowsAndEstimatesThemClosely) {
   }
 }
 
+TEST(ListScannerTest, ScoresZeroRowsAndZeroQueriesByTheirBiases) {
+  const std::vector<float> zeros(3 * 32);
+  const std::span<const float> center = std::span(zeros).first(32);
+  const Codebook codebook = TrainCodebook({zeros, 32}, {zeros, 32}, center);
+  std::vector<QueryTables::CacheLine> block(codebook.layout.GetBlockSizeBytes() / 64 + 1);
+  std::vector<uint8_t> fine_codes(3 * 16 + kFineCodeOverreadBytes);
+  const std::vector<float> biases = {0, 255, 100};
+  auto* const bytes = reinterpret_cast<uint8_t*>(block.data());
+  EncodeCodeBlock(codebook, center, {zeros, std::span(zeros).first(3), biases}, bytes,
+                  fine_codes.data());
+  for (const float component : {0, 1}) {
+    QueryTables tables;
+    tables.BuildTables(codebook, 2, std::vector<float>(32, component));
+    std::vector<FineEstimate> estimates;
+    ListScanner scanner;
+    scanner.AddList({codebook.layout, bytes, fine_codes.data(), center});
+    scanner.AddRange({.tables = &tables,
+                      .end_slot = 3,
+                      .threshold = 200,
+                      .min_score = 200,
+                      .estimates = &estimates});
+    scanner.ScanLists();
+    EXPECT_THAT(SortEstimates(estimates),
+                testing::ElementsAre(testing::FieldsAre(1, 510, testing::Lt(1)),
+                                     testing::FieldsAre(2, 200, testing::Lt(1))));
+  }
+}
+
 TEST(ListScannerTest, YieldsExactlyTheSlotsOfTheRangeAndItsMasks) {
   TestList list(32, Distribution::kDecaying);
   const Query query = list.GenerateQuery();
