@@ -76,6 +76,10 @@ void Rescorer::ComputeScores(std::span<const RowReference> rows) {
   for (const RowReference& row : rows.first(std::min(rows.size(), kMaxEarlyRowCount))) {
     __builtin_prefetch(row.GetVectorBytes().data(), 0, 2);
   }
+  // Most of so few rows become hits, which need their ids.
+  if (hits_.size() + rows.size() <= required_count_ + required_count_ / 4) {
+    for (const RowReference& row : rows) __builtin_prefetch(&row.GetId(), 0, 2);
+  }
   for (size_t i = 0; i < std::min(kPrefetchDistance, rows.size()); ++i) rows[i].PrefetchVector();
   for (size_t i = 0; i < rows.size(); ++i) {
     if (i + kPrefetchDistance < rows.size()) rows[i + kPrefetchDistance].PrefetchVector();

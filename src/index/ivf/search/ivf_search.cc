@@ -163,43 +163,42 @@ bool IvfSearch::RescoreCandidates(IvfScratch& scratch) {
   // Which rows a group limit rejects depends on their order.
   if (query_->max_group_count > 0) std::ranges::sort(estimates, {}, &FineEstimate::slot);
   const float margin = planner_.GetPass().fine_margin;
-  const size_t hit_count = rescorer_.GetRequiredHitCount();
-  // The first step sets a threshold near the final one, and the second usually takes the rest.
-  for (size_t step_size = hit_count + hit_count / 16; !estimates.empty();
-       step_size += step_size / 4 + 1) {
-    if (rescoring_budget_ == 0) return false;
-    const SortKey threshold = EncodeSortKey(terms_.ScaleScore(rescorer_.GetThreshold()));
-    scratch.keys.resize(estimates.size());
-    std::ranges::transform(estimates, scratch.keys.begin(), [&](const FineEstimate& estimate) {
+  std::vector<SortKey>& keys = scratch.keys;
+  keys.resize(estimates.size());
+  CallVectorized(scratch.instruction_set, [&] {
+    std::ranges::transform(estimates, keys.begin(), [margin](const FineEstimate& estimate) {
       return EncodeSortKey(estimate.score + margin * estimate.error);
     });
-    const SortKey min_key =
-        FindThreshold(scratch.instruction_set, scratch.keys, std::min(step_size, rescoring_budget_),
-                      step_size / 16, threshold);
-    scratch.rows.resize(estimates.size());
-    const size_t first_rescored = rescored_estimates_.size();
-    rescored_estimates_.resize(first_rescored + estimates.size());
-    size_t row_count = 0;
-    size_t kept_count = 0;
-    for (size_t i = 0; i < estimates.size(); ++i) {
-      const SortKey key = scratch.keys[i];
-      scratch.rows[row_count] = estimates[i].slot;
-      rescored_estimates_[first_rescored + row_count] = estimates[i];
-      row_count += key >= min_key ? 1 : 0;
-      estimates[kept_count] = estimates[i];
-      kept_count += key < min_key && key >= threshold ? 1 : 0;
+  });
+  const auto get_threshold = [&] { return EncodeSortKey(terms_.ScaleScore(rescorer_.GetThreshold())); };
+  const auto select_candidates = [&](SortKey min_key) {
+    scratch.rows.resize(std::max(scratch.rows.size(), keys.size() + kSelectionPadding));
+    return std::span(scratch.rows).first(SelectKeys(scratch.instruction_set, keys, min_key, 0, scratch.rows.data()));
+  };
+  // The first step sets a threshold near the final one, and the second usually takes the rest.
+  size_t step_size = rescorer_.GetRequiredHitCount() * 17 / 16;
+  for (; rescoring_budget_ > 0; step_size += step_size / 4 + 1) {
+    const std::span<uint32_t> rows = select_candidates(
+        FindThreshold(scratch.instruction_set, keys, std::min(step_size, rescoring_budget_),
+                      step_size / 16, get_threshold()));
+    if (rows.empty()) break;
+    for (uint32_t& index : rows) {
+      keys[index] = kLowestKey;
+      index = rescored_estimates_.emplace_back(estimates[index]).slot;
     }
-    estimates.resize(kept_count);
-    scratch.rows.resize(row_count);
-    rescored_estimates_.resize(first_rescored + row_count);
-    rows_.ResolveRows(scratch.rows, scratch.references);
+    rows_.ResolveRows(rows, scratch.references);
     rescorer_.RescoreRows(scratch.references);
     rescorer_.SelectBestHits();
-    work_.rescored_row_count += row_count;
-    rescored_written_count_ += rows_.CountWrittenRows(scratch.rows);
-    rescoring_budget_ -= std::min(rescoring_budget_, row_count);
+    work_.rescored_row_count += rows.size();
+    rescored_written_count_ += rows_.CountWrittenRows(rows);
+    rescoring_budget_ -= std::min(rescoring_budget_, rows.size());
   }
-  return true;
+  size_t kept_count = 0;
+  if (rescoring_budget_ == 0) {
+    for (const uint32_t index : select_candidates(get_threshold())) estimates[kept_count++] = estimates[index];
+  }
+  estimates.resize(kept_count);
+  return estimates.empty();
 }
 
 void IvfSearch::ObserveRows(IvfScratch& scratch) const {
