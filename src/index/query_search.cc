@@ -192,6 +192,13 @@ void ScanPartition(std::span<QuerySearch* const> searches, size_t partition,
                    SearchScratch& scratch) {
   BatchScanner& scanner = scratch.state_->ivf.scanner;
   std::vector<ExhaustiveSearch*>& pending = scratch.state_->exhaustive_searches;
+  for (const QuerySearch* search : searches) {
+    const QuerySearch::State& state = *search->state_;
+    if ((state.partition_mask >> partition & 1) != 0 &&
+        state.stage == QuerySearch::State::Stage::kIvf) {
+      state.ivf.PrefetchPartition(partition);
+    }
+  }
   for (QuerySearch* search : searches) {
     QuerySearch::State& state = *search->state_;
     if ((state.partition_mask >> partition & 1) == 0) continue;

@@ -105,6 +105,13 @@ void BatchScanner::ScanBatch() {
                                  static_cast<float>(std::max<uint64_t>(slot_count, 1));
   const std::span<Output> outputs = std::span(outputs_).first(output_count_);
   for (const Output& output : outputs) __builtin_prefetch(output.target->sink, 1);
+  for (const Output& output : outputs) {
+    const FineEstimate* const end = output.target->sink->end_hint.load(std::memory_order_relaxed);
+    for (size_t i = 0; end != nullptr && i < output.estimates.size();
+         i += 64 / sizeof(FineEstimate)) {
+      __builtin_prefetch(end + i, 1);
+    }
+  }
   for (Output& output : outputs) {
     if (output.slot_count == 0 && output.estimates.empty()) continue;
     for (FineEstimate& estimate : output.estimates) estimate.slot += output.first_row;
@@ -112,6 +119,7 @@ void BatchScanner::ScanBatch() {
     {
       const std::scoped_lock lock(sink.mutex);
       sink.estimates.insert(sink.estimates.end(), output.estimates.begin(), output.estimates.end());
+      sink.end_hint.store(std::to_address(sink.estimates.end()), std::memory_order_relaxed);
       sink.refined_row_count += refined_fraction * static_cast<float>(output.slot_count);
     }
     output.estimates.clear();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <mutex>
 #include <span>
@@ -16,6 +17,8 @@ struct CandidateSink {
   std::mutex mutex;
   // In no particular order. The slots are row numbers of the query's RowSet.
   std::vector<FineEstimate> estimates;
+  // Near the end of `estimates`, for a prefetch without the lock.
+  std::atomic<const FineEstimate*> end_hint = nullptr;
   // The query's share of the rows that its batches have refined.
   float refined_row_count = 0;
 };

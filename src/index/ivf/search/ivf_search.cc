@@ -170,15 +170,18 @@ bool IvfSearch::RescoreCandidates(IvfScratch& scratch) {
       return EncodeSortKey(estimate.score + margin * estimate.error);
     });
   });
-  const auto get_threshold = [&] { return EncodeSortKey(terms_.ScaleScore(rescorer_.GetThreshold())); };
+  const auto get_threshold = [&] {
+    return EncodeSortKey(terms_.ScaleScore(rescorer_.GetThreshold()));
+  };
   const auto select_candidates = [&](SortKey min_key) {
     scratch.rows.resize(std::max(scratch.rows.size(), keys.size() + kSelectionPadding));
-    return std::span(scratch.rows).first(SelectKeys(scratch.instruction_set, keys, min_key, 0, scratch.rows.data()));
+    return std::span(scratch.rows)
+        .first(SelectKeys(scratch.instruction_set, keys, min_key, 0, scratch.rows.data()));
   };
   // The first step sets a threshold near the final one, and the second usually takes the rest.
   size_t step_size = rescorer_.GetRequiredHitCount() * 17 / 16;
   for (; rescoring_budget_ > 0; step_size += step_size / 4 + 1) {
-    const std::span<uint32_t> rows = select_candidates(
+    std::span<uint32_t> rows = select_candidates(
         FindThreshold(scratch.instruction_set, keys, std::min(step_size, rescoring_budget_),
                       step_size / 16, get_threshold()));
     if (rows.empty()) break;
@@ -186,6 +189,7 @@ bool IvfSearch::RescoreCandidates(IvfScratch& scratch) {
       keys[index] = kLowestKey;
       index = rescored_estimates_.emplace_back(estimates[index]).slot;
     }
+    rows = rows.first(rows_.RemoveBlockedRows(rows));
     rows_.ResolveRows(rows, scratch.references);
     rescorer_.RescoreRows(scratch.references);
     rescorer_.SelectBestHits();
@@ -195,7 +199,8 @@ bool IvfSearch::RescoreCandidates(IvfScratch& scratch) {
   }
   size_t kept_count = 0;
   if (rescoring_budget_ == 0) {
-    for (const uint32_t index : select_candidates(get_threshold())) estimates[kept_count++] = estimates[index];
+    for (const uint32_t index : select_candidates(get_threshold()))
+      estimates[kept_count++] = estimates[index];
   }
   estimates.resize(kept_count);
   return estimates.empty();

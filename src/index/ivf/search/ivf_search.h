@@ -56,7 +56,14 @@ class IvfSearch {
   // See QuerySearch::GetPassCost.
   uint64_t GetPassCost() const;
   size_t GetMaxPassingCount() const { return rows_.GetMaxPassingCount(); }
-  // Thread-safe.
+  // Each is thread-safe. The prefetches of many searches overlap, and spare QueuePartition a chain
+  // of cache misses.
+  void PrefetchPartition(size_t partition) const {
+    __builtin_prefetch(pass_.GetRanges(partition).data());
+    __builtin_prefetch(&rows_.GetTables().front());
+    __builtin_prefetch(&target_);
+    __builtin_prefetch(&target_.sink);
+  }
   void QueuePartition(size_t partition, BatchScanner& scanner) const {
     scanner.AddQuery(target_, pass_.GetRanges(partition));
   }

@@ -18,6 +18,8 @@ constexpr uint32_t kSegmentRowCount = MergedLists::kMaxSegmentRowCount;
 // A shorter blocklist is checked for the best rows only, because each change of it makes the masks
 // look up every scanned row again.
 constexpr float kMinMaskedFraction = 0.3F;
+// Below this, looking up the best rows in the BlockedRowCache saves less than it costs.
+constexpr float kMinCachedFraction = 0.03F;
 // The blocklist may name items that the catalog lacks.
 constexpr float kMaxBlockedFraction = 0.95F;
 // Of all tables together.
@@ -30,6 +32,7 @@ void RowSet::StartQuery(const SearchQuery& query, const IvfModel& model) {
   has_conditions_ = HasConditions(query.filter);
   blocked_fraction_ =
       std::min(static_cast<float>(CountBlockedIds(query)) / model.row_count, kMaxBlockedFraction);
+  cached_ids_ = blocked_fraction_ >= kMinCachedFraction ? query.blocked_id_set : nullptr;
   masked_ids_ = blocked_fraction_ >= kMinMaskedFraction ? query.blocked_id_set : nullptr;
   table_count_ = slot_count_ = row_count_ = named_row_count_ = live_row_count_ = 0;
   max_passing_count_ = 0;
@@ -258,6 +261,28 @@ void RowSet::ClearBlockedRows(const Table& table, size_t first_word,
     }
     masks[offset / 64] &= ~(uint64_t{cached.blocked} << offset % 64);
   }
+}
+
+size_t RowSet::RemoveBlockedRows(std::span<uint32_t> rows) const {
+  if (cached_ids_ == nullptr || masked_ids_ != nullptr) return rows.size();
+  for (const uint32_t row : rows) {
+    const Table& table = FindTable(row);
+    if (table.merged != nullptr) table.merged->GetBlockedRows().PrefetchRow(row - table.first_row);
+  }
+  using enum BlockedRowCache::RowState;
+  const uint32_t serial_number = cached_ids_->GetSerialNumber();
+  return rows.size() -
+         std::ranges::remove_if(rows, [&](uint32_t row) {
+           const Table& table = FindTable(row);
+           if (table.merged == nullptr) return false;
+           const BlockedRowCache& cache = table.merged->GetBlockedRows();
+           const uint32_t slot = row - table.first_row;
+           if (const auto state = cache.GetState(slot, serial_number); state != kUnknown)
+             return state == kBlocked;
+           const bool is_blocked = cached_ids_->ContainsId(ResolveSlot(table, slot).GetId());
+           cache.StoreState(slot, serial_number, is_blocked);
+           return is_blocked;
+         }).size();
 }
 
 const RowSet::Table& RowSet::FindTable(uint32_t row) const {

@@ -68,6 +68,9 @@ class RowSet {
 
   // Requires a table without merged lists.
   const Segment& GetSegment(const Table& table) const { return *segments_[table.first_segment]; }
+  // Moves the rows that are not known to be on the blocklist to the front, and returns their
+  // number.
+  size_t RemoveBlockedRows(std::span<uint32_t> rows) const;
   void ResolveRows(std::span<const uint32_t> rows, std::vector<RowReference>& references) const;
   // Returns the cell and band of `row`, as from GetListKey. A row of an extra list has a cell above
   // the outlier cell.
@@ -103,7 +106,8 @@ class RowSet {
   bool has_conditions_ = false;
   // The size of the blocklist over that of the catalog.
   float blocked_fraction_ = 0;
-  // The blocklist if it counts as a filter.
+  // The blocklist if it has more than a few of the candidates, and if it counts as a filter.
+  const IdSet* cached_ids_ = nullptr;
   const IdSet* masked_ids_ = nullptr;
   size_t slot_count_ = 0;
   // The rows of the tables with `is_written`.
