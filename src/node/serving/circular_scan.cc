@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kOverdueTime = 2 * CircularScan::kRevolutionTime;
 // Fewer steps per phase take the mutex less often, and more balance the threads better.
 constexpr size_t kStepsPerThread = 6;
+// A step starts or finishes up to 8 short searches, which together take this long.
+constexpr Duration kMinStepSearchTime = std::chrono::microseconds(400);
 constexpr size_t kMaxQueuedBytes = 256 << 20;
 constexpr size_t kMaxFreeSearchCount = 512;
 
@@ -35,7 +37,7 @@ size_t FindNextPartition(uint64_t mask, size_t cursor) {
 
 }  // namespace
 
-// A thread reads `tasks` without the mutex while it has a step of the cohort.
+// A thread reads `tasks` and `batch` without the mutex while it has a step of the cohort.
 struct CircularScan::Cohort {
   bool HasStep() const {
     return phase == Phase::kScan ? untaken_mask != 0 : taken_task_count < tasks.size();
@@ -43,6 +45,7 @@ struct CircularScan::Cohort {
 
   // Those of the current phase.
   std::vector<TaskPointer> tasks;
+  ScanBatch batch;
   // They wait for the end of the first pass, so that one frame has all replies.
   std::vector<TaskPointer> finished_tasks;
   size_t size_bytes = 0;
@@ -207,8 +210,10 @@ bool CircularScan::TakeTaskStep(Phase phase, size_t step_count, Step& step) {
   const auto untaken_tasks = std::span(cohort->tasks).subspan(cohort->taken_task_count);
   step.phase = phase;
   step.parts.push_back({&*cohort});
-  step.tasks =
-      untaken_tasks.first(std::min(untaken_tasks.size(), 1 + cohort->tasks.size() / step_count));
+  const size_t short_task_count =
+      kMinStepSearchTime / std::max(admission_.EstimateTaskTime(), kMinStepSearchTime / 8);
+  step.tasks = untaken_tasks.first(std::min(
+      untaken_tasks.size(), std::max(short_task_count, 1 + cohort->tasks.size() / step_count)));
   cohort->taken_task_count += step.tasks.size();
   ++cohort->running_step_count;
   for (const TaskPointer& task : step.tasks) {
@@ -263,7 +268,12 @@ void CircularScan::RunStep(Step& step, index::SearchScratch& scratch) const {
     const size_t partition = std::countr_zero(step_mask);
     step.batch.Clear();
     for (const auto& [cohort, partition_mask] : step.parts) {
-      if ((partition_mask & GetPartitionBit(partition)) != 0) step.batch.AddTasks(cohort->tasks);
+      // The kFinish steps drop cancelled tasks, so their passes may stay incomplete.
+      if ((partition_mask & GetPartitionBit(partition)) != 0 &&
+          !std::ranges::all_of(cohort->tasks,
+                               [](const auto& task) { return task->cancelled.load(); })) {
+        step.batch.AddBatch(cohort->batch);
+      }
     }
     step.batch.ScanPartition(partition, scratch);
   }
@@ -312,6 +322,8 @@ std::vector<TaskPointer> CircularScan::StartPass(Cohort& cohort, TimePoint now) 
     cohort.pass_start_time = now;
     active_cohorts_.splice(active_cohorts_.end(), active_cohorts_, position);
   }
+  cohort.batch.Clear();
+  cohort.batch.AddTasks(cohort.tasks);
   cohort.untaken_mask = cohort.pass_mask;
   cohort.taken_task_count = 0;
   cohort.phase = cohort.pass_mask != 0 ? Phase::kScan : Phase::kFinish;

@@ -100,10 +100,15 @@ void FinishTaskPass(SearchTask& task, index::SearchScratch& scratch) {
 
 void ScanBatch::AddTasks(std::span<const TaskPointer> tasks) {
   for (const TaskPointer& task : tasks) {
-    if (task->IsFinished() || task->cancelled.load(std::memory_order_relaxed)) continue;
+    if (task->IsFinished()) continue;
     searches_.push_back(task->search.get());
     slowdown_sum_ += task->slowdown;
   }
+}
+
+void ScanBatch::AddBatch(const ScanBatch& other) {
+  searches_.insert(searches_.end(), other.searches_.begin(), other.searches_.end());
+  slowdown_sum_ += other.slowdown_sum_;
 }
 
 void ScanBatch::ScanPartition(size_t partition, index::SearchScratch& scratch) const {

@@ -16,8 +16,9 @@ void FinishTaskPass(SearchTask& task, index::SearchScratch& scratch);
 // The argument of index::ScanPartition.
 class ScanBatch {
  public:
-  // Skips the tasks that are finished or cancelled.
+  // Skips the tasks that are finished.
   void AddTasks(std::span<const TaskPointer> tasks);
+  void AddBatch(const ScanBatch& other);
   void ScanPartition(size_t partition, index::SearchScratch& scratch) const;
   void Clear();
 
