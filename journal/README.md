@@ -73,6 +73,7 @@ describes the code of its time; [the manual](../README.md#documentation) describ
 ## Nodes
 
 - [Threads of a node](node-threading.md)
+- [The circular scan](circular-scan.md)
 - [The memory of replicas on virtual machines](replica-memory.md)
 - [Staging beside live queries](staging.md)
 - [The warm gate](warm-gate.md)

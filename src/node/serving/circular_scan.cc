@@ -18,6 +18,7 @@ constexpr size_t kStepsPerThread = 6;
 // A step starts or finishes up to 8 short searches, which together take this long.
 constexpr Duration kMinStepSearchTime = std::chrono::microseconds(400);
 constexpr size_t kMaxQueuedBytes = 256 << 20;
+constexpr size_t kMaxActiveTaskCount = 2 * CircularScan::kMaxCohortSize;
 constexpr size_t kMaxFreeSearchCount = 512;
 
 Duration ReadCpuTime(std::jthread& thread) {
@@ -131,9 +132,10 @@ size_t CircularScan::GetMaxActiveCount(const SearchTask& task) const {
   return std::clamp(timely_count, task.GetSearchTraits().min_batch_size, kMaxCohortSize);
 }
 
-void CircularScan::ActivateCohorts(TimePoint now) {
-  while (!queued_cohorts_.empty() &&
-         active_task_count_ < GetMaxActiveCount(*queued_cohorts_.front().tasks.front())) {
+void CircularScan::ActivateCohorts(TimePoint now, size_t min_cohort_count) {
+  for (size_t count = 0; !queued_cohorts_.empty(); ++count) {
+    const SearchTask& first_task = *queued_cohorts_.front().tasks.front();
+    if (count >= min_cohort_count && active_task_count_ >= GetMaxActiveCount(first_task)) break;
     active_cohorts_.splice(active_cohorts_.end(), queued_cohorts_, queued_cohorts_.begin());
     Cohort& cohort = active_cohorts_.back();
     cohort.pass_start_time = now;
@@ -198,8 +200,14 @@ bool CircularScan::TakeStep(TimePoint now, Step& step) {
   step.parts.clear();
   const size_t step_count = kStepsPerThread * thread_count;
   // Starts precede scans, so that a new cohort shares as many of them as possible.
-  return TakeTaskStep(Phase::kFinish, step_count, step) ||
-         TakeTaskStep(Phase::kStart, step_count, step) || TakeScanStep(step_count, step);
+  if (TakeTaskStep(Phase::kFinish, step_count, step) ||
+      TakeTaskStep(Phase::kStart, step_count, step) || TakeScanStep(step_count, step)) {
+    return true;
+  }
+  // All active cohorts wait for running steps, perhaps of a stalled thread.
+  if (queued_cohorts_.empty() || active_task_count_ >= kMaxActiveTaskCount) return false;
+  ActivateCohorts(now, /*min_cohort_count=*/1);
+  return TakeTaskStep(Phase::kStart, step_count, step);
 }
 
 bool CircularScan::TakeTaskStep(Phase phase, size_t step_count, Step& step) {
@@ -335,7 +343,10 @@ std::vector<TaskPointer> CircularScan::StartPass(Cohort& cohort, TimePoint now) 
 
 // Wakes at most one thread, which wakes the next if steps remain.
 void CircularScan::WakeThread(TimePoint now) {
-  if (idle_threads_.empty() || std::ranges::none_of(active_cohorts_, &Cohort::HasStep)) return;
+  if (idle_threads_.empty() ||
+      (queued_cohorts_.empty() && std::ranges::none_of(active_cohorts_, &Cohort::HasStep))) {
+    return;
+  }
   const size_t awake_count = running_thread_count_ + waking_thread_count_;
   // A timer cannot help a lone cohort whose own step is late.
   const bool may_wait_for_others =

@@ -73,7 +73,8 @@ class CircularScan {
 
   void RunThread();
   size_t GetMaxActiveCount(const SearchTask& task) const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
-  void ActivateCohorts(TimePoint now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void ActivateCohorts(TimePoint now, size_t min_cohort_count = 0)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   TimePoint GetOverdueTime() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   size_t CountNeededThreads(TimePoint now) const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   // Returns false if there is no step, or if enough threads are running.

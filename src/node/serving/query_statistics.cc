@@ -23,6 +23,8 @@ QueryStatistics::QueryStatistics()
                                 "Shards searched, summed over sub-queries.")),
       cost_counter_(GetCounter("lockstep_node_search_cost_total",
                                "The work of the searches, in units of a scanned row.")),
+      widened_counter_(GetCounter("lockstep_node_widened_sub_queries_total",
+                                  "Sub-queries that took more than one pass.")),
       costly_counter_(GetCounter("lockstep_node_costly_sub_queries_total",
                                  "Sub-queries that continued as bulk work because of their cost.")),
       latency_histogram_(GetLatencyHistogram("lockstep_node_sub_query_seconds",
@@ -42,6 +44,7 @@ void QueryStatistics::RecordFinished(std::span<const TaskPointer> tasks, TimePoi
   uint64_t cost = 0;
   Duration latency_sum{};
   for (const TaskPointer& task : tasks) {
+    if (task->pass_count > 1) widened_counter_.Increment();
     if (task->is_costly) costly_counter_.Increment();
     if (task->code != internal::SUB_REPLY_CODE_OK) {
       const bool dropped =

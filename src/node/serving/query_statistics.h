@@ -41,6 +41,7 @@ class QueryStatistics {
   prometheus::Counter& cancelled_counter_;
   prometheus::Counter& shard_counter_;
   prometheus::Counter& cost_counter_;
+  prometheus::Counter& widened_counter_;
   prometheus::Counter& costly_counter_;
   prometheus::Histogram& latency_histogram_;
 };

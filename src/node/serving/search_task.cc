@@ -143,6 +143,7 @@ void PrepareTask(SearchTask& task, TargetPointer target, TimePoint now) {
                                        : std::chrono::microseconds(timeout_microseconds));
   task.cancelled.store(false, std::memory_order_relaxed);
   task.is_costly = false;
+  task.pass_count = 0;
   task.result = {};
   task.code = ClassifyTask(task);
 }

@@ -41,6 +41,7 @@ struct SearchTask {
   double slowdown = 1;
   // The sum of QuerySearch::GetPassCost, including the next pass.
   uint64_t cost = 0;
+  uint32_t pass_count = 0;
   uint64_t max_cost = std::numeric_limits<uint64_t>::max();
   // `cost` has exceeded `max_cost`, so the search continues as bulk work.
   bool is_costly = false;

@@ -70,6 +70,7 @@ double ComputeSlowdown(const SearchTarget& target, const FaultInjector& faults) 
 
 void UpdateOutcome(SearchTask& task) {
   if (task.search->IsFinished()) {
+    task.pass_count = task.search->GetPassCount();
     task.result = task.search->TakeResult();
     task.code = internal::SUB_REPLY_CODE_OK;
   } else {

@@ -1,0 +1,61 @@
+# The circular scan
+
+## Problem
+
+The batched `ivf` search reads a list once for all queries that want it, so a node must keep many searches in step. It
+had four mechanisms that worked against that: searches on the event loops, a pool with batches of 8, a second pool, and a
+budget that moved 1.1% to 5.7% of the ordinary queries of the peak hour into that second pool.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Batches with a barrier between the stages | Not built. In the prototype, barriers took 5% to 12% of the time, and once 15 times the CPU time. A query also waits for the running batch before its own starts. |
+| One batch per thread | Not built. It divides the batch size by the number of threads. |
+| A circular scan on all threads | Built, and measured below as "no limit". The threads are all busy long before the node is full. |
+| A circular scan on as few threads as keep a revolution within 3 ms | Chosen. |
+
+The figures are from one server of 4 threads with 6M trained items, k=300, uniform draws and AVX-512. The machine had 32
+cores and a load average of 75 to 140, so latencies say little, and a search took 1.4 times as long as in the node's own
+timing. `CircularScan::kRevolutionTime` of 1 us gives "no limit". One run of 5 s each:
+
+| QPS | Search CPU per query, us: no limit, 3 ms | Wake-ups of search threads per query | Searches per scan | Median latency, ms |
+|---|---|---|---|---|
+| 100 | 876, 561 | 4.85, 1.76 | 1, 1 | 1.5, 1.2 |
+| 2,000 | 625, 408 | 2.48, 0.76 | 5, 6 | 1.4, 2.6 |
+| 5,000 | 443, 354 | 1.08, 0.51 | 14, 35 | 2.4, 5.6 |
+
+The limit also leaves whole cores to the event loops and to staging, whose fetches run only on idle ones. It needs an
+estimate of the time per search. That can be wrong, and a running thread can be stalled, so every thread runs once a pass
+has lasted 6 ms. One idle thread holds a timer for that moment.
+
+## What each further change gains
+
+- **A further cohort joins when a thread finds no step.** At first the number of searches in the scan had a fixed bound.
+  A preempted thread then holds one partition of every cohort, and the others idle beside a full queue. At 25,000
+  offered QPS, the threads were running or runnable for 88% to 94% of the time before, and 99% after (four runs each).
+- **No searches on the loops.** A small search now costs two wake-ups per frame. With the search in rounds on 300,000
+  easy items, the whole server took 728 us instead of 676 at 200 QPS, 328 instead of 367 at 3,000, and 277 in both cases at
+  saturation (one run each).
+- **A slice of 5 ms for search threads,** so that a loop preempts them. In a test program on one core, 3, 4 and 15 of
+  1,500 wake-ups were over 1 ms late, against 10, 12 and 19. End to end, the machine's noise hid any difference.
+- **Shorter slices for background threads** gained nothing: beside a busy thread, one at nice 10 ran for one 4 ms tick at
+  a time with every slice from 1 to 10 ms.
+
+## Costly queries
+
+A step cannot be interrupted, and one partition of an `exact` bulk batch can take 100 ms. Bulk work therefore keeps threads
+of its own, which the kernel preempts, as [before](client-isolation.md). The cost of a pass is now known before it runs, so
+a costly query moves before it has used the ordinary threads. The limit rose from 4 to 8 times the 75th percentile, and
+0.03% to 0.07% of the held-out queries exceeded it in the runs above.
+
+## Load and capacity
+
+CPU time overstates the load when batches are small, so the planner would refuse rollouts that fit. Counting the
+sample queries' cost in full batches instead would ignore the real k, the filters and the contention for memory. So a node
+times its samples at three batch sizes, and scales its measured CPU time by their ratio at its mean batch size. At 2,000
+and 5,000 QPS it reported a load of 0.20 and 0.41, and it saturated at 10,000 to 12,000. The rest of the error is the cost
+of small frames, and is on the safe side.
+
+The staging pacer needed no change. An overloaded server on four shared cores activated 6M items in 33 s, of which the
+merge took 11.
