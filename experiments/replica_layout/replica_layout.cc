@@ -50,7 +50,7 @@ Measurement SendQueries(const TestCluster& cluster, double qps) {
   std::vector<uint32_t> shards(kShardCount);
   std::iota(shards.begin(), shards.end(), 0);
 
-  using Reply = std::tuple<TimePoint, router::NodeIndex, Duration, uint32_t>;
+  using Reply = std::tuple<TimePoint, router::NodeIndex, Duration>;
   std::priority_queue<Reply, std::vector<Reply>, std::greater<>> replies;
   std::vector<TimePoint> idle_times(cluster.nodes.size());
   std::vector<Duration> busy_times(cluster.nodes.size());
@@ -60,8 +60,8 @@ Measurement SendQueries(const TestCluster& cluster, double qps) {
   for (int query = 0; query < kQueryCount; ++query) {
     now += FromSeconds(std::exponential_distribution(qps)(random));
     for (; !replies.empty() && std::get<0>(replies.top()) <= now; replies.pop()) {
-      const auto [time, node, latency, shard_count] = replies.top();
-      monitor.RemoveWork(node, router::EstimateWork(shard_count));
+      const auto [time, node, latency] = replies.top();
+      monitor.RemoveFrame(node);
       monitor.RecordLatency(node, latency, time);
     }
     Duration query_latency{};
@@ -70,8 +70,8 @@ Measurement SendQueries(const TestCluster& cluster, double qps) {
       busy_times[group.node] += work;
       idle_times[group.node] = std::max(idle_times[group.node], now) + work;
       const Duration latency = idle_times[group.node] + kNetworkTime - now;
-      monitor.AddWork(group.node, router::EstimateWork(group.shard_count));
-      replies.emplace(now + latency, group.node, latency, group.shard_count);
+      monitor.AddFrame(group.node);
+      replies.emplace(now + latency, group.node, latency);
       query_latency = std::max(query_latency, latency);
       result.fan_out += 1.0 / kQueryCount;
     }

@@ -27,23 +27,21 @@ constexpr int kHitCount = 100;
 
 RequestFrame MakeRequest(int64_t query_count) {
   RequestFrame frame;
-  for (int64_t i = 0; i < query_count; ++i) {
-    internal::SubQuery& query = *frame.add_queries();
-    query.set_request_id(i);
-    query.set_manifest_digest(std::string(64, 'd'));
-    query.mutable_shards()->Resize(kShardCount, 1);
-    query.mutable_vector()->Resize(kDimension, 1);
-  }
+  frame.set_manifest_digest(std::string(64, 'd'));
+  frame.mutable_shards()->Resize(kShardCount, 1);
+  internal::SubQuery query;
+  query.mutable_vector()->Resize(kDimension, 1);
+  for (int64_t i = 0; i < query_count; ++i) frame.add_queries(query.SerializeAsString());
   return frame;
 }
 
 void FillReply(const RequestFrame& request, ReplyFrame& frame) {
   frame.Clear();
-  for (const internal::SubQuery& query : request.queries()) {
+  frame.set_manifest_digest(request.manifest_digest());
+  *frame.mutable_shards() = request.shards();
+  for (int index = 0; index < request.queries_size(); ++index) {
     internal::SubReply& reply = *frame.add_replies();
-    reply.set_request_id(query.request_id());
-    reply.set_manifest_digest(query.manifest_digest());
-    *reply.mutable_shards() = query.shards();
+    reply.set_query_index(index);
     reply.mutable_ids()->Resize(kHitCount, 1);
     reply.mutable_scores()->Resize(kHitCount, 1);
   }

@@ -66,7 +66,6 @@ void SimulateLoad(std::string_view name, const EngineOptions& options) {
   for (FakeNode& node : cluster.nodes) {
     node.straggler_probability = 0.01;
     node.shard_time = 60us;
-    node.groups_replies = true;
   }
   // One for each direction, because a packet passes its receiver at a time in the future.
   std::array router_hosts = {Host(1000), Host(1000)};

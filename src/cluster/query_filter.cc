@@ -7,14 +7,11 @@
 namespace lockstep::cluster {
 namespace {
 
-std::vector<std::string> NormalizeTags(const google::protobuf::RepeatedPtrField<std::string>& field,
-                                       const TagReplacements* replacements) {
+std::vector<std::string> NormalizeTags(
+    const google::protobuf::RepeatedPtrField<std::string>& field) {
   std::vector<std::string> values(field.size());
-  std::ranges::transform(field, values.begin(), [&](const std::string& tag) {
-    if (replacements == nullptr) return NormalizeText(tag);
-    const auto found = replacements->find(tag);
-    return found != replacements->end() ? found->second : tag;
-  });
+  std::ranges::transform(field, values.begin(),
+                         [](const std::string& tag) { return NormalizeText(tag); });
   std::ranges::sort(values);
   return values;
 }
@@ -31,28 +28,12 @@ bool AppendStrippedTags(std::vector<std::string>& tags) {
 
 }  // namespace
 
-size_t AddTagReplacements(const v1::TagFilter& tags, TagReplacements& replacements) {
-  size_t size_bytes = 0;
-  const auto add_entries = [&](const auto& field) {
-    for (const std::string& tag : field) {
-      const std::string normalized = NormalizeText(tag);
-      if (normalized == tag || !replacements.emplace(tag, normalized).second) continue;
-      // The table is at least about half full.
-      size_bytes += 2 * sizeof(TagReplacements::value_type) + tag.size() + normalized.size();
-    }
-  };
-  for (const auto* field : {&tags.all_of(), &tags.any_of(), &tags.none_of()}) add_entries(*field);
-  for (const v1::TagGroup& group : tags.any_of_groups()) add_entries(group.tags());
-  return size_bytes;
-}
-
-index::TagFilter NormalizeFilterTags(const v1::TagFilter& tags,
-                                     const TagReplacements* replacements) {
-  index::TagFilter filter = {.all_of = NormalizeTags(tags.all_of(), replacements),
-                             .any_of = NormalizeTags(tags.any_of(), replacements),
-                             .none_of = NormalizeTags(tags.none_of(), replacements)};
+index::TagFilter NormalizeFilterTags(const v1::TagFilter& tags) {
+  index::TagFilter filter = {.all_of = NormalizeTags(tags.all_of()),
+                             .any_of = NormalizeTags(tags.any_of()),
+                             .none_of = NormalizeTags(tags.none_of())};
   for (const v1::TagGroup& group : tags.any_of_groups()) {
-    filter.any_of_groups.push_back(NormalizeTags(group.tags(), replacements));
+    filter.any_of_groups.push_back(NormalizeTags(group.tags()));
   }
   return filter;
 }

@@ -32,7 +32,6 @@ void NodeConnections::SendFrame(NodeIndex node, const internal::RequestFrame& fr
   if (links_[node].connection == nullptr) OpenConnection(node);
   if (frames::FrameConnection* connection = links_[node].connection.get()) {
     connection->SendFrame(frame);
-    connection->WriteNow();
   }
 }
 

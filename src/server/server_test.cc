@@ -122,11 +122,8 @@ class ServerTest : public testing::Test {
       ASSERT_OK(responses[index]);
       const internal::SubQuery query = version_.MakeQuery(index, {0, 1, 2});
       internal::SubReply reply;
-      reply.set_request_id(index);
       reply.set_code(internal::SUB_REPLY_CODE_OK);
-      reply.set_manifest_digest(query.manifest_digest());
       reply.set_truncated(true);
-      *reply.mutable_shards() = query.shards();
       *reply.mutable_ids() = responses[index]->ids();
       *reply.mutable_scores() = responses[index]->scores();
       version_.ExpectCorrectReply(query, reply);

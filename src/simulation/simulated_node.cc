@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "change_log/history.h"
+#include "cluster/batch_frames.h"
 #include "cluster/cluster_hash.h"
 
 namespace lockstep::simulation {
@@ -20,18 +21,23 @@ SimulatedNode::SimulatedNode(const Services& services, const ModelStore& store, 
       options_(std::move(options)) {}
 
 internal::ReplyFrame SimulatedNode::AnswerFrame(const internal::RequestFrame& frame) {
-  internal::ReplyFrame reply;
+  internal::ReplyFrame reply = cluster::MakeReplyFrame(frame);
   reply.set_table_number(GetTable()->number());
   reply.set_cluster_hash(cluster::HashClusterIdentity(*GetTable()));
   if (CanAnswer()) {
     *reply.mutable_log_end() = GetLogStatus()->history.end();
     reply.set_oldest_log_position(oldest_position_);
   }
-  for (const internal::SubQuery& query : frame.queries()) {
-    *reply.add_replies() = AnswerQuery(query);
-    if (manifests_.contains(query.manifest_digest())) {
-      manifests_[query.manifest_digest()] = GetScheduler().GetTime();
-    }
+  if (frame.queries().empty()) return reply;
+  if (manifests_.contains(frame.manifest_digest())) {
+    manifests_[frame.manifest_digest()] = GetScheduler().GetTime();
+  }
+  const internal::SubReplyCode code = CheckBatch(frame, reply);
+  for (int index = 0; index < frame.queries_size(); ++index) {
+    internal::SubReply& sub_reply = *reply.add_replies();
+    sub_reply.set_query_index(index);
+    sub_reply.set_code(code);
+    if (code == internal::SUB_REPLY_CODE_OK) AnswerQuery(frame, sub_reply);
   }
   return reply;
 }
@@ -163,35 +169,33 @@ void SimulatedNode::ReleaseReplica(const std::string& digest, const absl::Status
   ApplyTable();
 }
 
-internal::SubReply SimulatedNode::AnswerQuery(const internal::SubQuery& query) const {
-  internal::SubReply reply;
-  reply.set_request_id(query.request_id());
-  const std::string& name = query.manifest_digest();
-  for (const uint32_t shard : query.shards()) {
+internal::SubReplyCode SimulatedNode::CheckBatch(const internal::RequestFrame& frame,
+                                                 internal::ReplyFrame& reply) const {
+  const std::string& name = frame.manifest_digest();
+  for (const uint32_t shard : frame.shards()) {
     if (!manifests_.contains(name) ||
         !IsWarm(store_.GetVersion(name).version.segments(shard).digest())) {
       reply.add_absent_shards(shard);
     }
   }
-  if (!reply.absent_shards().empty()) {
-    reply.set_code(internal::SUB_REPLY_CODE_NOT_RESIDENT);
-    return reply;
-  }
+  if (!reply.absent_shards().empty()) return internal::SUB_REPLY_CODE_NOT_RESIDENT;
   internal::LogPoint point;
-  point.set_position(query.log_position());
-  point.set_term(query.log_term());
+  point.set_position(frame.log_position());
+  point.set_term(frame.log_term());
   if (!CanAnswer() || point.position() < oldest_position_ ||
       !change_log::ContainsPoint(GetLogStatus()->history, point)) {
-    reply.set_code(internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE);
-    return reply;
+    return internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE;
   }
-  reply.set_code(internal::SUB_REPLY_CODE_OK);
-  reply.set_manifest_digest(name);
-  reply.set_log_position(point.position());
-  reply.set_log_term(point.term());
-  *reply.mutable_shards() = query.shards();
-  const std::vector shards(query.shards().begin(), query.shards().end());
-  for (const index::Hit& hit : store_.SearchShards(name, shards, items_, point.position())) {
+  return internal::SUB_REPLY_CODE_OK;
+}
+
+void SimulatedNode::AnswerQuery(const internal::RequestFrame& frame,
+                                internal::SubReply& reply) const {
+  internal::SubQuery query;
+  LOCKSTEP_CHECK(cluster::DecodeSubQuery(frame, reply.query_index(), query));
+  const std::vector shards(frame.shards().begin(), frame.shards().end());
+  for (const index::Hit& hit :
+       store_.SearchShards(frame.manifest_digest(), shards, items_, frame.log_position())) {
     if (query.has_minimum_score() && hit.score < query.minimum_score()) break;
     if (GetBlocklist()->BlocksId(hit.id) ||
         std::ranges::binary_search(query.exclude_ids(), hit.id)) {
@@ -202,7 +206,6 @@ internal::SubReply SimulatedNode::AnswerQuery(const internal::SubQuery& query) c
     reply.add_ids(hit.id);
     reply.add_scores(hit.score);
   }
-  return reply;
 }
 
 }  // namespace lockstep::simulation

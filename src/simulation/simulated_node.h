@@ -54,7 +54,11 @@ class SimulatedNode final : public SimulatedMember {
   bool CanAnswer() const;
   void ContinueLoad(const std::string& digest, internal::ReplicaState next_state);
   void ReleaseReplica(const std::string& digest, const absl::Status& cause);
-  internal::SubReply AnswerQuery(const internal::SubQuery& query) const;
+  // Sets `reply.absent_shards`.
+  internal::SubReplyCode CheckBatch(const internal::RequestFrame& frame,
+                                    internal::ReplyFrame& reply) const;
+  // Adds the hits of the sub-query that `reply` names.
+  void AnswerQuery(const internal::RequestFrame& frame, internal::SubReply& reply) const;
 
   const ModelStore& store_;
   const Options options_;

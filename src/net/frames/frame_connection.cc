@@ -69,12 +69,6 @@ class AsioFrameConnection final : public FrameConnection,
     ScheduleFlush();
   }
 
-  void WriteNow() override {
-    if (!CanWrite() || queued_output_.empty()) return;
-    writing_output_.swap(queued_output_);
-    WriteRemainder();
-  }
-
   size_t GetBufferedBytes() const override {
     return queued_output_.size() + writing_output_.size() - written_bytes_;
   }
@@ -172,7 +166,10 @@ class AsioFrameConnection final : public FrameConnection,
       handlers_.on_flush();
     }
     flush_scheduled_ = false;
-    WriteNow();
+    if (CanWrite() && !queued_output_.empty()) {
+      writing_output_.swap(queued_output_);
+      WriteRemainder();
+    }
     if (flush_requested_) ScheduleFlush();
   }
 

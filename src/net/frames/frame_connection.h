@@ -63,8 +63,6 @@ class FrameConnection {
   virtual void SendFrame(const google::protobuf::MessageLite& message) = 0;
   // Schedules one call of on_flush. Cheap when one is already scheduled.
   virtual void RequestFlush() = 0;
-  // Starts the write without waiting for the end of the turn, unless one is in progress.
-  virtual void WriteNow() = 0;
   // The bytes that were sent and not yet accepted by the kernel.
   virtual size_t GetBufferedBytes() const = 0;
   // Discards unwritten frames. No handler is called afterwards.

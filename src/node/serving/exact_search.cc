@@ -103,10 +103,6 @@ absl::Status SearchExactly(const internal::ExactSearchRequest& request, CatalogH
         pacer.PauseAfterScan();
       }
     }
-    for (internal::SubReply& reply : *response.mutable_replies()) {
-      reply.set_log_position(point.position());
-      reply.set_log_term(point.term());
-    }
     response.set_cpu_seconds(ToSeconds(GetThreadCpuTime()));
     return absl::OkStatus();
   };

@@ -7,6 +7,7 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 
+#include "cluster/batch_frames.h"
 #include "cluster/cluster_hash.h"
 #include "common/process.h"
 
@@ -24,13 +25,7 @@ prometheus::Counter& GetClosedCounter(const std::string& cause) {
                     {{"cause", cause}});
 }
 
-bool HaveSameTarget(const internal::SubQuery& left, const internal::SubQuery& right) {
-  return left.log_position() == right.log_position() && left.log_term() == right.log_term() &&
-         left.manifest_digest() == right.manifest_digest() &&
-         std::ranges::equal(left.shards(), right.shards());
-}
-
-// Two bytes on the wire become a whole SubQuery in memory, so fields are counted before parsing.
+// Two bytes on the wire become a whole task in memory, so fields are counted before parsing.
 bool HasTooManyFields(std::string_view payload) {
   if (payload.size() <= 2 * QueryLoop::kMaxFrameQueryCount) return false;
   google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(payload.data()),
@@ -69,11 +64,6 @@ void QueryLoop::AdoptSocket(asio::ip::tcp::socket socket) {
 void QueryLoop::DeliverTasks(std::vector<TaskPointer> tasks) {
   asio::post(context_, [this, tasks = std::move(tasks)]() mutable {
     UpdateAnnouncement(*dependencies_.catalog.GetCatalog());
-    for (const TaskPointer& task : tasks) {
-      if (task->IsFinished()) continue;
-      const auto session = sessions_.find(task->session_id);
-      if (session != sessions_.end()) session->second->ReportCostlyTask(*task);
-    }
     AdvanceTasks(std::move(tasks), Clock::now());
   });
 }
@@ -130,7 +120,7 @@ void QueryLoop::OpenSession(asio::ip::tcp::socket socket) {
       frames::FrameConnection::Accept(
           std::move(socket), dependencies_.connection_options,
           {.on_frame = [=, this](std::string_view payload) { ReceiveFrame(session_id, payload); },
-           .on_flush = [&session] { session.SendReplyFrame(); },
+           .on_flush = [&session] { session.SendStatusFrame(); },
            .on_close =
                [=, this](const absl::Status& status) {
                  GetClosedCounter(absl::IsDeadlineExceeded(status)    ? "silent"
@@ -150,8 +140,7 @@ void QueryLoop::CloseSession(uint64_t session_id) {
 }
 
 void QueryLoop::SubmitFrame(const internal::RequestFrame& frame) {
-  request_frame_ = frame;
-  HandleFrame(kLocalSessionId, request_frame_);
+  HandleFrame(kLocalSessionId, frame);
 }
 
 void QueryLoop::ReceiveFrame(uint64_t session_id, std::string_view payload) {
@@ -174,7 +163,7 @@ void QueryLoop::UpdateAnnouncement(const Catalog& catalog) {
   oldest_log_position_ = catalog.log.oldest_position;
 }
 
-void QueryLoop::HandleFrame(uint64_t session_id, internal::RequestFrame& frame) {
+void QueryLoop::HandleFrame(uint64_t session_id, const internal::RequestFrame& frame) {
   RouterSession& session = *sessions_.at(session_id);
   if (session.peer_address.empty()) session.peer_address = frame.peer_address();
   const std::shared_ptr<const Catalog> catalog = dependencies_.catalog.GetCatalog();
@@ -189,8 +178,9 @@ void QueryLoop::HandleFrame(uint64_t session_id, internal::RequestFrame& frame) 
   dependencies_.statistics.RecordReceived(frame.queries_size());
   const TimePoint now = Clock::now();
   std::vector<TaskPointer> tasks = PrepareTasks(session_id, frame, catalog, now);
-  for (const uint64_t request_id : frame.cancelled_request_ids()) session.CancelTask(request_id);
-  AdvanceTasks(std::move(tasks), now);
+  session.CancelBatches(MakeSpan(frame.cancelled_request_ids()));
+  // The local router must not get a reply inside SubmitFrame.
+  AdvanceTasks(std::move(tasks), now, Duration(session_id == kLocalSessionId ? 1 : 0));
   const bool is_ping = frame.queries().empty() && frame.cancelled_request_ids().empty();
   if (!is_ping) return;
   if (const ServedVersion* version = catalog->FindVersion(frame.requested_manifest_digest())) {
@@ -199,36 +189,48 @@ void QueryLoop::HandleFrame(uint64_t session_id, internal::RequestFrame& frame) 
   session.RequestFlush();
 }
 
-std::vector<TaskPointer> QueryLoop::PrepareTasks(uint64_t session_id, internal::RequestFrame& frame,
-                                                 const std::shared_ptr<const Catalog>& catalog,
+std::vector<TaskPointer> QueryLoop::PrepareTasks(uint64_t session_id,
+                                                 const internal::RequestFrame& frame,
+                                                 std::shared_ptr<const Catalog> catalog,
                                                  TimePoint now) {
+  std::vector<TaskPointer> tasks(frame.queries_size());
+  if (tasks.empty()) return tasks;
   RouterSession& session = *sessions_.at(session_id);
-  std::vector<TaskPointer> tasks;
-  tasks.reserve(frame.queries_size());
-  for (internal::SubQuery& query : *frame.mutable_queries()) {
-    TargetPointer target = !tasks.empty() && HaveSameTarget(tasks.back()->query, query)
-                               ? tasks.back()->target
-                               : ResolveTarget(catalog, query, now);
+  const TargetPointer target =
+      ResolveTarget(std::move(catalog), frame.manifest_digest(), MakeSpan(frame.shards()),
+                    frame.log_position(), frame.log_term(), now);
+  for (int index = 0; index < frame.queries_size(); ++index) {
     if (free_tasks_.empty()) free_tasks_.push_back(std::make_unique<SearchTask>());
-    SearchTask& task = *tasks.emplace_back(std::move(free_tasks_.back()));
+    SearchTask& task = *(tasks[index] = std::move(free_tasks_.back()));
     free_tasks_.pop_back();
-    task.query.Swap(&query);
+    // An empty query is invalid.
+    if (!cluster::DecodeSubQuery(frame, index, task.query)) task.query.Clear();
     task.loop_index = loop_index_;
     task.session_id = session_id;
-    PrepareTask(task, std::move(target), now);
+    task.request_id = frame.request_id();
+    task.query_index = index;
+    PrepareTask(task, target, now);
     session.AddTask(task);
   }
   return tasks;
 }
 
-void QueryLoop::AdvanceTasks(std::vector<TaskPointer> tasks, TimePoint now) {
-  dependencies_.scheduler.SubmitTasks(tasks, now);
+void QueryLoop::AdvanceTasks(std::vector<TaskPointer> tasks, TimePoint now, Duration min_delay) {
   if (tasks.empty()) return;
+  const auto session = sessions_.find(tasks.front()->session_id);
+  const uint64_t request_id = tasks.front()->request_id;
+  std::vector<uint32_t> costly_indexes;
+  for (const TaskPointer& task : tasks) {
+    if (task->is_costly && !task->IsFinished()) costly_indexes.push_back(task->query_index);
+  }
+  dependencies_.scheduler.SubmitTasks(tasks, now);
+  if (tasks.empty() && costly_indexes.empty()) return;
   dependencies_.statistics.RecordFinished(tasks, now);
+  if (session != sessions_.end()) {
+    session->second->SendReplies(request_id, tasks, costly_indexes,
+                                 std::max(min_delay, dependencies_.faults.DrawReplyDelay()));
+  }
   for (TaskPointer& task : tasks) {
-    if (const auto found = sessions_.find(task->session_id); found != sessions_.end()) {
-      found->second->FinishTask(*task, dependencies_.faults.DrawReplyDelay());
-    }
     task->search.reset();
     task->target.reset();
     const bool reusable = !task->query.has_filter() && task->query.exclude_ids().empty();

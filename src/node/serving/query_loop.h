@@ -70,13 +70,12 @@ class QueryLoop final : public cluster::LocalNode {
   void CloseSession(uint64_t session_id);
   void ReceiveFrame(uint64_t session_id, std::string_view payload);
   void UpdateAnnouncement(const Catalog& catalog);
-  // Takes the sub-queries out of `frame`.
-  void HandleFrame(uint64_t session_id, internal::RequestFrame& frame);
-  std::vector<TaskPointer> PrepareTasks(uint64_t session_id, internal::RequestFrame& frame,
-                                        const std::shared_ptr<const Catalog>& catalog,
-                                        TimePoint now);
-  // Submits the unfinished `tasks`, and replies for the others.
-  void AdvanceTasks(std::vector<TaskPointer> tasks, TimePoint now);
+  void HandleFrame(uint64_t session_id, const internal::RequestFrame& frame);
+  std::vector<TaskPointer> PrepareTasks(uint64_t session_id, const internal::RequestFrame& frame,
+                                        std::shared_ptr<const Catalog> catalog, TimePoint now);
+  // Submits the unfinished `tasks`, which are of one batch, and replies for the others after at
+  // least `min_delay`.
+  void AdvanceTasks(std::vector<TaskPointer> tasks, TimePoint now, Duration min_delay = {});
 
   const uint32_t loop_index_;
   const Dependencies dependencies_;

@@ -19,6 +19,22 @@ using testing::ElementsAre;
 
 constexpr size_t kMaxFrameBytes = 64 << 20;
 
+// Returns a batch of `queries`, which differ in neither manifest, shards nor log position.
+internal::RequestFrame MakeBatch(uint64_t request_id,
+                                 const std::vector<internal::SubQuery>& queries) {
+  internal::RequestFrame frame;
+  frame.set_request_id(request_id);
+  frame.set_manifest_digest(queries[0].manifest_digest());
+  *frame.mutable_shards() = queries[0].shards();
+  frame.set_log_position(queries[0].log_position());
+  frame.set_log_term(queries[0].log_term());
+  for (const internal::SubQuery& query : queries) {
+    frame.add_queries(query.SerializeAsString());
+    frame.add_limits(query.limit());
+  }
+  return frame;
+}
+
 // A blocking client of the frame protocol.
 class TestClient {
  public:
@@ -51,23 +67,34 @@ class TestClient {
     }
   }
 
+  // The key is the request id plus the query index.
   std::map<uint64_t, internal::SubReply> ReceiveReplies(size_t reply_count) {
     std::map<uint64_t, internal::SubReply> replies;
     while (replies.size() < reply_count) {
-      const internal::ReplyFrame frame = ReceiveFrame().value();
-      for (const internal::SubReply& reply : frame.replies()) replies[reply.request_id()] = reply;
+      last_frame = ReceiveFrame().value();
+      for (const internal::SubReply& reply : last_frame.replies()) {
+        replies[last_frame.request_id() + reply.query_index()] = reply;
+      }
     }
     return replies;
   }
 
   internal::SubReply SendQuery(const internal::SubQuery& query) {
-    internal::RequestFrame frame;
-    *frame.add_queries() = query;
-    SendFrame(frame);
-    return ReceiveReplies(1).at(query.request_id());
+    SendFrame(MakeBatch(++last_request_id_, {query}));
+    const internal::SubReply reply = ReceiveReplies(1).at(last_request_id_);
+    if (reply.code() == internal::SUB_REPLY_CODE_OK) {
+      EXPECT_EQ(last_frame.manifest_digest(), query.manifest_digest());
+      EXPECT_THAT(last_frame.shards(), testing::ElementsAreArray(query.shards()));
+      EXPECT_EQ(last_frame.log_position(), query.log_position());
+      EXPECT_EQ(last_frame.log_term(), query.log_term());
+    }
+    return reply;
   }
 
+  internal::ReplyFrame last_frame;
+
  private:
+  uint64_t last_request_id_ = 1000;
   asio::io_context context_;
   asio::ip::tcp::socket socket_{context_};
   frames::FrameDecoder decoder_{kMaxFrameBytes};
@@ -84,6 +111,12 @@ class QueryServerTest : public testing::Test {
     return QueryServer::Start({.thread_count = 3, .on_newer_table = on_newer_table}, catalog_,
                               faults_, statistics_)
         .value();
+  }
+
+  std::vector<internal::SubQuery> MakeQueries(int count, uint32_t limit) const {
+    std::vector<internal::SubQuery> queries(count);
+    for (int i = 0; i < count; ++i) queries[i] = version_.MakeQuery(i, {0, 1}, limit);
+    return queries;
   }
 
   const TestVersion version_{"a", {200, 300, 0, 10}};
@@ -107,13 +140,13 @@ TEST_F(QueryServerTest, ConcurrentClientsGetCorrectRepliesWhileCatalogsChange) {
     thread = std::jthread([this] {
       TestClient client(server_->GetPort());
       for (const int query_count : {1, 120, 7}) {
-        internal::RequestFrame frame;
+        std::vector<internal::SubQuery> queries(query_count);
         for (int i = 0; i < query_count; ++i) {
-          *frame.add_queries() = version_.MakeQuery(i, {0, 1, 2}, i % 3 == 0 ? 10 : 2000);
+          queries[i] = version_.MakeQuery(i, {0, 1, 2}, i % 3 == 0 ? 10 : 2000);
         }
-        client.SendFrame(frame);
-        for (const auto& [request_id, reply] : client.ReceiveReplies(query_count)) {
-          version_.ExpectCorrectReply(frame.queries(request_id), reply);
+        client.SendFrame(MakeBatch(0, queries));
+        for (const auto& [index, reply] : client.ReceiveReplies(query_count)) {
+          version_.ExpectCorrectReply(queries[index], reply);
         }
       }
     });
@@ -137,12 +170,7 @@ TEST_F(QueryServerTest, RefusesSubQueriesInsteadOfClosingAConnectionWithUnreadRe
   constexpr int kQueryCount = 14'000;
   constexpr int kFrameQueryCount = 200;
   for (int end = kFrameQueryCount; end <= kQueryCount; end += kFrameQueryCount) {
-    internal::RequestFrame frame;
-    for (int i = end - kFrameQueryCount; i < end; ++i) {
-      internal::SubQuery& query = *frame.add_queries() = version_.MakeQuery(i, {0, 1}, 500);
-      query.set_timeout_microseconds(600'000'000);
-    }
-    client_.SendFrame(frame);
+    client_.SendFrame(MakeBatch(end, MakeQueries(kFrameQueryCount, 500)));
     ASSERT_TRUE(
         WaitUntil([&] { return std::cmp_equal(statistics_.GetTotals().finished_count, end); }));
   }
@@ -154,20 +182,18 @@ TEST_F(QueryServerTest, RefusesSubQueriesInsteadOfClosingAConnectionWithUnreadRe
 }
 
 TEST_F(QueryServerTest, SearchesOfOneFrameGetOneReplyFrame) {
-  internal::RequestFrame frame;
-  for (int i = 0; i < 1000; ++i) *frame.add_queries() = version_.MakeQuery(i, {0, 1});
-  frame.add_cancelled_request_ids(999);
-  client_.SendFrame(frame);
-  EXPECT_EQ(client_.ReceiveFrame()->replies_size(), 999);
+  client_.SendFrame(MakeBatch(1, MakeQueries(1000, 10)));
+  EXPECT_EQ(client_.ReceiveFrame()->replies_size(), 1000);
 }
 
 TEST_F(QueryServerTest, NamesTheAbsentShards) {
   internal::SubQuery query = version_.MakeQuery(1, {0, 3});
   const internal::SubReply reply = client_.SendQuery(query);
   EXPECT_EQ(reply.code(), internal::SUB_REPLY_CODE_NOT_RESIDENT);
-  EXPECT_THAT(reply.absent_shards(), ElementsAre(3));
+  EXPECT_THAT(client_.last_frame.absent_shards(), ElementsAre(3));
   query.set_manifest_digest("other");
-  EXPECT_THAT(client_.SendQuery(query).absent_shards(), ElementsAre(0, 3));
+  client_.SendQuery(query);
+  EXPECT_THAT(client_.last_frame.absent_shards(), ElementsAre(0, 3));
 }
 
 TEST_F(QueryServerTest, AnnouncesEachLogEndAndAnswersOnlyWithinItsWindow) {
@@ -185,8 +211,8 @@ TEST_F(QueryServerTest, AnnouncesEachLogEndAndAnswersOnlyWithinItsWindow) {
     query.set_log_term(term);
     return client_.SendQuery(query);
   };
-  EXPECT_EQ(send_query(2).log_position(), 2);
-  EXPECT_EQ(send_query(3).log_term(), TestLog::kTerm);
+  for (const uint64_t position : {2, 3})
+    EXPECT_EQ(send_query(position).code(), internal::SUB_REPLY_CODE_OK);
   for (const internal::SubReply& reply : {send_query(1), send_query(4), send_query(3, 1)}) {
     EXPECT_EQ(reply.code(), internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE);
   }
@@ -236,6 +262,18 @@ TEST_F(QueryServerTest, RefusesInvalidQueries) {
   }
 }
 
+TEST_F(QueryServerTest, MalformedQueryFailsNoOtherOfItsBatch) {
+  const std::vector<internal::SubQuery> queries = MakeQueries(3, 10);
+  internal::RequestFrame frame = MakeBatch(0, queries);
+  frame.set_queries(0, "\xff");
+  frame.mutable_limits()->RemoveLast();
+  client_.SendFrame(frame);
+  const auto replies = client_.ReceiveReplies(3);
+  version_.ExpectCorrectReply(queries[1], replies.at(1));
+  for (const int index : {0, 2})
+    EXPECT_EQ(replies.at(index).code(), internal::SUB_REPLY_CODE_INVALID);
+}
+
 TEST_F(QueryServerTest, LooksUpItems) {
   internal::SubQuery query = version_.MakeQuery(1, {0, 1}, 0);
   query.clear_vector();
@@ -253,11 +291,11 @@ TEST_F(QueryServerTest, LooksUpItems) {
 }
 
 TEST_F(QueryServerTest, CancelledQueryGetsNoReply) {
-  internal::RequestFrame frame;
-  *frame.add_queries() = version_.MakeQuery(1, {0});
-  *frame.add_queries() = version_.MakeQuery(2, {0});
+  internal::RequestFrame frame = MakeBatch(1, {version_.MakeQuery(1, {0})});
   frame.add_cancelled_request_ids(1);
   client_.SendFrame(frame);
+  ASSERT_TRUE(WaitUntil([&] { return statistics_.GetTotals().finished_count == 1; }));
+  client_.SendFrame(MakeBatch(2, {version_.MakeQuery(2, {0})}));
   EXPECT_THAT(client_.ReceiveReplies(1), ElementsAre(testing::Key(2)));
   EXPECT_EQ(statistics_.GetTotals().answered_count, 1);
 }
@@ -301,9 +339,7 @@ TEST_F(QueryServerTest, MalformedFramesCloseOnlyTheirConnection) {
 
 TEST_F(QueryServerTest, ClosedConnectionReleasesItsPins) {
   const std::weak_ptr<const Catalog> pinned_catalog = catalog_.GetCatalog();
-  internal::RequestFrame frame;
-  for (int i = 0; i < 500; ++i) *frame.add_queries() = version_.MakeQuery(i, {0, 1}, 2000);
-  TestClient(server_->GetPort()).SendFrame(frame);
+  TestClient(server_->GetPort()).SendFrame(MakeBatch(1, MakeQueries(500, 2000)));
   ASSERT_TRUE(WaitUntil([&] { return statistics_.GetTotals().received_count == 500; }));
   catalog_.PublishCatalog(std::make_shared<Catalog>());
   EXPECT_TRUE(WaitUntil([&] { return pinned_catalog.expired(); }));
@@ -314,9 +350,7 @@ TEST_F(QueryServerTest, DelayedReplyBlocksNoOther) {
   settings.set_delay_probability(1);
   settings.set_delay_ms(3'600'000);
   ASSERT_OK(faults_.ApplySettings(settings, Clock::now()));
-  internal::RequestFrame frame;
-  *frame.add_queries() = version_.MakeQuery(1, {3});
-  client_.SendFrame(frame);
+  client_.SendFrame(MakeBatch(1, {version_.MakeQuery(1, {3})}));
   client_.SendFrame({});
   EXPECT_TRUE(client_.ReceiveFrame()->replies().empty());
   settings.set_delay_ms(1);

@@ -1,5 +1,6 @@
 #include "node/serving/router_session.h"
 
+#include <algorithm>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 
@@ -8,66 +9,69 @@ namespace {
 
 namespace asio = boost::asio;
 
-// A larger frame is sent at once, and its memory is not kept for reuse.
+// Further replies go into another frame, and the memory of a larger one is not kept for reuse.
 constexpr size_t kMaxReplyFrameValueCount = 32'768;
 
-void FillTimedReply(const SearchTask& task, internal::SubReply& reply) {
-  FillReply(task, reply);
+// Sets the fields that describe the batch of `task`.
+void DescribeBatch(const SearchTask& task, internal::ReplyFrame& frame) {
+  const SearchTarget& target = *task.target;
+  if (target.code == internal::SUB_REPLY_CODE_NOT_RESIDENT) {
+    for (const uint32_t shard : target.shards) {
+      if (!target.IsResident(shard)) frame.add_absent_shards(shard);
+    }
+  }
+  if (target.code != internal::SUB_REPLY_CODE_OK) return;
+  frame.set_manifest_digest(target.version->loaded->digest);
+  frame.mutable_shards()->Add(target.shards.begin(), target.shards.end());
+  frame.set_log_position(target.log_position);
+  frame.set_log_term(target.log_term);
   if (task.start_time == TimePoint()) return;
   constexpr std::chrono::microseconds kUnit(1);
-  reply.set_queue_microseconds((task.start_time - task.receive_time) / kUnit);
-  reply.set_search_microseconds((task.end_time - task.start_time) / kUnit);
+  frame.set_queue_microseconds((task.start_time - task.receive_time) / kUnit);
+  frame.set_search_microseconds((task.end_time - task.start_time) / kUnit);
 }
 
 }  // namespace
 
-void RouterSession::ReportCostlyTask(const SearchTask& task) {
-  reply_frame_.add_demoted_request_ids(task.query.request_id());
-  RequestFlush();
-}
-
-void RouterSession::CancelTask(uint64_t request_id) {
-  const auto found = unfinished_tasks_.find(request_id);
-  if (found != unfinished_tasks_.end()) found->second->cancelled = true;
-}
-
-void RouterSession::FinishTask(const SearchTask& task, Duration injected_delay) {
-  unfinished_tasks_.erase(task.query.request_id());
-  if (!task.cancelled && injected_delay > Duration()) {
-    SendDelayedReply(task, injected_delay);
-  } else if (!task.cancelled) {
-    FillTimedReply(task, *reply_frame_.add_replies());
-    CommitReply();
-    RequestFlush();
+void RouterSession::CancelBatches(std::span<const uint64_t> request_ids) {
+  if (request_ids.empty()) return;
+  std::vector<uint64_t> sorted_ids(request_ids.begin(), request_ids.end());
+  std::ranges::sort(sorted_ids);
+  for (SearchTask* task : unfinished_tasks_) {
+    if (std::ranges::binary_search(sorted_ids, task->request_id)) task->cancelled = true;
   }
 }
 
-void RouterSession::CommitReply() {
-  internal::SubReply& reply = *reply_frame_.mutable_replies()->rbegin();
-  const size_t buffered_bytes = connection_ != nullptr ? connection_->GetBufferedBytes() : 0;
-  // Closing the connection at its limit would fail all sub-queries, which the router would repeat.
-  if (buffered_bytes > 0 && buffered_bytes + reply.ByteSizeLong() > max_output_bytes_ / 8 * 7) {
-    internal::SubReply refusal;
-    refusal.set_request_id(reply.request_id());
-    refusal.set_code(internal::SUB_REPLY_CODE_OVERLOADED);
-    reply = std::move(refusal);
+void RouterSession::SendReplies(uint64_t request_id, std::span<const TaskPointer> tasks,
+                                std::span<const uint32_t> costly_indexes, Duration delay) {
+  const auto send_frame = [&] {
+    reply_frame_.set_request_id(request_id);
+    SendFrameAfter(reply_frame_, delay);
+  };
+  reply_frame_.mutable_costly_query_indexes()->Add(costly_indexes.begin(), costly_indexes.end());
+  size_t value_count = 0;
+  for (const TaskPointer& task : tasks) {
+    unfinished_tasks_.erase(task.get());
+    if (task->cancelled) continue;
+    if (reply_frame_.replies().empty()) DescribeBatch(*task, reply_frame_);
+    internal::SubReply& reply = *reply_frame_.add_replies();
+    FillReply(*task, reply);
+    value_count += 1 + reply.ids_size() + reply.item_vector_size() +
+                   reply.hit_values().size() / sizeof(uint64_t);
+    if (value_count <= kMaxReplyFrameValueCount) continue;
+    send_frame();
+    reply_frame_ = {};
+    value_count = 0;
   }
-  reply_value_count_ += 1 + reply.ids_size() + reply.item_vector_size() +
-                        reply.hit_values().size() / sizeof(uint64_t);
-  if (connection_ != nullptr && reply_value_count_ > kMaxReplyFrameValueCount) SendReplyFrame();
+  if (value_count > 0 || !reply_frame_.costly_query_indexes().empty()) send_frame();
 }
 
-void RouterSession::SendDelayedReply(const SearchTask& task, Duration delay) {
-  internal::SubReply reply;
-  FillTimedReply(task, reply);
+void RouterSession::SendFrameAfter(internal::ReplyFrame& frame, Duration delay) {
+  if (delay == Duration()) return SendFrame(frame);
   auto timer = std::make_shared<asio::steady_timer>(context_, delay);
   timer->async_wait([timer, weak_session = weak_from_this(),
-                     reply = std::move(reply)](const boost::system::error_code&) mutable {
-    const std::shared_ptr<RouterSession> session = weak_session.lock();
-    if (session == nullptr) return;
-    *session->reply_frame_.add_replies() = std::move(reply);
-    session->CommitReply();
-    session->RequestFlush();
+                     delayed = std::exchange(frame, {})](const boost::system::error_code&) mutable {
+    if (const auto session = weak_session.lock()) session->SendFrame(delayed);
   });
 }
 
@@ -76,24 +80,35 @@ void RouterSession::RequestFlush() {
   if (std::exchange(is_local_flush_scheduled_, true)) return;
   asio::post(context_, [session = shared_from_this()] {
     session->is_local_flush_scheduled_ = false;
-    session->SendReplyFrame();
+    session->SendStatusFrame();
   });
 }
 
-void RouterSession::SendReplyFrame() {
-  complete_frame_(reply_frame_);
-  if (connection_ != nullptr) {
-    connection_->SendFrame(reply_frame_);
-  } else {
-    on_local_reply_(reply_frame_);
+void RouterSession::SendStatusFrame() { SendFrame(reply_frame_); }
+
+void RouterSession::SendFrame(internal::ReplyFrame& frame) {
+  const size_t buffered_bytes = connection_ != nullptr ? connection_->GetBufferedBytes() : 0;
+  // Closing the connection at its limit would fail all sub-queries, which the router would repeat.
+  if (buffered_bytes > 0 && buffered_bytes + frame.ByteSizeLong() > max_output_bytes_ / 8 * 7) {
+    for (internal::SubReply& reply : *frame.mutable_replies()) {
+      internal::SubReply refusal;
+      refusal.set_query_index(reply.query_index());
+      refusal.set_code(internal::SUB_REPLY_CODE_OVERLOADED);
+      reply = std::move(refusal);
+    }
   }
-  reply_frame_.Clear();
-  if (std::exchange(reply_value_count_, 0) > kMaxReplyFrameValueCount) reply_frame_ = {};
+  complete_frame_(frame);
+  if (connection_ != nullptr) {
+    connection_->SendFrame(frame);
+  } else {
+    on_local_reply_(frame);
+  }
+  frame.Clear();
 }
 
 void RouterSession::CloseConnection() {
   connection_->Close();
-  for (const auto& [request_id, task] : unfinished_tasks_) task->cancelled = true;
+  for (SearchTask* task : unfinished_tasks_) task->cancelled = true;
 }
 
 }  // namespace lockstep::node

@@ -4,15 +4,14 @@
 #include <memory>
 #include <string>
 
-#include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "cluster/local_node.h"
 #include "net/frames/frame_connection.h"
 #include "node/serving/search_task.h"
 
 namespace lockstep::node {
 
-// The node's end of one router thread's sub-queries: the unfinished tasks, and the replies that
-// have not been sent. Used on one event loop's thread.
+// The node's end of one router thread's batches. Used on one event loop's thread.
 class RouterSession : public std::enable_shared_from_this<RouterSession> {
  public:
   // Sets the fields of a frame that describe the node.
@@ -22,7 +21,7 @@ class RouterSession : public std::enable_shared_from_this<RouterSession> {
       : context_(context), complete_frame_(std::move(complete_frame)) {}
 
   // Exactly one of these is called, before any other method. The connection's on_flush must call
-  // SendReplyFrame.
+  // SendStatusFrame.
   void SetConnection(std::shared_ptr<frames::FrameConnection> connection, size_t max_output_bytes) {
     connection_ = std::move(connection);
     max_output_bytes_ = max_output_bytes;
@@ -31,16 +30,18 @@ class RouterSession : public std::enable_shared_from_this<RouterSession> {
     on_local_reply_ = std::move(on_reply);
   }
 
-  void AddTask(SearchTask& task) { unfinished_tasks_[task.query.request_id()] = &task; }
-  // Tells the router that the task continues as bulk work.
-  void ReportCostlyTask(const SearchTask& task);
-  void CancelTask(uint64_t request_id);
-  // Replies after `injected_delay`, unless the task was cancelled. It need not have been added.
-  void FinishTask(const SearchTask& task, Duration injected_delay);
+  void AddTask(SearchTask& task) { unfinished_tasks_.insert(&task); }
+  void CancelBatches(std::span<const uint64_t> request_ids);
+  // Answers the finished `tasks`, unless they were cancelled, and tells the router that those at
+  // `costly_indexes` continue as bulk work. All are of the batch `request_id`. Without a `delay`,
+  // it calls the local router before it returns.
+  void SendReplies(uint64_t request_id, std::span<const TaskPointer> tasks,
+                   std::span<const uint32_t> costly_indexes, Duration delay);
 
-  // Schedules SendReplyFrame.
+  // Schedules SendStatusFrame.
   void RequestFlush();
-  void SendReplyFrame();
+  // Sends a frame without replies.
+  void SendStatusFrame();
   // Cancels all tasks.
   void CloseConnection();
 
@@ -50,9 +51,9 @@ class RouterSession : public std::enable_shared_from_this<RouterSession> {
   std::shared_ptr<PositionPin> position_pin;
 
  private:
-  // Takes the last reply of `reply_frame_` into account, or replaces it with a refusal.
-  void CommitReply();
-  void SendDelayedReply(const SearchTask& task, Duration delay);
+  // Both clear `frame`.
+  void SendFrameAfter(internal::ReplyFrame& frame, Duration delay);
+  void SendFrame(internal::ReplyFrame& frame);
 
   boost::asio::io_context& context_;
   const FrameCompleter complete_frame_;
@@ -62,10 +63,9 @@ class RouterSession : public std::enable_shared_from_this<RouterSession> {
   size_t max_output_bytes_ = 0;
   cluster::LocalNode::ReplyHandler on_local_reply_;
   bool is_local_flush_scheduled_ = false;
-  // By request id.
-  absl::flat_hash_map<uint64_t, SearchTask*> unfinished_tasks_;
+  absl::flat_hash_set<SearchTask*> unfinished_tasks_;
+  // Reused, so that a reply allocates nothing.
   internal::ReplyFrame reply_frame_;
-  size_t reply_value_count_ = 0;
 };
 
 }  // namespace lockstep::node

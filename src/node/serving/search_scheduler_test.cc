@@ -79,7 +79,7 @@ TEST_F(SearchSchedulerTest, CohortsOfTwoVersionsMatchBruteForce) {
   for (const TaskPointer& task : finished_tasks_) {
     internal::SubReply reply;
     FillReply(*task, reply);
-    versions[reply.request_id() % 2].ExpectCorrectReply(task->query, reply);
+    versions[task->target->catalog == catalogs[0] ? 0 : 1].ExpectCorrectReply(task->query, reply);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "absl/container/flat_hash_set.h"
 #include "index/columns/hit_values.h"
 #include "index/columns/segment_columns.h"
 #include "index/kernels/score.h"
@@ -25,6 +26,17 @@ std::span<const index::Segment* const> GetSegments(const SearchTask& task, uint3
   return task.target->snapshot->shards[shard]->segments;
 }
 
+// Returns the indexes of the fetch's items that are in the task's shards.
+std::vector<int> ListFetchedItems(const SearchTask& task) {
+  const absl::flat_hash_set<uint32_t> shards(task.target->shards.begin(),
+                                             task.target->shards.end());
+  std::vector<int> indexes;
+  for (int index = 0; index < task.query.fetch_shards_size(); ++index) {
+    if (shards.contains(task.query.fetch_shards(index))) indexes.push_back(index);
+  }
+  return indexes;
+}
+
 bool IsFetchValid(const SearchTask& task) {
   const internal::SubQuery& query = task.query;
   if (query.fetch_ids_size() != query.fetch_shards_size() ||
@@ -33,17 +45,12 @@ bool IsFetchValid(const SearchTask& task) {
           index::kMaxAttributeCount) {
     return false;
   }
-  for (int position = 0; position < query.fetch_ids_size(); ++position) {
-    const uint32_t shard = query.fetch_shards(position);
-    const auto has_item = [&](const index::Segment* segment) {
-      return segment->FindRow(query.fetch_ids(position)).has_value();
-    };
-    if (shard >= task.target->snapshot->shards.size() || !task.target->snapshot->shards[shard] ||
-        std::ranges::none_of(GetSegments(task, shard), has_item)) {
-      return false;
-    }
-  }
-  return true;
+  return std::ranges::all_of(ListFetchedItems(task), [&](int position) {
+    return std::ranges::any_of(GetSegments(task, query.fetch_shards(position)),
+                               [&](const index::Segment* segment) {
+                                 return segment->FindRow(query.fetch_ids(position)).has_value();
+                               });
+  });
 }
 
 internal::SubReplyCode ClassifyTask(const SearchTask& task) {
@@ -87,9 +94,10 @@ void FillHitValues(const SearchTask& task, std::span<const index::Hit> hits,
   const std::vector<const index::Segment*>& segments = task.target->segments;
   std::vector<std::string_view> attributes(names.begin(), names.end());
   const bool has_limit = task.query.max_value_bytes() > 0 && attributes.size() > 1;
-  std::optional<std::string> records =
-      index::EncodeHitValues(segments, hits, has_string_ids, attributes,
-                             has_limit ? task.query.max_value_bytes() : SIZE_MAX);
+  const size_t max_bytes = size_t{task.query.max_value_bytes()} * task.query.limit() /
+                           std::max(task.query.k(), task.query.limit());
+  std::optional<std::string> records = index::EncodeHitValues(
+      segments, hits, has_string_ids, attributes, has_limit ? max_bytes : SIZE_MAX);
   if (!records) {
     // No attribute has an empty name, so these fields are empty.
     std::fill(attributes.begin() + 1, attributes.end(), "");
@@ -106,7 +114,7 @@ void FillFetchedValues(const SearchTask& task, internal::SubReply& reply) {
   const auto& names = query.attribute_query().returned_attributes();
   const std::vector<std::string_view> attributes(names.begin(), names.end());
   std::string& records = *reply.mutable_hit_values();
-  for (int position = 0; position < query.fetch_ids_size(); ++position) {
+  for (const int position : ListFetchedItems(task)) {
     const index::Hit hit = {.id = query.fetch_ids(position)};
     records += index::EncodeHitValues(GetSegments(task, query.fetch_shards(position)), {&hit, 1},
                                       task.target->HasIdType(v1::ID_TYPE_STRING), attributes)
@@ -155,18 +163,9 @@ bool FinishIfAbandoned(SearchTask& task, TimePoint now) {
 }
 
 void FillReply(const SearchTask& task, internal::SubReply& reply) {
-  reply.set_request_id(task.query.request_id());
+  reply.set_query_index(task.query_index);
   reply.set_code(task.code);
-  if (task.code == internal::SUB_REPLY_CODE_NOT_RESIDENT) {
-    for (const uint32_t shard : task.target->shards) {
-      if (!task.target->IsResident(shard)) reply.add_absent_shards(shard);
-    }
-  }
   if (task.code != internal::SUB_REPLY_CODE_OK) return;
-  reply.set_manifest_digest(task.target->version->loaded->digest);
-  reply.set_log_position(task.target->log_position);
-  reply.set_log_term(task.target->log_term);
-  reply.mutable_shards()->Add(task.target->shards.begin(), task.target->shards.end());
   if (task.query.has_lookup_id()) return FillItemVector(task, reply);
   if (!task.query.fetch_ids().empty()) return FillFetchedValues(task, reply);
   reply.set_truncated(task.result.truncated);

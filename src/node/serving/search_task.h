@@ -24,6 +24,8 @@ struct SearchTask {
   // Where the reply goes.
   uint32_t loop_index = 0;
   uint64_t session_id = 0;
+  uint64_t request_id = 0;
+  uint32_t query_index = 0;
   // See index::SearchQuery. No router can set it.
   bool is_brute_force = false;
 

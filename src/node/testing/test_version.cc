@@ -115,13 +115,12 @@ std::shared_ptr<const Catalog> TestVersion::MakeCatalog(
   return std::make_shared<Catalog>(std::move(catalog));
 }
 
-internal::SubQuery TestVersion::MakeQuery(uint64_t request_id, const std::vector<uint32_t>& shards,
+internal::SubQuery TestVersion::MakeQuery(uint64_t seed, const std::vector<uint32_t>& shards,
                                           uint32_t limit) const {
   internal::SubQuery query;
-  query.set_request_id(request_id);
   query.set_manifest_digest(digest_);
   query.mutable_shards()->Add(shards.begin(), shards.end());
-  const std::vector<float> vector = index::MakeGaussianVector(schema_.dimension, request_id);
+  const std::vector<float> vector = index::MakeGaussianVector(schema_.dimension, seed);
   query.mutable_vector()->Add(vector.begin(), vector.end());
   query.set_limit(limit);
   query.set_timeout_microseconds(600'000'000);
@@ -140,9 +139,6 @@ void TestVersion::ExpectCorrectReply(const internal::SubQuery& query,
                                      const internal::SubReply& reply,
                                      std::span<const uint64_t> blocked_ids) const {
   ASSERT_EQ(reply.code(), internal::SUB_REPLY_CODE_OK);
-  EXPECT_EQ(reply.request_id(), query.request_id());
-  EXPECT_EQ(reply.manifest_digest(), digest_);
-  EXPECT_TRUE(std::ranges::equal(reply.shards(), query.shards()));
   const std::vector<float> vector(query.vector().begin(), query.vector().end());
   const std::vector<uint64_t> exclude_ids(query.exclude_ids().begin(), query.exclude_ids().end());
   const index::TagFilter filter{

@@ -37,8 +37,8 @@ class TestVersion {
   std::shared_ptr<const Catalog> MakeCatalog(const std::vector<uint32_t>& resident_shards,
                                              const std::vector<uint64_t>& blocked_ids = {}) const;
 
-  // The vector is drawn from `request_id`.
-  internal::SubQuery MakeQuery(uint64_t request_id, const std::vector<uint32_t>& shards,
+  // The vector is drawn from `seed`.
+  internal::SubQuery MakeQuery(uint64_t seed, const std::vector<uint32_t>& shards,
                                uint32_t limit = 10) const;
   TaskPointer MakeTask(std::shared_ptr<const Catalog> catalog, internal::SubQuery query) const;
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "cluster/query_filter.h"
 #include "common/text.h"
 #include "router/core/calls/request_checks.h"
 
@@ -58,14 +57,7 @@ class RunningJob : public std::enable_shared_from_this<RunningJob> {
       if (request.has_filter()) request.mutable_filter()->DiscardUnknownFields();
       size_bytes_ += kResponseBytes + request.k() * (kHitBytes + job_.encoded_hit_bytes);
     }
-    LOCKSTEP_RETURN_IF_ERROR(ReserveMemory());
-    for (const v1::SearchRequest& request : call.batch.requests()) {
-      if (*call.is_cancelled) return absl::CancelledError("the client cancelled the call");
-      size_bytes_ += cluster::AddTagReplacements(request.filter(), tag_replacements_);
-      LOCKSTEP_RETURN_IF_ERROR(ReserveMemory());
-    }
-    call.tag_replacements = &tag_replacements_;
-    return absl::OkStatus();
+    return ReserveMemory();
   }
 
   void SubmitCall() {
@@ -94,7 +86,6 @@ class RunningJob : public std::enable_shared_from_this<RunningJob> {
       response = status_;
     }
     job_.call.batch = {};
-    tag_replacements_.clear();
     responses_ = {};
     // The connection takes over the reservation of the encoded response.
     memory_.Shrink(0);
@@ -106,7 +97,6 @@ class RunningJob : public std::enable_shared_from_this<RunningJob> {
   const TaskPoster post_large_task_;
   MemoryReservation memory_;
   size_t size_bytes_ = 0;
-  cluster::TagReplacements tag_replacements_;
   absl::Status status_;
   v1::BatchSearchResponse responses_;
 };

@@ -65,7 +65,7 @@ void Engine::SetRoutes(RoutesPointer routes, TimePoint now) {
   const std::vector<NodeIndex> moved_nodes = monitor_.SetRoutes(routes_, now);
   tracker_.SetTable(routes_->table, now);
   runner_.GetRounds().SetNewestTableNumber(tracker_.GetNewestNumber());
-  for (const NodeIndex node : moved_nodes) outbox_.DiscardFrame(node);
+  for (const NodeIndex node : moved_nodes) outbox_.DiscardCancellations(node);
   for (const NodeIndex node : moved_nodes) runner_.GetRounds().HandleDisconnect(node, now);
   RouteWaitingCalls(now);
 }
@@ -230,8 +230,7 @@ void Engine::StartNextQuery(PinnedCall& pinned, TimePoint now) {
                       .dispatch_time = now,
                       .deadline = GetQueryDeadline(call, index, now),
                       .may_restart = pinned.restart_count < kMaxRestartCount,
-                      .is_bulk = pinned.is_bulk,
-                      .tag_replacements = call.tag_replacements});
+                      .is_bulk = pinned.is_bulk});
 }
 
 void Engine::HandleFrame(NodeIndex node, const internal::ReplyFrame& frame, TimePoint now) {
@@ -249,7 +248,7 @@ void Engine::HandleFrame(NodeIndex node, const internal::ReplyFrame& frame, Time
 
 void Engine::HandleDisconnect(NodeIndex node, TimePoint now) {
   monitor_.RecordDisconnect(node, now);
-  outbox_.DiscardFrame(node);
+  outbox_.DiscardCancellations(node);
   runner_.GetRounds().SetNewestTableNumber(tracker_.GetNewestNumber());
   runner_.GetRounds().HandleDisconnect(node, now);
 }
@@ -276,7 +275,7 @@ void Engine::RunDueWork(TimePoint now) {
   }
   tracker_.CatchUpWithNodes(!waiting_calls_.empty(), now);
   for (const NodeIndex node : monitor_.TakePings()) outbox_.SendPing(node);
-  outbox_.SendFrames(now);
+  outbox_.FlushCancellations(now);
 }
 
 void Engine::HandleOutcome(const QueryOutcome& outcome, TimePoint now) {

@@ -37,7 +37,7 @@ struct PositionWatch {
 
 // The query path of one router thread, without I/O or a clock. The owner passes in tables, calls
 // and frames, and calls RunDueWork after each group of these and at GetWakeTime. Everything that
-// arrived in one group is planned together and shares one frame per node. Not thread-safe.
+// arrived in one group is sent in batches. Not thread-safe.
 class Engine {
  public:
   // `transport` must outlive the engine.

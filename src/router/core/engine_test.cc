@@ -1,7 +1,5 @@
 // Version choice, epoch pinning, restarts and the report.
 
-#include <gtest/gtest-spi.h>
-
 #include "common/testing/assertions.h"
 #include "router/core/reporting/report_builder.h"
 #include "router/testing/fake_cluster.h"
@@ -251,11 +249,8 @@ TEST_F(EngineTest, PartialQueryOmitsOnlyPausedShardsAfterALongHedgeDelay) {
   ExpectOnlyPausedShardsMissing(cluster_, RunPartialQueryWithALongHedgeDelay(cluster_, 800));
 }
 
-// An expected failure; see "Known issues" in README.md.
 TEST_F(EngineTest, PartialQueryAbandonsASilentNodeDespiteALongHedgeDelay) {
-  const CallResult& result = RunPartialQueryWithALongHedgeDelay(cluster_, 200);
-  EXPECT_NONFATAL_FAILURE(EXPECT_OK(result.status), "DEADLINE_EXCEEDED");
-  if (result.status.ok()) ExpectOnlyPausedShardsMissing(cluster_, result);
+  ExpectOnlyPausedShardsMissing(cluster_, RunPartialQueryWithALongHedgeDelay(cluster_, 200));
 }
 
 TEST_F(EngineTest, RestartsTheWholeBatchOnANewerTable) {

@@ -80,7 +80,6 @@ VersionRoutes BuildVersionRoutes(const internal::VersionEntry& entry,
     }
     std::ranges::sort(held.shards);
     version.max_shard_count = std::max(version.max_shard_count, held.shards.size());
-    if (version.IsWholeOn(node)) version.whole_nodes.push_back(node);
     held.slow_start_end = now + remaining_sum / std::max<int64_t>(1, std::ssize(held.shards));
   }
   return version;

@@ -61,8 +61,6 @@ struct VersionRoutes {
   std::vector<std::vector<NodeIndex>> replicas;
   // Indexed by NodeIndex.
   std::vector<NodeShards> nodes;
-  // The nodes that hold every shard.
-  std::vector<NodeIndex> whole_nodes;
   // Of the node that has the most.
   size_t max_shard_count = 1;
 

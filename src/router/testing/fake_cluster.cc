@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "cluster/batch_frames.h"
+
 namespace lockstep::router {
 
 FakeCluster::FakeCluster(const Layout& layout, const EngineOptions& options)
@@ -15,7 +17,7 @@ FakeCluster::FakeCluster(const Layout& layout, const EngineOptions& options)
     entry.set_name(fmt::format("node-{}", node));
     entry.set_query_address(entry.name());
   }
-  if (layout.is_server) engine.SetLocalAddress("node-0");
+  if (layout.is_server) engine.SetLocalAddress(table.nodes(layout.local_node).query_address());
   ActivateVersion(AddVersion("v1", "a"));
   AdvanceTime(kRoundTrip);
 }
@@ -175,57 +177,58 @@ void FakeCluster::ReceiveFrame(NodeIndex node, const internal::RequestFrame& fra
   }
   state.cancelled_request_ids.insert(frame.cancelled_request_ids().begin(),
                                      frame.cancelled_request_ids().end());
-  internal::ReplyFrame grouped_replies;
-  for (const internal::SubQuery& query : frame.queries()) {
-    state.received_queries.push_back(query);
-    if (query.log_position() > state.log_position || query.log_term() != state.log_term ||
-        query.log_position() < state.oldest_log_position) {
-      internal::ReplyFrame refusal;
-      refusal.add_replies()->set_request_id(query.request_id());
-      refusal.mutable_replies(0)->set_code(internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE);
-      SendReply(node, refusal);
-      continue;
-    }
-    if (!query.vector().empty() && query.vector(0) < 0) {
-      internal::ReplyFrame frame;
-      frame.add_demoted_request_ids(query.request_id());
-      SendReply(node, std::exchange(frame, {}));
-      *frame.add_replies() = SearchShards(query);
-      frame.mutable_replies(0)->set_queue_microseconds(kDemotedDelay /
-                                                       std::chrono::microseconds(1));
-      ScheduleEvent(kDemotedDelay, [this, node, frame] { SendReply(node, frame); });
-      continue;
-    }
-    const Duration queue_delay = std::max(state.busy_until, now_) - now_;
-    const bool is_refused = queue_delay > state.max_queue_delay;
-    if (!is_refused) {
-      state.busy_until =
-          now_ + queue_delay + state.shard_time * (kOverheadShardCount + query.shards_size());
-    }
-    internal::ReplyFrame reply;
-    reply.set_queue_delay_microseconds(queue_delay / std::chrono::microseconds(1));
-    *reply.add_replies() = SearchShards(query);
-    if (is_refused) {
-      reply.mutable_replies(0)->set_code(internal::SUB_REPLY_CODE_OVERLOADED);
-      SendReply(node, reply);
-      continue;
-    }
-    constexpr std::chrono::microseconds kUnit(1);
-    reply.mutable_replies(0)->set_queue_microseconds(queue_delay / kUnit);
-    reply.mutable_replies(0)->set_search_microseconds((state.busy_until - now_ - queue_delay) /
-                                                      kUnit);
-    if (state.edit_reply) state.edit_reply(query, *reply.mutable_replies(0));
-    const bool is_straggler = std::bernoulli_distribution(state.straggler_probability)(random);
-    if (state.groups_replies && !is_straggler) {
-      grouped_replies.MergeFrom(reply);
-      continue;
-    }
-    ScheduleEvent(state.busy_until - now_ + (is_straggler ? kStragglerDelay : Duration::zero()),
-                  [this, node, reply] { SendReply(node, reply); });
+  if (!frame.queries().empty()) AnswerBatch(node, frame);
+}
+
+void FakeCluster::AnswerBatch(NodeIndex node, const internal::RequestFrame& frame) {
+  constexpr std::chrono::microseconds kUnit(1);
+  FakeNode& state = nodes[node];
+  state.received_request_ids.push_back(frame.request_id());
+  const Duration queue_delay = std::max(state.busy_until, now_) - now_;
+  internal::SubReplyCode code = internal::SUB_REPLY_CODE_OK;
+  if (frame.log_position() > state.log_position || frame.log_term() != state.log_term ||
+      frame.log_position() < state.oldest_log_position) {
+    code = internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE;
+  } else if (queue_delay > state.max_queue_delay) {
+    code = internal::SUB_REPLY_CODE_OVERLOADED;
   }
-  if (grouped_replies.replies().empty()) return;
-  ScheduleEvent(state.busy_until - now_,
-                [this, node, grouped_replies] { SendReply(node, grouped_replies); });
+  internal::ReplyFrame reply = cluster::MakeReplyFrame(frame);
+  internal::ReplyFrame costly_reply = reply;
+  for (int index = 0; index < frame.queries_size(); ++index) {
+    internal::SubQuery& query = state.received_queries.emplace_back();
+    LOCKSTEP_CHECK(cluster::DecodeSubQuery(frame, index, query));
+    query.set_manifest_digest(frame.manifest_digest());
+    *query.mutable_shards() = frame.shards();
+    query.set_log_position(frame.log_position());
+    query.set_log_term(frame.log_term());
+    const bool is_costly = !query.vector().empty() && query.vector(0) < 0;
+    if (is_costly) reply.add_costly_query_indexes(index);
+    internal::SubReply& sub_reply = *(is_costly ? costly_reply : reply).add_replies();
+    if (code == internal::SUB_REPLY_CODE_OK) sub_reply = SearchShards(query);
+    sub_reply.set_query_index(index);
+    sub_reply.set_code(code);
+    if (code == internal::SUB_REPLY_CODE_OK && state.edit_reply) state.edit_reply(query, sub_reply);
+  }
+  if (!costly_reply.replies().empty()) {
+    costly_reply.set_queue_microseconds(kCostlyDelay / kUnit);
+    ScheduleEvent(kCostlyDelay, [=, this] { SendReply(node, costly_reply); });
+  }
+  if (code != internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE) {
+    reply.set_queue_delay_microseconds(queue_delay / kUnit);
+  }
+  if (code != internal::SUB_REPLY_CODE_OK || reply.replies().empty()) return SendReply(node, reply);
+
+  const Duration search_time =
+      state.scan_batch
+          ? state.scan_batch(frame)
+          : state.shard_time * (kOverheadShardCount + frame.shards_size()) * reply.replies_size();
+  if (!state.scan_batch) state.busy_until = now_ + queue_delay + search_time;
+  reply.set_queue_microseconds(queue_delay / kUnit);
+  reply.set_search_microseconds(search_time / kUnit);
+  if (state.edit_frame) state.edit_frame(frame, reply);
+  const bool is_straggler = std::bernoulli_distribution(state.straggler_probability)(random);
+  ScheduleEvent(queue_delay + search_time + (is_straggler ? kStragglerDelay : Duration::zero()),
+                [this, node, reply = std::move(reply)] { SendReply(node, reply); });
 }
 
 void FakeCluster::SendReply(NodeIndex node, internal::ReplyFrame frame) {
@@ -245,12 +248,6 @@ void FakeCluster::SendReply(NodeIndex node, internal::ReplyFrame frame) {
 
 internal::SubReply FakeCluster::SearchShards(const internal::SubQuery& query) const {
   internal::SubReply reply;
-  reply.set_request_id(query.request_id());
-  reply.set_code(internal::SUB_REPLY_CODE_OK);
-  reply.set_manifest_digest(query.manifest_digest());
-  reply.set_log_position(query.log_position());
-  reply.set_log_term(query.log_term());
-  *reply.mutable_shards() = query.shards();
   std::vector<index::Hit> hits;
   for (const uint32_t shard : query.shards()) {
     for (const index::Hit& item : items.at(query.manifest_digest())[shard]) {

@@ -17,16 +17,18 @@ struct FakeNode {
   enum class State : uint8_t { kRunning, kPaused, kKilled };
 
   State state = State::kRunning;
-  // Sub-queries are served one at a time, in order of arrival. Each takes this time for each
+  // Batches are served one at a time, in order of arrival. Each sub-query takes this time for each
   // of its shards and for kOverheadShardCount more.
   Duration shard_time = std::chrono::microseconds(10);
-  // A sub-query that would wait longer is refused.
+  // If set, replaces that queue: returns how long a batch that arrives now is searched.
+  std::function<Duration(const internal::RequestFrame&)> scan_batch;
+  // A batch that would wait longer is refused.
   Duration max_queue_delay = Duration::max();
   double straggler_probability = 0;
-  // One frame carries the replies to a frame, as on a real node, except those of stragglers.
-  bool groups_replies = false;
   // Changes each reply before it is sent. Optional.
   std::function<void(const internal::SubQuery&, internal::SubReply&)> edit_reply;
+  // Changes each frame with replies, after `edit_reply`. Optional.
+  std::function<void(const internal::RequestFrame&, internal::ReplyFrame&)> edit_frame;
   uint64_t table_number = 0;
   uint64_t cluster_hash = 0;
   // The node answers at the positions from `oldest_log_position` to `log_position`, if it has one.
@@ -37,6 +39,7 @@ struct FakeNode {
 
   TimePoint busy_until;
   std::vector<internal::SubQuery> received_queries;
+  std::vector<uint64_t> received_request_ids;
   std::set<uint64_t> cancelled_request_ids;
   std::set<std::string> requested_manifest_digests;
   std::optional<uint64_t> oldest_pinned_log_position;
@@ -57,16 +60,17 @@ class FakeCluster final : private NodeTransport {
     uint32_t zone_count = 3;
     uint32_t nodes_per_zone = 4;
     uint32_t rows_per_shard = 20;
-    // The engine is that of a server, whose node is node 0.
+    // The engine is that of a server, whose node is `local_node`.
     bool is_server = false;
+    NodeIndex local_node = 0;
   };
 
   static constexpr int kOverheadShardCount = 4;
   static constexpr Duration kRoundTrip = std::chrono::milliseconds(2);
   static constexpr Duration kStragglerDelay = std::chrono::milliseconds(100);
 
-  // A sub-query whose vector is negative is demoted, and answered after this time.
-  static constexpr Duration kDemotedDelay = std::chrono::milliseconds(200);
+  // A sub-query whose vector is negative is costly, and answered after this time.
+  static constexpr Duration kCostlyDelay = std::chrono::milliseconds(200);
 
   // Starts with version "v1" of space "a" active, and with all nodes up.
   FakeCluster(const Layout& layout, const EngineOptions& options);
@@ -127,6 +131,7 @@ class FakeCluster final : private NodeTransport {
   const CallResult& SubmitCall(const std::vector<v1::SearchRequest>& requests,
                                std::shared_ptr<const std::atomic<bool>> is_cancelled);
   void ReceiveFrame(NodeIndex node, const internal::RequestFrame& frame);
+  void AnswerBatch(NodeIndex node, const internal::RequestFrame& frame);
   void SendReply(NodeIndex node, internal::ReplyFrame frame);
   internal::SubReply SearchShards(const internal::SubQuery& query) const;
   // Runs the next event or timer, unless it is after `limit`.

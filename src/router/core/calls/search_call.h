@@ -6,7 +6,6 @@
 #include <memory>
 #include <string>
 
-#include "cluster/query_filter.h"
 #include "common/status.h"
 #include "common/time.h"
 #include "lockstep/v1/search.pb.h"
@@ -26,8 +25,6 @@ struct SearchCall {
   // The error of the invalid request that followed those in `batch`. The call fails with it, unless
   // one of those fails.
   absl::Status validation_error;
-  // If not null, has the entries for the filters of all requests. Valid until on_finish.
-  const cluster::TagReplacements* tag_replacements = nullptr;
   // Set by any thread when the client has left. Only bulk calls check it; it may be null.
   std::shared_ptr<const std::atomic<bool>> is_cancelled;
   // If set, receives `batch` before on_finish, so that another thread can free a large one.

@@ -10,24 +10,27 @@ namespace {
 // The copies of one shard's search that may be in flight on responsive nodes: three replicas, and
 // one of them again.
 constexpr int kMaxCopyCount = 4;
-// Up to this many queries of one group go to the same nodes, and so share frames.
-constexpr uint32_t kMaxSharedChoiceCount = 32;
+// Keeps frames far below the transport's limit.
+constexpr size_t kTargetFrameBytes = 1 << 20;
 // A bulk sub-query on a responsive node is hedged only at this age.
 constexpr Duration kBulkHedgeDelay = std::chrono::milliseconds(250);
 
-// A query's sub-queries share most causes of delay, such as the router's own network queue, so its
-// replies predict the rest better than the latencies of other queries do. When one in this many is
+// The frames of a batch share most causes of delay, such as the router's own network queue, so its
+// replies predict the rest better than the latencies of other batches do. When one in this many is
 // left, those are late after this multiple of their age. See journal/hedging.md.
 constexpr uint32_t kEarlyHedgeDivisor = 8;
 constexpr double kEarlyHedgeAgeFactor = 1.25;
-constexpr Duration kMinEarlyHedgeAge = std::chrono::milliseconds(2);
+// Scheduling noise alone produces delays of this size, on any replica.
+constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(2);
 
-size_t EstimateSubQueryBytes(const Query& query) {
-  constexpr size_t kFixedBytes = 128;
-  const v1::SearchRequest& request = *query.task.request;
-  return kFixedBytes + query.task.vector.size_bytes() +
-         query.exclude_ids.size() * sizeof(uint64_t) +
-         (request.has_filter() ? request.filter().ByteSizeLong() : 0);
+// Leaves with different keys cannot share a frame. The key has no pointer, so that the order is the
+// same in every run of a simulation.
+auto GetBatchKey(const AttemptReference& leaf) {
+  const Query& query = *leaf.query;
+  return std::tuple(query.task.routes->table->number(),
+                    query.task.version->entry->activation_epoch(), query.log_position,
+                    query.log_term, query.task.is_bulk, query.IsSearch(), leaf.GetShards().front(),
+                    leaf.GetShards().size());
 }
 
 }  // namespace
@@ -41,83 +44,240 @@ Dispatcher::Dispatcher(const EngineOptions& options, NodeMonitor& monitor, Outbo
       chooser_(options.seed, monitor),
       hedge_budget_(options.hedge_budget) {}
 
-bool Dispatcher::DispatchLeaf(Query& query, AttemptIndex leaf, TimePoint now) {
-  pending_nodes_.clear();
-  query.attempts.CollectPendingNodes(leaf, pending_nodes_);
-  const size_t shard_count = SplitAndSend(query, leaf, ChooseReplicas(query, leaf, now), now);
-  if (leaf == query.first_attempt) hedge_budget_.RecordFirstAttempt(shard_count);
-  return shard_count > 0 || !pending_nodes_.empty();
+Duration Dispatcher::GetHedgeDelay() const {
+  return std::max(kMinHedgeDelay, round_trips_.GetLimit() + processing_limit_);
 }
 
-void Dispatcher::HedgeLeaf(Query& query, AttemptIndex leaf, TimePoint now) {
-  Attempt& attempt = query.attempts[leaf];
-  const Duration age = now - attempt.send_time;
-  const Duration delay = SelectHedgeDelay(attempt.node).GetDelay();
-  const bool is_early = age < delay && !IsSilent(attempt.node, now);
-  attempt.check_time = is_early ? attempt.send_time + delay : now + std::max(delay, age / 4);
-  if (is_early && now < attempt.early_hedge_time) {
-    attempt.check_time = std::min(attempt.check_time, attempt.early_hedge_time);
-    return;
-  }
-  if (is_early && !hedge_budget_.PermitsEarlyHedge()) return;
-  if (!is_early && now - monitor_.GetState(attempt.node).last_frame_time >= delay / 2) {
-    monitor_.PingNode(attempt.node, now);
-  }
-  if (options_.hedging == HedgingMode::kOff) return;
-  if (attempt.is_bulk && age < kBulkHedgeDelay && !IsSilent(attempt.node, now)) return;
+Duration Dispatcher::GetHedgeDelay(NodeIndex node) const {
+  const Duration round_trip =
+      node == monitor_.GetLocalNode() ? Duration() : round_trips_.GetLimit();
+  return std::max(kMinHedgeDelay, round_trip + monitor_.GetProcessingLimit(node));
+}
 
-  pending_nodes_.clear();
-  query.attempts.CollectPendingNodes(leaf, pending_nodes_);
-  const auto copy_count =
-      std::ranges::count_if(pending_nodes_, [&](NodeIndex node) { return !IsSilent(node, now); });
-  if (copy_count >= kMaxCopyCount) return;
+void Dispatcher::SendLeaves(std::span<AttemptReference> leaves, TimePoint now) {
+  if (!std::ranges::is_sorted(leaves, {}, GetBatchKey)) {
+    std::ranges::stable_sort(leaves, {}, GetBatchKey);
+  }
+  while (!leaves.empty()) {
+    const AttemptReference& first = leaves.front();
+    pending_nodes_.clear();
+    first.query->attempts.CollectPendingNodes(first.index, pending_nodes_);
+    size_t count = 1;
+    while (count < leaves.size() && count < 2 * kMaxBatchSize &&
+           CanShareBatch(first, leaves[count], now)) {
+      ++count;
+    }
+    if (count > kMaxBatchSize) count /= 2;
+    leaves = leaves.subspan(SendBatch(leaves.first(count), now));
+  }
+}
+
+bool Dispatcher::CanShareBatch(const AttemptReference& first, const AttemptReference& other,
+                               TimePoint now) {
+  const Query& query = *other.query;
+  other_pending_nodes_.clear();
+  query.attempts.CollectPendingNodes(other.index, other_pending_nodes_);
+  return GetBatchKey(first) == GetBatchKey(other) &&
+         first.query->task.version == query.task.version &&
+         std::ranges::equal(first.GetShards(), other.GetShards()) &&
+         first.query->excluded_replicas == query.excluded_replicas &&
+         pending_nodes_ == other_pending_nodes_ &&
+         GetSilenceThreshold(*first.query) == GetSilenceThreshold(query) &&
+         now < std::min(first.query->partial_time, query.partial_time);
+}
+
+size_t Dispatcher::SendBatch(std::span<const AttemptReference> leaves, TimePoint now) {
+  const AttemptReference& first = leaves.front();
+  const ReplicaChoice& choice = ChooseReplicas(first, now);
+  if (choice.groups.front().node == kNoNode ||
+      (first.GetAttempt().state == Attempt::State::kInFlight &&
+       !PermitsHedge(first, choice, now))) {
+    return leaves.size();
+  }
+  const bool is_first_attempt = first.index == first.query->first_attempt;
+  if (is_first_attempt) hedge_budget_.RecordFirstAttempt(choice.shards.size());
+
+  WriteBatchHeader(*first.query, request_);
+  size_t size_bytes = 0;
+  for (const AttemptReference& leaf : leaves) {
+    WriteSubQuery(*leaf.query, leaf.index, now, sub_query_);
+    std::string& encoded = *request_.add_queries();
+    sub_query_.SerializeToString(&encoded);
+    leaf.query->attempts.SplitLeaf(leaf.index, choice);
+    if ((size_bytes += encoded.size()) >= kTargetFrameBytes) break;
+  }
+  leaves = leaves.first(request_.queries_size());
+
+  const uint32_t frame_count = choice.groups.size() - (choice.groups.back().node == kNoNode);
+  const auto unanswered_count =
+      is_first_attempt ? std::make_shared<uint32_t>(frame_count) : nullptr;
+  for (uint32_t offset = 0; offset < frame_count; ++offset) {
+    SentFrame& frame = SendFrame(leaves, offset, now);
+    frame.first_sibling_id = last_request_id_ - offset;
+    frame.sibling_count = frame_count;
+    frame.unanswered_count = unanswered_count;
+  }
+  // A large request does not keep its memory.
+  if (size_bytes >= kTargetFrameBytes / 4) {
+    request_ = {};
+    sub_query_ = {};
+  }
+  return leaves.size();
+}
+
+const ReplicaChoice& Dispatcher::ChooseReplicas(const AttemptReference& leaf, TimePoint now) {
+  const Query& query = *leaf.query;
+  abandoned_nodes_.clear();
+  for (NodeIndex node = 0; now >= query.partial_time && node < query.task.version->nodes.size();
+       ++node) {
+    if (now >= GetAbandonTime(query, node)) abandoned_nodes_.push_back(node);
+  }
+  return chooser_.ChooseReplicas(*query.task.version, leaf.GetShards(),
+                                 {.excluded_replicas = query.excluded_replicas,
+                                  .tried_nodes = pending_nodes_,
+                                  .silence_threshold = GetSilenceThreshold(query),
+                                  .allow_silent = pending_nodes_.empty(),
+                                  .abandoned_nodes = abandoned_nodes_,
+                                  .log_position = query.log_position},
+                                 now);
+}
+
+Dispatcher::SentFrame& Dispatcher::SendFrame(std::span<const AttemptReference> leaves,
+                                             uint32_t child_offset, TimePoint now) {
+  const auto get_child = [&](const AttemptReference& leaf) {
+    return AttemptReference{leaf.query, leaf.GetAttempt().children.offset + child_offset};
+  };
+  const AttemptReference first = get_child(leaves.front());
+  const std::span<const uint32_t> shards = first.GetShards();
+  const double share = EstimateHitShare(*first.query->task.version, shards);
+  const uint64_t request_id = ++last_request_id_;
+  SentFrame& frame =
+      frames_[request_id] = {.node = first.GetAttempt().node,
+                             .open_count = leaves.size(),
+                             .is_timed = first.query->IsSearch() && !first.query->task.is_bulk,
+                             .send_time = now};
+  request_.set_request_id(request_id);
+  request_.mutable_shards()->Assign(shards.begin(), shards.end());
+  request_.clear_limits();
+  Duration delay = GetHedgeDelay(frame.node);
+  frame.attempts.reserve(leaves.size());
+  for (const AttemptReference& leaf : leaves) {
+    Attempt& attempt = frame.attempts.emplace_back(get_child(leaf)).GetAttempt();
+    attempt.state = Attempt::State::kInFlight;
+    attempt.request_id = request_id;
+    attempt.query_index = frame.attempts.size() - 1;
+    attempt.send_time = now;
+    attempt.is_hedge = !pending_nodes_.empty();
+    const uint32_t k = leaf.query->GetK();
+    attempt.limit = attempt.round > 0 ? k : ComputeLimit(k, share, options_.truncation_margin);
+    request_.add_limits(attempt.limit);
+    delay = std::min(delay, leaf.query->max_hedge_delay);
+  }
+  ScheduleCheck(request_id, frame, now + delay);
+  monitor_.AddFrame(frame.node);
+  outbox_.SendBatch(frame.node, request_);
+
+  statistics_.sub_query_count += leaves.size();
+  statistics_.shard_count += leaves.size() * shards.size();
+  if (!pending_nodes_.empty()) {
+    statistics_.hedge_count += leaves.size();
+    statistics_.hedged_shard_count += leaves.size() * shards.size();
+  }
+  return frame;
+}
+
+void Dispatcher::ScheduleCheck(uint64_t request_id, SentFrame& frame, TimePoint time) {
+  if (time >= frame.check_time) return;
+  frame.check_time = time;
+  timers_.emplace(time, request_id);
+}
+
+TimePoint Dispatcher::GetWakeTime() {
+  for (; !timers_.empty(); timers_.pop()) {
+    const auto& [time, request_id] = timers_.top();
+    const auto frame = frames_.find(request_id);
+    if (frame != frames_.end() && frame->second.check_time == time) return time;
+  }
+  return TimePoint::max();
+}
+
+void Dispatcher::HedgeLateFrames(TimePoint now, std::vector<Query*>& hedged_queries) {
+  while (GetWakeTime() <= now) {
+    const uint64_t request_id = timers_.top().second;
+    HedgeFrame(request_id, frames_.at(request_id), now);
+    for (const AttemptReference& leaf : late_leaves_) hedged_queries.push_back(leaf.query);
+  }
+}
+
+void Dispatcher::HedgeFrame(uint64_t request_id, SentFrame& frame, TimePoint now) {
+  const Duration age = now - frame.send_time;
+  const Duration frame_delay = std::min(GetHedgeDelay(frame.node), frame.early_hedge_age);
+  frame.check_time = TimePoint::max();
+  late_leaves_.clear();
+  for (const AttemptReference& leaf : frame.attempts) {
+    if (leaf.query == nullptr || !leaf.GetAttempt().IsOpenLeaf()) continue;
+    const Duration delay = std::min(frame_delay, leaf.query->max_hedge_delay);
+    const bool is_silent = monitor_.IsSilent(frame.node, GetSilenceThreshold(*leaf.query), now);
+    if (age < delay && !is_silent) {
+      ScheduleCheck(request_id, frame, frame.send_time + delay);
+      continue;
+    }
+    ScheduleCheck(request_id, frame, now + std::max(delay / 2, age / 4));
+    if (now - monitor_.GetState(frame.node).last_frame_time >= delay / 2) {
+      monitor_.PingNode(frame.node, now);
+    }
+    if (options_.hedging != HedgingMode::kOff && now < leaf.query->task.deadline &&
+        (!leaf.query->task.is_bulk || age >= kBulkHedgeDelay || is_silent)) {
+      late_leaves_.push_back(leaf);
+    }
+  }
+  SendLeaves(late_leaves_, now);
+}
+
+bool Dispatcher::PermitsHedge(const AttemptReference& leaf, const ReplicaChoice& choice,
+                              TimePoint now) {
+  const Attempt& attempt = leaf.GetAttempt();
+  const auto is_responsive = [&](NodeIndex node) {
+    return !monitor_.IsSilent(node, GetSilenceThreshold(*leaf.query), now);
+  };
+  if (std::ranges::count_if(pending_nodes_, is_responsive) >= kMaxCopyCount) return false;
   // Leaving a silent node is a failover, and an exhausted budget must not prevent it.
-  const bool is_charged = !IsSilent(attempt.node, now);
-  if (is_charged && !hedge_budget_.PermitsHedge(age >= 2 * delay)) {
+  if (!is_responsive(attempt.node)) return true;
+  const Duration age = now - attempt.send_time;
+  if (!hedge_budget_.PermitsHedge(age >= 2 * GetHedgeDelay(attempt.node))) {
     ++statistics_.denied_hedge_count;
-    return;
+    return false;
   }
-  const ReplicaChoice& choice = ChooseReplicas(query, leaf, now);
-  if (const Duration min_age = GetMinHedgeAge(attempt.node, choice); is_charged && age < min_age) {
-    attempt.check_time = std::min(attempt.check_time, attempt.send_time + min_age);
-    return;
-  }
-  const size_t shard_count = SplitAndSend(query, leaf, choice, now);
-  if (is_charged) hedge_budget_.RecordHedge(shard_count);
-}
-
-// The replicas of a hot shard are all slower than the other nodes, and hedges among them would
-// lengthen their queues. Nor is a sub-query late while its node takes as long for all others. The
-// margin is that of HedgeDelay::GetDelay.
-Duration Dispatcher::GetMinHedgeAge(NodeIndex late_node, const ReplicaChoice& choice) const {
-  float seconds = monitor_.GetState(late_node).processing_seconds;
+  // The replicas of a hot shard are all slower than the other nodes, and hedges among them would
+  // lengthen their queues. Nor is a frame late while its node takes as long for all others.
+  Duration min_age = monitor_.GetProcessingLimit(attempt.node);
   for (const ReplicaChoice::Group& group : choice.groups) {
-    if (group.node != kNoNode)
-      seconds = std::max(seconds, monitor_.GetState(group.node).processing_seconds);
+    if (group.node != kNoNode) min_age = std::max(min_age, monitor_.GetProcessingLimit(group.node));
   }
-  return FromSeconds(2 * seconds);
+  if (age < min_age) {
+    ScheduleCheck(attempt.request_id, frames_.at(attempt.request_id), attempt.send_time + min_age);
+    return false;
+  }
+  hedge_budget_.RecordHedge(choice.shards.size());
+  return true;
 }
 
-bool Dispatcher::ScheduleEarlyHedges(Query& query, AttemptIndex answered, TimePoint now) {
-  if (options_.hedging != HedgingMode::kAdaptive || query.task.is_bulk ||
-      query.attempts[answered].parent != query.first_attempt) {
-    return false;
+void Dispatcher::ScheduleEarlyHedges(const SentFrame& answered, TimePoint now) {
+  if (answered.unanswered_count == nullptr ||
+      --*answered.unanswered_count != answered.sibling_count / kEarlyHedgeDivisor) {
+    return;
   }
-  const Attempt& parent = query.attempts[query.first_attempt];
-  if (parent.is_settled ||
-      parent.unsettled_child_count > parent.children.count / kEarlyHedgeDivisor)
-    return false;
-  bool has_scheduled = false;
-  for (uint32_t offset = 0; offset < parent.children.count; ++offset) {
-    Attempt& sibling = query.attempts[parent.children.offset + offset];
-    if (!sibling.IsOpenLeaf() || sibling.early_hedge_time != TimePoint::max()) continue;
-    const Duration late_age =
-        FromSeconds(kEarlyHedgeAgeFactor * ToSeconds(now - sibling.send_time));
-    sibling.early_hedge_time = sibling.send_time + std::max(kMinEarlyHedgeAge, late_age);
-    sibling.check_time = std::min(sibling.check_time, sibling.early_hedge_time);
-    has_scheduled = true;
+  const Duration late_age = FromSeconds(kEarlyHedgeAgeFactor * ToSeconds(now - answered.send_time));
+  for (uint32_t offset = 0; offset < answered.sibling_count; ++offset) {
+    const auto sibling = frames_.find(answered.first_sibling_id + offset);
+    if (sibling == frames_.end() || !sibling->second.is_timed) continue;
+    // A node that takes longer for every batch is not late.
+    const Duration extra_time = monitor_.GetProcessingLimit(sibling->second.node) -
+                                monitor_.GetProcessingLimit(answered.node);
+    const Duration age = std::max(kMinHedgeDelay, late_age + std::max(Duration(), extra_time));
+    sibling->second.early_hedge_age = age;
+    ScheduleCheck(sibling->first, sibling->second, answered.send_time + age);
   }
-  return has_scheduled;
 }
 
 TimePoint Dispatcher::GetAbandonTime(const Query& query, NodeIndex node) const {
@@ -125,137 +285,86 @@ TimePoint Dispatcher::GetAbandonTime(const Query& query, NodeIndex node) const {
   if (query.partial_time == TimePoint::max() || ping_time == TimePoint::max()) {
     return TimePoint::max();
   }
-  // A node is pinged when a sub-query has waited for the hedge delay.
-  const TimePoint silence_start = ping_time - GetHedgeDelay();
-  return std::max({query.partial_time, ping_time + GetHedgeDelay(),
+  // A node is pinged when a frame has waited for about this long.
+  const Duration threshold = GetSilenceThreshold(query);
+  const TimePoint silence_start = ping_time - threshold;
+  return std::max({query.partial_time, ping_time + threshold,
                    silence_start + (query.task.deadline - silence_start) / 2});
 }
 
-const ReplicaChoice& Dispatcher::ChooseReplicas(const Query& query, AttemptIndex leaf,
-                                                TimePoint now) {
-  abandoned_nodes_.clear();
-  for (NodeIndex node = 0; now >= query.partial_time && node < query.task.version->nodes.size();
-       ++node) {
-    if (now >= GetAbandonTime(query, node)) abandoned_nodes_.push_back(node);
+bool Dispatcher::RecordReply(NodeIndex node, const internal::ReplyFrame& reply, TimePoint now) {
+  const auto found = frames_.find(reply.request_id());
+  if (found == frames_.end() || found->second.node != node) return false;
+  SentFrame& frame = found->second;
+  // Costly sub-queries delay no others, and their latency says nothing about the node.
+  if (!reply.costly_query_indexes().empty() && !std::exchange(frame.is_costly, true)) {
+    monitor_.RemoveFrame(node);
   }
-  const ChoiceConstraints constraints = {.excluded_replicas = query.excluded_replicas,
-                                         .tried_nodes = pending_nodes_,
-                                         .silence_threshold = GetHedgeDelay(),
-                                         .allow_silent = pending_nodes_.empty(),
-                                         .abandoned_nodes = abandoned_nodes_,
-                                         .log_position = query.log_position};
-  const auto choose_anew = [&]() -> const ReplicaChoice& {
-    return chooser_.ChooseReplicas(*query.task.version, query.attempts.GetShards(leaf), constraints,
-                                   now);
-  };
-  if (leaf != query.first_attempt || query.attempts[leaf].round > 0 || !constraints.allow_silent ||
-      !abandoned_nodes_.empty() || !query.excluded_replicas.empty()) {
-    EndSharedChoice();
-    return choose_anew();
+  if (reply.replies().empty()) frame.is_timed = false;
+  if (frame.is_timed && reply.replies(0).code() == internal::SUB_REPLY_CODE_OK) {
+    const Duration node_time = std::chrono::microseconds(uint64_t{reply.queue_microseconds()} +
+                                                         reply.search_microseconds());
+    monitor_.RecordProcessingTime(node, node_time);
+    RecordLatency(frame, now - frame.send_time, node_time, now);
+    ScheduleEarlyHedges(frame, now);
   }
-  if (shared_version_ != query.task.version || shared_log_position_ != query.log_position ||
-      shared_use_count_ == kMaxSharedChoiceCount) {
-    EndSharedChoice();
-    shared_choice_.groups.clear();
-    shared_version_ = query.task.version;
-    shared_log_position_ = query.log_position;
-    shared_use_count_ = 0;
-  }
-  ++shared_use_count_;
-  // Queries for different shards share the load scores, and so the node of each common shard.
-  if (leaf != AttemptTree::kRoot) return choose_anew();
-  if (shared_choice_.groups.empty()) shared_choice_ = choose_anew();
-  return shared_choice_;
+  return true;
 }
 
-size_t Dispatcher::SplitAndSend(Query& query, AttemptIndex leaf, const ReplicaChoice& choice,
-                                TimePoint now) {
-  if (std::ranges::all_of(choice.groups, [](const auto& group) { return group.node == kNoNode; })) {
-    Attempt& attempt = query.attempts[leaf];
-    attempt.check_time = now + std::max(GetHedgeDelay(), (now - query.task.start_time) / 4);
-    return 0;
-  }
-
-  size_t shard_count = 0;
-  const Slice children = query.attempts.SplitLeaf(leaf, choice);
-  for (AttemptIndex child = children.offset; child < children.offset + children.count; ++child) {
-    if (query.attempts[child].node == kNoNode) continue;
-    query.attempts[child].is_hedge = !pending_nodes_.empty();
-    SendAttempt(query, child, now);
-    shard_count += query.attempts[child].shards.count;
-  }
-  return shard_count;
+void Dispatcher::RecordLatency(SentFrame& frame, Duration latency, Duration node_time,
+                               TimePoint now) {
+  frame.is_timed = false;
+  monitor_.RecordLatency(frame.node, latency, now);
+  if (frame.node == monitor_.GetLocalNode()) return;
+  round_trips_.RecordRoundTrip(latency - std::min(latency, node_time), now);
+  processing_limit_ += (monitor_.GetProcessingLimit(frame.node) - processing_limit_) / 8;
 }
 
-void Dispatcher::SendAttempt(Query& query, AttemptIndex index, TimePoint now) {
-  Attempt& attempt = query.attempts[index];
-  attempt.state = Attempt::State::kInFlight;
-  attempt.request_id = ++last_request_id_;
-  attempt.send_time = now;
-  attempt.is_bulk = query.task.is_bulk;
-  attempt.check_time = now + SelectHedgeDelay(attempt.node).GetDelay();
-  in_flight_.emplace(attempt.request_id, AttemptReference{&query, index});
-  attempt.work = EstimateWork(attempt.shards.count);
-  monitor_.AddWork(attempt.node, attempt.work);
-  WriteSubQuery(query, index, options_.truncation_margin, now,
-                outbox_.AddSubQuery(attempt.node, EstimateSubQueryBytes(query)));
-
-  ++statistics_.sub_query_count;
-  statistics_.shard_count += attempt.shards.count;
-  if (attempt.is_hedge) {
-    ++statistics_.hedge_count;
-    statistics_.hedged_shard_count += attempt.shards.count;
-  }
-}
-
-std::optional<AttemptReference> Dispatcher::FindAttempt(NodeIndex node, uint64_t request_id) const {
-  const auto found = in_flight_.find(request_id);
-  if (found == in_flight_.end() ||
-      found->second.query->attempts[found->second.index].node != node) {
+std::optional<AttemptReference> Dispatcher::FindAttempt(uint64_t request_id,
+                                                        uint32_t query_index) const {
+  const auto frame = frames_.find(request_id);
+  if (frame == frames_.end() || query_index >= frame->second.attempts.size() ||
+      frame->second.attempts[query_index].query == nullptr) {
     return std::nullopt;
   }
-  return found->second;
+  return frame->second.attempts[query_index];
 }
 
-std::optional<AttemptReference> Dispatcher::TakeAttempt(NodeIndex node, uint64_t request_id) {
-  const std::optional<AttemptReference> reference = FindAttempt(node, request_id);
-  if (!reference) return std::nullopt;
-  in_flight_.erase(request_id);
-  Attempt& attempt = reference->query->attempts[reference->index];
-  attempt.state = Attempt::State::kIdle;
-  monitor_.RemoveWork(node, std::exchange(attempt.work, 0));
-  return reference;
-}
-
-std::vector<uint64_t> Dispatcher::ListRequests(NodeIndex node) const {
-  std::vector<uint64_t> request_ids;
-  for (const auto& [request_id, reference] : in_flight_) {
-    if (reference.query->attempts[reference.index].node == node) request_ids.push_back(request_id);
+std::vector<AttemptReference> Dispatcher::ListAttempts(NodeIndex node) const {
+  std::vector<AttemptReference> attempts;
+  for (const auto& [request_id, frame] : frames_) {
+    if (frame.node != node) continue;
+    std::ranges::copy_if(frame.attempts, std::back_inserter(attempts), &AttemptReference::query);
   }
-  std::ranges::sort(request_ids);
-  return request_ids;
-}
-
-void Dispatcher::DemoteAttempt(Attempt& attempt) {
-  attempt.is_bulk = true;
-  if (attempt.work > 0) monitor_.RemoveWork(attempt.node, std::exchange(attempt.work, 0));
+  std::ranges::stable_sort(attempts, {},
+                           [](const auto& leaf) { return leaf.GetAttempt().request_id; });
+  return attempts;
 }
 
 void Dispatcher::CancelAttempt(Attempt& attempt, TimePoint now) {
-  TakeAttempt(attempt.node, attempt.request_id);
-  outbox_.AddCancellation(attempt.node, attempt.request_id);
   ++statistics_.cancellation_count;
-  // The age of a late attempt is a lower bound of its latency. Without it, a node that always
-  // loses to its hedges would never appear slow.
-  if (now - attempt.send_time >= SelectHedgeDelay(attempt.node).GetDelay()) {
-    RecordLatency(attempt, /*network_time=*/{}, now);
-  }
+  frames_.at(attempt.request_id).has_cancelled_attempt = true;
+  FinishAttempt(attempt, now);
 }
 
-void Dispatcher::RecordLatency(const Attempt& attempt, Duration network_time, TimePoint now) {
-  if (attempt.is_bulk) return;
-  monitor_.RecordLatency(attempt.node, now - attempt.send_time, now);
-  SelectHedgeDelay(attempt.node).RecordLatency(now - attempt.send_time, network_time, now);
+void Dispatcher::FinishAttempt(Attempt& attempt, TimePoint now) {
+  attempt.state = Attempt::State::kIdle;
+  const auto found = frames_.find(attempt.request_id);
+  SentFrame& frame = found->second;
+  frame.attempts[attempt.query_index].query = nullptr;
+  if (--frame.open_count > 0) return;
+  if (!frame.is_costly) monitor_.RemoveFrame(frame.node);
+  if (frame.has_cancelled_attempt) {
+    outbox_.AddCancellation(frame.node, attempt.request_id, now);
+    // A late frame is assumed to need as long again. Without this sample, a node that always loses
+    // to its hedges would never appear slow.
+    if (const Duration age = now - frame.send_time;
+        frame.is_timed && age >= GetHedgeDelay(frame.node)) {
+      RecordLatency(frame, 2 * age, FromSeconds(monitor_.GetState(frame.node).processing_seconds),
+                    now);
+    }
+  }
+  frames_.erase(found);
 }
 
 }  // namespace lockstep::router

@@ -1,10 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
+#include <queue>
+#include <span>
 #include <vector>
 
-#include "absl/container/flat_hash_map.h"
+#include "absl/container/node_hash_map.h"
 #include "router/core/dispatch/hedge_policy.h"
 #include "router/core/dispatch/node_monitor.h"
 #include "router/core/dispatch/outbox.h"
@@ -17,81 +20,109 @@ namespace lockstep::router {
 struct AttemptReference {
   Query* query = nullptr;
   AttemptIndex index = 0;
+
+  Attempt& GetAttempt() const { return query->attempts[index]; }
+  std::span<const uint32_t> GetShards() const { return query->attempts.GetShards(index); }
 };
 
-// Sends, hedges and cancels the sub-queries of all queries of one thread. Not thread-safe.
+// Sends, hedges and cancels the sub-queries of one thread in batches. A batch is encoded once, has
+// one choice of replicas, and is one frame, with one timer, for each of those nodes. See
+// journal/scatter-in-batches.md. Not thread-safe.
 class Dispatcher {
  public:
+  // Larger batches save little more, and would concentrate a burst on one copy.
+  static constexpr size_t kMaxBatchSize = 32;
+
   // The references must outlive the dispatcher.
   Dispatcher(const EngineOptions& options, NodeMonitor& monitor, Outbox& outbox,
              Statistics& statistics);
 
-  // Ends a run of first attempts that may share one choice of replicas. The state of the nodes must
-  // not change within such a run.
-  void EndSharedChoice() {
-    shared_version_ = nullptr;
-    chooser_.ForgetLoadScores();
-  }
+  // Sends the shards of open leaves, and reorders `leaves`. For a leaf that is in flight, that is a
+  // hedge, which the policy may refuse. Shards without a usable replica remain in idle leaves.
+  void SendLeaves(std::span<AttemptReference> leaves, TimePoint now);
+  // Hedges the frames that are late. Appends the queries that it may have given idle leaves.
+  void HedgeLateFrames(TimePoint now, std::vector<Query*>& hedged_queries);
+  TimePoint GetWakeTime();
 
-  // Sends the shards of an open, idle leaf, whatever the hedge budget. Returns false if none of
-  // them has a usable replica and no earlier attempt for them is in flight. Shards without a
-  // replica become new idle leaves.
-  bool DispatchLeaf(Query& query, AttemptIndex leaf, TimePoint now);
-
-  // Hedges an open leaf that is in flight and late, or postpones its check time.
-  void HedgeLeaf(Query& query, AttemptIndex leaf, TimePoint now);
-  // Called after the reply of `answered` has settled it. Once nearly all of many siblings have
-  // answered, moves the check times of the others forward, and returns true.
-  bool ScheduleEarlyHedges(Query& query, AttemptIndex answered, TimePoint now);
-
-  // Returns nothing unless the request is in flight on `node`.
-  std::optional<AttemptReference> FindAttempt(NodeIndex node, uint64_t request_id) const;
-  // Also makes the attempt idle.
-  std::optional<AttemptReference> TakeAttempt(NodeIndex node, uint64_t request_id);
-  // Returns the request ids in flight on `node`, ascending.
-  std::vector<uint64_t> ListRequests(NodeIndex node) const;
-  // The attempt continues as bulk work, which delays no ordinary sub-query on its node.
-  void DemoteAttempt(Attempt& attempt);
+  // Returns false unless `reply` is for a frame in flight on `node`.
+  bool RecordReply(NodeIndex node, const internal::ReplyFrame& reply, TimePoint now);
+  // Returns nothing unless that sub-query is in flight.
+  std::optional<AttemptReference> FindAttempt(uint64_t request_id, uint32_t query_index) const;
+  // Returns the attempts in flight on `node`, in the order of their sending.
+  std::vector<AttemptReference> ListAttempts(NodeIndex node) const;
+  // Both make an attempt that is in flight idle.
+  void FinishAttempt(Attempt& attempt, TimePoint now);
   void CancelAttempt(Attempt& attempt, TimePoint now);
-  void RecordLatency(const Attempt& attempt, Duration network_time, TimePoint now);
 
-  bool IsSilent(NodeIndex node, TimePoint now) const {
-    return monitor_.IsSilent(node, GetHedgeDelay(), now);
-  }
   // Returns when a query with allow_partial stops waiting for `node` if that stays silent: halfway
   // from the start of its silence to the deadline, in whichever round. Otherwise TimePoint::max().
   TimePoint GetAbandonTime(const Query& query, NodeIndex node) const;
-  // For a sub-query that crosses the network.
-  Duration GetHedgeDelay() const { return remote_delay_.GetDelay(); }
+  // For NodeMonitor::IsSilent.
+  Duration GetSilenceThreshold(const Query& query) const {
+    return std::min(GetHedgeDelay(), query.max_hedge_delay);
+  }
+  // For a frame that crosses the network to an average node.
+  Duration GetHedgeDelay() const;
 
  private:
-  HedgeDelay& SelectHedgeDelay(NodeIndex node) {
-    return node == monitor_.GetLocalNode() ? local_delay_ : remote_delay_;
-  }
-  const ReplicaChoice& ChooseReplicas(const Query& query, AttemptIndex leaf, TimePoint now);
-  // Returns the number of shards sent.
-  size_t SplitAndSend(Query& query, AttemptIndex leaf, const ReplicaChoice& choice, TimePoint now);
-  // Returns the age below which a sub-query is not worth hedging on the nodes of `choice`.
-  Duration GetMinHedgeAge(NodeIndex late_node, const ReplicaChoice& choice) const;
-  void SendAttempt(Query& query, AttemptIndex index, TimePoint now);
+  // A batch on one node.
+  struct SentFrame {
+    NodeIndex node = kNoNode;
+    // By query index. The query is null once the attempt has ended.
+    std::vector<AttemptReference> attempts;
+    size_t open_count = 0;
+    bool has_cancelled_attempt = false;
+    // It no longer counts in NodeState::frame_count.
+    bool is_costly = false;
+    // It has ordinary searches, and its latency has not been recorded yet.
+    bool is_timed = false;
+    TimePoint send_time;
+    TimePoint check_time = TimePoint::max();
+    // From this age on it is late even before the hedge delay.
+    Duration early_hedge_age = Duration::max();
+    // The frames of a batch have consecutive request ids.
+    uint64_t first_sibling_id = 0;
+    uint32_t sibling_count = 0;
+    // Of the siblings that have not answered. Null unless they are first attempts.
+    std::shared_ptr<uint32_t> unanswered_count;
+  };
+  using Timer = std::pair<TimePoint, uint64_t>;
+
+  Duration GetHedgeDelay(NodeIndex node) const;
+  bool CanShareBatch(const AttemptReference& first, const AttemptReference& other, TimePoint now);
+  // Returns how many of `leaves` it has sent or refused.
+  size_t SendBatch(std::span<const AttemptReference> leaves, TimePoint now);
+  const ReplicaChoice& ChooseReplicas(const AttemptReference& leaf, TimePoint now);
+  bool PermitsHedge(const AttemptReference& leaf, const ReplicaChoice& choice, TimePoint now);
+  // Sends `request_` with the child at `child_offset` of each of `leaves`.
+  SentFrame& SendFrame(std::span<const AttemptReference> leaves, uint32_t child_offset,
+                       TimePoint now);
+  void ScheduleCheck(uint64_t request_id, SentFrame& frame, TimePoint time);
+  void ScheduleEarlyHedges(const SentFrame& answered, TimePoint now);
+  void HedgeFrame(uint64_t request_id, SentFrame& frame, TimePoint now);
+  void RecordLatency(SentFrame& frame, Duration latency, Duration node_time, TimePoint now);
 
   const EngineOptions& options_;
   NodeMonitor& monitor_;
   Outbox& outbox_;
   Statistics& statistics_;
   ReplicaChooser chooser_;
-  // A search in this process has no round trip, so it is late much sooner.
-  HedgeDelay local_delay_;
-  HedgeDelay remote_delay_;
+  RoundTripTracker round_trips_;
+  // A moving average of NodeMonitor::GetProcessingLimit.
+  Duration processing_limit_{};
   HedgeBudget hedge_budget_;
-  const VersionRoutes* shared_version_ = nullptr;
-  uint64_t shared_log_position_ = 0;
-  ReplicaChoice shared_choice_;
-  uint32_t shared_use_count_ = 0;
   uint64_t last_request_id_ = 0;
-  absl::flat_hash_map<uint64_t, AttemptReference> in_flight_;
-  // The nodes that are searching the shards of the leaf being dispatched.
+  absl::node_hash_map<uint64_t, SentFrame> frames_;
+  // An entry is obsolete unless its time is the frame's check_time.
+  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
+
+  // Scratch space.
+  internal::RequestFrame request_;
+  internal::SubQuery sub_query_;
+  std::vector<AttemptReference> late_leaves_;
+  // The nodes that are searching the shards of the batch being sent, and those of another leaf.
   std::vector<NodeIndex> pending_nodes_;
+  std::vector<NodeIndex> other_pending_nodes_;
   std::vector<NodeIndex> abandoned_nodes_;
 };
 

@@ -189,7 +189,7 @@ TEST_F(DispatcherTest, AsksTheOnlyReplicaAgainAndCancelsTheLoser) {
   EXPECT_LT(cluster.WaitForCall(cluster.StartCall({MakeRequest(1)})).latency, 30ms);
   cluster.AdvanceTime(15ms);
   EXPECT_THAT(cluster.nodes[0].cancelled_request_ids,
-              ::testing::ElementsAre(cluster.nodes[0].received_queries[0].request_id()));
+              ::testing::ElementsAre(cluster.nodes[0].received_request_ids[0]));
 }
 
 TEST_F(DispatcherTest, BudgetBoundsTheExtraWork) {

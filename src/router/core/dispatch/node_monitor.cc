@@ -37,7 +37,7 @@ std::vector<NodeIndex> NodeMonitor::SetRoutes(RoutesPointer routes, TimePoint no
                                    !routes_->nodes[node].suspect;
     if (has_moved) {
       moved_nodes.push_back(node);
-      state = {.outstanding_work = state.outstanding_work};
+      state = {.frame_count = state.frame_count};
     }
     if (!IsListed(node)) {
       SetReachability(node, Reachability::kDown, now);
@@ -109,7 +109,7 @@ void NodeMonitor::RecordLatency(NodeIndex node, Duration latency, TimePoint now)
 
 void NodeMonitor::RecordProcessingTime(NodeIndex node, Duration time) {
   float& seconds = nodes_[node].processing_seconds;
-  seconds += (static_cast<float>(ToSeconds(time)) - seconds) * kNodeSmoothing;
+  seconds += (static_cast<float>(ToSeconds(time)) - seconds) * (seconds == 0 ? 1 : kNodeSmoothing);
 }
 
 void NodeMonitor::StartProbation(NodeIndex node, TimePoint now) {

@@ -9,10 +9,6 @@
 
 namespace lockstep::router {
 
-// Returns the cost of a sub-query, in units of the search of one shard. The constant stands for
-// the frame, the setup of the search, the margin of the hit list and the risk of a straggler.
-constexpr uint32_t EstimateWork(uint32_t shard_count) { return shard_count + 8; }
-
 enum class Reachability : uint8_t {
   // A connection is being opened. The node is used only for shards that have no other replica.
   kUnknown,
@@ -34,9 +30,9 @@ struct NodeLogState {
 struct NodeState {
   Reachability reachability = Reachability::kUnknown;
   bool stopping = false;
-  // The sum of EstimateWork over the sub-queries in flight.
-  uint32_t outstanding_work = 0;
-  // A moving average over sub-queries; 0 before the first.
+  // Those with sub-queries in flight.
+  uint32_t frame_count = 0;
+  // A moving average over frames; 0 before the first.
   float latency_seconds = 0;
   // The time of its last sample, and the mean of all nodes then.
   TimePoint latency_time;
@@ -67,8 +63,8 @@ class NodeMonitor {
 
   void RecordFrame(NodeIndex node, const internal::ReplyFrame& frame, TimePoint now);
   void RecordDisconnect(NodeIndex node, TimePoint now);
-  void AddWork(NodeIndex node, uint32_t work) { nodes_[node].outstanding_work += work; }
-  void RemoveWork(NodeIndex node, uint32_t work) { nodes_[node].outstanding_work -= work; }
+  void AddFrame(NodeIndex node) { ++nodes_[node].frame_count; }
+  void RemoveFrame(NodeIndex node) { --nodes_[node].frame_count; }
   void RecordLatency(NodeIndex node, Duration latency, TimePoint now);
   void RecordProcessingTime(NodeIndex node, Duration time);
   // Reduces the node's share of new sub-queries, which then recovers over kSlowStartDuration.
@@ -77,6 +73,12 @@ class NodeMonitor {
   // Without new samples the estimate returns to the mean of the remote nodes, so that a node that
   // was slow is tried again.
   float EstimateLatency(NodeIndex node, TimePoint now) const;
+
+  // Returns the time in the node after which a batch is late. When queues grow, a quantile would
+  // lag, and the hedges would lengthen them further.
+  Duration GetProcessingLimit(NodeIndex node) const {
+    return FromSeconds(2 * nodes_[node].processing_seconds);
+  }
 
   // In seconds, over the last few dozen sub-queries of all nodes.
   float GetMeanLatency() const { return mean_latency_seconds_; }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -23,7 +24,7 @@ class NodeTransport {
   virtual void FetchTable(NodeIndex node) = 0;
 };
 
-// Gathers the messages for each node into one frame. Not thread-safe.
+// Completes and sends the frames to the nodes. Not thread-safe.
 class Outbox {
  public:
   // The arguments must outlive the outbox.
@@ -36,33 +37,25 @@ class Outbox {
   void SetOldestPin(std::optional<uint64_t> position) { oldest_pin_ = position; }
   std::optional<uint64_t> GetOldestPin() const { return oldest_pin_; }
 
-  // Returns an empty message to fill, which will have about `size_bytes`.
-  internal::SubQuery& AddSubQuery(NodeIndex node, size_t size_bytes);
-  void AddCancellation(NodeIndex node, uint64_t request_id);
-  void DiscardFrame(NodeIndex node);
+  // Sets the fields of `frame` that are not part of its batch.
+  void SendBatch(NodeIndex node, internal::RequestFrame& frame);
   void SendPing(NodeIndex node, const std::string& requested_manifest_digest = "");
-  // Cancellations wait a few milliseconds for a sub-query to the same node, which saves a packet.
-  void SendFrames(TimePoint now);
+
+  // A cancellation waits a few milliseconds for a batch to the same node, which saves a packet.
+  void AddCancellation(NodeIndex node, uint64_t request_id, TimePoint now);
+  void DiscardCancellations(NodeIndex node) { cancellations_.erase(node); }
+  void FlushCancellations(TimePoint now);
   TimePoint GetFlushTime() const { return flush_time_; }
 
  private:
-  struct PendingFrame {
-    internal::RequestFrame message;
-    size_t size_bytes = 0;
-  };
-
-  PendingFrame& OpenFrame(NodeIndex node);
-  void WriteHeader(internal::RequestFrame& frame) const;
-  void SendFrame(NodeIndex node);
+  void SendFrame(NodeIndex node, internal::RequestFrame& frame);
 
   NodeTransport& transport_;
   Statistics& statistics_;
   uint64_t table_number_ = 0;
   uint64_t cluster_hash_ = 0;
   std::optional<uint64_t> oldest_pin_;
-  // Indexed by NodeIndex. A cleared message keeps its memory.
-  std::vector<PendingFrame> frames_;
-  std::vector<NodeIndex> pending_nodes_;
+  std::map<NodeIndex, std::vector<uint64_t>> cancellations_;
   TimePoint flush_time_ = TimePoint::max();
 };
 

@@ -5,14 +5,12 @@
 namespace lockstep::router {
 namespace {
 
-// Keeps one outstanding sub-query from doubling the load score of a nearly idle node.
-constexpr uint32_t kWorkOffset = 64;
+// Keeps one frame in flight from doubling the load score of a nearly idle node.
+constexpr float kFrameCountOffset = 2;
+// Each cover begins with another replica of one shard.
+constexpr size_t kMaxCoverCount = 4;
 // A local search saves both servers a frame, so it is chosen unless it is more than twice as slow.
 constexpr float kLocalLoadScoreFactor = 0.5F;
-// Favors a node that completes the cover over one that leaves a few shards for a further node.
-constexpr float kCompletionFactor = 0.4F;
-// A scattered query has several times the packets and stragglers of one that a single node answers.
-constexpr float kScatterPenalty = 3;
 // Spreads the load over nodes whose load scores are nearly equal.
 constexpr float kLoadScoreJitter = 0.25F;
 // The additional load score at the beginning of a slow start, as a multiple.
@@ -49,46 +47,29 @@ const ReplicaChoice& ReplicaChooser::ChooseReplicas(const VersionRoutes& version
                                                     std::span<const uint32_t> shards,
                                                     const ChoiceConstraints& constraints,
                                                     TimePoint now) {
-  Request request = {version, shards, constraints, now};
+  const Request request = {version, shards, constraints, now};
+  ++score_generation_;
   load_scores_.resize(version.nodes.size());
   is_uncovered_.resize(version.replicas.size());
-  const NodeIndex whole_node = ChooseWholeNode(request);
-  request.skips_whole_nodes = whole_node != kNoNode;
-  float cost = kInfinity;
-  if (whole_node == kNoNode || version.replicas[0].size() > version.whole_nodes.size()) {
-    // The first node of a greedy cover largely decides the others, which may be busy or down. The
-    // better of two covers avoids most such cases. With one shard per node, both would be equal.
-    cost = BuildCover(request, choice_);
-    if (choice_.groups.size() < shards.size()) {
-      const float alternative_cost = BuildCover(request, alternative_);
-      if (alternative_cost < cost) std::swap(choice_, alternative_);
-      cost = std::min(cost, alternative_cost);
+  // The first node of a greedy cover largely decides the others, which may be busy or down.
+  const uint32_t shard = shards[random_() % shards.size()];
+  first_nodes_ = version.replicas[shard];
+  std::erase_if(first_nodes_, [&](NodeIndex node) {
+    return IsExcluded(constraints, node, shard) || GetLoadScore(request, node) == kInfinity;
+  });
+  std::ranges::sort(first_nodes_, {}, [&](NodeIndex node) {
+    return load_scores_[node].load_score / static_cast<float>(version.nodes[node].shards.size());
+  });
+  first_nodes_.resize(std::clamp<size_t>(first_nodes_.size(), 1, kMaxCoverCount), kNoNode);
+  float cost = BuildCover(request, first_nodes_.front(), choice_);
+  if (version.max_shard_count == 1) return choice_;
+  for (const NodeIndex node : std::span(first_nodes_).subspan(1)) {
+    if (const float other_cost = BuildCover(request, node, alternative_); other_cost < cost) {
+      cost = other_cost;
+      std::swap(choice_, alternative_);
     }
-    if (whole_node == kNoNode) return choice_;
-    if (choice_.groups.back().node == kNoNode) cost = kInfinity;
-  }
-  // Clients call a server with a partial copy only when it answers sooner than the whole ones do.
-  const bool uses_local_part =
-      cost < kInfinity &&
-      std::ranges::count(choice_.groups, monitor_.GetLocalNode().value_or(kNoNode),
-                         &ReplicaChoice::Group::node) > 0;
-  if (!uses_local_part) cost *= kScatterPenalty;
-  if (GetLoadScore(request, whole_node) * EstimateWork(shards.size()) <= cost) {
-    choice_.groups = {{whole_node, static_cast<uint32_t>(shards.size())}};
-    choice_.shards = version.nodes[whole_node].shards;
   }
   return choice_;
-}
-
-NodeIndex ReplicaChooser::ChooseWholeNode(const Request& request) {
-  if (request.shards.size() < request.version.replicas.size() ||
-      !request.constraints.excluded_replicas.empty() || request.version.whole_nodes.empty()) {
-    return kNoNode;
-  }
-  const NodeIndex node =
-      std::ranges::min(request.version.whole_nodes, {},
-                       [&](NodeIndex candidate) { return GetLoadScore(request, candidate); });
-  return GetLoadScore(request, node) < kInfinity ? node : kNoNode;
 }
 
 void ReplicaChooser::ResetCover(const Request& request, ReplicaChoice& choice) {
@@ -97,51 +78,37 @@ void ReplicaChooser::ResetCover(const Request& request, ReplicaChoice& choice) {
   for (const uint32_t shard : request.shards) is_uncovered_[shard] = 1;
 }
 
-// Beginning with the local node's shards shows which peer can complete the cover.
-size_t ReplicaChooser::ChooseFirstPosition(const Request& request) {
-  if (const std::optional<NodeIndex> local_node = monitor_.GetLocalNode();
-      local_node && *local_node < request.version.nodes.size()) {
-    const auto held =
-        std::ranges::find_first_of(request.shards, request.version.nodes[*local_node].shards);
-    if (held != request.shards.end()) return held - request.shards.begin();
-  }
-  return random_() % std::max<size_t>(1, request.shards.size());
-}
-
-float ReplicaChooser::BuildCover(const Request& request, ReplicaChoice& choice) {
-  const std::span<const uint32_t> shards = request.shards;
+float ReplicaChooser::BuildCover(const Request& request, NodeIndex first_node,
+                                 ReplicaChoice& choice) {
   ResetCover(request, choice);
   chosen_nodes_.clear();
   size_t held_count = 0;
-  size_t position = ChooseFirstPosition(request);
-  for (size_t step = 0; step < shards.size(); ++step) {
-    const uint32_t shard = shards[position];
-    if (++position == shards.size()) position = 0;
-    const NodeIndex node = is_uncovered_[shard] != 0
-                               ? ChooseNode(request, shard, shards.size() - choice.shards.size())
-                               : kNoNode;
-    if (node == kNoNode) continue;
+  const auto take_node = [&](NodeIndex node) {
+    if (node == kNoNode) return;
     chosen_nodes_.push_back(node);
     held_count += request.version.nodes[node].shards.size();
     TakeShards(request, node, choice);
+  };
+  take_node(first_node);
+  for (const uint32_t shard : request.shards) {
+    if (is_uncovered_[shard] != 0) take_node(ChooseNode(request, shard));
   }
-  // A shard that several chosen nodes hold goes to the cheapest. This costs no further sub-query,
-  // and relieves a node that every query needs because it has a shard's only replica.
+  // A shard that several chosen nodes hold goes to the cheapest. This costs no further frame, and
+  // relieves a node that every query needs because it has a shard's only replica.
   if (held_count > choice.shards.size()) {
     std::ranges::sort(chosen_nodes_, {},
                       [&](NodeIndex node) { return load_scores_[node].load_score; });
     ResetCover(request, choice);
     for (const NodeIndex node : chosen_nodes_) TakeShards(request, node, choice);
   }
-  return FinishCover(request, choice);
-}
-
-float ReplicaChooser::FinishCover(const Request& request, ReplicaChoice& choice) {
   float cost = 0;
+  float max_score = 0;
   for (const ReplicaChoice::Group& group : choice.groups) {
-    cost +=
-        load_scores_[group.node].load_score * static_cast<float>(EstimateWork(group.shard_count));
+    cost += load_scores_[group.node].load_score;
+    max_score = std::max(max_score, load_scores_[group.node].load_score);
   }
+  // A batch waits for its slowest node, which idle ones cannot make up for.
+  cost += max_score * static_cast<float>(choice.groups.size());
   if (choice.shards.size() < request.shards.size()) {
     choice.groups.emplace_back(kNoNode, request.shards.size() - choice.shards.size());
     for (const uint32_t shard : request.shards) {
@@ -161,22 +128,17 @@ void ReplicaChooser::TakeShards(const Request& request, NodeIndex node, ReplicaC
   if (choice.shards.size() > first) choice.groups.emplace_back(node, choice.shards.size() - first);
 }
 
-NodeIndex ReplicaChooser::ChooseNode(const Request& request, uint32_t shard,
-                                     size_t uncovered_count) {
+NodeIndex ReplicaChooser::ChooseNode(const Request& request, uint32_t shard) {
   NodeIndex best_node = kNoNode;
   float best_cost = kInfinity;
   for (const NodeIndex node : request.version.replicas[shard]) {
-    if (IsExcluded(request.constraints, node, shard) ||
-        (request.skips_whole_nodes && request.version.IsWholeOn(node))) {
-      continue;
-    }
-    uint32_t covered_count = 0;
-    for (const uint32_t held : request.version.nodes[node].shards) {
-      covered_count += is_uncovered_[held];
-    }
-    float cost = GetLoadScore(request, node) * static_cast<float>(EstimateWork(covered_count)) /
-                 static_cast<float>(std::max(1U, covered_count));
-    if (covered_count == uncovered_count && !chosen_nodes_.empty()) cost *= kCompletionFactor;
+    if (IsExcluded(request.constraints, node, shard)) continue;
+    const std::vector<uint32_t>& held_shards = request.version.nodes[node].shards;
+    float covered_count = 0;
+    for (const uint32_t held : held_shards) covered_count += is_uncovered_[held];
+    // A node whose shards are partly covered belongs to another copy, and leads to further nodes.
+    const float overlap = static_cast<float>(held_shards.size()) / covered_count;
+    const float cost = GetLoadScore(request, node) / covered_count * overlap;
     if (cost < best_cost) {
       best_node = node;
       best_cost = cost;
@@ -201,8 +163,8 @@ float ReplicaChooser::ComputeHealthyScore(const Request& request, NodeIndex node
   // Each peer has work of its own clients that this thread does not see, so counting the local
   // node's work would send queries away from equally busy servers.
   load_score *= node == monitor_.GetLocalNode()
-                    ? kLocalLoadScoreFactor * kWorkOffset
-                    : static_cast<float>(state.outstanding_work + kWorkOffset);
+                    ? kLocalLoadScoreFactor * kFrameCountOffset
+                    : static_cast<float>(state.frame_count) + kFrameCountOffset;
   const TimePoint end = std::max(state.slow_start_end, request.version.nodes[node].slow_start_end);
   if (end > request.now) {
     load_score *=

@@ -49,18 +49,14 @@ struct ReplicaChoice {
 };
 
 // Chooses one replica per shard, as a weighted set cover. Each node has a load score that rises
-// with its latency and its outstanding work, and a sub-query costs that load score for each shard
-// plus a fixed overhead. Where some nodes hold the whole version, a query goes to one of them, and
-// the other nodes are a reserve for when those queue. The time is linear in the number of replicas
-// of the requested shards, whatever the size of the cluster. Not thread-safe.
+// with its latency and its frames in flight. A node's packets, its risk of a delay and most of its
+// scan do not depend on how many of its shards a batch needs, so a cover costs the sum of its
+// nodes' scores. That is lowest for the nodes of one copy, unless they are much slower than others.
+// The time does not depend on the size of the cluster. Not thread-safe.
 class ReplicaChooser {
  public:
   // `monitor` must outlive the chooser.
   ReplicaChooser(uint64_t seed, const NodeMonitor& monitor) : monitor_(monitor), random_(seed) {}
-
-  // Calls use the same load score of a node until this one. Call it when the version, the
-  // constraints or the state of the nodes change.
-  void ForgetLoadScores() { ++score_generation_; }
 
   // The result is valid until the next call.
   const ReplicaChoice& ChooseReplicas(const VersionRoutes& version,
@@ -73,8 +69,6 @@ class ReplicaChooser {
     std::span<const uint32_t> shards;
     const ChoiceConstraints& constraints;
     TimePoint now;
-    // The cover may use only nodes that hold a part of the version.
-    bool skips_whole_nodes = false;
   };
 
   struct CachedLoadScore {
@@ -85,20 +79,13 @@ class ReplicaChooser {
   // Infinite for a node that must not be used.
   float GetLoadScore(const Request& request, NodeIndex node);
   float ComputeHealthyScore(const Request& request, NodeIndex node);
-  // Returns the cheapest node that holds the whole version, if all shards are requested, or
-  // kNoNode.
-  NodeIndex ChooseWholeNode(const Request& request);
-  // Returns the replica of `shard` with the lowest cost per uncovered shard, or kNoNode.
-  NodeIndex ChooseNode(const Request& request, uint32_t shard, size_t uncovered_count);
-  // Returns the index into Request::shards at which a cover begins.
-  size_t ChooseFirstPosition(const Request& request);
+  // Returns the best replica of `shard` for the uncovered shards, or kNoNode.
+  NodeIndex ChooseNode(const Request& request, uint32_t shard);
   // Adds a group for the node's uncovered shards, if it has any.
   void TakeShards(const Request& request, NodeIndex node, ReplicaChoice& choice);
   void ResetCover(const Request& request, ReplicaChoice& choice);
-  // Returns the cost of the cover.
-  float BuildCover(const Request& request, ReplicaChoice& choice);
-  // Adds the group of the shards that are still uncovered, and returns the cost of the others.
-  float FinishCover(const Request& request, ReplicaChoice& choice);
+  // Returns the cost of a greedy cover that begins with `first_node`, unless that is kNoNode.
+  float BuildCover(const Request& request, NodeIndex first_node, ReplicaChoice& choice);
 
   const NodeMonitor& monitor_;
   std::minstd_rand random_;
@@ -107,6 +94,7 @@ class ReplicaChooser {
   std::vector<CachedLoadScore> load_scores_;
   // Indexed by shard; all zero between covers.
   std::vector<uint8_t> is_uncovered_;
+  std::vector<NodeIndex> first_nodes_;
   std::vector<NodeIndex> chosen_nodes_;
   ReplicaChoice choice_;
   ReplicaChoice alternative_;

@@ -116,7 +116,7 @@ TEST_F(PinningTest, NeverMergesAReplyOfAnotherEntry) {
   ReportZones({3, 3, 3});
   for (const bool changes_term : {false, true}) {
     for (FakeNode& node : cluster_.nodes) {
-      node.edit_reply = [=](const internal::SubQuery&, internal::SubReply& reply) {
+      node.edit_frame = [=](const internal::RequestFrame&, internal::ReplyFrame& reply) {
         changes_term ? reply.set_log_term(8) : reply.set_log_position(4);
       };
     }

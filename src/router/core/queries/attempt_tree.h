@@ -42,22 +42,15 @@ struct Attempt {
   // The shards need nothing more from this attempt or its descendants.
   bool is_settled = false;
   bool is_hedge = false;
-  // QueryTask::is_bulk.
-  bool is_bulk = false;
   // 0 in the first round. Later rounds ask for all k hits.
   uint32_t round = 0;
   float minimum_score = kNoMinimumScore;
 
   NodeIndex node = kNoNode;
   uint64_t request_id = 0;
+  uint32_t query_index = 0;
   uint32_t limit = 0;
-  // Its part of NodeState::outstanding_work.
-  uint32_t work = 0;
   TimePoint send_time;
-  // When an unsettled leaf is next considered for a hedge.
-  TimePoint check_time = TimePoint::max();
-  // From this time on the attempt is late, even before the hedge delay, if the budget is ample.
-  TimePoint early_hedge_time = TimePoint::max();
 
   // The reply, without blocked ids.
   Slice hits;

@@ -89,12 +89,11 @@ bool HitSelector::HasRecords(std::string_view records, size_t record_count) cons
   return records.empty();
 }
 
-bool HitSelector::HasValidRecords(const internal::SubReply& reply) const {
+bool HitSelector::HasValidRecords(std::span<const uint32_t> shards,
+                                  const internal::SubReply& reply) const {
   const absl::flat_hash_set<uint32_t> hit_shards(reply.hit_shards().begin(),
                                                  reply.hit_shards().end());
-  const auto is_searched = [&](uint32_t shard) {
-    return std::ranges::count(reply.shards(), shard) > 0;
-  };
+  const auto is_searched = [&](uint32_t shard) { return std::ranges::count(shards, shard) > 0; };
   return HasRecords(reply.hit_values(), reply.ids_size()) &&
          (hit_shards.empty() || (reply.hit_shards_size() == reply.ids_size() &&
                                  std::ranges::all_of(hit_shards, is_searched)));

@@ -49,8 +49,8 @@ class HitSelector {
   uint32_t GetPassK() const { return pass_k_; }
   const internal::AttributeQuery& GetAttributeQuery() const { return options_.attribute_query; }
 
-  // Returns whether `reply` has a whole record for each hit.
-  bool HasValidRecords(const internal::SubReply& reply) const;
+  // Returns whether `reply`, which is for `shards`, has a whole record for each hit.
+  bool HasValidRecords(std::span<const uint32_t> shards, const internal::SubReply& reply) const;
   // Keeps the records of a valid reply, and points the locations of its `hits` at them.
   void StoreRecords(const internal::SubReply& reply, std::span<index::Hit> hits);
 

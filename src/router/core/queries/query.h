@@ -7,7 +7,6 @@
 #include <string_view>
 #include <vector>
 
-#include "cluster/query_filter.h"
 #include "index/types.h"
 #include "lockstep/v1/search.pb.h"
 #include "router/core/queries/attempt_tree.h"
@@ -40,8 +39,6 @@ struct QueryTask {
   // Nodes search it at a lower priority, so its latency says nothing about them. Set for a bulk
   // call, and for a query that has proved costly.
   bool is_bulk = false;
-  // See SearchCall::tag_replacements.
-  const cluster::TagReplacements* tag_replacements = nullptr;
 };
 
 // The state of a running query. QueryRunner reuses these objects and their memory.
@@ -59,7 +56,6 @@ struct Query {
   // Ascending.
   std::vector<uint64_t> exclude_ids;
   bool has_filter = false;
-  index::TagFilter filter;
   // Null unless the version has string ids or the request has catalog fields.
   std::unique_ptr<HitSelector> selector;
   // How often the query was planned again.
@@ -87,6 +83,10 @@ struct Query {
   bool was_shed_by_node = false;
   // With allow_partial: the earliest result of Dispatcher::GetAbandonTime.
   TimePoint partial_time = TimePoint::max();
+  // With allow_partial: short enough to find all replicas of a shard silent by `partial_time`.
+  Duration max_hedge_delay = Duration::max();
+  // Its idle leaves are about to be sent.
+  bool is_queued = false;
   Duration queue_delay{};
   // TimePoint::max() until the query is first planned.
   TimePoint plan_time;
@@ -99,6 +99,7 @@ struct Query {
   uint32_t GetK() const { return selector != nullptr ? selector->GetPassK() : task.request->k(); }
   // The hits are selected, and the sub-queries fetch their values.
   bool IsFetch() const { return selector != nullptr && !selector->GetNextPart().empty(); }
+  bool IsSearch() const { return !is_lookup && !IsFetch(); }
   index::RankOrder GetRankOrder() const {
     return {.has_signed_ids = task.version->entry->columns().id_type() == v1::ID_TYPE_SIGNED};
   }

@@ -13,6 +13,7 @@ namespace {
 
 // Enough for a lookup and two more passes of a selector. Further passes are bulk work.
 constexpr int kMaxOrdinaryReplanCount = 3;
+constexpr Duration kMinPartialHedgeDelay = std::chrono::milliseconds(2);
 // Larger arrays are freed when their query ends, so that a burst does not keep its memory.
 constexpr size_t kMaxRetainedHitCount = 2048;
 
@@ -22,7 +23,7 @@ bool WasForwarded(const Query& query, const NodeMonitor& monitor) {
   const VersionRoutes& version = *query.task.version;
   const NodeIndex local_node = monitor.GetLocalNode().value_or(kNoNode);
   if (local_node >= version.nodes.size() || version.nodes[local_node].shards.empty()) return true;
-  return !version.whole_nodes.empty() && !version.IsWholeOn(local_node);
+  return version.max_shard_count == version.replicas.size() && !version.IsWholeOn(local_node);
 }
 
 }  // namespace
@@ -50,6 +51,10 @@ void QueryRunner::StartQuery(const QueryTask& task) {
   query.partial_time = task.request->allow_partial()
                            ? task.dispatch_time + (task.deadline - task.dispatch_time) / 2
                            : TimePoint::max();
+  query.max_hedge_delay =
+      task.request->allow_partial()
+          ? std::max(kMinPartialHedgeDelay, (query.partial_time - task.dispatch_time) / 4)
+          : Duration::max();
   query.queue_delay = {};
   query.plan_time = TimePoint::max();
   query.stages = {};
@@ -78,16 +83,9 @@ void QueryRunner::RunDueWork(TimePoint now) {
   if (!planned_queries_.empty() && planned_queries_.front()->plan_time != now)
     planned_queries_.clear();
   pinner_.RetryWaitingQueries(now);
-  ScatterQueries(now);
-  rounds_.HandleTimers(now);
-}
-
-void QueryRunner::ScatterQueries(TimePoint now) {
-  // A query that has just been scattered has no reply, so it cannot join this list again.
-  dispatcher_.EndSharedChoice();
   for (Query* query : unsent_queries_) ScatterQuery(*query, now);
   unsent_queries_.clear();
-  dispatcher_.EndSharedChoice();
+  rounds_.RunDueWork(now);
 }
 
 void QueryRunner::RecordPlanDuration(Duration duration) {
@@ -104,23 +102,21 @@ void QueryRunner::ScatterQuery(Query& query, TimePoint now) {
   query.hits.clear();
   query.attempts.ResetTree(query.task.version->replicas.size());
   query.first_attempt = AttemptTree::kRoot;
-  rounds_.DispatchLeaves(query, now);
+  rounds_.QueueQuery(query);
 }
 
 void QueryRunner::HandleFrame(NodeIndex node, const internal::ReplyFrame& frame, TimePoint now) {
-  for (const uint64_t request_id : frame.demoted_request_ids()) {
-    if (const auto attempt = dispatcher_.FindAttempt(node, request_id))
-      DemoteQuery(*attempt->query);
+  if (!dispatcher_.RecordReply(node, frame, now)) return;
+  for (const uint32_t index : frame.costly_query_indexes()) {
+    if (const auto found = dispatcher_.FindAttempt(frame.request_id(), index)) {
+      DemoteQuery(*found->query);
+    }
   }
-  rounds_.HandleReplies(node, frame, now);
+  rounds_.HandleReplies(frame, now);
 }
 
 void QueryRunner::DemoteQuery(Query& query) {
-  if (std::exchange(query.task.is_bulk, true)) return;
-  --ordinary_count_;
-  for (AttemptIndex index = 0; index < query.attempts.GetAttemptCount(); ++index) {
-    dispatcher_.DemoteAttempt(query.attempts[index]);
-  }
+  if (!std::exchange(query.task.is_bulk, true)) --ordinary_count_;
 }
 
 void QueryRunner::ReplanQuery(Query& query, TimePoint now) {
@@ -155,7 +151,7 @@ void QueryRunner::ConcludeRound(Query& query, absl::Status status, TimePoint now
           index, query.attempts[index].round == 0 ? minimum_score : kNoMinimumScore);
     }
     ++statistics_.second_round_count;
-    rounds_.DispatchLeaves(query, now);
+    rounds_.QueueQuery(query);
   } else if (query.selector != nullptr &&
              PrepareNextPass(query, merger_.GetHits(), missing_shards)) {
     ++statistics_.replan_count;
@@ -190,9 +186,7 @@ void QueryRunner::FetchNextPart(Query& query, TimePoint now) {
     query.first_attempt = query.attempts.SplitLeaf(AttemptTree::kRoot, partition).offset;
     query.attempts.SkipLeaf(query.first_attempt + 1);
   }
-  dispatcher_.EndSharedChoice();
-  rounds_.DispatchLeaves(query, now);
-  dispatcher_.EndSharedChoice();
+  rounds_.QueueQuery(query);
 }
 
 void QueryRunner::ConcludeFetch(Query& query, TimePoint now) {

@@ -63,7 +63,6 @@ class QueryRunner {
  private:
   // Starts the query from its request, at the position that it has just been given.
   void StartPinnedQuery(Query& query, absl::Status status, TimePoint now);
-  void ScatterQueries(TimePoint now);
   void ScatterQuery(Query& query, TimePoint now);
   // Continues the query as bulk work.
   void DemoteQuery(Query& query);

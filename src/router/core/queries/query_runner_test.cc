@@ -8,6 +8,8 @@ namespace {
 
 using namespace std::literals;
 using absl::StatusCode;
+using internal::ReplyFrame;
+using internal::RequestFrame;
 using internal::SubQuery;
 using internal::SubReply;
 
@@ -21,6 +23,19 @@ class QueryRunnerTest : public ::testing::Test {
 
   void EditAllReplies(const std::function<void(const SubQuery&, SubReply&)>& edit_reply) {
     for (FakeNode& node : cluster_.nodes) node.edit_reply = edit_reply;
+  }
+
+  // The nodes lack the requested shards for which `is_absent` is true.
+  void RemoveReplicas(const std::function<bool(NodeIndex, uint32_t, const SubQuery&)>& is_absent) {
+    for (NodeIndex node = 0; node < cluster_.nodes.size(); ++node) {
+      cluster_.nodes[node].edit_frame = [=, this](const RequestFrame& request, ReplyFrame& frame) {
+        for (const uint32_t shard : request.shards()) {
+          if (!is_absent(node, shard, cluster_.nodes[node].received_queries.back())) continue;
+          frame.mutable_replies(0)->set_code(internal::SUB_REPLY_CODE_NOT_RESIDENT);
+          frame.add_absent_shards(shard);
+        }
+      };
+    }
   }
 
   FakeCluster cluster_{{.rows_per_shard = 100}, {}};
@@ -117,9 +132,9 @@ TEST_F(QueryRunnerTest, ListsAShardThatAnswersOnlyTheFirstPassAndKeepsItsHit) {
     // The first pass has only hits of group "a", and the second only hits without a group.
     for (int i = 0; i < reply.ids_size(); ++i)
       reply.mutable_hit_values()->append(is_first_pass ? "\1\0a"sv : "\0\0"sv);
-    if (is_first_pass || std::ranges::count(query.shards(), 5) == 0) return;
-    reply.set_code(internal::SUB_REPLY_CODE_NOT_RESIDENT);
-    reply.add_absent_shards(5);
+  });
+  RemoveReplicas([](NodeIndex, uint32_t shard, const SubQuery& query) {
+    return shard == 5 && !query.attribute_query().full_groups().empty();
   });
   v1::SearchRequest request = MakeRequest(10);
   request.set_allow_partial(true);
@@ -133,33 +148,30 @@ TEST_F(QueryRunnerTest, ListsAShardThatAnswersOnlyTheFirstPassAndKeepsItsHit) {
 }
 
 TEST_F(QueryRunnerTest, NeverMergesAReplyThatFailsACheck) {
-  const std::vector<std::function<void(SubReply&)>> corruptions = {
-      [](SubReply& reply) { reply.set_manifest_digest("v0"); },
-      [](SubReply& reply) { reply.mutable_shards()->RemoveLast(); },
-      [](SubReply& reply) { reply.set_shards(0, 99); },
-      [](SubReply& reply) { reply.mutable_scores()->RemoveLast(); },
-      [](SubReply& reply) { reply.set_scores(1, 1e9); },
-      [](SubReply& reply) { reply.set_scores(0, NAN); },
-      [](SubReply& reply) { reply.set_code(internal::SUB_REPLY_CODE_INVALID); }};
-  for (const auto& corrupt_reply : corruptions) {
-    EditAllReplies([&](const SubQuery&, SubReply& reply) { corrupt_reply(reply); });
+  const std::vector<std::function<void(ReplyFrame&)>> corruptions = {
+      [](ReplyFrame& frame) { frame.set_manifest_digest("v0"); },
+      [](ReplyFrame& frame) { frame.mutable_shards()->RemoveLast(); },
+      [](ReplyFrame& frame) { frame.set_shards(0, 99); },
+      [](ReplyFrame& frame) { frame.mutable_replies(0)->mutable_scores()->RemoveLast(); },
+      [](ReplyFrame& frame) { frame.mutable_replies(0)->set_scores(1, 1e9); },
+      [](ReplyFrame& frame) { frame.mutable_replies(0)->set_scores(0, NAN); },
+      [](ReplyFrame& frame) {
+        frame.mutable_replies(0)->set_code(internal::SUB_REPLY_CODE_INVALID);
+      }};
+  for (const auto& corrupt_frame : corruptions) {
+    for (FakeNode& node : cluster_.nodes) {
+      node.edit_frame = [&](const RequestFrame&, ReplyFrame& frame) { corrupt_frame(frame); };
+    }
     EXPECT_THAT(cluster_.RunSearch(MakeRequest(10)), HasError(StatusCode::kUnavailable, "shard"));
     EXPECT_GT(cluster_.engine.TakeStatistics().invalid_reply_count, 0);
-    for (NodeIndex node = 8; node < 12; ++node) cluster_.nodes[node].edit_reply = nullptr;
+    for (NodeIndex node = 8; node < 12; ++node) cluster_.nodes[node].edit_frame = nullptr;
     ExpectTrueAnswer(10);
   }
 }
 
 TEST_F(QueryRunnerTest, StillUsesTheOtherShardsOfANodeThatLacksOne) {
-  for (NodeIndex node = 0; node < 12; ++node) {
-    cluster_.nodes[node].edit_reply = [node](const SubQuery& query, SubReply& reply) {
-      for (const uint32_t shard : query.shards()) {
-        if (shard % 3 == node / 4) continue;
-        reply.set_code(internal::SUB_REPLY_CODE_NOT_RESIDENT);
-        reply.add_absent_shards(shard);
-      }
-    };
-  }
+  RemoveReplicas(
+      [](NodeIndex node, uint32_t shard, const SubQuery&) { return shard % 3 != node / 4; });
   ExpectTrueAnswer(50);
   EXPECT_GT(cluster_.engine.TakeStatistics().not_resident_count, 0);
 }

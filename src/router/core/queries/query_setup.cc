@@ -1,7 +1,6 @@
 #include "router/core/queries/query_setup.h"
 
 #include "cluster/attribute_query.h"
-#include "cluster/query_filter.h"
 #include "common/text.h"
 #include "index/columns/string_ids.h"
 #include "manifest/column_schema.h"
@@ -64,9 +63,6 @@ void UpdateFilter(Query& query) {
                                                    ? query.selector->GetAttributeQuery()
                                                    : internal::AttributeQuery::default_instance();
   query.has_filter = request.has_filter() || !attributes.full_groups().empty();
-  if (!query.has_filter) return;
-  query.filter = cluster::MakeIndexFilter(
-      cluster::NormalizeFilterTags(request.filter(), query.task.tag_replacements), attributes);
 }
 
 }  // namespace

@@ -14,13 +14,13 @@ bool IsIdleLeaf(const Attempt& attempt) {
   return attempt.IsOpenLeaf() && attempt.state == State::kIdle;
 }
 
-void RecordReplyTimes(Query& query, const Attempt& attempt, const internal::SubReply& reply,
+void RecordReplyTimes(Query& query, const Attempt& attempt, const internal::ReplyFrame& frame,
                       TimePoint now) {
   StageTimes& stages = query.stages;
   const TimePoint send_time = std::clamp(query.plan_time + stages.plan, attempt.send_time, now);
   stages.retry = std::max(Duration(), send_time - query.plan_time - stages.plan);
-  stages.node_queue = std::chrono::microseconds(reply.queue_microseconds());
-  stages.search = std::chrono::microseconds(reply.search_microseconds());
+  stages.node_queue = std::chrono::microseconds(frame.queue_microseconds());
+  stages.search = std::chrono::microseconds(frame.search_microseconds());
   stages.network = std::max(Duration(), now - send_time - stages.node_queue - stages.search);
   query.queue_delay = std::max(query.queue_delay, stages.node_queue);
   query.last_node = attempt.node;
@@ -28,33 +28,32 @@ void RecordReplyTimes(Query& query, const Attempt& attempt, const internal::SubR
 
 }  // namespace
 
-void RoundRunner::HandleReplies(NodeIndex node, const internal::ReplyFrame& frame, TimePoint now) {
+void RoundRunner::HandleReplies(const internal::ReplyFrame& frame, TimePoint now) {
   const Duration queue_delay = std::chrono::microseconds(frame.queue_delay_microseconds());
   for (const internal::SubReply& reply : frame.replies()) {
-    const std::optional<AttemptReference> taken = dispatcher_.TakeAttempt(node, reply.request_id());
-    if (!taken) continue;
-    Query& query = *taken->query;
+    const auto found = dispatcher_.FindAttempt(frame.request_id(), reply.query_index());
+    if (!found) continue;
+    dispatcher_.FinishAttempt(found->GetAttempt(), now);
+    Query& query = *found->query;
     query.queue_delay = std::max(query.queue_delay, queue_delay);
-    if (reply.code() == internal::SUB_REPLY_CODE_OK && IsValidReply(query, taken->index, reply)) {
-      AcceptReply(query, taken->index, reply, now);
+    if (reply.code() == internal::SUB_REPLY_CODE_OK &&
+        IsValidReply(query, found->index, frame, reply)) {
+      AcceptReply(*found, frame, reply, now);
     } else {
-      RejectReply(query, taken->index, reply, now);
+      RejectReply(*found, frame, reply.code(), now);
     }
   }
 }
 
-void RoundRunner::AcceptReply(Query& query, AttemptIndex index, const internal::SubReply& reply,
-                              TimePoint now) {
+void RoundRunner::AcceptReply(const AttemptReference& answered, const internal::ReplyFrame& frame,
+                              const internal::SubReply& reply, TimePoint now) {
+  Query& query = *answered.query;
+  const AttemptIndex index = answered.index;
   if (query.attempts[index].is_hedge) ++statistics_.hedge_win_count;
-  RecordReplyTimes(query, query.attempts[index], reply, now);
+  RecordReplyTimes(query, query.attempts[index], frame, now);
   if (query.IsFetch()) {
     query.selector->StoreFetch(query.attempts.GetShards(index), reply);
   } else if (!query.is_lookup) {
-    if (!query.task.is_bulk) {
-      monitor_.RecordProcessingTime(query.attempts[index].node,
-                                    query.stages.node_queue + query.stages.search);
-    }
-    dispatcher_.RecordLatency(query.attempts[index], query.stages.network, now);
     statistics_.blocked_hit_count += StoreHits(query, index, reply);
   } else if (!reply.item_vector().empty()) {
     query.item_vector.assign(reply.item_vector().begin(), reply.item_vector().end());
@@ -62,24 +61,21 @@ void RoundRunner::AcceptReply(Query& query, AttemptIndex index, const internal::
     return on_round_end_(query, absl::OkStatus(), now);
   }
   SettleAttempt(query, index, State::kAnswered, now);
-  if (query.attempts[AttemptTree::kRoot].is_settled) {
-    on_round_end_(query, absl::OkStatus(), now);
-  } else if (dispatcher_.ScheduleEarlyHedges(query, index, now)) {
-    SetTimer(query);
-  }
+  if (query.attempts[AttemptTree::kRoot].is_settled) on_round_end_(query, absl::OkStatus(), now);
 }
 
-void RoundRunner::RejectReply(Query& query, AttemptIndex index, const internal::SubReply& reply,
-                              TimePoint now) {
-  const NodeIndex node = query.attempts[index].node;
-  std::span<const uint32_t> failed_shards = query.attempts.GetShards(index);
-  switch (reply.code()) {
+void RoundRunner::RejectReply(const AttemptReference& failed, const internal::ReplyFrame& frame,
+                              internal::SubReplyCode code, TimePoint now) {
+  Query& query = *failed.query;
+  const NodeIndex node = failed.GetAttempt().node;
+  std::span<const uint32_t> failed_shards = failed.GetShards();
+  switch (code) {
     case internal::SUB_REPLY_CODE_NOT_RESIDENT:
       ++statistics_.not_resident_count;
       // Only a list that rules out a requested shard makes the next attempt differ from this one.
-      if (std::ranges::find_first_of(failed_shards, reply.absent_shards()) != failed_shards.end()) {
-        failed_shards = {reply.absent_shards().data(),
-                         static_cast<size_t>(reply.absent_shards_size())};
+      if (std::ranges::find_first_of(failed_shards, frame.absent_shards()) != failed_shards.end()) {
+        failed_shards = {frame.absent_shards().data(),
+                         static_cast<size_t>(frame.absent_shards_size())};
       }
       break;
     case internal::SUB_REPLY_CODE_OVERLOADED:
@@ -95,70 +91,107 @@ void RoundRunner::RejectReply(Query& query, AttemptIndex index, const internal::
       ++statistics_.invalid_reply_count;
   }
   // A node that refuses quickly has little outstanding work, and would otherwise attract more.
-  if (!query.task.is_bulk && reply.code() != internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE) {
+  if (!query.task.is_bulk && code != internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE) {
     monitor_.StartProbation(node, now);
   }
   for (const uint32_t shard : failed_shards) query.excluded_replicas.push_back({node, shard});
   ++statistics_.failover_count;
-  DispatchLeaves(query, now);
+  QueueQuery(query);
 }
 
 void RoundRunner::HandleDisconnect(NodeIndex node, TimePoint now) {
-  for (const uint64_t request_id : dispatcher_.ListRequests(node)) {
-    if (const std::optional<AttemptReference> taken = dispatcher_.TakeAttempt(node, request_id)) {
-      ++statistics_.failover_count;
-      DispatchLeaves(*taken->query, now);
-    }
+  for (const AttemptReference& lost : dispatcher_.ListAttempts(node)) {
+    dispatcher_.FinishAttempt(lost.GetAttempt(), now);
+    ++statistics_.failover_count;
+    QueueQuery(*lost.query);
   }
 }
 
-TimePoint RoundRunner::GetWakeTime() {
+void RoundRunner::QueueQuery(Query& query) {
+  if (!std::exchange(query.is_queued, true)) queued_queries_.push_back(&query);
+}
+
+TimePoint RoundRunner::GetQueryWakeTime() {
   while (!timers_.empty() && timers_.top().query->wake_time != timers_.top().time) timers_.pop();
   return timers_.empty() ? TimePoint::max() : timers_.top().time;
 }
 
-void RoundRunner::HandleTimers(TimePoint now) {
-  while (GetWakeTime() <= now) {
+TimePoint RoundRunner::GetWakeTime() {
+  if (!queued_queries_.empty()) return TimePoint();
+  return std::min(GetQueryWakeTime(), dispatcher_.GetWakeTime());
+}
+
+void RoundRunner::RunDueWork(TimePoint now) {
+  while (GetQueryWakeTime() <= now) {
     Query& query = *timers_.top().query;
-    timers_.pop();
     query.wake_time = TimePoint::max();
-    HandleTimer(query, now);
+    if (now < query.task.deadline) AbandonSilentNodes(query, now);
+    QueueQuery(query);
   }
+  sent_queries_.clear();
+  dispatcher_.HedgeLateFrames(now, sent_queries_);
+  for (Query* query : sent_queries_) QueueQuery(*query);
+  while (!queued_queries_.empty()) SendQueuedQueries(now);
 }
 
-void RoundRunner::HandleTimer(Query& query, TimePoint now) {
-  const AttemptIndex attempt_count = query.attempts.GetAttemptCount();
-  for (AttemptIndex index = 0; index < attempt_count && now < query.task.deadline; ++index) {
-    Attempt& attempt = query.attempts[index];
-    if (attempt.state != State::kInFlight) continue;
-    if (now >= dispatcher_.GetAbandonTime(query, attempt.node)) {
-      dispatcher_.CancelAttempt(attempt, now);
-      // Later rounds do not wait for these replicas again.
-      for (const uint32_t shard : query.attempts.GetShards(index)) {
-        query.excluded_replicas.push_back({attempt.node, shard});
-      }
-    } else if (attempt.IsOpenLeaf() && attempt.check_time <= now) {
-      dispatcher_.HedgeLeaf(query, index, now);
-    }
-  }
-  DispatchLeaves(query, now);
-}
-
-void RoundRunner::DispatchLeaves(Query& query, TimePoint now) {
-  if (now >= query.task.deadline) return on_round_end_(query, MakeDeadlineError(query), now);
+void RoundRunner::AbandonSilentNodes(Query& query, TimePoint now) {
   for (AttemptIndex index = 0; index < query.attempts.GetAttemptCount(); ++index) {
-    if (!IsIdleLeaf(query.attempts[index]) || dispatcher_.DispatchLeaf(query, index, now)) {
+    Attempt& attempt = query.attempts[index];
+    if (attempt.state != State::kInFlight ||
+        now < dispatcher_.GetAbandonTime(query, attempt.node)) {
       continue;
     }
-    if (absl::Status status = AbandonLeaf(query, index, now); !status.ok()) {
+    dispatcher_.CancelAttempt(attempt, now);
+    // Later rounds do not wait for these replicas again.
+    for (const uint32_t shard : query.attempts.GetShards(index)) {
+      query.excluded_replicas.push_back({attempt.node, shard});
+    }
+  }
+}
+
+void RoundRunner::SendQueuedQueries(TimePoint now) {
+  sent_queries_.clear();
+  leaves_.clear();
+  for (Query* query : queued_queries_) {
+    if (!std::exchange(query->is_queued, false)) continue;
+    sent_queries_.push_back(query);
+    for (AttemptIndex index = 0; index < query->attempts.GetAttemptCount(); ++index) {
+      if (now < query->task.deadline && IsIdleLeaf(query->attempts[index])) {
+        leaves_.push_back({query, index});
+      }
+    }
+  }
+  queued_queries_.clear();
+  dispatcher_.SendLeaves(leaves_, now);
+  for (Query* query : sent_queries_) ConcludeDispatch(*query, now);
+}
+
+void RoundRunner::ConcludeDispatch(Query& query, TimePoint now) {
+  if (now >= query.task.deadline) return on_round_end_(query, MakeDeadlineError(query), now);
+  // No event announces that a replica has become usable, or that a node has been pinged.
+  const TimePoint poll_time =
+      now + std::max(dispatcher_.GetSilenceThreshold(query), (now - query.task.start_time) / 4);
+  TimePoint time =
+      std::min(query.task.deadline, now < query.partial_time ? query.partial_time : poll_time);
+  for (AttemptIndex index = 0; index < query.attempts.GetAttemptCount(); ++index) {
+    const Attempt& attempt = query.attempts[index];
+    if (attempt.state == State::kInFlight) {
+      time = std::min(time, dispatcher_.GetAbandonTime(query, attempt.node));
+    }
+    if (!IsIdleLeaf(attempt)) continue;
+    pending_nodes_.clear();
+    query.attempts.CollectPendingNodes(index, pending_nodes_);
+    if (!pending_nodes_.empty()) {
+      time = std::min(time, poll_time);
+    } else if (absl::Status status = AbandonLeaf(query, index, now); !status.ok()) {
       return on_round_end_(query, std::move(status), now);
     }
   }
-  if (query.attempts[AttemptTree::kRoot].is_settled) {
-    on_round_end_(query, absl::OkStatus(), now);
-  } else {
-    SetTimer(query);
-  }
+  if (query.attempts[AttemptTree::kRoot].is_settled)
+    return on_round_end_(query, absl::OkStatus(), now);
+  if (time >= query.wake_time) return;
+  query.wake_time = time;
+  timers_.push({time, &query});
 }
 
 absl::Status RoundRunner::AbandonLeaf(Query& query, AttemptIndex leaf, TimePoint now) {
@@ -184,22 +217,9 @@ void RoundRunner::SettleAttempt(Query& query, AttemptIndex index, State state, T
   }
 }
 
-void RoundRunner::SetTimer(Query& query) {
-  TimePoint time = query.task.deadline;
-  for (AttemptIndex index = 0; index < query.attempts.GetAttemptCount(); ++index) {
-    const Attempt& attempt = query.attempts[index];
-    if (attempt.IsOpenLeaf()) time = std::min(time, attempt.check_time);
-    if (attempt.state == State::kInFlight) {
-      time = std::min(time, dispatcher_.GetAbandonTime(query, attempt.node));
-    }
-  }
-  if (time >= query.wake_time) return;
-  query.wake_time = time;
-  timers_.push({time, &query});
-}
-
 void RoundRunner::CancelAttempts(Query& query, TimePoint now) {
   query.wake_time = TimePoint::max();
+  query.is_queued = false;
   for (AttemptIndex index = 0; index < query.attempts.GetAttemptCount(); ++index) {
     if (query.attempts[index].state == State::kInFlight) {
       dispatcher_.CancelAttempt(query.attempts[index], now);

@@ -25,14 +25,16 @@ class RoundRunner {
         statistics_(statistics),
         on_round_end_(std::move(on_round_end)) {}
 
-  // Dispatches the idle leaves, then sets the timer or ends the round.
-  void DispatchLeaves(Query& query, TimePoint now);
+  // The next RunDueWork sends the query's idle leaves, in batches with those of other queries.
+  void QueueQuery(Query& query);
   // Also cancels the query's timer.
   void CancelAttempts(Query& query, TimePoint now);
 
-  void HandleReplies(NodeIndex node, const internal::ReplyFrame& frame, TimePoint now);
+  // Dispatcher::RecordReply has accepted `frame`.
+  void HandleReplies(const internal::ReplyFrame& frame, TimePoint now);
   void HandleDisconnect(NodeIndex node, TimePoint now);
-  void HandleTimers(TimePoint now);
+  // Handles hedge delays and deadlines, and sends the queued queries.
+  void RunDueWork(TimePoint now);
   TimePoint GetWakeTime();
   // The highest table number that the router or a node is known to have.
   void SetNewestTableNumber(uint64_t number) { newest_table_number_ = number; }
@@ -45,14 +47,17 @@ class RoundRunner {
     bool operator>(const Timer& other) const { return time > other.time; }
   };
 
-  void AcceptReply(Query& query, AttemptIndex index, const internal::SubReply& reply,
-                   TimePoint now);
-  void RejectReply(Query& query, AttemptIndex index, const internal::SubReply& reply,
-                   TimePoint now);
-  void HandleTimer(Query& query, TimePoint now);
+  void AcceptReply(const AttemptReference& answered, const internal::ReplyFrame& frame,
+                   const internal::SubReply& reply, TimePoint now);
+  void RejectReply(const AttemptReference& failed, const internal::ReplyFrame& frame,
+                   internal::SubReplyCode code, TimePoint now);
+  TimePoint GetQueryWakeTime();
+  void AbandonSilentNodes(Query& query, TimePoint now);
+  void SendQueuedQueries(TimePoint now);
+  // Handles the leaves for which no replica was found, then sets the timer or ends the round.
+  void ConcludeDispatch(Query& query, TimePoint now);
   absl::Status AbandonLeaf(Query& query, AttemptIndex leaf, TimePoint now);
   void SettleAttempt(Query& query, AttemptIndex index, Attempt::State state, TimePoint now);
-  void SetTimer(Query& query);
 
   Dispatcher& dispatcher_;
   NodeMonitor& monitor_;
@@ -62,6 +67,11 @@ class RoundRunner {
   // An entry is obsolete unless its time is the query's wake_time.
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   std::vector<AttemptIndex> redundant_attempts_;
+  // An entry is obsolete unless the query has `is_queued`.
+  std::vector<Query*> queued_queries_;
+  std::vector<Query*> sent_queries_;
+  std::vector<AttemptReference> leaves_;
+  std::vector<NodeIndex> pending_nodes_;
 };
 
 }  // namespace lockstep::router

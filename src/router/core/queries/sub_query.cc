@@ -9,14 +9,6 @@
 namespace lockstep::router {
 namespace {
 
-double EstimateHitShare(const Query& query, std::span<const uint32_t> shards) {
-  const VersionRoutes& version = *query.task.version;
-  uint64_t row_count = 0;
-  for (const uint32_t shard : shards) row_count += version.prepared->row_counts[shard];
-  return static_cast<double>(row_count) /
-         static_cast<double>(std::max<uint64_t>(1, version.row_count));
-}
-
 template <typename Field, typename Range>
 void AppendValues(Field& field, const Range& values) {
   if (values.empty()) return;
@@ -38,6 +30,13 @@ bool IsOrdered(const internal::SubReply& reply) {
 
 }  // namespace
 
+double EstimateHitShare(const VersionRoutes& version, std::span<const uint32_t> shards) {
+  uint64_t row_count = 0;
+  for (const uint32_t shard : shards) row_count += version.prepared->row_counts[shard];
+  return static_cast<double>(row_count) /
+         static_cast<double>(std::max<uint64_t>(1, version.row_count));
+}
+
 uint32_t ComputeLimit(uint32_t k, double share, double margin) {
   const double mean = k * share;
   // The second term corrects for the skew of the binomial distribution, which matters for small
@@ -46,21 +45,19 @@ uint32_t ComputeLimit(uint32_t k, double share, double margin) {
   return static_cast<uint32_t>(std::min<double>(k, std::ceil(limit)));
 }
 
-void WriteSubQuery(Query& query, AttemptIndex index, double truncation_margin, TimePoint now,
+void WriteBatchHeader(const Query& query, internal::RequestFrame& frame) {
+  frame.Clear();
+  frame.set_manifest_digest(query.task.version->entry->manifest().digest());
+  frame.set_log_position(query.log_position);
+  frame.set_log_term(query.log_term);
+  frame.set_is_bulk(query.task.is_bulk);
+}
+
+void WriteSubQuery(const Query& query, AttemptIndex leaf, TimePoint now,
                    internal::SubQuery& message) {
   const QueryTask& task = query.task;
-  Attempt& attempt = query.attempts[index];
-  const std::span<const uint32_t> shards = query.attempts.GetShards(index);
-  attempt.limit = attempt.round > 0 ? query.GetK()
-                                    : ComputeLimit(query.GetK(), EstimateHitShare(query, shards),
-                                                   truncation_margin);
-  message.set_request_id(attempt.request_id);
-  message.set_manifest_digest(task.version->entry->manifest().digest());
-  AppendValues(*message.mutable_shards(), shards);
-  message.set_log_position(query.log_position);
-  message.set_log_term(query.log_term);
-  message.set_limit(attempt.limit);
-  message.set_is_bulk(task.is_bulk);
+  const Attempt& attempt = query.attempts[leaf];
+  message.Clear();
   message.set_timeout_microseconds(
       std::max<int64_t>(1, (task.deadline - now) / std::chrono::microseconds(1)));
   if (query.is_lookup) {
@@ -72,7 +69,8 @@ void WriteSubQuery(Query& query, AttemptIndex index, double truncation_margin, T
   if (query.IsFetch()) {
     *message.mutable_attribute_query()->mutable_returned_attributes() =
         query.selector->GetAttributeQuery().returned_attributes();
-    for (const auto& [hit, shard] : query.selector->ListFetchedHits(shards)) {
+    for (const auto& [hit, shard] :
+         query.selector->ListFetchedHits(query.attempts.GetShards(leaf))) {
       message.add_fetch_ids(hit.id);
       message.add_fetch_shards(shard);
     }
@@ -80,7 +78,7 @@ void WriteSubQuery(Query& query, AttemptIndex index, double truncation_margin, T
   }
   // The reply window bounds the values of ordinary queries.
   if (task.is_bulk && !task.request->return_attributes().empty()) {
-    message.set_max_value_bytes(HitSelector::kMaxPartBytes * attempt.limit / query.GetK());
+    message.set_max_value_bytes(HitSelector::kMaxPartBytes);
   }
   AppendValues(*message.mutable_vector(), task.vector);
   message.set_k(query.GetK());
@@ -92,11 +90,12 @@ void WriteSubQuery(Query& query, AttemptIndex index, double truncation_margin, T
   AppendValues(*message.mutable_exclude_ids(), query.exclude_ids);
 }
 
-bool IsValidReply(const Query& query, AttemptIndex index, const internal::SubReply& reply) {
+bool IsValidReply(const Query& query, AttemptIndex index, const internal::ReplyFrame& frame,
+                  const internal::SubReply& reply) {
   const internal::VersionEntry& version = *query.task.version->entry;
-  if (reply.manifest_digest() != version.manifest().digest() ||
-      reply.log_position() != query.log_position || reply.log_term() != query.log_term ||
-      !std::ranges::is_permutation(reply.shards(), query.attempts.GetShards(index))) {
+  if (frame.manifest_digest() != version.manifest().digest() ||
+      frame.log_position() != query.log_position || frame.log_term() != query.log_term ||
+      !std::ranges::is_permutation(frame.shards(), query.attempts.GetShards(index))) {
     return false;
   }
   if (query.is_lookup) {
@@ -104,7 +103,9 @@ bool IsValidReply(const Query& query, AttemptIndex index, const internal::SubRep
            static_cast<uint32_t>(reply.item_vector_size()) == version.dimension();
   }
   if (query.IsFetch()) return query.selector->IsValidFetch(query.attempts.GetShards(index), reply);
-  if (query.selector != nullptr && !query.selector->HasValidRecords(reply)) return false;
+  if (query.selector != nullptr &&
+      !query.selector->HasValidRecords(query.attempts.GetShards(index), reply))
+    return false;
   return reply.ids_size() == reply.scores_size() &&
          static_cast<uint32_t>(reply.ids_size()) <= query.attempts[index].limit && IsOrdered(reply);
 }

@@ -7,17 +7,24 @@
 
 namespace lockstep::router {
 
+// Returns the fraction of the version's rows that is in `shards`.
+double EstimateHitShare(const VersionRoutes& version, std::span<const uint32_t> shards);
+
 // Returns how many hits to request from shards that hold `share` of the rows: their expected part
 // of the top `k`, plus `margin` standard deviations.
 uint32_t ComputeLimit(uint32_t k, double share, double margin);
 
-// Sets the attempt's limit, and describes the attempt in the empty `message`.
-void WriteSubQuery(Query& query, AttemptIndex index, double truncation_margin, TimePoint now,
+// Makes `frame` an empty batch for queries like `query`.
+void WriteBatchHeader(const Query& query, internal::RequestFrame& frame);
+
+// Replaces `message` with what the query's leaf sends to all its nodes.
+void WriteSubQuery(const Query& query, AttemptIndex leaf, TimePoint now,
                    internal::SubQuery& message);
 
-// Returns whether a successful reply is for the query's manifest and log entry and for exactly the
-// attempt's shards, and is well formed.
-bool IsValidReply(const Query& query, AttemptIndex index, const internal::SubReply& reply);
+// Returns whether a successful `reply` of `frame` is for the query's manifest and log entry and for
+// exactly the attempt's shards, and is well formed.
+bool IsValidReply(const Query& query, AttemptIndex index, const internal::ReplyFrame& frame,
+                  const internal::SubReply& reply);
 
 // Stores the hits of a valid reply, except those that the router's blocklist has and the node's did
 // not. Later sub-queries exclude those. Returns their number.
