@@ -15,7 +15,10 @@ namespace {
 constexpr Duration kOverdueTime = 2 * CircularScan::kRevolutionTime;
 // Fewer steps per phase take the mutex less often, and more balance the threads better.
 constexpr size_t kStepsPerThread = 6;
+// A step starts or finishes up to 8 short searches, which together take this long.
+constexpr Duration kMinStepSearchTime = std::chrono::microseconds(400);
 constexpr size_t kMaxQueuedBytes = 256 << 20;
+constexpr size_t kMaxActiveTaskCount = 2 * CircularScan::kMaxCohortSize;
 constexpr size_t kMaxFreeSearchCount = 512;
 
 Duration ReadCpuTime(std::jthread& thread) {
@@ -35,7 +38,7 @@ size_t FindNextPartition(uint64_t mask, size_t cursor) {
 
 }  // namespace
 
-// A thread reads `tasks` without the mutex while it has a step of the cohort.
+// A thread reads `tasks` and `batch` without the mutex while it has a step of the cohort.
 struct CircularScan::Cohort {
   bool HasStep() const {
     return phase == Phase::kScan ? untaken_mask != 0 : taken_task_count < tasks.size();
@@ -43,6 +46,7 @@ struct CircularScan::Cohort {
 
   // Those of the current phase.
   std::vector<TaskPointer> tasks;
+  ScanBatch batch;
   // They wait for the end of the first pass, so that one frame has all replies.
   std::vector<TaskPointer> finished_tasks;
   size_t size_bytes = 0;
@@ -128,9 +132,10 @@ size_t CircularScan::GetMaxActiveCount(const SearchTask& task) const {
   return std::clamp(timely_count, task.GetSearchTraits().min_batch_size, kMaxCohortSize);
 }
 
-void CircularScan::ActivateCohorts(TimePoint now) {
-  while (!queued_cohorts_.empty() &&
-         active_task_count_ < GetMaxActiveCount(*queued_cohorts_.front().tasks.front())) {
+void CircularScan::ActivateCohorts(TimePoint now, size_t min_cohort_count) {
+  for (size_t count = 0; !queued_cohorts_.empty(); ++count) {
+    const SearchTask& first_task = *queued_cohorts_.front().tasks.front();
+    if (count >= min_cohort_count && active_task_count_ >= GetMaxActiveCount(first_task)) break;
     active_cohorts_.splice(active_cohorts_.end(), queued_cohorts_, queued_cohorts_.begin());
     Cohort& cohort = active_cohorts_.back();
     cohort.pass_start_time = now;
@@ -195,8 +200,14 @@ bool CircularScan::TakeStep(TimePoint now, Step& step) {
   step.parts.clear();
   const size_t step_count = kStepsPerThread * thread_count;
   // Starts precede scans, so that a new cohort shares as many of them as possible.
-  return TakeTaskStep(Phase::kFinish, step_count, step) ||
-         TakeTaskStep(Phase::kStart, step_count, step) || TakeScanStep(step_count, step);
+  if (TakeTaskStep(Phase::kFinish, step_count, step) ||
+      TakeTaskStep(Phase::kStart, step_count, step) || TakeScanStep(step_count, step)) {
+    return true;
+  }
+  // All active cohorts wait for running steps, perhaps of a stalled thread.
+  if (queued_cohorts_.empty() || active_task_count_ >= kMaxActiveTaskCount) return false;
+  ActivateCohorts(now, /*min_cohort_count=*/1);
+  return TakeTaskStep(Phase::kStart, step_count, step);
 }
 
 bool CircularScan::TakeTaskStep(Phase phase, size_t step_count, Step& step) {
@@ -207,8 +218,10 @@ bool CircularScan::TakeTaskStep(Phase phase, size_t step_count, Step& step) {
   const auto untaken_tasks = std::span(cohort->tasks).subspan(cohort->taken_task_count);
   step.phase = phase;
   step.parts.push_back({&*cohort});
-  step.tasks =
-      untaken_tasks.first(std::min(untaken_tasks.size(), 1 + cohort->tasks.size() / step_count));
+  const size_t short_task_count =
+      kMinStepSearchTime / std::max(admission_.EstimateTaskTime(), kMinStepSearchTime / 8);
+  step.tasks = untaken_tasks.first(std::min(
+      untaken_tasks.size(), std::max(short_task_count, 1 + cohort->tasks.size() / step_count)));
   cohort->taken_task_count += step.tasks.size();
   ++cohort->running_step_count;
   for (const TaskPointer& task : step.tasks) {
@@ -263,7 +276,12 @@ void CircularScan::RunStep(Step& step, index::SearchScratch& scratch) const {
     const size_t partition = std::countr_zero(step_mask);
     step.batch.Clear();
     for (const auto& [cohort, partition_mask] : step.parts) {
-      if ((partition_mask & GetPartitionBit(partition)) != 0) step.batch.AddTasks(cohort->tasks);
+      // The kFinish steps drop cancelled tasks, so their passes may stay incomplete.
+      if ((partition_mask & GetPartitionBit(partition)) != 0 &&
+          !std::ranges::all_of(cohort->tasks,
+                               [](const auto& task) { return task->cancelled.load(); })) {
+        step.batch.AddBatch(cohort->batch);
+      }
     }
     step.batch.ScanPartition(partition, scratch);
   }
@@ -312,6 +330,8 @@ std::vector<TaskPointer> CircularScan::StartPass(Cohort& cohort, TimePoint now) 
     cohort.pass_start_time = now;
     active_cohorts_.splice(active_cohorts_.end(), active_cohorts_, position);
   }
+  cohort.batch.Clear();
+  cohort.batch.AddTasks(cohort.tasks);
   cohort.untaken_mask = cohort.pass_mask;
   cohort.taken_task_count = 0;
   cohort.phase = cohort.pass_mask != 0 ? Phase::kScan : Phase::kFinish;
@@ -323,7 +343,10 @@ std::vector<TaskPointer> CircularScan::StartPass(Cohort& cohort, TimePoint now) 
 
 // Wakes at most one thread, which wakes the next if steps remain.
 void CircularScan::WakeThread(TimePoint now) {
-  if (idle_threads_.empty() || std::ranges::none_of(active_cohorts_, &Cohort::HasStep)) return;
+  if (idle_threads_.empty() ||
+      (queued_cohorts_.empty() && std::ranges::none_of(active_cohorts_, &Cohort::HasStep))) {
+    return;
+  }
   const size_t awake_count = running_thread_count_ + waking_thread_count_;
   // A timer cannot help a lone cohort whose own step is late.
   const bool may_wait_for_others =

@@ -24,6 +24,8 @@ struct SearchTask {
   // Where the reply goes.
   uint32_t loop_index = 0;
   uint64_t session_id = 0;
+  uint64_t request_id = 0;
+  uint32_t query_index = 0;
   // See index::SearchQuery. No router can set it.
   bool is_brute_force = false;
 
@@ -41,6 +43,7 @@ struct SearchTask {
   double slowdown = 1;
   // The sum of QuerySearch::GetPassCost, including the next pass.
   uint64_t cost = 0;
+  uint32_t pass_count = 0;
   uint64_t max_cost = std::numeric_limits<uint64_t>::max();
   // `cost` has exceeded `max_cost`, so the search continues as bulk work.
   bool is_costly = false;
