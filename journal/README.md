@@ -42,6 +42,7 @@ describes the code of its time; [the manual](../README.md#documentation) describ
 - [How ivf divides trained embeddings](ivf-partitioning.md)
 - [Ranking cells and predicting their hits](ivf-planning.md)
 - [One `ivf` search](ivf-search.md)
+- [`ivf` searches in shared passes](ivf-shared-passes.md)
 - [Product codes and the list-major scan](ivf-product-codes.md)
 - [Cells for groups of rows that fit none](ivf-group-cells.md)
 - [The segment format](segment-format.md)

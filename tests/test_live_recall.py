@@ -119,7 +119,7 @@ def test_warning_follows_the_true_recall_of_a_hard_query(store, start_cluster):
     generator = np.random.default_rng(0)
     topics = generator.standard_normal((2000, 64), dtype=np.float32)
     noise = generator.standard_normal((51_000, 64), dtype=np.float32)
-    vectors, queries = np.split(generator.choice(topics, len(noise)) + 0.35 * noise, [50_000])
+    vectors, queries = np.split(generator.choice(topics, len(noise)) + 0.5 * noise, [50_000])
     catalog = replace(make_catalog(len(vectors), 1), vectors=vectors)
     version = store.build_version("v1", catalog, queries, index="ivf", require_index=True)
     # The searches for a hard query need a cluster of their own, or they would be sampled too.

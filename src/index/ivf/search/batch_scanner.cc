@@ -20,7 +20,7 @@ void BatchScanner::AddQuery(const ScanTarget& target, std::span<const SearchPass
   for (const RowSet::Table& table : tables) {
     Output& output = outputs_[output_count_++];
     output.target = &target;
-    output.first_row = table.first_row;
+    output.table = &table;
     output.slot_count = 0;
     first_keys_.push_back(table.merged != nullptr ? FindFirstKey(*table.merged) : kNone);
   }
@@ -104,7 +104,13 @@ void BatchScanner::ScanBatch() {
   const float refined_fraction = static_cast<float>(scanner_.ScanLists().refined_row_count) /
                                  static_cast<float>(std::max<uint64_t>(slot_count, 1));
   const std::span<Output> outputs = std::span(outputs_).first(output_count_);
-  for (const Output& output : outputs) __builtin_prefetch(output.target->sink, 1);
+  for (const Output& output : outputs) {
+    __builtin_prefetch(output.target->sink, 1);
+    if (!output.table->erases_unnamed_rows) continue;
+    const uint32_t* const sources = output.table->merged->GetRowSources().data();
+    for (const FineEstimate& estimate : output.estimates)
+      __builtin_prefetch(sources + estimate.slot);
+  }
   for (const Output& output : outputs) {
     const FineEstimate* const end = output.target->sink->end_hint.load(std::memory_order_relaxed);
     for (size_t i = 0; end != nullptr && i < output.estimates.size();
@@ -114,7 +120,9 @@ void BatchScanner::ScanBatch() {
   }
   for (Output& output : outputs) {
     if (output.slot_count == 0 && output.estimates.empty()) continue;
-    for (FineEstimate& estimate : output.estimates) estimate.slot += output.first_row;
+    const RowSet::Table& table = *output.table;
+    if (table.erases_unnamed_rows) output.target->rows->EraseUnnamedRows(table, output.estimates);
+    for (FineEstimate& estimate : output.estimates) estimate.slot += table.first_row;
     CandidateSink& sink = *output.target->sink;
     {
       const std::scoped_lock lock(sink.mutex);

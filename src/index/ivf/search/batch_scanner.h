@@ -50,7 +50,7 @@ class BatchScanner {
   // The candidates of one query in one table.
   struct Output {
     const ScanTarget* target = nullptr;
-    uint32_t first_row = 0;
+    const RowSet::Table* table = nullptr;
     uint32_t slot_count = 0;
     std::vector<FineEstimate> estimates;
   };

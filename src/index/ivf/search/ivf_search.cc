@@ -170,8 +170,11 @@ bool IvfSearch::RescoreCandidates(IvfScratch& scratch) {
       return EncodeSortKey(estimate.score + margin * estimate.error);
     });
   });
+  // Near duplicates share the error of their codes, so the true scores of some do not rule out the
+  // others. The threshold therefore stays below the estimate of the last hit.
+  float max_threshold = kInfinity;
   const auto get_threshold = [&] {
-    return EncodeSortKey(terms_.ScaleScore(rescorer_.GetThreshold()));
+    return EncodeSortKey(std::min(terms_.ScaleScore(rescorer_.GetThreshold()), max_threshold));
   };
   const auto select_candidates = [&](SortKey min_key) {
     scratch.rows.resize(std::max(scratch.rows.size(), keys.size() + kSelectionPadding));
@@ -181,13 +184,19 @@ bool IvfSearch::RescoreCandidates(IvfScratch& scratch) {
   // The first step sets a threshold near the final one, and the second usually takes the rest.
   size_t step_size = rescorer_.GetRequiredHitCount() * 17 / 16;
   for (; rescoring_budget_ > 0; step_size += step_size / 4 + 1) {
-    std::span<uint32_t> rows = select_candidates(
+    const SortKey min_key =
         FindThreshold(scratch.instruction_set, keys, std::min(step_size, rescoring_budget_),
-                      step_size / 16, get_threshold()));
+                      step_size / 16, get_threshold());
+    std::span<uint32_t> rows = select_candidates(min_key);
     if (rows.empty()) break;
+    float error_sum = 0;
     for (uint32_t& index : rows) {
       keys[index] = kLowestKey;
+      error_sum += estimates[index].error;
       index = rescored_estimates_.emplace_back(estimates[index]).slot;
+    }
+    if (max_threshold == kInfinity && rows.size() >= step_size) {
+      max_threshold = DecodeSortKey(min_key) - margin * error_sum / static_cast<float>(rows.size());
     }
     rows = rows.first(rows_.RemoveBlockedRows(rows));
     rows_.ResolveRows(rows, scratch.references);

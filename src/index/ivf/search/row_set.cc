@@ -20,6 +20,8 @@ constexpr uint32_t kSegmentRowCount = MergedLists::kMaxSegmentRowCount;
 constexpr float kMinMaskedFraction = 0.3F;
 // Below this, looking up the best rows in the BlockedRowCache saves less than it costs.
 constexpr float kMinCachedFraction = 0.03F;
+// A mask reads the source of every scanned row, which costs more than refining few needless rows.
+constexpr float kMaxMaskedNamedFraction = 0.55F;
 // The blocklist may name items that the catalog lacks.
 constexpr float kMaxBlockedFraction = 0.95F;
 // Of all tables together.
@@ -77,8 +79,13 @@ void RowSet::AddMergedLists(const MergedLists& merged) {
   Table& table = AddTable(merged.GetFilterIndex(), nullptr);
   table.merged = &merged;
   table.first_segment = first_segment;
-  table.has_unnamed_segments = named_row_count < merged.GetRowCount();
-  table.has_masks = HasFilter() || table.has_unnamed_segments;
+  const bool is_partial = named_row_count < merged.GetRowCount();
+  table.masks_unnamed_rows =
+      is_partial &&
+      (HasFilter() || static_cast<float>(named_row_count) <
+                          kMaxMaskedNamedFraction * static_cast<float>(merged.GetRowCount()));
+  table.erases_unnamed_rows = is_partial && !table.masks_unnamed_rows;
+  table.has_masks = HasFilter() || table.masks_unnamed_rows;
   if (has_conditions_ || masks_deleted_rows_) StartSegmentMatchers(table);
   if (!table.has_changes) max_passing_count_ += table.matcher.GetMaxPassingCount();
   row_count_ += merged.GetRowCount();
@@ -104,7 +111,8 @@ RowSet::Table& RowSet::AddTable(const FilterIndex& filter_index, const RowChange
   if (tables_.size() == table_count_) tables_.emplace_back();
   Table& table = tables_[table_count_++];
   table.merged = nullptr;
-  table.has_unnamed_segments = table.has_changes = table.is_written = false;
+  table.erases_unnamed_rows = table.masks_unnamed_rows = table.has_changes = table.is_written =
+      false;
   table.has_masks = true;
   table.first_row = slot_count_;
   table.first_segment = segments_.size();
@@ -169,7 +177,7 @@ void RowSet::FillPassingMasks(const Table& table, size_t first_word,
                               std::span<uint64_t> masks) const {
   if (table.has_changes) return GatherMasks(table, first_word, masks);
   table.matcher.FillMasks(first_word, masks);
-  if (table.has_unnamed_segments) ClearUnnamedRows(table, first_word, masks);
+  if (table.masks_unnamed_rows) ClearUnnamedRows(table, first_word, masks);
 }
 
 // A segment orders its rows by list too, so those of a range of slots are near each other.
@@ -238,6 +246,15 @@ void RowSet::ClearUnnamedRows(const Table& table, size_t first_word,
           uint64_t, __builtin_convertvector((bits >> segments % 32 & 1) != 0, Mask));
     }
   });
+}
+
+void RowSet::EraseUnnamedRows(const Table& table, std::vector<FineEstimate>& estimates) const {
+  size_t kept_count = 0;
+  for (const FineEstimate estimate : estimates) {
+    estimates[kept_count] = estimate;
+    kept_count += ResolveSlot(table, estimate.slot).segment != nullptr ? 1 : 0;
+  }
+  estimates.resize(kept_count);
 }
 
 void RowSet::ClearBlockedRows(const Table& table, size_t first_word,

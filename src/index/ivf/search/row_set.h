@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "index/filter/filter_matcher.h"
+#include "index/ivf/codes/list_scanner.h"
 #include "index/merged_lists.h"
 #include "index/rescorer.h"
 #include "index/types.h"
@@ -25,8 +26,10 @@ class RowSet {
     uint32_t first_row = 0;
     // The index in `segments_` of the table's first segment.
     size_t first_segment = 0;
-    // The rows of the segments that the query does not name are masked, as by a filter.
-    bool has_unnamed_segments = false;
+    // The rows of the segments that the query does not name are either masked, as by a filter, or
+    // left to EraseUnnamedRows.
+    bool masks_unnamed_rows = false;
+    bool erases_unnamed_rows = false;
     // For merged lists: the masks depend on the changes of one of the segments.
     bool has_changes = false;
     // It is the own lists of its segments.
@@ -65,6 +68,9 @@ class RowSet {
   // Sets the bits of the passing slots in `masks`, which starts at slot 64 * `first_word`. An
   // unused slot may pass.
   void FillMasks(const Table& table, size_t first_word, std::span<uint64_t> masks) const;
+
+  // The slots of `estimates` are those of `table`, which has merged lists.
+  void EraseUnnamedRows(const Table& table, std::vector<FineEstimate>& estimates) const;
 
   // Requires a table without merged lists.
   const Segment& GetSegment(const Table& table) const { return *segments_[table.first_segment]; }

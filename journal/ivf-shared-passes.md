@@ -1,0 +1,47 @@
+# `ivf` searches in shared passes
+
+This entry replaces the execution of [one `ivf` search](ivf-search.md), whose last commit is da1723b. The
+[codes](ivf-product-codes.md) and the [check](ivf-check-and-widen.md) have their own entries.
+
+## Problem
+
+A query of 45M trained items cost 5 to 11 ms, where the main job leaves 0.7. Each query read its lists alone, in rounds that
+depended on each other, so no read could be shared. A plan crossed the network with each sub-query, a costly search was paused and
+moved to other threads, and five corrections had grown around the rounds.
+
+## Choices
+
+| Question | Options | Choice |
+|---|---|---|
+| The unit between the node and the index | A batch with barriers, as in the prototype; steps of single queries | Steps: start, scan a partition, finish a pass. A query joins a circular scan at any partition, so nothing waits for a batch or for a stalled thread. `exact` uses the same steps, and `Searcher` is a loop over them. |
+| Who plans | The router; each node | Each node. The router loads no quantizer, a request is the same for all nodes, and the planned first round with its fallback is gone. The price is about a quarter of a sub-query's time on 1/12 of the catalog. |
+| The number of partitions | One per version and node; always 64, with a mask per pass | 64 with a mask. Searches of any versions, shards and log positions can share a call, and a merge changes nothing for the node. A table uses one partition per 131,072 slots, because each costs a query a few cache misses and a lock. |
+| Where candidates go | A vector per query and partition; a vector per thread, appended under the query's lock | The second. It has the same cache misses, and serves any number of tables. Every later step selects by thresholds and not by position, so the order of the threads cannot change a result. A group limit does depend on the order, and sorts its candidates first. |
+| The state of a filter | A matcher per thread and query; constant matchers | Constant, with their buffers on the stack. A row list lost its cursor, and is searched from its start for each range. |
+| A bound on a step | Rows only; rescoring too | Both. Ties make every scanned row a candidate, so a step rescores at most 16,384 rows of dimension 128 and continues in a pass without partitions. |
+| Few passing rows | A path of the `ivf` search; the exhaustive search | The exhaustive search, whenever 50 times the passing rows are fewer than the next pass's slots. It is the code of `exact`, of written buffers and of brute force, so `ScoreAllRows` is gone. |
+
+## Each change's own gain
+
+AVX2, CPU µs per query. The machine had four times as many runnable threads as cores, so times are 1.3 to 2 times those of a quiet
+one, and only the shares of a profile and runs side by side compare.
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| Candidates are selected by index, and the ids of the first step are prefetched | `ivf_benchmark`, 4 of 48 shards of trained 45M, batch 256: the finishing step, median of 5 | 16.9 | 14.6 |
+| The searches' state and the ends of their candidate arrays are prefetched | The same: the share of batching, copying and locking in the profile | 8.8% | 6.4% |
+| Rows that the blocked-row cache knows are not rescored | Trained 1.5M, 20% blocked: rescored rows | 772 | 618 |
+| The masks of changed columns are gathered from whole words of each segment | `live_shard_benchmark`, one run: a range of 10% with 1% and 20% of the prices changed | 521, 721 | 335, 364 |
+| The same | A tag with 1% and 20% of the tags changed | 549, 874 | 357, 408 |
+
+## What failed
+
+- **A floor on the fine estimate alone.** A candidate was kept if its estimate reached the floor. Where the floor is a known score,
+  such as a minimum score, half of the rows at it were lost: 9 to 18 hits of 20. The floor now has the fine margin.
+- **Ending a search on a probe's estimates.** They may be those of deleted rows, so the planner now sees true scores before it ends one.
+- **The true k-th score as the only threshold of rescoring.** 100 near duplicates have one fine code, so their errors are one draw. When it was
+  two deviations too low, the first rescored rows ruled out all others, and the recall of that query was 0.4 to 0.6. The threshold now stays below
+  the k-th estimate too.
+- **Masks for every sub-query that names a part of merged lists.** On a cluster in a rollout they took 5.4 of the search's 47 points, beside 18.5
+  for the scan. Where 55% of the rows or more are named, the others are now dropped after refining. Such a sub-query still costs as much as one of all shards of the lists.
+- **`absl::Mutex` for the candidates.** Debian builds it with deadlock detection, which took 3% of a search.
