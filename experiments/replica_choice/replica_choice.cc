@@ -38,12 +38,14 @@ void AddNetworkNoise(FakeCluster& cluster) {
   };
 }
 
-constexpr std::array<Scenario, 14> kScenarios = {{
+constexpr std::array<Scenario, 15> kScenarios = {{
     {"no fault", 0.85, [](FakeCluster&) {}},
     {"killed", 0.68, KillNode},
     {"paused", 0.6,
      [](FakeCluster& cluster) { cluster.nodes[1].state = FakeNode::State::kPaused; }},
     {"5x slower", 0.6, [](FakeCluster& cluster) { cluster.nodes[1].shard_time *= 5; }},
+    {"one node refuses", 0.6,
+     [](FakeCluster& cluster) { cluster.nodes[1].max_queue_delay = Duration(-1); }},
     {"7% stragglers",
      0.03,
      [](FakeCluster& cluster) {

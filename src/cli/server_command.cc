@@ -27,7 +27,10 @@ CommandRunner ConfigureServer(CLI::App& command) {
   return [options] {
     LOCKSTEP_RETURN_IF_ERROR(CompleteServerOptions(options->server));
     LOCKSTEP_RETURN_IF_ERROR(ValidateNodeOptions(options->node));
-    options->router.thread_count = options->node.thread_count;
+    // Fewer event loops gather larger batches, and each has a connection to every node.
+    constexpr uint32_t kThreadsPerLoop = 4;
+    options->router.thread_count =
+        (options->node.thread_count + kThreadsPerLoop - 1) / kThreadsPerLoop;
     return server::RunServer(options->server, options->peer_port, options->router, options->node,
                              GetShutdownToken());
   };

@@ -5,13 +5,13 @@ namespace lockstep::server {
 absl::Status RunServer(const ServerOptions& server, uint16_t peer_port,
                        const router::RouterOptions& router_options,
                        const node::NodeOptions& node_options, const std::stop_token& stop_token) {
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      const auto runtime, cluster::Runtime::Open({.server = server,
-                                                  .peer_port = peer_port,
-                                                  .has_router = true,
-                                                  .is_server = true,
-                                                  .http_thread_count = router_options.thread_count,
-                                                  .drain_delay = router_options.drain_delay}));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto runtime,
+                            cluster::Runtime::Open({.server = server,
+                                                    .peer_port = peer_port,
+                                                    .has_router = true,
+                                                    .is_server = true,
+                                                    .http_thread_count = node_options.thread_count,
+                                                    .drain_delay = router_options.drain_delay}));
   // The node outlives the router, whose event loops may still hold tasks that pin its replicas.
   const std::unique_ptr<node::Node> node = node::Node::Create(node_options, *runtime);
   // The node retains every blob that the router needs.

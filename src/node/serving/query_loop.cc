@@ -16,6 +16,11 @@ namespace {
 
 namespace asio = boost::asio;
 
+// Among many routers, a packet to each for every entry of the log would outnumber the replies,
+// which carry the same news. The maximum is far below the lag at which a router passes over a
+// replica.
+constexpr Duration kAnnouncementGapPerSession = std::chrono::milliseconds(3);
+constexpr Duration kMaxAnnouncementGap = std::chrono::milliseconds(50);
 constexpr size_t kMaxFreeTaskCount = 512;
 // Larger messages are not kept for reuse, so that one of them does not hold its memory for ever.
 constexpr size_t kMaxReusedFrameBytes = 256 << 10;
@@ -80,7 +85,9 @@ void QueryLoop::AnnounceLogEnd() {
   asio::post(context_, [this] {
     is_log_announcement_posted_ = false;
     UpdateAnnouncement(*dependencies_.catalog.GetCatalog());
-    for (const auto& [session_id, session] : sessions_) session->RequestFlush();
+    const Duration gap =
+        std::min(kMaxAnnouncementGap, kAnnouncementGapPerSession * std::ssize(sessions_));
+    for (const auto& [session_id, session] : sessions_) session->RequestAnnouncement(gap);
   });
 }
 

@@ -84,6 +84,17 @@ void RouterSession::RequestFlush() {
   });
 }
 
+void RouterSession::RequestAnnouncement(Duration min_gap) {
+  if (connection_ == nullptr || Clock::now() >= last_frame_time_ + min_gap) return RequestFlush();
+  if (std::exchange(is_announcement_due_, true)) return;
+  announcement_timer_.expires_at(last_frame_time_ + min_gap);
+  announcement_timer_.async_wait(
+      [weak_session = weak_from_this()](const boost::system::error_code& error) {
+        const auto session = weak_session.lock();
+        if (!error && session != nullptr && session->is_announcement_due_) session->RequestFlush();
+      });
+}
+
 void RouterSession::SendStatusFrame() { SendFrame(reply_frame_); }
 
 void RouterSession::SendFrame(internal::ReplyFrame& frame) {
@@ -98,6 +109,8 @@ void RouterSession::SendFrame(internal::ReplyFrame& frame) {
     }
   }
   complete_frame_(frame);
+  last_frame_time_ = Clock::now();
+  is_announcement_due_ = false;
   if (connection_ != nullptr) {
     connection_->SendFrame(frame);
   } else {

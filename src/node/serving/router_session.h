@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <memory>
 #include <string>
 
@@ -40,6 +41,9 @@ class RouterSession : public std::enable_shared_from_this<RouterSession> {
 
   // Schedules SendStatusFrame.
   void RequestFlush();
+  // Like RequestFlush, unless another frame leaves first, and at least `min_gap` after the last
+  // one.
+  void RequestAnnouncement(Duration min_gap);
   // Sends a frame without replies.
   void SendStatusFrame();
   // Cancels all tasks.
@@ -63,6 +67,9 @@ class RouterSession : public std::enable_shared_from_this<RouterSession> {
   size_t max_output_bytes_ = 0;
   cluster::LocalNode::ReplyHandler on_local_reply_;
   bool is_local_flush_scheduled_ = false;
+  TimePoint last_frame_time_;
+  bool is_announcement_due_ = false;
+  boost::asio::steady_timer announcement_timer_{context_};
   absl::flat_hash_set<SearchTask*> unfinished_tasks_;
   // Reused, so that a reply allocates nothing.
   internal::ReplyFrame reply_frame_;

@@ -15,6 +15,9 @@ constexpr Duration kMaxMeasurementAge = 1s;
 constexpr double kThroughputSmoothingSeconds = 0.1;
 // Enough to keep every node busy although their queues differ.
 constexpr Duration kTargetDelay = 10ms;
+// Below this fraction of the target, the cores have time to spare. Calls that arrive in groups
+// exceed a limit that is made for their mean, so it is then doubled, and left to expire.
+constexpr int kIdleDelayDivisor = 5;
 // The mean queue delay from which the limit applies. Below it, a burst is answered sooner in the
 // order of its arrival, because the limit makes its oldest calls wait for its end.
 constexpr Duration kLimitThreshold = 25ms;
@@ -57,9 +60,11 @@ void AdmissionControl::RecordCompletion(const CompletedQuery& query, TimePoint n
   successes_per_second_ += (rate - successes_per_second_) * seconds / measured_seconds_;
   service_time_ = interval_.service_time_sum / std::max<int64_t>(1, interval_.success_count);
   search_time_ = interval_.search_time_sum / std::max<int64_t>(1, interval_.success_count);
-  if (interval_.queue_delay_sum / interval_.query_count > std::max(kLimitThreshold, search_time_)) {
+  const Duration queue_delay = interval_.queue_delay_sum / interval_.query_count;
+  if (queue_delay > std::max(kLimitThreshold, search_time_)) {
     limit_end_ = std::max(limit_end_, now + kLimitHoldTime);
   }
+  has_idle_capacity_ = queue_delay < kTargetDelay / kIdleDelayDivisor;
   interval_ = {.start = now};
 }
 
@@ -70,8 +75,8 @@ bool AdmissionControl::HasCapacity(size_t in_flight_count, TimePoint now) {
   if (now >= limit_end_) return true;
   const double limit =
       kSpareInFlightCount + successes_per_second_ * ToSeconds(service_time_ + GetTargetDelay());
-  if (static_cast<double>(in_flight_count) < limit) return true;
-  limit_end_ = std::max(limit_end_, now + kLimitHoldTime);
+  if (static_cast<double>(in_flight_count) < (has_idle_capacity_ ? 2 : 1) * limit) return true;
+  if (!has_idle_capacity_) limit_end_ = std::max(limit_end_, now + kLimitHoldTime);
   return false;
 }
 

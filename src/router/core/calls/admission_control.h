@@ -74,6 +74,7 @@ class AdmissionControl {
   // A moving average over `measured_seconds_`.
   double successes_per_second_ = 0;
   double measured_seconds_ = 0;
+  bool has_idle_capacity_ = false;
   TimePoint limit_end_;
   TimePoint overload_end_;
   // Oldest first.

@@ -244,7 +244,7 @@ bool Dispatcher::PermitsHedge(const AttemptReference& leaf, const ReplicaChoice&
   // Leaving a silent node is a failover, and an exhausted budget must not prevent it.
   if (!is_responsive(attempt.node)) return true;
   const Duration age = now - attempt.send_time;
-  if (!hedge_budget_.PermitsHedge(age >= 2 * GetHedgeDelay(attempt.node))) {
+  if (!hedge_budget_.PermitsHedge()) {
     ++statistics_.denied_hedge_count;
     return false;
   }

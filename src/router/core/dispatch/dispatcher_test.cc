@@ -302,6 +302,22 @@ TEST_F(DispatcherTest, DoesNotShedABacklogAfterAnIdlePeriod) {
   EXPECT_EQ(CountFailures(RunLoad(0.5 * kCapacityQps, 2s)), 0);
 }
 
+TEST_F(DispatcherTest, DefersNoGroupOfCallsOnceAStallHasEnded) {
+  FakeCluster& cluster = StartCluster();
+  for (FakeNode& node : cluster.nodes) node.shard_time = 2us;
+  for (int group = 0; group < 200; ++group) {
+    if (group == 50) {
+      for (FakeNode& node : cluster.nodes) node.busy_until = cluster.GetTime() + 100ms;
+    }
+    if (group == 100) cluster.engine.TakeStatistics();
+    cluster.StartCalls(MakeRequest(1), 30);
+    cluster.AdvanceTime(40ms);
+  }
+  const StageSums stages = cluster.engine.TakeStatistics().all_stages;
+  EXPECT_EQ(stages.query_count, 3000);
+  EXPECT_EQ(stages.times.wait, Duration());
+}
+
 TEST_F(DispatcherTest, CallsWithShortTimeoutsDoNotGetOthersShed) {
   for (const uint32_t timeout_ms : {1, 25, 40, 100}) {
     FakeCluster& cluster = StartCluster();

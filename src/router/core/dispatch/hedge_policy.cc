@@ -47,9 +47,4 @@ void HedgeBudget::RecordFirstAttempt(size_t shard_count) {
   tokens_ = std::min(kMaxTokens, tokens_ + budget_ * static_cast<double>(shard_count));
 }
 
-bool HedgeBudget::PermitsHedge(bool is_very_late) const {
-  if (tokens_ <= 0) return false;
-  return tokens_ >= kMaxTokens / 8 || is_very_late;
-}
-
 }  // namespace lockstep::router

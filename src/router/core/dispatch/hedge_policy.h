@@ -28,8 +28,8 @@ class RoundTripTracker {
   Duration limit_ = std::chrono::milliseconds(10);
 };
 
-// Limits the work that hedges add. It is counted in shards, because a hedge may split a sub-query.
-// Not thread-safe.
+// Limits the work that hedges add. It is counted in shards per batch, because a hedge may split a
+// frame. Not thread-safe.
 class HedgeBudget {
  public:
   // `budget` is EngineOptions::hedge_budget.
@@ -37,9 +37,7 @@ class HedgeBudget {
 
   void RecordFirstAttempt(size_t shard_count);
 
-  // Returns whether a late sub-query may be hedged. When little budget is left,
-  // only a very late one may.
-  bool PermitsHedge(bool is_very_late) const;
+  bool PermitsHedge() const { return tokens_ > 0; }
   void RecordHedge(size_t shard_count) { tokens_ -= static_cast<double>(shard_count); }
 
  private:
