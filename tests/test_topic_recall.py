@@ -108,12 +108,11 @@ def test_added_near_duplicates_are_found(cluster, base):
     assert min(recalls) >= 0.8
 
 
-@mark_known_issue("B4: a query that is far from every cell scans all lists")
 def test_sums_of_two_queries_do_not_scan_the_catalog(cluster, base):
     activate_version(cluster, base)
     model = TopicModel(1)
     scan_count = count_catalog_scans(cluster, model.draw_rows(20) + model.draw_rows(20))
-    check_guarantee(scan_count == 0, f"{scan_count} of 20 searches scanned the catalog")
+    assert scan_count == 0, f"{scan_count} of 20 searches scanned the catalog"
 
 
 @pytest.mark.parametrize("k", [30, 100, 300])
