@@ -217,7 +217,8 @@ absl::StatusOr<manifest::StoredManifest> PublishVersion(store::Store& store,
   const std::vector<internal::BlobReference> blobs = manifest::ListBlobs(builder.manifest);
   LOCKSTEP_RETURN_IF_ERROR(RunInParallel(
       blobs.size(), [&](size_t index) { return CheckBlobExists(store, blobs[index]); }));
-  LOCKSTEP_RETURN_IF_ERROR(AddMergedTagSizes(store, builder.base_merged_sizes, builder.manifest));
+  LOCKSTEP_RETURN_IF_ERROR(AddMergedTagSizes(store, builder.base_merged_sizes,
+                                             builder.quantizer.get(), builder.manifest));
   LOCKSTEP_RETURN_IF_ERROR(ConfirmDefaultTypes(store, builder.manifest));
   if (builder.manifest.build_id().empty())
     builder.manifest.set_build_id(ComputeBuildId(builder.manifest));

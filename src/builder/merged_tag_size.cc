@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/parallel.h"
+#include "index/merged_lists.h"
 #include "manifest/fingerprint.h"
 
 namespace lockstep::builder {
@@ -24,12 +25,13 @@ struct TagGrowth {
 struct SegmentTags {
   internal::SegmentReference* reference = nullptr;
   bool is_new = false;
+  uint64_t slot_count = 0;
   absl::flat_hash_map<std::string, uint64_t> tag_counts;
 
   TagGrowth ComputeGrowth(const std::string& tag) const {
     const auto entry = tag_counts.find(tag);
     const uint64_t list_bytes = entry == tag_counts.end() ? 0 : entry->second * sizeof(uint32_t);
-    const uint64_t bitmap_bytes = reference->row_count() / 8;
+    const uint64_t bitmap_bytes = slot_count / 8;
     const uint64_t stored_bytes = std::min(list_bytes, bitmap_bytes);
     return {bitmap_bytes - stored_bytes, list_bytes - stored_bytes};
   }
@@ -99,15 +101,16 @@ MergedSizes ListMergedSizes(const internal::Manifest& manifest) {
 }
 
 absl::Status AddMergedTagSizes(store::Store& store, const MergedSizes& base_sizes,
-                               internal::Manifest& manifest) {
-  if (!manifest.has_tags()) return absl::OkStatus();
+                               const index::Quantizer* quantizer, internal::Manifest& manifest) {
+  if (!manifest.has_tags() || quantizer == nullptr) return absl::OkStatus();
   std::vector<SegmentTags> segments;
   for (internal::SegmentReference& reference : *manifest.mutable_segments()) {
     if (reference.merged_size_bytes() == 0) continue;
     const auto entry = base_sizes.find(reference.blob().digest());
     const bool is_new = entry == base_sizes.end();
     if (!is_new) reference.set_merged_size_bytes(entry->second);
-    segments.push_back({&reference, is_new});
+    segments.push_back({&reference, is_new,
+                        index::MergedLists::EstimateSlotCount(reference.row_count(), *quantizer)});
   }
   return AddGrowthOfAllTags(store, manifest, segments);
 }

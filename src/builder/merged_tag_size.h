@@ -8,6 +8,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "common/status.h"
+#include "index/quantizer.h"
 #include "manifest/manifest.h"
 
 namespace lockstep::builder {
@@ -18,8 +19,8 @@ using MergedSizes = absl::flat_hash_map<std::string, uint64_t>;
 MergedSizes ListMergedSizes(const internal::Manifest& manifest);
 
 // Adds the growth of the tags to the `merged_size_bytes` of the new segments of
-// `manifest`. A segment in `base_sizes` gets its size from there.
+// `manifest`. A segment in `base_sizes` gets its size from there. `quantizer` is null for `exact`.
 absl::Status AddMergedTagSizes(store::Store& store, const MergedSizes& base_sizes,
-                               internal::Manifest& manifest);
+                               const index::Quantizer* quantizer, internal::Manifest& manifest);
 
 }  // namespace lockstep::builder

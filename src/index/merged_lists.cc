@@ -21,6 +21,8 @@ namespace {
 // order of their bands, so those of a longer list are only nearly in order within a band.
 constexpr size_t kRunValueCount = 1 << 21;
 constexpr size_t kPrefetchDistance = 8;
+// A segment counts the mean unused slots of a merge of it alone, up to one per this many rows.
+constexpr uint64_t kRowsPerUnusedSlot = 16;
 constexpr uint32_t kSourceModulus = MergedLists::kMaxSegmentRowCount;
 
 bool CanMerge(const Segment& segment, const Quantizer* quantizer) {
@@ -241,16 +243,25 @@ class MergedLists::Writer {
   mutable tbb::enumerable_thread_specific<TransformedRows> scratch_;
 };
 
+uint64_t MergedLists::EstimateSlotCount(uint64_t row_count, const Quantizer& quantizer) {
+  const IvfModel& model = quantizer.GetModel();
+  const uint64_t max_unused_count = uint64_t{kBlockSlotCount} * (model.GetOutlierCell() + 1);
+  const double share = std::min(static_cast<double>(row_count) / model.row_count, 1.0);
+  return row_count + kBlockSlotCount +
+         std::max(static_cast<uint64_t>(share * static_cast<double>(max_unused_count)),
+                  std::min(max_unused_count / 2, row_count / kRowsPerUnusedSlot));
+}
+
 uint64_t MergedLists::EstimateSizeBytes(const Segment& segment, const Quantizer* quantizer) {
   if (!CanMerge(segment, quantizer)) return 0;
-  const IvfModel& model = quantizer->GetModel();
+  const uint64_t row_count = segment.GetRowCount();
+  const uint64_t slot_count = EstimateSlotCount(row_count, *quantizer);
   // The filter index is at most all but the vectors, the ids and the id lookup.
   const uint64_t row_bytes = segment.GetVectorBytes(0).size() + sizeof(uint64_t) + sizeof(uint32_t);
-  const size_t full_block_count = segment.GetRowCount() / kBlockSlotCount;
-  const size_t block_count =
-      full_block_count + 1 + std::min<size_t>(model.GetCellCount() / 2, full_block_count / 16);
-  return segment.GetSizeBytes() - segment.GetRowCount() * row_bytes +
-         block_count * GetSlotBlockSizeBytes(model.codebook.layout);
+  const uint64_t filter_bytes = segment.GetSizeBytes() - row_count * row_bytes;
+  return filter_bytes * (slot_count - kBlockSlotCount + 1) / (row_count + 1) +
+         slot_count / kBlockSlotCount *
+             GetSlotBlockSizeBytes(quantizer->GetModel().codebook.layout);
 }
 
 absl::StatusOr<std::unique_ptr<MergedLists>> MergedLists::Merge(

@@ -47,9 +47,11 @@ class MergedLists {
     std::array<uint32_t, kBandCount> band_ends = {};
   };
 
-  // The bytes that `segment` adds, or a little more; 0 if it cannot be merged. `quantizer` is null
-  // for `exact`. It leaves out the growth of a tag that is frequent in other segments only, and for
-  // a small segment most of the unused slots, which are less than one block per cell and merge.
+  // The slots that a segment adds, or a few more. A merge leaves up to a block of each list unused.
+  // A small segment counts only its share of those, which covers a merge of the whole version.
+  static uint64_t EstimateSlotCount(uint64_t row_count, const Quantizer& quantizer);
+  // The bytes that `segment` adds with those slots, unless a tag is frequent in other segments
+  // only; 0 if it cannot be merged. `quantizer` is null for `exact`.
   static uint64_t EstimateSizeBytes(const Segment& segment, const Quantizer* quantizer);
 
   // Takes 1 to kMaxSegmentCount segments. One that cannot be merged gives DATA_LOSS. Runs on all

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <functional>
 
+#include "index/ivf/format/list_directory.h"
+
 namespace lockstep::index {
 namespace {
 
@@ -128,6 +130,13 @@ void SearchPlanner::FitOffsets(float score, float row_count) {
   offsets_ = {offset, trust_ < 1 || input_.rejects_best_rows ? std::max(offset, 0.0F) : offset};
 }
 
+// Every search scans those, and their scores say nothing about the cells.
+bool SearchPlanner::AreMostOutliers(std::span<const uint32_t> list_keys) const {
+  const uint32_t min_key = GetListKey(input_.quantizer->GetModel().GetOutlierCell(), 0);
+  return 2 * std::ranges::count_if(list_keys, [&](uint32_t key) { return key >= min_key; }) >
+         std::ssize(list_keys);
+}
+
 bool SearchPlanner::PlanNextPass(std::span<float> scores, ListKeyFinder find_list_keys) {
   const auto find_score = [&](size_t rank) {
     if (rank > scores.size() || rank == 0) return kNoThreshold;
@@ -156,7 +165,10 @@ bool SearchPlanner::PlanNextPass(std::span<float> scores, ListKeyFinder find_lis
     evidence.is_too_narrow =
         model_.HasHitsInOuterHalf(list_keys, count + kCountDeviationCount * std::sqrt(count));
   }
-  if (score > input_.minimum_score) FitOffsets(score, row_count + 0.5F);
+  if (score > input_.minimum_score) {
+    FitOffsets(score, row_count + 0.5F);
+    if (offsets_.scanned > 0 && AreMostOutliers(find_list_keys())) offsets_ = {};
+  }
   return PlanPass(evidence);
 }
 

@@ -114,6 +114,7 @@ class SearchPlanner {
   // Returns whether the model predicts `row_count` scanned rows at `score` as precisely as it does
   // for the sample queries.
   bool IsPredicted(float score, float row_count);
+  bool AreMostOutliers(std::span<const uint32_t> list_keys) const;
   void FitOffsets(float score, float row_count);
   // Returns false if no further pass is needed.
   bool PlanPass(const Evidence& evidence);
