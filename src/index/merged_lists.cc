@@ -295,6 +295,7 @@ CodeList MergedLists::GetCodes(size_t list) const {
 // highest. So a score is at most alpha * t + norm * (|u| - alpha / priority).
 uint32_t MergedLists::CountExtraBlocks(size_t list, const QueryTerms& query,
                                        float threshold) const {
+  if (threshold == std::numeric_limits<float>::infinity()) return 0;
   if (tail_bounds_.empty() || query.alpha < 0) return lists_[list].GetBlockCount();
   constexpr float kRoundingFactor = 1.001F;
   const float offset = query.alpha * prior_threshold_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
+#include <utility>
 
 #include "index/ivf/format/list_directory.h"
 
@@ -92,6 +93,7 @@ void SearchPlanner::StartQuery(InstructionSet instruction_set, const PlannerInpu
   floor_ = kNoThreshold;
   floor_factor_ = 1;
   pass_count_ = 0;
+  has_scanned_outliers_ = false;
   PlanPass({});
 }
 
@@ -256,7 +258,7 @@ bool SearchPlanner::PlanPass(const Evidence& evidence) {
   const float known_score = std::max(
       input_.minimum_score, is_first || pass_.is_probe ? kNoThreshold : evidence.limit_score);
   const HitModel::Prediction last_hit = SelectLists(evidence);
-  if (!is_first && pass_.row_count == 0 && evidence.is_filled) return false;
+  if (has_scanned_outliers_ && pass_.row_count == 0 && evidence.is_filled) return false;
 
   pass_.restarts = !is_first && !evidence.is_filled &&
                    (pass_.row_count == 0 || model_.PredictHits(floor_, offsets_).GetHitCount() <
@@ -267,7 +269,8 @@ bool SearchPlanner::PlanPass(const Evidence& evidence) {
   floor_ = pass_.restarts ? pass_.floor : std::max(floor_, pass_.floor);
   model_.TakeSelection(pass_.restarts, pass_.cells);
   if (pass_.restarts) pass_.row_count = model_.GetScannedRowCount();
-  if (is_first || pass_.restarts) {
+  // The scores of outliers would mislead a probe.
+  if (!pass_.is_probe && (!std::exchange(has_scanned_outliers_, true) || pass_.restarts)) {
     const uint32_t cell = input_.quantizer->GetModel().GetOutlierCell();
     pass_.cells.push_back({cell, std::numeric_limits<uint16_t>::max()});
     for (const std::span<const BandValues> sizes : input_.list_sizes)

@@ -103,10 +103,7 @@ bool IvfSearch::PreparePass(InstructionSet instruction_set) {
     }
   } else {
     if (plan.restarts) RestartPasses(instruction_set);
-    // The extra lists have no order in which a probe without a threshold could sample them.
-    if (!plan.is_probe || plan.floor > kNoThreshold) {
-      extra_threshold_ = std::min(extra_threshold_, plan.floor);
-    }
+    if (!plan.is_probe) extra_threshold_ = std::min(extra_threshold_, plan.floor);
     pass_.SelectRanges(plan.cells, extra_threshold_);
     work_.probed_cell_count = std::max<uint32_t>(work_.probed_cell_count, plan.cells.size());
   }
