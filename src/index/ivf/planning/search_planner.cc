@@ -167,24 +167,28 @@ bool SearchPlanner::PlanNextPass(std::span<float> scores, ListKeyFinder find_lis
     evidence.is_too_narrow =
         model_.HasHitsInOuterHalf(list_keys, count + kCountDeviationCount * std::sqrt(count));
   }
-  if (score > input_.minimum_score) {
-    FitOffsets(score, row_count + 0.5F);
-    if (offsets_.scanned > 0 && AreMostOutliers(find_list_keys())) offsets_ = {};
-  }
+  evidence.is_outside_cells =
+      evidence.limit_score > kNoThreshold && AreMostOutliers(find_list_keys());
+  if (score > input_.minimum_score) FitOffsets(score, row_count + 0.5F);
+  if (evidence.is_outside_cells && offsets_.scanned > 0) offsets_ = {};
   return PlanPass(evidence);
 }
 
 HitModel::Prediction SearchPlanner::SelectLists(const Evidence& evidence) {
   const bool is_first = pass_count_ == 0;
   HitModel::Prediction last_hit = model_.PredictScore(hit_count_, offsets_);
-  if (last_hit.score < input_.minimum_score) {
+  if (evidence.is_outside_cells && last_hit.score < evidence.limit_score) {
+    last_hit = model_.PredictHits(evidence.limit_score, offsets_);
+  } else if (last_hit.score < input_.minimum_score) {
     last_hit = model_.PredictHits(input_.minimum_score, offsets_);
     if (last_hit.GetHitCount() < kMinHitFraction * hit_count_)
       last_hit = model_.PredictScore(kMinHitFraction * hit_count_, offsets_);
   }
   const HitModel::Prediction tail =
       model_.PredictHits(last_hit.score, offsets_, parameters_.tail_factor);
-  const float allowed_count = parameters_.miss_tolerance * tail.GetHitCount();
+  const float allowed_count =
+      parameters_.miss_tolerance *
+      std::max(tail.GetHitCount(), evidence.is_outside_cells ? hit_count_ : 0);
   const float row_fraction = input_.named_fraction * input_.passing_fraction;
   const float scanned_count = model_.GetScannedRowCount();
   const float typical_row_count = parameters_.scanned_fraction * model_.GetRowCount();
@@ -194,9 +198,11 @@ HitModel::Prediction SearchPlanner::SelectLists(const Evidence& evidence) {
                        scanned_count,
       .max_row_count = std::max(kMaxPassRowCount, kMaxPassFactor * typical_row_count),
       .max_missed_hit_count = allowed_count};
-  pass_.is_probe = is_first && (input_.rejects_best_rows || trust_ < 1 ||
-                                parameters_.max_count_error > kMaxUnprobedCountError);
-  if (pass_.is_probe) {
+  const bool is_short = is_first && (input_.rejects_best_rows || trust_ < 1 ||
+                                     parameters_.max_count_error > kMaxUnprobedCountError);
+  // The hits of a distant query may be outliers, whose true scores then spare it the cells.
+  pass_.is_probe = is_short && !is_distant_;
+  if (is_short) {
     goal.min_row_count = kMinRowsPerHit * kProbedHitCount / row_fraction;
     goal.max_row_count = kProbedFraction * typical_row_count;
   } else if (!is_first) {
@@ -207,13 +213,13 @@ HitModel::Prediction SearchPlanner::SelectLists(const Evidence& evidence) {
     if (evidence.is_too_narrow || lacks_rows)
       goal.min_row_count = std::max({goal.min_row_count, kWideningFactor * scanned_count, 1.0F});
   }
-  if (!pass_.is_probe) goal.min_row_count = std::min(goal.min_row_count, goal.max_row_count);
+  if (!is_short) goal.min_row_count = std::min(goal.min_row_count, goal.max_row_count);
   pass_.row_count = model_.SelectLists(goal);
-  is_partial_ = pass_.is_probe || pass_.row_count >= goal.max_row_count;
-  if (trust_ == 0 && !pass_.is_probe) {
+  is_partial_ = is_short || pass_.row_count >= goal.max_row_count;
+  if (trust_ == 0 && !is_short) {
     const float known_score = std::max(input_.minimum_score, evidence.limit_score);
     // A distant query waits for the score that its predicted lists give.
-    const bool is_exhaustive = is_distant_ && pass_.row_count == 0;
+    const bool is_exhaustive = is_distant_ && !evidence.is_outside_cells && pass_.row_count == 0;
     pass_.row_count += model_.SelectReachableLists(
         is_exhaustive ? SIZE_MAX : kUntrustedCellCount, goal.max_row_count,
         is_exhaustive ? known_score : std::max(known_score, last_hit.score));

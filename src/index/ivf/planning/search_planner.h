@@ -107,6 +107,8 @@ class SearchPlanner {
     bool is_filled = false;
     // The outer half of the scanned rows has too many hits.
     bool is_too_narrow = false;
+    // Most hits are outliers, or written rows without a cell.
+    bool is_outside_cells = false;
   };
 
   // Moves the parameters towards those that assume nothing about the query, unless they are nearer.
