@@ -53,12 +53,6 @@ absl::Status ValidateRows(const Schema& schema, MatrixView rows, std::string_vie
   return absl::OkStatus();
 }
 
-// Both have the same number of cells.
-bool IsPriorBetter(const CostEstimate& with_prior, const CostEstimate& without_prior) {
-  return with_prior.nanoseconds <= kMinPriorGain * without_prior.nanoseconds ||
-         with_prior.scanned_row_count <= kMinRowGain * without_prior.scanned_row_count;
-}
-
 // Cells should be compact where the hits are. The second half of the sample comes last, because the
 // cost estimates use it.
 std::vector<float> DrawPoints(const TrainingSample& sample) {
@@ -138,7 +132,8 @@ class Trainer {
         continue;
       auto partitioning = CreatePartitioning(has_prior);
       const CostEstimate cost = partitioning->GrowCells(cell_count_);
-      if (partitioning_ != nullptr && !IsPriorBetter(cost, cost_)) continue;
+      if (partitioning_ != nullptr && cost.nanoseconds > kMinPriorGain * cost_.nanoseconds)
+        continue;
       partitioning_ = std::move(partitioning);
       cost_ = cost;
     }
@@ -154,7 +149,7 @@ class Trainer {
     }
     auto partitioning = CreatePartitioning(/*has_prior=*/false);
     const CostEstimate cost = partitioning->GrowCells(cell_count_);
-    if (IsPriorBetter(cost_, cost)) return;
+    if (cost_.nanoseconds <= kMinPriorGain * cost.nanoseconds) return;
     partitioning_ = std::move(partitioning);
     cost_ = cost;
     ChooseCellCount();
