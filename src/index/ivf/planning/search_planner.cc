@@ -30,6 +30,8 @@ constexpr float kMinHitFraction = 1.0F / 16;
 // most rows even at the floor.
 constexpr float kFloorDeviationCount = 0.55F;
 constexpr float kMinimumScoreMargin = 1.5F;
+// With this share of outliers among its hits, a query says nothing about the cells.
+constexpr float kMinOutlierShare = 0.9F;
 constexpr float kRestartFactor = 16;
 // The outer half of the scanned rows may have this multiple of the allowed miss as its share of the
 // hits. Otherwise the search adds a multiple of its rows.
@@ -132,11 +134,10 @@ void SearchPlanner::FitOffsets(float score, float row_count) {
   offsets_ = {offset, trust_ < 1 || input_.rejects_best_rows ? std::max(offset, 0.0F) : offset};
 }
 
-// Every search scans those, and their scores say nothing about the cells.
 bool SearchPlanner::AreMostOutliers(std::span<const uint32_t> list_keys) const {
   const uint32_t min_key = GetListKey(input_.quantizer->GetModel().GetOutlierCell(), 0);
-  return 2 * std::ranges::count_if(list_keys, [&](uint32_t key) { return key >= min_key; }) >
-         std::ssize(list_keys);
+  const auto count = std::ranges::count_if(list_keys, [&](uint32_t key) { return key >= min_key; });
+  return static_cast<float>(count) > kMinOutlierShare * static_cast<float>(list_keys.size());
 }
 
 bool SearchPlanner::PlanNextPass(std::span<float> scores, ListKeyFinder find_list_keys) {

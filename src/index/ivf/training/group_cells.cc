@@ -26,7 +26,8 @@ constexpr size_t kSeedCount = 256;
 constexpr int kRoundCount = 6;
 constexpr size_t kMinGroupSize = 32;
 constexpr size_t kMaxExaminedGroupCount = 16;
-// K-means and calibration see a larger group by themselves.
+// Of all groups together. K-means and calibration see more rows by themselves, and the hit model
+// underestimates the rows of a group for the queries of other topics.
 constexpr double kMaxGroupShare = 0.02;
 // A group fits no cell if none has this share of it, and most of it is in cells of which it is less
 // than this share.
@@ -204,6 +205,7 @@ bool AddGroupCells(MatrixView points, std::span<const std::vector<uint32_t>> mem
   GroupFinder finder(points);
   const float steepness = ChooseSteepness(model);
   std::vector<Vector> examined_centers;
+  size_t taken_count = 0;
   for (const Vector& center : finder.ListCenters()) {
     // Many seeds converge to one group.
     const auto is_similar = [&](const Vector& other) {
@@ -215,10 +217,12 @@ bool AddGroupCells(MatrixView points, std::span<const std::vector<uint32_t>> mem
     std::vector<uint32_t> group;
     const std::optional<HalfSpace> half_space = finder.FitGroup(center, group);
     if (!half_space || !FitsNoCell(group, members)) continue;
+    if (taken_count + group.size() > kMaxGroupShare * points.GetRowCount()) continue;
     const Vector vector = steepness * half_space->normal;
     const float offset = steepness * half_space->threshold;
     if (!vector.allFinite() || !std::isfinite(offset)) continue;
     finder.TakePoints(group);
+    taken_count += group.size();
     Int8Matrix& vectors = model.assigner_vectors;
     vectors.codes.resize(vectors.codes.size() + points.dimension);
     vectors.scales.push_back(RoundToCodes({vector.data(), points.dimension}, kMaxAssignerCode,
