@@ -106,6 +106,8 @@ class Calibrator {
     RequestParameters request = base != nullptr ? *base : RequestParameters();
     request.allowed_miss = static_cast<float>(1 - gates_.mean);
     if (base == nullptr) SetFeatureRanges(*searched_.quantizer, queries_, request);
+    // The queries of a refresh may be for its outliers.
+    if (base != nullptr) meter_.SetDistanceRange(base->distances);
     meter_.FindTrueHits(searched_, GetSearchedK(kCalibratedKs.size() - 1));
     const RecallGates gates = gates_.AddMargin();
     for (size_t level = 0; level < kCalibratedKs.size(); ++level) {

@@ -79,6 +79,7 @@ std::vector<SearchResult> RecallMeter::SearchQueries(const SearchedSegments& sea
   CalibratedParameters calibration;
   calibration.vector_queries.levels.fill(parameters);
   calibration.vector_queries.allowed_miss = allowed_miss_;
+  calibration.vector_queries.distances = distances_;
   tbb::enumerable_thread_specific<Searcher> searchers;
   tbb::parallel_for(size_t{0}, results.size(), kBatchSize, [&](size_t first) {
     std::vector<SearchQuery> queries;

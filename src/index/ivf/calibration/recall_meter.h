@@ -63,6 +63,8 @@ class RecallMeter {
         excluded_ids_(std::move(excluded_ids)),
         allowed_miss_(static_cast<float>(1 - target_recall)) {}
 
+  // Queries outside `distances` are then searched as unusual ones, as a node does.
+  void SetDistanceRange(FeatureRange distances) { distances_ = distances; }
   // Finds them with an exact search. A search of the lists only gives it a starting threshold.
   void FindTrueHits(const SearchedSegments& searched, uint32_t max_k);
 
@@ -91,6 +93,7 @@ class RecallMeter {
   MatrixView queries_;
   std::vector<uint64_t> excluded_ids_;
   float allowed_miss_;
+  FeatureRange distances_;
   // By query, best first.
   std::vector<std::vector<TrueHit>> true_hits_;
 };
