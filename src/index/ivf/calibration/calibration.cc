@@ -34,6 +34,11 @@ constexpr float kRangeMargin = 0.05F;
 // beyond this quantile of the distances.
 constexpr double kDistanceQuantile = 0.98;
 constexpr uint32_t kMinSearchedK = 40;
+// The parts of the allowed miss that the samples may have. Under skewed traffic a few queries make
+// up much of the mean, and searches by id often stay within one group of items, which may be harder
+// than the catalog (journal/ivf-check-and-widen.md).
+constexpr double kVectorMissFactor = 0.92;
+constexpr double kItemMissFactor = 0.75;
 // In standard errors.
 constexpr double kHeldOutMargin = 2.5;
 constexpr int kMaxTighteningCount = 10;
@@ -102,20 +107,20 @@ class Calibrator {
         row_fraction_(input.row_fraction) {}
 
   // `base` may be null.
-  RequestParameters FitRequests(const RequestParameters* base) {
+  RequestParameters FitRequests(const RequestParameters* base, double miss_factor) {
     RequestParameters request = base != nullptr ? *base : RequestParameters();
     request.allowed_miss = static_cast<float>(1 - gates_.mean);
     if (base == nullptr) SetFeatureRanges(*searched_.quantizer, queries_, request);
     // The queries of a refresh may be for its outliers.
     if (base != nullptr) meter_.SetDistanceRange(base->distances);
     meter_.FindTrueHits(searched_, GetSearchedK(kCalibratedKs.size() - 1));
-    const RecallGates gates = gates_.AddMargin();
     for (size_t level = 0; level < kCalibratedKs.size(); ++level) {
       const uint32_t k = GetSearchedK(level);
+      const RecallGates gates = GetGates(level).AddMargin(miss_factor);
       SearchParameters& parameters = request.levels[level];
       if (base == nullptr ||
           !gates.IsMet(meter_.MeasureRecall(searched_, k, QuerySubset::kFitting, parameters))) {
-        parameters = FitParameters(meter_, searched_, k, gates);
+        parameters = FitParameters(meter_, searched_, k, kCalibratedKs[level], gates);
         if (base != nullptr) TightenParameters(base->levels[level], parameters);
       }
       meets_gates_ &= TightenUntilVerified(level, parameters);
@@ -153,13 +158,20 @@ class Calibrator {
                     std::min(k, kMinSearchedK));
   }
 
+  RecallGates GetGates(size_t level) const {
+    return gates_.ForSample(GetSearchedK(level), kCalibratedKs[level]);
+  }
+
   bool VerifyLevel(size_t level, const SearchParameters& parameters) {
     const RecallMeasurement measurement =
         meter_.MeasureRecall(searched_, GetSearchedK(level), QuerySubset::kHeldOut, parameters);
     if (level == kReportedLevel) reported_ = measurement;
     // Training has not seen these queries, so they may have a lower recall than the others.
-    RecallGates gates = gates_;
+    RecallGates gates = GetGates(level);
     gates.mean_margin = kHeldOutMargin;
+    spdlog::debug("held-out k {}: recall {:.4f}, first percentile {:.2f}; rows {:.0f}",
+                  GetSearchedK(level), measurement.mean, measurement.GetQuantile(0.01),
+                  measurement.work.scanned_row_count);
     return gates.IsMet(measurement);
   }
 
@@ -210,8 +222,8 @@ absl::StatusOr<Calibration> CalibrateIndex(const CalibrationInput& input) {
         kMaxRefreshCostFactor * base->vector_queries.levels[kReportedLevel].scanned_fraction);
   }
   const CalibratedParameters parameters = {
-      vectors.FitRequests(base ? &base->vector_queries : nullptr),
-      by_id.FitRequests(base ? &base->item_queries : nullptr)};
+      vectors.FitRequests(base ? &base->vector_queries : nullptr, kVectorMissFactor),
+      by_id.FitRequests(base ? &base->item_queries : nullptr, kItemMissFactor)};
   Calibration calibration = {.bytes = SerializeCalibration(parameters),
                              .meets_gates = vectors.MeetsGates() && by_id.MeetsGates()};
   const RecallMeasurement& reported = vectors.GetReportedMeasurement();

@@ -27,9 +27,9 @@ constexpr double kMaxRowDepth = 4;
 constexpr double kListMissFraction = 0.7;
 // Where all hits are in one cluster, any negative depth fits, and would fail other requests.
 constexpr double kMinDepthGain = 0.96;
-// At a recall of 0.95 and k = 300, a wider margin costs more than the lists that replace it.
-constexpr double kCoarseMargin = 1.75;
-constexpr double kFineMargin = 2;
+// At a recall of 0.95 and k = 300. The coarse margin is only the lowest that is tried.
+constexpr double kCoarseMargin = 1.3;
+constexpr double kFineMargin = 1.15;
 
 constexpr float kMinSpreadFactor = 0.6F;
 constexpr float kMaxSpreadFactor = 2;
@@ -46,8 +46,8 @@ double GetAllowedMiss(const RecallGates& gates) { return std::max(1 - gates.mean
 // Returns the nanoseconds that `work` takes in a batch of a loaded node.
 double EstimateSearchCost(const Quantizer& quantizer, const SearchWork& work) {
   const IvfModel& model = quantizer.GetModel();
-  return (0.4 * work.scanned_row_count + 8 * work.refined_row_count +
-          120 * work.rescored_row_count + 4.0 * model.GetCellCount()) *
+  return (0.375 * work.scanned_row_count + 7.5 * work.refined_row_count +
+          130 * work.rescored_row_count + 4.0 * model.GetCellCount()) *
              model.centroids.dimension / 128 +
          60 * work.probed_cell_count;
 }
@@ -89,13 +89,13 @@ SearchParameters FitHitCounts(const RecallMeter& meter, const SearchedSegments& 
 class DepthFitter {
  public:
   DepthFitter(const RecallMeter& meter, const SearchedSegments& searched, uint32_t k,
-              const RecallGates& gates)
+              uint32_t catalog_k, const RecallGates& gates)
       : meter_(meter), searched_(searched), k_(k), gates_(gates) {
     for (const Segment* segment : searched.segments)
       row_count_ += static_cast<double>(segment->GetRowCount());
     // One missed row is more of a small k, and few rows are cheap to refine.
-    extra_margin_ =
-        0.4 * std::log(0.05 / GetAllowedMiss(gates)) + 0.15 * std::log(std::max(300.0 / k, 1.0));
+    extra_margin_ = 0.4 * std::log(0.05 / GetAllowedMiss(gates)) +
+                    0.2 * std::log(std::max(300.0 / catalog_k, 1.0));
   }
 
   SearchParameters FitParameters() {
@@ -141,7 +141,8 @@ class DepthFitter {
         depth < kMaxDepth ? kListMissFraction * GetAllowedMiss(gates_) * std::exp2(-excess / 2)
                           : 0);
     parameters.tail_factor =
-        static_cast<float>(std::min(std::pow(kTailFactorPerDepth, depth), kMaxTailFactor));
+        static_cast<float>(std::min(std::pow(kTailFactorPerDepth, depth), kMaxTailFactor) /
+                           std::min(parameters.spread_factor, 1.0F));
     parameters.min_scanned_fraction =
         static_cast<float>(std::min(kMinRowFraction * base_scanned_fraction_ *
                                         std::pow(kRowFactorPerDepth, std::min(depth, kMaxRowDepth)),
@@ -168,7 +169,7 @@ class DepthFitter {
   // Raises the coarse margin until more lists are the cheaper way to raise the recall. Returns the
   // fit at a depth of 0.
   Fit FitCoarseMargin() {
-    constexpr double kStep = 0.3;
+    constexpr double kStep = 0.25;
     constexpr int kMaxStepCount = 8;
     // More lists find this part of the allowed miss for each part of the cost that they add.
     constexpr double kListGainPerCost = 2;
@@ -205,14 +206,20 @@ RecallGates RecallGates::ForTarget(double target) {
       .mean = target, .low_recall = 1 - 4 * (1 - target), .worst_segment = 1 - 3 * (1 - target)};
 }
 
-RecallGates RecallGates::AddMargin() const {
-  // Under skewed traffic a few queries make up much of the mean (journal/ivf-calibration.md).
-  constexpr double kMissFactor = 0.92;
-  return {.mean = 1 - kMissFactor * (1 - mean),
+RecallGates RecallGates::AddMargin(double miss_factor) const {
+  return {.mean = 1 - miss_factor * (1 - mean),
           .low_recall = low_recall,
           .max_low_fraction = 0.4 * max_low_fraction,
-          .worst_segment = 1 - kMissFactor * (1 - worst_segment),
+          .worst_segment = 1 - miss_factor * (1 - worst_segment),
           .mean_margin = 2};
+}
+
+RecallGates RecallGates::ForSample(uint32_t k, uint32_t catalog_k) const {
+  // Half a standard deviation of the added noise; the true effect is nearer to a whole one.
+  const double variance = low_recall * (1 - low_recall) * (1.0 / k - 1.0 / catalog_k);
+  RecallGates gates = *this;
+  gates.low_recall -= std::sqrt(std::max(variance, 0.0)) / 2;
+  return gates;
 }
 
 bool RecallGates::IsMet(const RecallMeasurement& measurement) const {
@@ -228,8 +235,8 @@ bool RecallGates::IsMet(const RecallMeasurement& measurement) const {
 }
 
 SearchParameters FitParameters(const RecallMeter& meter, const SearchedSegments& searched,
-                               uint32_t k, const RecallGates& gates) {
-  return DepthFitter(meter, searched, k, gates).FitParameters();
+                               uint32_t k, uint32_t catalog_k, const RecallGates& gates) {
+  return DepthFitter(meter, searched, k, catalog_k, gates).FitParameters();
 }
 
 }  // namespace lockstep::index

@@ -14,8 +14,12 @@ struct RecallGates {
   // The promise of `--recall target`.
   static RecallGates ForTarget(double target);
 
-  // Returns gates that a sample must meet for other queries to meet these.
-  RecallGates AddMargin() const;
+  // Returns gates that a sample must meet for other queries to meet these. They allow `miss_factor`
+  // times the mean miss.
+  RecallGates AddMargin(double miss_factor) const;
+  // Returns the gates for the `k` hits that a part of the catalog has of a query's `catalog_k`. A
+  // query's recall of fewer hits varies more.
+  RecallGates ForSample(uint32_t k, uint32_t catalog_k) const;
   bool IsMet(const RecallMeasurement& measurement) const;
 
   double mean = 0;
@@ -27,9 +31,9 @@ struct RecallGates {
   double mean_margin = 0;
 };
 
-// Fits them to the queries of `meter` that are not held out. If no parameters meet `gates`,
-// the result scans all lists.
+// Fits them to the queries of `meter` that are not held out. `searched` has `k` of a query's
+// `catalog_k` hits. If no parameters meet `gates`, the result scans all lists.
 SearchParameters FitParameters(const RecallMeter& meter, const SearchedSegments& searched,
-                               uint32_t k, const RecallGates& gates);
+                               uint32_t k, uint32_t catalog_k, const RecallGates& gates);
 
 }  // namespace lockstep::index

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
 #include <cstring>
 #include <limits>
@@ -18,6 +19,8 @@ namespace {
 
 // Of a product with a centroid, relative to the norms of both.
 constexpr float kRoundingError = 1e-5F;
+// Of the distances of a query and of a typical row from the centroid.
+constexpr float kMaxEnclosedRatio = 1.25F;
 
 // Each writes the products of a chunk's cells with `factors`, in which each group of 4 has the
 // order 0, 2, 1, 3.
@@ -113,6 +116,7 @@ void CentroidTable::ScoreCells(InstructionSet instruction_set, const QueryTerms&
                                CellDistributions& cells) const {
   cells.means.resize(padded_cell_count_);
   cells.deviations.resize(padded_cell_count_);
+  cells.enclosing_cell.reset();
   CallVectorized(instruction_set, [&] {
     MultiplyCentroids(instruction_set, query.vector, cells.means);
     model_.metric == Metric::kL2 ? FitDistances(query, cells) : FitDirections(query, cells);
@@ -191,9 +195,11 @@ void CentroidTable::FitDirections(const QueryTerms& query, CellDistributions& ce
   const float squared_norm = std::max(query.norm * query.norm, 1e-30F);
   const float variance = ComputeResidualVariance(query.vector) / squared_norm;
   Floats best_products = -std::numeric_limits<float>::infinity();
+  Integers best_cells = 0;
   for (size_t cell = 0; cell < padded_cell_count_; cell += kLaneCount) {
     const Floats products = LoadFloats(&cells.means[cell]);
-    best_products = __builtin_elementwise_max(best_products, products);
+    best_cells = products > best_products ? static_cast<int32_t>(cell) : best_cells;
+    best_products = products > best_products ? products : best_products;
     const Floats axial = products * LoadFloats(&deviations_[cell]);
     const Floats radii = LoadFloats(&residual_norms_[cell]);
     const Floats lateral = __builtin_elementwise_max(squared_norm - products * products, Floats(0));
@@ -209,6 +215,10 @@ void CentroidTable::FitDirections(const QueryTerms& query, CellDistributions& ce
       best_product > 0
           ? std::sqrt(std::max(squared_norm - best_product * best_product, 0.0F)) / best_product
           : std::numeric_limits<float>::infinity();
+  const int lane = std::countr_zero(GetLaneBits(best_products == best_product)) % kLaneCount;
+  const uint32_t cell = best_cells[lane] + lane;
+  if (cells.distance * means_[cell] <= kMaxEnclosedRatio * residual_norms_[cell])
+    cells.enclosing_cell = cell;
 }
 
 // With p the query's vector, c a centroid and r a residual, a score is

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -22,6 +23,8 @@ struct CellDistributions {
   float origin = 0;
   // From the query to the nearest centroid: Euclidean for l2, and otherwise the angle's tangent.
   float distance = 0;
+  // Its cell, if the query is about as near as its rows. Not for l2, which has no bands.
+  std::optional<uint32_t> enclosing_cell;
 };
 
 // The centroids and statistics of an IvfModel's cells, transposed so that each lane of a vector has

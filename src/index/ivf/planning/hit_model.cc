@@ -33,10 +33,10 @@ constexpr float kMaxNewtonStepFactor = 8;
 constexpr float kStepFactor = 4;
 // A result may have this many times the count, unless it is extrapolated.
 constexpr float kMaxCountRatio = 1.25F;
-// Below this distance or above this probability of a typical hit, its list may lack the rows that
-// an extrapolation expects.
+// Below this distance, or with fewer of the hits in the lists' tails, the lists may lack the rows
+// that an extrapolation expects.
 constexpr float kMinSmoothDistance = 1;
-constexpr float kMaxSmoothProbability = 0.25F;
+constexpr float kMinSmoothFraction = 0.9F;
 // Below and above every hit probability. Densities are bisected by their bits.
 constexpr float kMinDensity = 0x1p-80F;
 constexpr float kMaxDensity = 2;
@@ -125,6 +125,7 @@ void HitModel::StartQuery(InstructionSet instruction_set, const Quantizer& quant
   unit_ = cells.unit * model_->profile.unit;
   alpha_ = query.alpha;
   centroid_distance_ = cells.distance;
+  enclosing_cell_ = cells.enclosing_cell;
   row_fraction_ = row_fraction;
   scanned_row_count_ = 0;
   CallVectorized(instruction_set, [&] { FillBins(cells, list_sizes, spread_factor); });
@@ -207,6 +208,7 @@ HitModel::Prediction HitModel::PredictHits(float score, Offsets offsets, float t
       bins_[i].probabilities = tie_breaker;
       required_scores[i] = GetLanes(bins_[i].scanned_bands) ? scanned_score : unscanned_score;
     }
+    Floats tail_counts = 0;
     Floats precision_sums = 0;
     Floats distance_sums = 0;
     Floats deviation_sums = 0;
@@ -224,8 +226,9 @@ HitModel::Prediction HitModel::PredictHits(float score, Offsets offsets, float t
         const Floats probabilities = ApproximateTail(distances) * LoadFloats(rows.fractions.data());
         bin.probabilities += probabilities;
         // The rows of a list that is far above the score do not depend on it.
-        const Floats weights =
-            distances > kMinDistance ? probabilities * bin.row_counts * precisions : 0;
+        const Floats counts = distances > kMinDistance ? probabilities * bin.row_counts : 0;
+        const Floats weights = counts * precisions;
+        tail_counts += counts;
         precision_sums += weights;
         distance_sums += weights * distances;
         class_deviations += weights * bin.deviation;
@@ -234,13 +237,11 @@ HitModel::Prediction HitModel::PredictHits(float score, Offsets offsets, float t
     }
     Floats scanned = 0;
     Floats unscanned = 0;
-    Floats saturated = 0;
     for (const Bin& bin : bins_) {
       const Floats hit_counts = bin.probabilities * bin.row_counts;
       const Integers lanes = GetLanes(bin.scanned_bands);
       scanned += lanes ? hit_counts : 0;
       unscanned += lanes ? 0 : hit_counts;
-      saturated += hit_counts * bin.probabilities;
     }
     const float hit_count = SumLanes(scanned + unscanned) + 1e-37F;
     const float precision_sum = SumLanes(precision_sums) + 1e-37F;
@@ -251,7 +252,7 @@ HitModel::Prediction HitModel::PredictHits(float score, Offsets offsets, float t
         .unscanned_hit_count = row_fraction_ * SumLanes(unscanned),
         .deviation = unit_ * (SumLanes(deviation_sums) / precision_sum),
         .slope = GetTailSlope(std::max(distance, 0.0F)) * precision_sum / hit_count / unit_,
-        .distance = SumLanes(saturated) < kMaxSmoothProbability * hit_count ? distance : 0};
+        .distance = SumLanes(tail_counts) > kMinSmoothFraction * hit_count ? distance : 0};
   });
 }
 
@@ -387,6 +388,26 @@ float HitModel::SelectLists(const Goal& goal) {
   });
 }
 
+[[gnu::always_inline]] inline float HitModel::MarkReachable(Bin& bin, float bound, float score) {
+  Integers lanes = 0;
+  for (const BandProfile::NormClass& rows :
+       std::span(model_->profile.classes).first(class_count_)) {
+    const ClassTerms terms(rows, alpha_, kClassDeviationCount);
+    const Floats scores =
+        terms.ComputeMeans(bound) + __builtin_elementwise_sqrt(terms.ComputeVariances(bound, 0));
+    lanes |= (LoadFloats(rows.fractions.data()) > 0) & ~(scores < score / model_->profile.unit);
+  }
+  return MarkScanned(bin, lanes);
+}
+
+float HitModel::SelectEnclosingCell(float score) {
+  if (!enclosing_cell_.has_value() || bins_.empty()) return 0;
+  const uint8_t index = bin_indexes_[*enclosing_cell_];
+  Bin& bin = bins_[bin_positions_[index]];
+  if (bin.index != index) return 0;
+  return CallVectorized(instruction_set_, [&] { return MarkReachable(bin, query_->norm, score); });
+}
+
 float HitModel::SelectReachableLists(size_t cell_count, float max_row_count, float score) {
   thread_local std::vector<float> cell_bounds;
   centroids_->FindUpperBounds(instruction_set_, *query_, cell_bounds);
@@ -400,16 +421,7 @@ float HitModel::SelectReachableLists(size_t cell_count, float max_row_count, flo
     for (Bin& bin : bins_) {
       if (visited_count >= cell_count || row_count >= max_row_count) break;
       visited_count += static_cast<size_t>(bin.cell_count);
-      const float bound = bounds[bin.index];
-      Integers lanes = 0;
-      for (const BandProfile::NormClass& rows :
-           std::span(model_->profile.classes).first(class_count_)) {
-        const ClassTerms terms(rows, alpha_, kClassDeviationCount);
-        const Floats scores = terms.ComputeMeans(bound) +
-                              __builtin_elementwise_sqrt(terms.ComputeVariances(bound, 0));
-        lanes |= (LoadFloats(rows.fractions.data()) > 0) & ~(scores < score / model_->profile.unit);
-      }
-      row_count += MarkScanned(bin, lanes);
+      row_count += MarkReachable(bin, bounds[bin.index], score);
     }
     return row_count;
   });

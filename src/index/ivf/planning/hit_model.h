@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <limits>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -49,7 +50,8 @@ class HitModel {
     float deviation = 0;
     // The derivative of the logarithm of the hit count by the negated score.
     float slope = 0;
-    // Between `score` and the mean of a typical hit's list, in its standard deviations.
+    // Between `score` and the mean of a typical hit's list, in its standard deviations. 0 if many
+    // hits are in lists that are far above `score`.
     float distance = 0;
   };
 
@@ -91,6 +93,8 @@ class HitModel {
   // any residual that is no outlier's can reach `score`. Stops after `max_row_count`, and returns
   // their rows.
   float SelectReachableLists(size_t cell_count, float max_row_count, float score);
+  // The same for the nearest cell, if the query is within it.
+  float SelectEnclosingCell(float score);
   // Writes the lists that have become scanned since its last call, or with `repeats_lists` all
   // scanned ones.
   void TakeSelection(bool repeats_lists, std::vector<CellSelection>& cells);
@@ -116,6 +120,8 @@ class HitModel {
   void FillBins(const CellDistributions& cells,
                 std::span<const std::span<const BandValues>> list_sizes, float spread_factor);
   Prediction GuessScore(Offsets offsets);
+  // `bound` is from CentroidTable::FindUpperBounds.
+  float MarkReachable(Bin& bin, float bound, float score);
   // Returns the rows that were not scanned yet.
   float MarkScanned(Bin& bin, const Integers& lanes);
 
@@ -129,6 +135,7 @@ class HitModel {
   float unit_ = 1;
   float alpha_ = 0;
   float centroid_distance_ = 0;
+  std::optional<uint32_t> enclosing_cell_;
   float row_fraction_ = 1;
   float row_count_ = 0;
   float scanned_row_count_ = 0;

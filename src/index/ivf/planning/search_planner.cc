@@ -16,12 +16,15 @@ constexpr float kInfinity = std::numeric_limits<float>::infinity();
 constexpr float kDeepSearchTrust = 0.5F;
 // The parameters at a trust of 0. The tolerance is a multiple of the allowed miss.
 constexpr float kUntrustedTolerance = 0.4F;
-constexpr float kUntrustedExtraMargin = 0.5F;
+constexpr float kUntrustedCoarseMargin = 2.5F;
+constexpr float kUntrustedFineMargin = 2;
 constexpr float kUntrustedCountError = 4;
 constexpr size_t kUntrustedCellCount = 4;
 
 // In standard deviations of a Poisson count. The calibrated count error covers the rest.
 constexpr float kCountDeviationCount = 1.5F;
+// The fewest hits above a score that can contradict a prediction of none.
+constexpr uint32_t kTopHitCount = 6;
 // A node with a part of the catalog plans for at least this part of its limit.
 constexpr float kMinLimitFraction = 0.4F;
 // A minimum score lowers the hits that a search plans for by at most this factor.
@@ -39,7 +42,7 @@ constexpr float kMaxOuterShare = 0.8F;
 constexpr float kWideningFactor = 2;
 // The error of a fine estimate, in deviations. A node returns more hits than its share, and their
 // distance from the last one that matters replaces this part of the fine margin, down to a minimum.
-constexpr float kFineError = 0.11F;
+constexpr float kFineError = 0.15F;
 constexpr float kSpareHitWeight = 0.6F;
 constexpr float kMinFineMargin = 0.7F;
 // A search ends within this factor of its tolerance, which spares it a last short pass.
@@ -113,7 +116,8 @@ void SearchPlanner::LimitTrust(float max_trust) {
       std::max(input_.search_depth_factor, 1e-2F);
   parameters_.tail_factor =
       raise(calibrated_.tail_factor, std::max(1 / calibrated_.spread_factor, 1.0F));
-  parameters_.coarse_margin = calibrated_.coarse_margin + (1 - trust_) * kUntrustedExtraMargin;
+  parameters_.coarse_margin = raise(calibrated_.coarse_margin, kUntrustedCoarseMargin);
+  parameters_.fine_margin = raise(calibrated_.fine_margin, kUntrustedFineMargin);
   parameters_.max_count_error = raise(calibrated_.max_count_error, kUntrustedCountError);
 }
 
@@ -154,9 +158,17 @@ bool SearchPlanner::PlanNextPass(std::span<float> scores, ListKeyFinder find_lis
       std::max(pass_.is_probe ? find_score(kProbedHitCount) : evidence.limit_score, floor_);
   const auto row_count = static_cast<float>(
       std::ranges::count_if(scores, [&](float observed) { return observed >= score; }));
-  const bool is_as_planned = !is_partial_ && evidence.is_filled && score <= last_hit_score_;
+  const bool is_as_planned = !is_partial_ && evidence.is_filled && score <= last_hit_.score;
   if (trust_ > 0 && score > kNoThreshold && !is_as_planned && !IsPredicted(score, row_count))
     LimitTrust(0);
+  if (trust_ > 0) {
+    // A few rows that the model does not describe hardly move the last hit.
+    const float top_score = find_score(kTopHitCount);
+    if ((top_score - last_hit_.score) * last_hit_.slope > std::log(hit_count_) &&
+        !IsPredicted(top_score, kTopHitCount)) {
+      LimitTrust(0);
+    }
+  }
   if (trust_ == 1 && !input_.rejects_best_rows && !is_partial_ && evidence.is_filled &&
       evidence.limit_score > kNoThreshold) {
     return false;
@@ -217,6 +229,8 @@ HitModel::Prediction SearchPlanner::SelectLists(const Evidence& evidence) {
   if (!is_short) goal.min_row_count = std::min(goal.min_row_count, goal.max_row_count);
   pass_.row_count = model_.SelectLists(goal);
   is_partial_ = is_short || pass_.row_count >= goal.max_row_count;
+  // No observation reveals near duplicates of the query in the bands that the model omits.
+  if (!is_short) pass_.row_count += model_.SelectEnclosingCell(last_hit.score);
   if (trust_ == 0 && !is_short) {
     const float known_score = std::max(input_.minimum_score, evidence.limit_score);
     // A distant query waits for the score that its predicted lists give.
@@ -256,7 +270,7 @@ void SearchPlanner::ChooseThresholds(const HitModel::Prediction& last_hit, float
     pass_.fine_margin = std::max(pass_.fine_margin - kSpareHitWeight * spare_margin,
                                  std::min(pass_.fine_margin, kMinFineMargin));
   }
-  last_hit_score_ = last_hit.score;
+  last_hit_ = last_hit;
 }
 
 bool SearchPlanner::PlanPass(const Evidence& evidence) {

@@ -132,8 +132,8 @@ class SearchPlanner {
   float trust_ = 1;
   // The hits of this search that are expected among the best k of the catalog.
   float hit_count_ = 0;
-  // Its prediction for the last pass.
-  float last_hit_score_ = 0;
+  // The prediction of the last pass for the last of them.
+  HitModel::Prediction last_hit_;
   HitModel::Offsets offsets_;
   // The highest of the passes since the last restart.
   float floor_ = kNoThreshold;
