@@ -62,7 +62,7 @@ class IvfSearch {
     __builtin_prefetch(pass_.GetRanges(partition).data());
     __builtin_prefetch(&rows_.GetTables().front());
     __builtin_prefetch(&target_);
-    __builtin_prefetch(&target_.sink);
+    __builtin_prefetch(static_cast<const void*>(&target_.sink));
   }
   void QueuePartition(size_t partition, BatchScanner& scanner) const {
     scanner.AddQuery(target_, pass_.GetRanges(partition));
