@@ -34,6 +34,8 @@ has lasted 6 ms. One idle thread holds a timer for that moment.
 - **A further cohort joins when a thread finds no step.** At first the number of searches in the scan had a fixed bound.
   A preempted thread then holds one partition of every cohort, and the others idle beside a full queue. At 25,000
   offered QPS, the threads were running or runnable for 88% to 94% of the time before, and 99% after (four runs each).
+- **No minimum batch.** At first 128 `exact` searches could always join, however slow they were. Their wait was then part
+  of the search time, and a router saw no overload. The bound now follows from the time of the reads that they share.
 - **No searches on the loops.** A small search now costs two wake-ups per frame. With the search in rounds on 300,000
   easy items, the whole server took 728 us instead of 676 at 200 QPS, 328 instead of 367 at 3,000, and 277 in both cases at
   saturation (one run each).

@@ -22,7 +22,7 @@ def start_servers(store, start_cluster):
 
 
 def test_server_is_a_node_and_a_router_for_every_client(start_servers):
-    cluster = start_servers(6, server_flag=["--threads=2"])
+    cluster = start_servers(6, server_flag=["--threads=5"])
     version, query = cluster.store.versions["v1"], QUERIES[0]
     names = {server.name for server in cluster.servers}
     status = cluster.get_status()

@@ -10,17 +10,15 @@ namespace lockstep::manifest {
 struct SearchTraits {
   // The cost of a search is then known in advance, and is the sum of its segments' costs.
   bool scans_all_rows = false;
-  // So many searches share a scan under load, however long that takes.
-  size_t min_batch_size = 0;
   // The queue length per thread below which sub-queries are never shed.
   size_t min_queue_length = 0;
 };
 
 constexpr SearchTraits GetSearchTraits(index::IndexType type) {
   if (type == index::IndexType::kExact) {
-    return {.scans_all_rows = true, .min_batch_size = 128, .min_queue_length = 32};
+    return {.scans_all_rows = true, .min_queue_length = 32};
   }
-  return {.scans_all_rows = false, .min_batch_size = 32, .min_queue_length = 64};
+  return {.scans_all_rows = false, .min_queue_length = 64};
 }
 
 }  // namespace lockstep::manifest

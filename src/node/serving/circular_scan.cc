@@ -17,6 +17,11 @@ constexpr Duration kOverdueTime = 2 * CircularScan::kRevolutionTime;
 constexpr size_t kStepsPerThread = 6;
 // A step starts or finishes up to 8 short searches, which together take this long.
 constexpr Duration kMinStepSearchTime = std::chrono::microseconds(400);
+// A revolution may be as long as it takes to keep the shared reads at this inverse share of it.
+constexpr int kMinWorkPerReadTime = 10;
+constexpr double kReadBytesPerSecond = 5e9;
+// A smaller frame is never split.
+constexpr size_t kMinSplitCohortSize = 32;
 constexpr size_t kMaxQueuedBytes = 256 << 20;
 constexpr size_t kMaxActiveTaskCount = 2 * CircularScan::kMaxCohortSize;
 constexpr size_t kMaxFreeSearchCount = 512;
@@ -26,6 +31,17 @@ Duration ReadCpuTime(std::jthread& thread) {
   timespec time{};
   if (pthread_getcpuclockid(thread.native_handle(), &clock) == 0) clock_gettime(clock, &time);
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+// Of one thread, for the rows that every search of `task.target` reads.
+Duration EstimateReadTime(const SearchTask& task) {
+  if (!task.GetSearchTraits().scans_all_rows) return {};
+  double size_bytes = 0;
+  for (const index::Segment* segment : task.target->segments) {
+    size_bytes += segment->GetRowCount() * segment->GetSchema().dimension *
+                  index::GetValueSizeBytes(segment->GetVectorType());
+  }
+  return FromSeconds(size_bytes / kReadBytesPerSecond);
 }
 
 uint64_t GetPartitionBit(size_t partition) { return uint64_t{1} << partition; }
@@ -103,7 +119,7 @@ ScanTotals CircularScan::GetTotals() {
 void CircularScan::SubmitTasks(std::span<TaskPointer> tasks, TimePoint now) {
   if (tasks.empty()) return;
   const absl::MutexLock lock(&mutex_);
-  const size_t max_cohort_size = GetMaxActiveCount(*tasks.front());
+  const size_t max_cohort_size = std::max(kMinSplitCohortSize, GetMaxActiveCount(*tasks.front()));
   const size_t min_queue_length = tasks.front()->GetSearchTraits().min_queue_length;
   Cohort* cohort = nullptr;
   for (TaskPointer& task : tasks) {
@@ -127,9 +143,10 @@ void CircularScan::SubmitTasks(std::span<TaskPointer> tasks, TimePoint now) {
 }
 
 size_t CircularScan::GetMaxActiveCount(const SearchTask& task) const {
-  const size_t timely_count =
-      kMaxRevolutionTime * max_thread_count_ / std::max(admission_.EstimateTaskTime(), Duration(1));
-  return std::clamp(timely_count, task.GetSearchTraits().min_batch_size, kMaxCohortSize);
+  const Duration max_work = std::max<Duration>(kMaxRevolutionTime * max_thread_count_,
+                                               kMinWorkPerReadTime * EstimateReadTime(task));
+  return std::clamp<size_t>(max_work / std::max(admission_.EstimateTaskTime(), Duration(1)), 1,
+                            kMaxCohortSize);
 }
 
 void CircularScan::ActivateCohorts(TimePoint now, size_t min_cohort_count) {
