@@ -51,13 +51,14 @@ uint32_t GetEndBlock(const ScanRange& range) { return (range.end_slot - 1) / kBl
   return range.slot_masks == nullptr ? mask : mask & range.slot_masks[block - GetBeginBlock(range)];
 }
 
-bool HasSparseMasks(const ScanRange& range) {
+bool HasSparseMasks(InstructionSet instruction_set, const ScanRange& range) {
   if (range.slot_masks == nullptr) return false;
   const std::span masks(range.slot_masks, GetEndBlock(range) - GetBeginBlock(range));
-  return CallVectorized(GetInstructionSet(), [masks] {
+  return CallVectorized(instruction_set, [masks] {
     size_t slot_count = 0;
-    for (const uint64_t mask : masks) slot_count += std::popcount(mask);
-    return slot_count <= kMaxSparseSlotCount * masks.size();
+    return std::ranges::all_of(masks, [&](uint64_t mask) {
+      return (slot_count += std::popcount(mask)) <= kMaxSparseSlotCount * masks.size();
+    });
   });
 }
 
@@ -129,8 +130,17 @@ struct RangeTile {
   // Into the ranges of the ListScanner.
   std::array<uint32_t, kTileRangeCount> indexes = {};
   uint32_t range_count = 0;
-  // One bit per range that has slot masks, or a part of a block.
-  uint32_t masked_ranges = 0;
+  // The slots of a range in its block i are masks[i & index_mask].
+  struct SlotMasks {
+    const uint64_t* masks;
+    uint32_t begin_block;
+    uint32_t index_mask;
+  };
+  std::array<SlotMasks, kTileRangeCount> slot_masks = {};
+  // The masks of the ranges that have none of their own, or a part of a block, for one block.
+  std::array<uint64_t, kTileRangeCount> block_masks = {};
+  // One bit per range that has a part of a block.
+  uint32_t partial_ranges = 0;
 };
 
 // Adding this to a small float rounds it, and leaves that integer in the lowest bits.
@@ -300,7 +310,7 @@ struct ListScanner::State {
                                        std::span<const uint32_t> indexes) {
     const float inverse_center_norm = ComputeInverseNorm(center);
     tile.range_count = indexes.size();
-    tile.masked_ranges = 0;
+    tile.partial_ranges = 0;
     tile.end_blocks = {};
     for (size_t i = 0; i < indexes.size(); ++i) {
       const ScanRange& range = ranges[indexes[i]];
@@ -325,7 +335,12 @@ struct ListScanner::State {
       set_lane(tile.thresholds, range.threshold);
       tile.indexes[i] = indexes[i];
       const bool has_partial_block = (range.begin_slot | range.end_slot) % kBlockSlotCount != 0;
-      tile.masked_ranges |= uint32_t{has_partial_block || range.slot_masks != nullptr} << i;
+      tile.partial_ranges |= uint32_t{has_partial_block} << i;
+      tile.block_masks[i] = ~uint64_t{0};
+      tile.slot_masks[i] = {&tile.block_masks[i], 0, 0};
+      if (range.slot_masks != nullptr && !has_partial_block) {
+        tile.slot_masks[i] = {range.slot_masks, GetBeginBlock(range), ~uint32_t{0}};
+      }
       tests.entries[i] = tables.GetCoarseEntries();
       refined_ranges[indexes[i]].PrepareRange(range, center_product, squared_sine);
     }
@@ -348,8 +363,6 @@ struct ListScanner::State {
   template <typename Kernel>
   [[gnu::always_inline]] void ScanTile(CodeLayout layout, const AddedList& list, bool is_first_tile,
                                        BlockPrefetcher& prefetcher, const auto& refine_matches) {
-    std::array<uint64_t, kTileRangeCount> slot_masks;
-    slot_masks.fill(~uint64_t{0});
     const size_t block_size = layout.GetBlockSizeBytes();
     const float rounding_variance = static_cast<float>(layout.group_count) / 12;
     size_t vector_count = (tile.range_count + kRefineLaneCount - 1) / kRefineLaneCount;
@@ -358,10 +371,9 @@ struct ListScanner::State {
     for (int32_t block = list.begin_block; block < end_block; ++block) {
       while (vector_count > 1 && tile.end_blocks[vector_count - 1][0] <= block) --vector_count;
       uint32_t active_ranges = FindActiveRanges(tile, vector_count, block);
-      for (uint32_t bits = active_ranges & tile.masked_ranges; bits != 0; bits &= bits - 1) {
+      for (uint32_t bits = active_ranges & tile.partial_ranges; bits != 0; bits &= bits - 1) {
         const int lane = std::countr_zero(bits);
-        slot_masks[lane] = GetSlotMask(ranges[tile.indexes[lane]], block);
-        active_ranges ^= uint32_t{slot_masks[lane] == 0} << lane;
+        tile.block_masks[lane] = GetSlotMask(ranges[tile.indexes[lane]], block);
       }
       RowRefiner::BlockMatch* match = refiner.GetFreeMatches();
       const uint8_t* const bytes = list.codes.blocks + block * block_size;
@@ -384,7 +396,8 @@ struct ListScanner::State {
             lanes);
 #pragma unroll
         for (size_t i = 0; i < kCount; ++i) {
-          const uint64_t slots = masks[i] & slot_masks[lanes[i]];
+          const auto [slot_masks, begin_block, index_mask] = tile.slot_masks[lanes[i]];
+          const uint64_t slots = masks[i] & slot_masks[(block - begin_block) & index_mask];
           *match = {slots, static_cast<uint32_t>(block), tile.indexes[lanes[i]]};
           match += slots != 0;
         }
@@ -431,7 +444,7 @@ void ListScanner::AddList(const CodeList& list) {
 void ListScanner::AddRange(const ScanRange& range) {
   if (range.begin_slot >= range.end_slot) return;
   AddedList& list = state_->lists.back();
-  if (HasSparseMasks(range)) {
+  if (HasSparseMasks(state_->instruction_set, range)) {
     state_->sparse_ranges.emplace_back(list.codes, range);
     return;
   }

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <limits>
 #include <numeric>
@@ -298,6 +299,9 @@ TEST(ListScannerTest, YieldsExactlyTheSlotsOfTheRangeAndItsMasks) {
     std::vector<uint32_t> slots;
     for (const auto& [slot, score, error] : ScanAlone(list, range)) slots.push_back(slot);
     EXPECT_THAT(slots, testing::ElementsAre(126, 127, 193, 194, 196));
+    range.begin_slot = 64;
+    range.end_slot = 4 * 64;
+    EXPECT_THAT(ScanAlone(list, range), testing::SizeIs(5 + std::popcount(last_mask)));
     range.end_slot = range.begin_slot;
     EXPECT_THAT(ScanAlone(list, range), testing::IsEmpty());
   }
@@ -323,6 +327,8 @@ TEST(ListScannerTest, EstimatesDependOnNeitherTheBatchNorTheInstructionSet) {
     ScanRange& range = ranges.emplace_back(MakeWholeRange(queries[i], threshold));
     range.end_slot = 1 + random() % kRowCount;
     range.begin_slot = i % 2 == 0 ? 0 : random() % range.end_slot;
+    if (i % 7 < 3) range.begin_slot -= range.begin_slot % kBlockSlotCount;
+    if (i % 7 < 2) range.end_slot -= range.end_slot % kBlockSlotCount;
     range.min_score = i % 3 == 0 ? kNoLimit : threshold;
     range.fine_margin = 1;
     if (i % 5 == 0) range.slot_masks = i % 4 == 0 ? sparse_masks.data() : masks.data();

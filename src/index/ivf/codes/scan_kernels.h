@@ -239,7 +239,6 @@ struct Avx2ScanKernel {
   }
 };
 
-// Refining is limited by loads, so it is the same as with AVX2.
 struct Avx512ScanKernel : Avx2ScanKernel {
   [[gnu::flatten, gnu::noinline]] LOCKSTEP_TARGET_AVX512 static void CallFunction(
       const auto& function) {
@@ -300,6 +299,21 @@ struct Avx512ScanKernel : Avx2ScanKernel {
 #pragma unroll
     for (size_t i = 0; i < kCount; ++i) masks[i] = TestSums(sums[i], factors, tests, ranges[i]);
     return masks;
+  }
+
+  LOCKSTEP_TARGET_AVX512 static void MultiplyFineCode(const uint8_t* code, const int8_t* weights,
+                                                      size_t chunk_count, LaneIntegers& products) {
+    // Like the weights, a register has the low bits of a chunk and then its high bits.
+    const __m512i shifts = _mm512_set_epi64(4, 4, 4, 4, 0, 0, 0, 0);
+    __m512i sums = _mm512_setzero_si512();
+    for (size_t i = 0; i < chunk_count * kFineChunkBytes; i += kFineChunkBytes) {
+      const __m512i bytes = _mm512_srlv_epi64(_mm512_broadcast_i64x4(LoadBytes(code + i)), shifts);
+      sums = _mm512_dpbusd_epi32(sums, bytes & _mm512_set1_epi8(15),
+                                 _mm512_load_si512(weights + 2 * i));
+    }
+    products = __builtin_bit_cast(
+        LaneIntegers,
+        _mm256_add_epi32(_mm512_castsi512_si256(sums), _mm512_extracti64x4_epi64(sums, 1)));
   }
 };
 
