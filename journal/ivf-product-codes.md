@@ -44,8 +44,10 @@ counts with its fastest of four runs. That repeats to 1%. The figures are µs pe
 - The first version took twice as long. Clang did not unroll the loop over the queries at `-O2`, and refining took 85 instructions per row.
   Computing the terms once per matched block, and the test for 8 rows at once, left about 45.
 - Refining a range with at most 3 mask bits per block directly: a filter that passes 1% takes 18, 25 and 43 µs instead of 20, 39 and 79.
+- Reading a range's mask word after the kernel, in place of skipping empty words before it: 5 to 8% less time with masks, 1% more without.
+- Prefetching fine codes 96 rows ahead instead of 64 gains 2%; 32 rows lose 8%. VNNI for the fine products gains 1%.
 
-**A margin that depends on the block.** With one margin for an unbiased estimate, and normal scores, a hit saved at the end of a list costs about 50 times as
+**A margin that depends on the block.** With one margin for an unbiased estimate and normal scores, a hit saved at the end of a list costs about 50 times as
 many refined rows as one at its head. The margin now falls with the sum that a block's rows need, by at most 0.6 either way. At a recall
 of 0.948, 2,440 rows are refined instead of 3,020. A first form measured the needed sum in errors and not in deviations of the scores; it
 lowered every margin in low dimensions. Shrinking each row's estimate gains the same, but has no lower bound for heavy tails.
@@ -56,12 +58,28 @@ rounding error back along the row, as along the center, left 0.6%; a step 12% la
 
 ## The roofline
 
-| Stage | Limit | Measured at batch 256 |
+| Stage | Limit | Measured |
 |---|---|---|
 | Table lookups | 152 vector operations per query and block, at most 4 per cycle: 12.3 ns. The loop alone takes 15.2. | 28 ns with the test of the rows, and the setup of blocks and ranges |
 | Refining | One random cache line: 5 ns (`memory_probe`) | 7 ns |
 | A lone query | 1,248 bytes per block at 22 GB/s, and the fine codes: 73 µs | 110 to 140 µs |
 | Tables | | 0.7 µs per query |
+
+By omitting one stage at a time, 44 µs are 29 for the scan, 3.8 for expanding the matches, 6.8 for the fine products, 2.9 for waiting for
+fine codes and 1.7 for the results. An eighth of the scan is the setup of ranges. No instruction stands out in the rest.
+
+## The whole search
+
+`ivf_benchmark --float16 --parts 1 4 12 16 --batch 1 32 128 256 --repetitions 3` on 45M really trained items in 497 cells, with k = 300,
+AVX2 and one thread, at commit 43a4a38f. Work and µs are per query and part, and include planning and rescoring. Recall is of 1,000 held-out
+queries. The load average was 100 to 160 on 32 virtual CPUs, so most runs had a busy sibling thread; the ranges are those of three runs.
+
+| Parts | Recall, first percentile | Rows; refined; rescored | Batch 1 | 32 | 128 | 256 |
+|---|---|---|---|---|---|---|
+| 1 | 0.956, 0.85 | 534,945; 26,478; 870 | 1,311 to 1,409 | 1,056 to 1,310 | 898 to 986 | 838 to 959 |
+| 4 | 0.956, 0.85 | 134,604; 6,608; 249 | 394 to 463 | 208 to 320 | 176 to 234 | 196 to 258 |
+| 12 | 0.959, 0.86 | 45,833; 2,290; 95 | 151 to 176 | 127 to 133 | 113 to 118 | 98 to 115 |
+| 16 | 0.960, 0.86 | 34,637; 1,809; 71 | 106 to 145 | 86 to 103 | 74 to 104 | 84 to 88 |
 
 ## What lost
 
