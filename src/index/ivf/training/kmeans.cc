@@ -20,6 +20,8 @@ constexpr int kSplitRoundCount = 3;
 constexpr double kSeedQuantile = 0.1;
 // A cell with fewer points than this fraction of the mean is dissolved.
 constexpr double kMinSizeFraction = 0.05;
+// A cell has several clusters if splitting it gains this many times as much as the median one does.
+constexpr double kMinClusterGainRatio = 16;
 
 }  // namespace
 
@@ -35,7 +37,7 @@ void KMeans::GrowCells(size_t cell_count) {
     const double factor = 4 * cell_count_ < cell_count ? 2 : kGrowthFactor;
     cell_count_ =
         std::min<size_t>(std::ceil(factor * static_cast<double>(cell_count_)), cell_count);
-    ResizeCells(cell_count_);
+    ResizeCells(cell_count_, /*separates_clusters=*/false);
     MoveCenters();
   }
   ShuffleCells();
@@ -43,7 +45,7 @@ void KMeans::GrowCells(size_t cell_count) {
 
 void KMeans::RefineCells() {
   for (int round = 0; round < 2; ++round) {
-    ResizeCells(cell_count_);
+    ResizeCells(cell_count_, /*separates_clusters=*/true);
     MoveCenters();
   }
   MoveCenters();
@@ -83,7 +85,7 @@ void KMeans::ComputeCenter(std::span<const uint32_t> members, std::span<float> c
   if (is_spherical_) NormalizeVector(center, center);
 }
 
-void KMeans::ResizeCells(size_t target_count) {
+void KMeans::ResizeCells(size_t target_count, bool separates_clusters) {
   const double min_size =
       kMinSizeFraction * static_cast<double>(squared_distances_.size()) / target_count;
   std::vector<float> halves(2 * centers_.size());
@@ -102,7 +104,9 @@ void KMeans::ResizeCells(size_t target_count) {
   std::vector<float> centers;
   for (size_t i = 0; i < gains.size(); ++i) {
     const auto [gain, cell] = gains[i];
-    if (gain > 0 && gains.size() + i < target_count) {
+    const bool has_clusters = separates_clusters && i < gains.size() / 8 &&
+                              gain > kMinClusterGainRatio * gains[gains.size() / 2].first;
+    if (gain > 0 && (gains.size() + i < target_count || has_clusters)) {
       for (const size_t half : {2 * cell, 2 * cell + 1})
         std::ranges::copy(get_half(half), std::back_inserter(centers));
     } else {

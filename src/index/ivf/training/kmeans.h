@@ -21,7 +21,7 @@ class KMeans {
 
   // Grows to `cell_count` cells, or fewer if the points are too few or too alike.
   void GrowCells(size_t cell_count);
-  // Improves the cells at their present number.
+  // Improves the cells, and splits the few that still have several clusters, which adds up to 27%.
   void RefineCells();
 
   // Row-major, in random order.
@@ -36,8 +36,8 @@ class KMeans {
   void ComputeCenter(std::span<const uint32_t> members, std::span<float> center) const;
   // One iteration of Lloyd's algorithm.
   void MoveCenters();
-  // Dissolves the smallest cells, and splits others up to `target_count`.
-  void ResizeCells(size_t target_count);
+  // Dissolves the smallest cells, and splits others up to `target_count` or for their clusters.
+  void ResizeCells(size_t target_count, bool separates_clusters);
   // Writes the centres of two halves, and returns how much they lower the squared distances.
   double SplitCell(size_t cell, std::span<float> first, std::span<float> second);
   // Also removes the empty cells.

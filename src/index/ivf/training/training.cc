@@ -101,8 +101,8 @@ class Trainer {
   explicit Trainer(const TrainingInput& input)
       : input_(input),
         query_values_(SelectFittingQueries(input.queries)),
-        max_cell_count_(
-            std::clamp<size_t>(input.rows.GetRowCount() / kMinPointsPerCell, 1, kMaxCellCount)) {}
+        max_cell_count_(std::clamp<size_t>(input.rows.GetRowCount() / kMinPointsPerCell, 1,
+                                           kMaxCellCount / 2)) {}
 
   IvfModel TrainModel() {
     const double first_count = kCellsPerCubeRoot * std::cbrt(input_.total_row_count);
