@@ -167,8 +167,9 @@ class NodeRole final : public Node {
       if (const TimePoint now = Clock::now(); now >= tick_time) {
         tick_time = now + kTickInterval;
         const QueryTotals totals = statistics_.GetTotals();
-        reporter.ObserveLoad(totals.cpu_time, query_server_->GetScanTotals(),
-                             manager_.GetBatchCosts());
+        reporter.ObserveLoad(
+            totals.cpu_time, [this] { return query_server_->GetScanTotals(); },
+            manager_.GetBatchCosts());
         pacer_.ObserveQueries(totals, now);
         staging_rate_gauge_.Set(pacer_.GetBytesPerSecond());
         CatchUpIfBehind();

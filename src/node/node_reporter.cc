@@ -55,12 +55,23 @@ NodeReporter::NodeReporter(internal::NodeReport identity, cluster::Member& membe
       member_(member),
       throttle_(absl::Uniform(absl::BitGen(), 0.0, 1.0)) {}
 
-void NodeReporter::ObserveLoad(Duration loop_cpu_time, const ScanTotals& scan,
+void NodeReporter::ObserveLoad(Duration loop_cpu_time,
+                               const std::function<ScanTotals()>& get_scan_totals,
                                const BatchCosts& batch_costs) {
   const TimePoint now = Clock::now();
   if (now - window_start_ < kBusyWindow) return;
-  const ScanTotals start = std::exchange(window_start_scan_, scan);
+  const ScanTotals start = std::exchange(window_start_scan_, get_scan_totals());
+  const ScanTotals& scan = window_start_scan_;
   const double step_seconds = scan.step_seconds - start.step_seconds;
+  for (const auto& [state, seconds] :
+       {std::pair{"running", ToSeconds(scan.cpu_time - start.cpu_time)},
+        {"runnable", ToSeconds(scan.run_queue_time - start.run_queue_time)},
+        {"in_step", step_seconds}}) {
+    GetCounter("lockstep_node_search_thread_seconds_total",
+               "Time of the search threads on a core, waiting for one, and within a search step.",
+               {{"state", state}})
+        .Increment(seconds);
+  }
   const double batch_size =
       step_seconds > 0 ? (scan.task_seconds - start.task_seconds) / step_seconds : 0;
   const double busy_seconds =

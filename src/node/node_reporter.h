@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "cluster/membership/member.h"
 #include "lockstep/internal/reports.pb.h"
 #include "node/core/batch_costs.h"
@@ -16,7 +18,8 @@ class NodeReporter {
   NodeReporter(internal::NodeReport identity, cluster::Member& member);
 
   // Updates NodeReport.busy_thread_count. `loop_cpu_time` is QueryTotals::cpu_time.
-  void ObserveLoad(Duration loop_cpu_time, const ScanTotals& scan, const BatchCosts& batch_costs);
+  void ObserveLoad(Duration loop_cpu_time, const std::function<ScanTotals()>& get_scan_totals,
+                   const BatchCosts& batch_costs);
   void PublishReport(internal::NodeReport report);
 
  private:

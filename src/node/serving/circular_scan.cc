@@ -1,9 +1,13 @@
 #include "node/serving/circular_scan.h"
 
 #include <pthread.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <bit>
+#include <condition_variable>
+#include <fstream>
+#include <thread>
 #include <utility>
 
 #include "node/serving/task_search.h"
@@ -26,11 +30,20 @@ constexpr size_t kMaxQueuedBytes = 256 << 20;
 constexpr size_t kMaxActiveTaskCount = 2 * CircularScan::kMaxCohortSize;
 constexpr size_t kMaxFreeSearchCount = 512;
 
-Duration ReadCpuTime(std::jthread& thread) {
+Duration ReadCpuTime(std::thread& thread) {
   clockid_t clock{};
   timespec time{};
   if (pthread_getcpuclockid(thread.native_handle(), &clock) == 0) clock_gettime(clock, &time);
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+// Zero if the kernel omits it.
+Duration ReadRunQueueTime(pid_t thread_id) {
+  int64_t cpu_nanoseconds = 0;
+  int64_t run_queue_nanoseconds = 0;
+  std::ifstream(fmt::format("/proc/self/task/{}/schedstat", thread_id)) >> cpu_nanoseconds >>
+      run_queue_nanoseconds;
+  return std::chrono::nanoseconds(run_queue_nanoseconds);
 }
 
 // Of one thread, for the rows that every search of `task.target` reads.
@@ -87,38 +100,69 @@ struct CircularScan::Step {
   ScanBatch batch;
 };
 
-struct CircularScan::IdleThread {
-  absl::CondVar condition;
-  bool is_woken = false;
+struct CircularScan::Thread {
+  void Wake() {
+    std::unique_lock lock(signal_mutex);
+    has_signal = true;
+    lock.unlock();
+    condition.notify_one();
+  }
+  void WaitUntil(TimePoint deadline) {
+    std::unique_lock lock(signal_mutex);
+    if (deadline == TimePoint::max()) {
+      condition.wait(lock, [this] { return has_signal; });
+    } else {
+      condition.wait_until(lock, deadline, [this] { return has_signal; });
+    }
+    has_signal = false;
+  }
+
+  // Its own mutex lets each thread wake independently of the others.
+  std::mutex signal_mutex;
+  std::condition_variable condition;
+  bool has_signal = false;
+  // It counts in `waking_thread_count_`. Guarded by the mutex of the scan.
+  bool is_waking = false;
+  std::atomic<pid_t> id = 0;
+  std::thread handle;
 };
 
 CircularScan::CircularScan(Options options, const FaultInjector& faults)
-    : options_(std::move(options)), faults_(faults), admission_(options_.thread_count) {
-  for (size_t i = 0; i < options_.thread_count; ++i) threads_.emplace_back([this] { RunThread(); });
+    : options_(std::move(options)),
+      faults_(faults),
+      admission_(options_.thread_count),
+      threads_(options_.thread_count) {
+  for (Thread& thread : threads_)
+    thread.handle = std::thread([this, &thread] { RunThread(thread); });
 }
 
 CircularScan::~CircularScan() {
-  const absl::MutexLock lock(&mutex_);
+  mutex_.lock();
   is_stopping_ = true;
-  for (IdleThread* thread : idle_threads_) thread->condition.Signal();
+  mutex_.unlock();
+  for (Thread& thread : threads_) thread.Wake();
+  for (Thread& thread : threads_) thread.handle.join();
 }
 
 void CircularScan::LimitThreadCount(size_t thread_count) {
-  const absl::MutexLock lock(&mutex_);
+  const std::scoped_lock lock(mutex_);
   max_thread_count_ = std::clamp<size_t>(thread_count, 1, options_.thread_count);
 }
 
 ScanTotals CircularScan::GetTotals() {
-  Duration cpu_time{};
-  for (std::jthread& thread : threads_) cpu_time += ReadCpuTime(thread);
-  const absl::MutexLock lock(&mutex_);
-  totals_.cpu_time = cpu_time;
-  return totals_;
+  std::unique_lock lock(mutex_);
+  ScanTotals totals = totals_;
+  lock.unlock();
+  for (Thread& thread : threads_) {
+    totals.cpu_time += ReadCpuTime(thread.handle);
+    totals.run_queue_time += ReadRunQueueTime(thread.id);
+  }
+  return totals;
 }
 
 void CircularScan::SubmitTasks(std::span<TaskPointer> tasks, TimePoint now) {
   if (tasks.empty()) return;
-  const absl::MutexLock lock(&mutex_);
+  std::unique_lock lock(mutex_);
   const size_t max_cohort_size = std::max(kMinSplitCohortSize, GetMaxActiveCount(*tasks.front()));
   const size_t min_queue_length = tasks.front()->GetSearchTraits().min_queue_length;
   Cohort* cohort = nullptr;
@@ -139,7 +183,9 @@ void CircularScan::SubmitTasks(std::span<TaskPointer> tasks, TimePoint now) {
     cohort->tasks.push_back(std::move(task));
   }
   ActivateCohorts(now);
-  WakeThread(now);
+  Thread* const idle_thread = ChooseThreadToWake(now);
+  lock.unlock();
+  if (idle_thread != nullptr) idle_thread->Wake();
 }
 
 size_t CircularScan::GetMaxActiveCount(const SearchTask& task) const {
@@ -179,33 +225,34 @@ size_t CircularScan::CountNeededThreads(TimePoint now) const {
   return std::min<size_t>(max_thread_count_, 1 + task_time * active_task_count_ / kRevolutionTime);
 }
 
-void CircularScan::RunThread() {
+void CircularScan::RunThread(Thread& thread) {
+  thread.id = gettid();
   if (options_.initialize_thread) options_.initialize_thread();
   index::SearchScratch scratch;
-  IdleThread idle_thread;
   Step step;
-  const absl::MutexLock lock(&mutex_);
+  const std::scoped_lock lock(mutex_);
   for (TimePoint now = Clock::now(); !is_stopping_;) {
     if (!TakeStep(now, step)) {
-      WaitForWork(idle_thread, now);
+      WaitForWork(thread, now);
       now = Clock::now();
       continue;
     }
     ++running_thread_count_;
-    WakeThread(now);
-    mutex_.Unlock();
+    Thread* const idle_thread = ChooseThreadToWake(now);
+    mutex_.unlock();
+    if (idle_thread != nullptr) idle_thread->Wake();
     const TimePoint start_time = Clock::now();
     RunStep(step, scratch);
     now = Clock::now();
-    mutex_.Lock();
+    mutex_.lock();
     unrecorded_time_ += now - start_time;
     totals_.step_seconds += ToSeconds(now - start_time);
     totals_.task_seconds += ToSeconds(now - start_time) * active_task_count_;
     if (std::vector<TaskPointer> tasks = CompleteStep(step, now); !tasks.empty()) {
-      mutex_.Unlock();
+      mutex_.unlock();
       for (const TaskPointer& task : tasks) task->end_time = now;
       options_.on_finished(std::move(tasks));
-      mutex_.Lock();
+      mutex_.lock();
     }
     --running_thread_count_;
   }
@@ -358,11 +405,11 @@ std::vector<TaskPointer> CircularScan::StartPass(Cohort& cohort, TimePoint now) 
   return leaving_tasks;
 }
 
-// Wakes at most one thread, which wakes the next if steps remain.
-void CircularScan::WakeThread(TimePoint now) {
+// One is enough, because each step that a thread takes may wake another.
+CircularScan::Thread* CircularScan::ChooseThreadToWake(TimePoint now) {
   if (idle_threads_.empty() ||
       (queued_cohorts_.empty() && std::ranges::none_of(active_cohorts_, &Cohort::HasStep))) {
-    return;
+    return nullptr;
   }
   const size_t awake_count = running_thread_count_ + waking_thread_count_;
   // A timer cannot help a lone cohort whose own step is late.
@@ -370,25 +417,25 @@ void CircularScan::WakeThread(TimePoint now) {
       active_cohorts_.size() > 1 || active_cohorts_.front().running_step_count == 0;
   const bool needs_timer = may_wait_for_others && !has_timer_ && waking_thread_count_ == 0 &&
                            awake_count < max_thread_count_;
-  if (awake_count >= CountNeededThreads(now) && !needs_timer) return;
-  IdleThread& thread = *idle_threads_.back();
+  if (awake_count >= CountNeededThreads(now) && !needs_timer) return nullptr;
+  Thread* const thread = idle_threads_.back();
   idle_threads_.pop_back();
   ++waking_thread_count_;
-  thread.is_woken = true;
-  thread.condition.Signal();
+  thread->is_waking = true;
+  return thread;
 }
 
-void CircularScan::WaitForWork(IdleThread& thread, TimePoint now) {
-  if (has_timer_ || active_cohorts_.empty() || now >= GetOverdueTime()) {
-    idle_threads_.push_back(&thread);
-    thread.condition.Wait(&mutex_);
-  } else {
-    idle_threads_.push_front(&thread);
-    has_timer_ = true;
-    thread.condition.WaitWithTimeout(&mutex_, absl::FromChrono(GetOverdueTime() - now));
-    has_timer_ = false;
-  }
-  if (std::exchange(thread.is_woken, false)) {
+void CircularScan::WaitForWork(Thread& thread, TimePoint now) {
+  const TimePoint deadline =
+      has_timer_ || now >= GetOverdueTime() ? TimePoint::max() : GetOverdueTime();
+  const bool holds_timer = deadline != TimePoint::max();
+  has_timer_ |= holds_timer;
+  idle_threads_.insert(holds_timer ? idle_threads_.begin() : idle_threads_.end(), &thread);
+  mutex_.unlock();
+  thread.WaitUntil(deadline);
+  mutex_.lock();
+  if (holds_timer) has_timer_ = false;
+  if (std::exchange(thread.is_waking, false)) {
     --waking_thread_count_;
   } else {
     std::erase(idle_threads_, &thread);

@@ -6,10 +6,9 @@
 #include <list>
 #include <memory>
 #include <span>
-#include <thread>
 #include <vector>
 
-#include "absl/synchronization/mutex.h"
+#include "common/spinning_mutex.h"
 #include "node/core/admission_control.h"
 #include "node/fault_injector.h"
 #include "node/serving/search_task.h"
@@ -18,7 +17,9 @@ namespace lockstep::node {
 
 // Sums since the start of a scan.
 struct ScanTotals {
+  // Of all threads: on a core, and waiting for one.
   Duration cpu_time{};
+  Duration run_queue_time{};
   double step_seconds = 0;
   // The same with each step weighted by the number of tasks in the scan.
   double task_seconds = 0;
@@ -69,55 +70,53 @@ class CircularScan {
   enum class Phase : uint8_t { kStart, kScan, kFinish };
   struct Cohort;
   struct Step;
-  struct IdleThread;
+  struct Thread;
 
-  void RunThread();
-  size_t GetMaxActiveCount(const SearchTask& task) const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
-  void ActivateCohorts(TimePoint now, size_t min_cohort_count = 0)
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  TimePoint GetOverdueTime() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
-  size_t CountNeededThreads(TimePoint now) const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
+  void RunThread(Thread& thread);
+  size_t GetMaxActiveCount(const SearchTask& task) const;
+  void ActivateCohorts(TimePoint now, size_t min_cohort_count = 0);
+  TimePoint GetOverdueTime() const;
+  size_t CountNeededThreads(TimePoint now) const;
   // Returns false if there is no step, or if enough threads are running.
-  bool TakeStep(TimePoint now, Step& step) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  bool TakeTaskStep(Phase phase, size_t step_count, Step& step)
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  bool TakeScanStep(size_t step_count, Step& step) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool TakeStep(TimePoint now, Step& step);
+  bool TakeTaskStep(Phase phase, size_t step_count, Step& step);
+  bool TakeScanStep(size_t step_count, Step& step);
   void RunStep(Step& step, index::SearchScratch& scratch) const;
   // Returns the tasks for the callback.
-  std::vector<TaskPointer> CompleteStep(const Step& step, TimePoint now)
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  std::vector<TaskPointer> StartPass(Cohort& cohort, TimePoint now)
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void WakeThread(TimePoint now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void WaitForWork(IdleThread& thread, TimePoint now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  std::vector<TaskPointer> CompleteStep(const Step& step, TimePoint now);
+  std::vector<TaskPointer> StartPass(Cohort& cohort, TimePoint now);
+  // The caller wakes the result, unless it is null, after releasing the mutex.
+  Thread* ChooseThreadToWake(TimePoint now);
+  void WaitForWork(Thread& thread, TimePoint now);
 
   const Options options_;
   const FaultInjector& faults_;
   std::atomic<Duration> queue_delay_{};
 
-  absl::Mutex mutex_;
-  AdmissionControl admission_ ABSL_GUARDED_BY(mutex_);
-  std::list<Cohort> queued_cohorts_ ABSL_GUARDED_BY(mutex_);
-  size_t queued_task_count_ ABSL_GUARDED_BY(mutex_) = 0;
-  size_t queued_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  // Guards all members below. The private methods require it, except RunThread and RunStep.
+  SpinningMutex mutex_;
+  AdmissionControl admission_;
+  std::list<Cohort> queued_cohorts_;
+  size_t queued_task_count_ = 0;
+  size_t queued_bytes_ = 0;
   // In the order of their `pass_start_time`.
-  std::list<Cohort> active_cohorts_ ABSL_GUARDED_BY(mutex_);
-  size_t active_task_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::list<Cohort> active_cohorts_;
+  size_t active_task_count_ = 0;
   // The next partition.
-  size_t cursor_ ABSL_GUARDED_BY(mutex_) = 0;
-  std::vector<std::unique_ptr<index::QuerySearch>> free_searches_ ABSL_GUARDED_BY(mutex_);
+  size_t cursor_ = 0;
+  std::vector<std::unique_ptr<index::QuerySearch>> free_searches_;
   // Of the steps since the last call of AdmissionControl::RecordSearch.
-  Duration unrecorded_time_ ABSL_GUARDED_BY(mutex_){};
-  ScanTotals totals_ ABSL_GUARDED_BY(mutex_);
-  size_t max_thread_count_ ABSL_GUARDED_BY(mutex_) = options_.thread_count;
-  size_t running_thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
-  size_t waking_thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  Duration unrecorded_time_{};
+  ScanTotals totals_;
+  size_t max_thread_count_ = options_.thread_count;
+  size_t running_thread_count_ = 0;
+  size_t waking_thread_count_ = 0;
   // The last has the warmest caches, and wakes first.
-  std::deque<IdleThread*> idle_threads_ ABSL_GUARDED_BY(mutex_);
+  std::deque<Thread*> idle_threads_;
   // An idle thread wakes at GetOverdueTime, in case the running ones are stalled or in long steps.
-  bool has_timer_ ABSL_GUARDED_BY(mutex_) = false;
-  bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;
-  std::vector<std::jthread> threads_;
+  bool has_timer_ = false;
+  bool is_stopping_ = false;
+  std::vector<Thread> threads_;
 };
 
 }  // namespace lockstep::node
