@@ -32,6 +32,16 @@ In the one-machine peak hour, a server kept 33 segments instead of 32 after anot
 writes until the retirement. Repairs may use the reserve, and nothing took it back. Replicas above `--min-replicas` now yield
 when the node returns.
 
+## What the fault suite showed
+
+Its nodes hold 1 to 2 MB, and their changes reached the size of their segments, so its rollouts had fitted only by exceeding the
+limit. Its limits are now multiples of one version with an estimate of its changes. It also found three defects:
+
+- Writes stayed refused for good. The memory was mostly dead rows, and the compaction that would free them was estimated with
+  them, and given a quarter of almost nothing. It now counts live rows, and may use the margin.
+- Each snapshot counted the states of all its segments, although it shares those that did not change.
+- A buffer counted its earlier copies even if no snapshot had them, which doubled the estimate of a large write.
+
 ## What remains
 
 - The estimate is an upper bound for a write's own rows and values, but one row can double a full buffer of up to 4,096. The

@@ -9,10 +9,10 @@
 namespace lockstep::change_log {
 namespace {
 
-// A buffer of rows doubles, and snapshots keep its earlier copies.
-constexpr uint64_t kBufferGrowthFactor = 4;
+// A buffer of rows doubles when it is full.
+constexpr uint64_t kBufferGrowthFactor = 2;
 // The capacity of a new buffer, in units of EstimateRowBytes.
-constexpr uint64_t kFirstBufferRowCount = 2;
+constexpr uint64_t kFirstBufferRowCount = 4;
 // A changed value copies the block of its column that has its row.
 constexpr uint64_t kBlockRowCount = 64;
 constexpr uint64_t kEmptyBlockBytes = 128;

@@ -45,6 +45,7 @@ def run_scenario(scenario, seed, directory, every_phase=False):
     (directory / "dataset.json").write_text(json.dumps(asdict(options)))
     episodes = scenario.draw_episodes(Random(f"{scenario.name} {seed}"), every_phase)
     segment_size_bytes = dataset.write_files(directory, {episode.change for episode in episodes})
+    replica_bytes = segment_size_bytes + dataset.write_plan.estimate_shard_bytes()
     replicas_per_node = math.ceil(scenario.replicas * options.shard_count / scenario.node_count)
     try:
         with Deployment(
@@ -52,7 +53,11 @@ def run_scenario(scenario, seed, directory, every_phase=False):
         ) as deployment:
             deployment.start(
                 directory / "store",
-                list_server_flags(scenario, replicas_per_node * segment_size_bytes),
+                list_server_flags(
+                    scenario,
+                    replicas_per_node * segment_size_bytes,
+                    replicas_per_node * replica_bytes,
+                ),
                 adjustable_clocks=any("step_clock" in fault for fault in scenario.faults),
             )
             ScenarioRun(scenario, seed, directory, deployment, dataset).run_episodes(episodes)
@@ -61,7 +66,7 @@ def run_scenario(scenario, seed, directory, every_phase=False):
         shutil.rmtree(directory / "store")
 
 
-def list_server_flags(scenario, steady_bytes):
+def list_server_flags(scenario, segment_bytes, steady_bytes):
     return {
         "controller": {
             "replicas": scenario.replicas,
@@ -72,7 +77,7 @@ def list_server_flags(scenario, steady_bytes):
         "node": {
             "threads": 1,
             "index_memory_limit": int(scenario.memory_factor * steady_bytes),
-            "staging_rate": scenario.staging_rate_factor * steady_bytes,
+            "staging_rate": scenario.staging_rate_factor * segment_bytes,
             "enable_fault_injection": True,
         },
     }

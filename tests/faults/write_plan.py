@@ -25,6 +25,10 @@ SMALL_ROW_FRACTION = 0.02
 FIELD_FRACTION = 0.01
 STREAM_FRACTION = 0.01
 CHANGES_PER_STREAM_WRITE = 8
+# Of an id or a field in a node.
+FIELD_BYTES = 64
+# Of the states that the stream has superseded in the last 5 s, over all shards.
+SNAPSHOT_BYTES = 1 << 20
 
 
 @dataclass(frozen=True)
@@ -59,6 +63,12 @@ class WritePlan:
 
     def list_unwritten_ids(self):
         return [item_id for item_id in self._unused_ids if item_id in self._common_ids]
+
+    def estimate_shard_bytes(self):
+        """The memory of one replica's changes: two copies of each written item, and snapshots."""
+        item_count = len({change.item_id for changes in self.writes.values() for change in changes})
+        row_bytes = 4 * self._options.dimension + FIELD_BYTES * (1 + len(self._field_names))
+        return (2 * item_count * row_bytes + SNAPSHOT_BYTES) // self._options.shard_count
 
     def write_files(self, directory, probes):
         """WRITES_FILE has each write's HTTP body, or its flags for `lockstep write`."""

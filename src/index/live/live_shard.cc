@@ -24,27 +24,24 @@ class PinnedSnapshot : public ShardSnapshot {
         sources_(sources.begin(), sources.end()) {
     for (const std::shared_ptr<MutableSegment>& source : sources) {
       segments.push_back(states_.emplace_back(source->CaptureState()).get());
+      // Snapshots share the state of an unchanged segment, which has one more owner.
+      if (states_.back().use_count() <= 2) memory_bytes_ += sizeof(Segment) + sizeof(RowChanges);
       item_count += segments.back()->GetLiveRowCount();
       stored_row_count += segments.back()->GetRowCount();
     }
     context_->memory.PinGeneration(generation_);
-    context_->memory.AddBytes(GetMemoryBytes());
+    context_->memory.AddBytes(memory_bytes_);
     ++context_->generation;
   }
   PinnedSnapshot(const PinnedSnapshot&) = delete;
   PinnedSnapshot& operator=(const PinnedSnapshot&) = delete;
   ~PinnedSnapshot() {
-    context_->memory.AddBytes(-GetMemoryBytes());
+    context_->memory.AddBytes(-memory_bytes_);
     context_->memory.UnpinGeneration(generation_);
   }
 
  private:
-  // An estimate, since snapshots share the states of unchanged segments.
-  int64_t GetMemoryBytes() const {
-    return static_cast<int64_t>(sizeof(*this) +
-                                states_.size() * (sizeof(Segment) + sizeof(RowChanges)));
-  }
-
+  int64_t memory_bytes_ = sizeof(*this);
   std::shared_ptr<ShardContext> context_;
   uint64_t generation_;
   std::vector<std::shared_ptr<MutableSegment>> sources_;

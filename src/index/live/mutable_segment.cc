@@ -97,8 +97,9 @@ void MutableSegment::GrowBuffer() {
   const size_t string_id_count = context_->options.has_string_ids ? row_count : 0;
   const size_t row_bytes = sizeof(uint64_t) + dimension * sizeof(float) +
                            (string_id_count > 0 ? sizeof(uint32_t) + kMaxValueBytes : 0);
-  // Snapshots keep the earlier buffers for some seconds, so those stay counted.
-  AddOwnedBytes(static_cast<int64_t>(row_count * row_bytes));
+  // A buffer that a snapshot keeps for some seconds stays counted.
+  const size_t freed_count = buffer_.use_count() == 1 ? buffer_->ids.size() : 0;
+  AddOwnedBytes(static_cast<int64_t>((row_count - freed_count) * row_bytes));
   buffer_ = std::make_shared<RowBuffer>(
       RowBuffer{CopyWithCapacity(buffer_->ids, row_count),
                 CopyWithCapacity(buffer_->values, row_count * dimension),
@@ -149,7 +150,10 @@ uint64_t MutableSegment::EstimateCopyBytes(bool has_vectors) const {
   // Per row: a value, and its entries in the column's index.
   constexpr uint64_t kColumnBytes = 24;
   const uint64_t row_count = newest_state_.GetRowCount();
-  if (has_vectors) return owned_bytes_ + (row_count * columns_.size() * kColumnBytes);
+  if (has_vectors) {
+    const uint64_t row_bytes = owned_bytes_ / std::max<uint64_t>(row_count, 1);
+    return newest_state_.GetLiveRowCount() * (row_bytes + (columns_.size() * kColumnBytes));
+  }
   const uint64_t column_count =
       std::ranges::count_if(changes_.attributes, &ColumnChanges::DiffersFromBase);
   return (changes_.tags.DiffersFromBase() ? tag_table_bytes_ : 0) +

@@ -4,6 +4,9 @@
 
 namespace lockstep::node {
 
+// What loads, replays and compactions leave free for the admitted writes that have not arrived.
+inline uint64_t GetWriteRoomBytes(uint64_t live_bytes) { return live_bytes / 8; }
+
 // The memory of a node's changes.
 struct LiveUsage {
   uint64_t size_bytes = 0;

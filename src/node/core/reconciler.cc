@@ -142,10 +142,11 @@ std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidate
       const bool has_surplus_lists = index_bytes > reserved_bytes_ + size_bytes;
       is_blocked_by_merged_lists_ |= has_surplus_lists;
       if (is_releasing || has_surplus_lists) continue;
-      if (index_bytes + live_.size_bytes > limit_bytes_) {
+      const uint64_t room_bytes = GetWriteRoomBytes(live_.size_bytes);
+      if (index_bytes + live_.size_bytes + room_bytes > limit_bytes_) {
         replica.error = fmt::format("waiting for {} bytes beside {} bytes of changes", size_bytes,
                                     live_.size_bytes);
-        RecordShortage(live_.replaying_bytes, now);
+        RecordShortage(live_.replaying_bytes + room_bytes, now);
         continue;
       }
     }

@@ -74,11 +74,11 @@ TEST_F(ReconcilerTest, LoadThatDoesNotFitBesideTheChangesIsReported) {
   EXPECT_EQ(GetReport().required_live_bytes(), 0);
   AssignSegments(table_, {"a0", "b0"});
   EXPECT_THAT(StartLoads(), IsEmpty());
-  EXPECT_EQ(GetReport().required_live_bytes(), 110);
-  reconciler_.SetLiveUsage({.size_bytes = 100}, now_);
+  EXPECT_EQ(GetReport().required_live_bytes(), 123);
+  reconciler_.SetLiveUsage({.size_bytes = 89}, now_);
   EXPECT_THAT(StartLoads(), ElementsAre("b0"));
   EXPECT_TRUE(GetReport().is_memory_full());
-  EXPECT_EQ(GetReport().peak_index_bytes(), 300);
+  EXPECT_EQ(GetReport().peak_index_bytes(), 289);
   EXPECT_EQ(GetReport().index_memory_limit_bytes(), 300);
 }
 

@@ -87,6 +87,7 @@ class LiveManager {
   absl::StatusOr<uint64_t> AdmitChanges(const CatchUp& catch_up, uint64_t change_bytes,
                                         const std::stop_token& stop_token);
   LiveUsage MeasureLiveUsage() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
+  uint64_t CountCompactionBytes() const ABSL_LOCKS_EXCLUDED(mutex_);
   // Returns the memory for compactions and replays, which leaves some to writes on their way.
   uint64_t CountFreeBytes() const ABSL_LOCKS_EXCLUDED(mutex_);
   void CompactReplica(const LiveReplica& replica) const ABSL_LOCKS_EXCLUDED(mutex_);

@@ -21,27 +21,33 @@ constexpr Duration kRetryDelay = 1s;
 constexpr Duration kCompactionInterval = 200ms;
 // A replay calls AdmitChanges after at most this many changes.
 constexpr uint64_t kCheckIntervalChangeCount = 16'384;
-// Compactions and replays leave this share of the live bytes to the writes on their way.
-constexpr uint64_t kLiveBytesPerWriteByte = 16;
-// Snapshots keep the sources of a compaction for seconds, in which other replicas compact too.
+// Snapshots keep the sources of a compaction for seconds, in which writes need memory too.
 constexpr uint64_t kFreeBytesPerCompactionByte = 4;
 // The last entries of a catch-up are applied under the lock, so they must be few.
 constexpr size_t kMaxFinalEntryCount = 2;
 
 }  // namespace
 
+// A compaction may be what frees memory, so it can use the whole margin that writes leave.
+uint64_t LiveManager::CountCompactionBytes() const {
+  const uint64_t free_bytes = CountFreeBytes();
+  const absl::MutexLock lock(&mutex_);
+  return std::clamp(change_log::GetLiveMarginBytes(MeasureLiveUsage().size_bytes),
+                    free_bytes / kFreeBytesPerCompactionByte, free_bytes);
+}
+
 uint64_t LiveManager::CountFreeBytes() const {
   const uint64_t limit_bytes = environment_.get_live_limit();
   const absl::MutexLock lock(&mutex_);
   const uint64_t live_bytes = MeasureLiveUsage().size_bytes;
-  return limit_bytes - std::min(limit_bytes, live_bytes + (live_bytes / kLiveBytesPerWriteByte));
+  return limit_bytes - std::min(limit_bytes, live_bytes + GetWriteRoomBytes(live_bytes));
 }
 
 void LiveManager::CompactReplica(const LiveReplica& replica) const {
   if (!replica.GetLiveShard().NeedsCompaction()) return;
   absl::Status status;
   try {
-    status = replica.GetLiveShard().Compact(CountFreeBytes() / kFreeBytesPerCompactionByte);
+    status = replica.GetLiveShard().Compact(CountCompactionBytes());
   } catch (const std::bad_alloc&) {
     status = absl::ResourceExhaustedError("out of memory: an allocation failed");
   }
@@ -221,8 +227,8 @@ absl::StatusOr<uint64_t> LiveManager::AdmitChanges(const CatchUp& catch_up, uint
   const uint64_t change_count = free_bytes / (change_bytes + setup_bytes);
   if (change_count > 0) return std::min(change_count, kCheckIntervalChangeCount);
   const LiveUsage usage = MeasureLiveUsage();
-  refused_bytes_ = usage.replaying_bytes + change_bytes + setup_bytes +
-                   change_log::GetLiveMarginBytes(usage.size_bytes);
+  refused_bytes_ =
+      usage.replaying_bytes + change_bytes + setup_bytes + GetWriteRoomBytes(usage.size_bytes);
   return absl::ResourceExhaustedError(
       fmt::format("its changes need more than the {} bytes that the index memory limit leaves",
                   usage.replaying_bytes + free_bytes));
