@@ -42,8 +42,10 @@ Measurement SendQueries(const TestCluster& cluster, double qps) {
   const TimePoint start_time = TimePoint() + 1min;
   router::NodeMonitor monitor;
   monitor.SetRoutes(routes, TimePoint());
+  internal::ReplyFrame announcement;
+  announcement.mutable_log_end();
   for (router::NodeIndex node = 0; node < cluster.nodes.size(); ++node) {
-    monitor.RecordFrame(node, {}, TimePoint());
+    monitor.RecordFrame(node, announcement, TimePoint());
     if (routes->nodes[node].suspect) monitor.RecordDisconnect(node, TimePoint());
   }
   router::ReplicaChooser chooser(/*seed=*/1, monitor);
@@ -164,7 +166,7 @@ void CompareStates(uint32_t node_count, std::string_view name, bool is_grouped) 
 int main() {
   fmt::print(
       "| Nodes | State | Layout | Nodes per query | Busiest node at half load | Capacity |\n");
-  for (const uint32_t node_count : {6, 12}) {
+  for (const uint32_t node_count : {6, 12, 24}) {
     lockstep::CompareStates(node_count, "grouped", /*is_grouped=*/true);
     lockstep::CompareStates(node_count, "spread", /*is_grouped=*/false);
   }

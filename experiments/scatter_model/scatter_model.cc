@@ -36,7 +36,7 @@ struct Scenario {
   bool has_equal_cuts = true;
 };
 
-constexpr std::array<Scenario, 10> kScenarios = {{
+constexpr std::array<Scenario, 11> kScenarios = {{
     {"12 servers", 4, 0.4},
     {"24 servers", 8, 0.3},
     {"12 servers, quiet", 4, 0.4, 0.5},
@@ -46,6 +46,7 @@ constexpr std::array<Scenario, 10> kScenarios = {{
     {"12 servers, dead host", 4, 0.38, 3, 3, true},
     {"24 servers, two copies, dead host", 8, 0.19, 3, 2, true},
     {"12 servers, unequal cuts", 4, 0.4, 3, 3, false, false},
+    {"24 servers, unequal cuts", 8, 0.3, 3, 3, false, false},
     {"12 servers, unequal cuts, dead host", 4, 0.38, 3, 3, true, false},
 }};
 

@@ -9,6 +9,7 @@ namespace {
 NodeRoute BuildNodeRoute(const internal::NodeEntry& entry, const NodeRoute* old_route,
                          TimePoint new_slow_start_end) {
   NodeRoute route{entry.name(), entry.query_address(), entry.grpc_address(), entry.suspect()};
+  route.zone = entry.zone();
   for (const internal::Assignment& assignment : entry.assignments()) {
     if (!assignment.routable()) continue;
     const std::string& digest = assignment.segment_digest();
@@ -68,8 +69,10 @@ VersionRoutes BuildVersionRoutes(const internal::VersionEntry& entry,
   for (int shard = 0; shard < entry.segments_size(); ++shard) {
     shards_by_digest[entry.segments(shard).digest()] = shard;
   }
+  std::map<std::string_view, size_t> zone_indexes;
   for (NodeIndex node = 0; node < nodes.size(); ++node) {
     NodeShards& held = version.nodes[node];
+    held.zone_index = zone_indexes.emplace(nodes[node].zone, zone_indexes.size()).first->second;
     Duration remaining_sum{};
     for (const auto& [digest, slow_start_end] : nodes[node].slow_start_ends) {
       const auto shard = shards_by_digest.find(digest);

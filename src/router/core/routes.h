@@ -42,6 +42,7 @@ struct NodeRoute {
   bool suspect = false;
   // When each routable replica, by segment digest, finishes its slow start.
   std::map<std::string, TimePoint> slow_start_ends;
+  std::string zone;
 };
 
 // The routable replicas of one version on one node.
@@ -50,6 +51,8 @@ struct NodeShards {
   std::vector<uint32_t> shards;
   // The mean over those replicas.
   TimePoint slow_start_end;
+  // Equal for the nodes of one zone.
+  size_t zone_index = 0;
 };
 
 struct VersionRoutes {

@@ -16,6 +16,7 @@ FakeCluster::FakeCluster(const Layout& layout, const EngineOptions& options)
     internal::NodeEntry& entry = *table.add_nodes();
     entry.set_name(fmt::format("node-{}", node));
     entry.set_query_address(entry.name());
+    entry.set_zone(fmt::to_string(node / layout.nodes_per_zone));
   }
   if (layout.is_server) engine.SetLocalAddress(table.nodes(layout.local_node).query_address());
   ActivateVersion(AddVersion("v1", "a"));

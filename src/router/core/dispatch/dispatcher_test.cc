@@ -65,6 +65,13 @@ TEST_F(DispatcherTest, TouchesFewNodesAndLoadsThemEvenly) {
   for (NodeIndex node = 0; node < 12; ++node) EXPECT_NEAR(GetShare(node), 1, 0.15);
 }
 
+TEST_F(DispatcherTest, BatchesStayInOneZoneIfTheZonesCutTheCatalogDifferently) {
+  FakeCluster& cluster = StartCluster({}, {48, 3, 8, 1});
+  const Results results = RunLoad(0.8 * kCapacityQps, 1s);
+  const Statistics statistics = cluster.engine.TakeStatistics();
+  EXPECT_LT(statistics.sub_query_count - statistics.hedge_count, 8.1 * results.size());
+}
+
 // As around an activation: nodes 0 to 2 keep `kept_count` of their 16 shards, and nodes 3 to 5 hold
 // all 48.
 void AssignWholeAndPartialCopies(FakeCluster& cluster, int kept_count) {

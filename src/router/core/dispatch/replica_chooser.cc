@@ -7,8 +7,9 @@ namespace {
 
 // Keeps one frame in flight from doubling the load score of a nearly idle node.
 constexpr float kFrameCountOffset = 2;
-// Each cover begins with another replica of one shard.
+// Of those that begin with a replica of one shard.
 constexpr size_t kMaxCoverCount = 4;
+constexpr float kOtherZonePenalty = 4;
 // A local search saves both servers a frame, so it is chosen unless it is more than twice as slow.
 constexpr float kLocalLoadScoreFactor = 0.5F;
 // Spreads the load over nodes whose load scores are nearly equal.
@@ -51,7 +52,10 @@ const ReplicaChoice& ReplicaChooser::ChooseReplicas(const VersionRoutes& version
   ++score_generation_;
   load_scores_.resize(version.nodes.size());
   is_uncovered_.resize(version.replicas.size());
-  // The first node of a greedy cover largely decides the others, which may be busy or down.
+  // This cover is the best one if all zones cut the catalog alike, or if no zone has a whole copy.
+  float cost = BuildCover(request, kNoNode, choice_);
+  if (version.max_shard_count == 1) return choice_;
+  // Otherwise a copy is a zone, and each replica of any shard leads to one.
   const uint32_t shard = shards[random_() % shards.size()];
   first_nodes_ = version.replicas[shard];
   std::erase_if(first_nodes_, [&](NodeIndex node) {
@@ -60,10 +64,8 @@ const ReplicaChoice& ReplicaChooser::ChooseReplicas(const VersionRoutes& version
   std::ranges::sort(first_nodes_, {}, [&](NodeIndex node) {
     return load_scores_[node].load_score / static_cast<float>(version.nodes[node].shards.size());
   });
-  first_nodes_.resize(std::clamp<size_t>(first_nodes_.size(), 1, kMaxCoverCount), kNoNode);
-  float cost = BuildCover(request, first_nodes_.front(), choice_);
-  if (version.max_shard_count == 1) return choice_;
-  for (const NodeIndex node : std::span(first_nodes_).subspan(1)) {
+  first_nodes_.resize(std::min(first_nodes_.size(), kMaxCoverCount));
+  for (const NodeIndex node : first_nodes_) {
     if (const float other_cost = BuildCover(request, node, alternative_); other_cost < cost) {
       cost = other_cost;
       std::swap(choice_, alternative_);
@@ -91,7 +93,7 @@ float ReplicaChooser::BuildCover(const Request& request, NodeIndex first_node,
   };
   take_node(first_node);
   for (const uint32_t shard : request.shards) {
-    if (is_uncovered_[shard] != 0) take_node(ChooseNode(request, shard));
+    if (is_uncovered_[shard] != 0) take_node(ChooseNode(request, shard, first_node));
   }
   // A shard that several chosen nodes hold goes to the cheapest. This costs no further frame, and
   // relieves a node that every query needs because it has a shard's only replica.
@@ -128,7 +130,7 @@ void ReplicaChooser::TakeShards(const Request& request, NodeIndex node, ReplicaC
   if (choice.shards.size() > first) choice.groups.emplace_back(node, choice.shards.size() - first);
 }
 
-NodeIndex ReplicaChooser::ChooseNode(const Request& request, uint32_t shard) {
+NodeIndex ReplicaChooser::ChooseNode(const Request& request, uint32_t shard, NodeIndex first_node) {
   NodeIndex best_node = kNoNode;
   float best_cost = kInfinity;
   for (const NodeIndex node : request.version.replicas[shard]) {
@@ -138,7 +140,11 @@ NodeIndex ReplicaChooser::ChooseNode(const Request& request, uint32_t shard) {
     for (const uint32_t held : held_shards) covered_count += is_uncovered_[held];
     // A node whose shards are partly covered belongs to another copy, and leads to further nodes.
     const float overlap = static_cast<float>(held_shards.size()) / covered_count;
-    const float cost = GetLoadScore(request, node) / covered_count * overlap;
+    float cost = GetLoadScore(request, node) / covered_count * overlap;
+    if (first_node != kNoNode &&
+        request.version.nodes[node].zone_index != request.version.nodes[first_node].zone_index) {
+      cost *= kOtherZonePenalty;
+    }
     if (cost < best_cost) {
       best_node = node;
       best_cost = cost;

@@ -79,8 +79,9 @@ class ReplicaChooser {
   // Infinite for a node that must not be used.
   float GetLoadScore(const Request& request, NodeIndex node);
   float ComputeHealthyScore(const Request& request, NodeIndex node);
-  // Returns the best replica of `shard` for the uncovered shards, or kNoNode.
-  NodeIndex ChooseNode(const Request& request, uint32_t shard);
+  // Returns the best replica of `shard` for the uncovered shards, or kNoNode. It prefers the zone
+  // of `first_node`, unless that is kNoNode.
+  NodeIndex ChooseNode(const Request& request, uint32_t shard, NodeIndex first_node);
   // Adds a group for the node's uncovered shards, if it has any.
   void TakeShards(const Request& request, NodeIndex node, ReplicaChoice& choice);
   void ResetCover(const Request& request, ReplicaChoice& choice);
