@@ -14,7 +14,7 @@
 namespace lockstep::index {
 namespace {
 
-// A cheaper exhaustive search gains little from a shared pass.
+// Scoring fewer rows gains nothing from other threads. Only a scan of codes gains from a batch.
 constexpr uint64_t kMaxPrivateNanoseconds = 30'000;
 
 // `query` has at least one segment.
@@ -85,7 +85,8 @@ struct QuerySearch::State {
 void QuerySearch::State::StartExhaustiveStage(size_t max_passing_count,
                                               SearchScratch::State& scratch) {
   exhaustive.StartQuery(query, max_passing_count);
-  if (exhaustive.GetNanoseconds() <= kMaxPrivateNanoseconds) {
+  if (exhaustive.GetNanoseconds() <= kMaxPrivateNanoseconds &&
+      std::ranges::none_of(query.segments, &Segment::HasExactIndex)) {
     exhaustive.ScanAllSegments(scratch.exact);
     return FinishExhaustiveStage(scratch);
   }

@@ -2,10 +2,10 @@
 
 #include <array>
 #include <cstdint>
-#include <mutex>
 #include <span>
 #include <vector>
 
+#include "common/spinning_mutex.h"
 #include "index/exact/exact_searcher.h"
 #include "index/query_search.h"
 #include "index/types.h"
@@ -41,7 +41,7 @@ class ExhaustiveSearch {
   uint64_t nanoseconds_ = 0;
   std::array<std::span<const Segment* const>, kPartitionCount> partitions_;
   // Guards `result_` during the scans.
-  std::mutex mutex_;
+  SpinningMutex mutex_;
   SearchResult result_;
 };
 

@@ -2,10 +2,10 @@
 
 #include <atomic>
 #include <cstdint>
-#include <mutex>
 #include <span>
 #include <vector>
 
+#include "common/spinning_mutex.h"
 #include "index/ivf/codes/list_scanner.h"
 #include "index/ivf/search/row_set.h"
 #include "index/ivf/search/search_pass.h"
@@ -14,7 +14,7 @@ namespace lockstep::index {
 
 // What the threads of a pass find for one query.
 struct CandidateSink {
-  std::mutex mutex;
+  SpinningMutex mutex;
   // In no particular order. The slots are row numbers of the query's RowSet.
   std::vector<FineEstimate> estimates;
   // Near the end of `estimates`, for a prefetch without the lock.
