@@ -107,7 +107,8 @@ class Timeline:
         self.sleep_until(offset_seconds)
         self.record_event(f"{version.name} started")
         retain_flag = f"--retain={self.schedule['retain_seconds']}s"
-        self.context.run_admin_command("rollout", version.name, retain_flag)
+        flags = self.schedule["rollout_flags"]
+        self.context.run_admin_command("rollout", version.name, retain_flag, *flags)
         self.record_event(f"{version.name} active")
 
     def roll_out_versions(self) -> None:
