@@ -36,13 +36,13 @@ start_job() {
   fi
 }
 
-# Waits for the named jobs, by default for all. Exits, after all jobs, if one has failed.
+# Waits for the named jobs, by default for all.
 wait_for_jobs() {
   local pid status name awaited_count
   while true; do
     awaited_count=0
     for name in "${job_names[@]}"; do
-      if [[ " $* " == *" $name "* ]] || (($# == 0 || ${#failed_jobs[@]} > 0)); then
+      if [[ " $* " == *" $name "* ]] || (($# == 0)); then
         ((++awaited_count))
       fi
     done
@@ -55,6 +55,9 @@ wait_for_jobs() {
     ((status == 0)) || failed_jobs+=("${job_names[$pid]}")
     unset "job_names[$pid]"
   done
+}
+
+exit_if_jobs_failed() {
   ((${#failed_jobs[@]} == 0)) || exit 1
 }
 
@@ -183,6 +186,7 @@ start_job build_release
 # Tests of several jobs run it.
 if has_stage cluster; then start_job build_previous_release; fi
 wait_for_jobs
+exit_if_jobs_failed
 
 if has_stage large; then start_job run_large_simulation; fi
 if has_stage unit; then start_job run_unit_tests; fi
@@ -211,4 +215,5 @@ wait_for_jobs run_lint run_{asan_cluster,many_node}_tests
 # With the other cluster tests, these can exceed the kernel's default limit of 32,768 threads.
 if has_stage cluster; then start_job run_load_tests; fi
 wait_for_jobs
+exit_if_jobs_failed
 echo "== passed in $SECONDS s"
