@@ -41,7 +41,8 @@ one, and only the shares of a profile and runs side by side compare.
 - **Ending a search on a probe's estimates.** They may be those of deleted rows, so the planner now sees true scores before it ends one.
 - **The true k-th score as the only threshold of rescoring.** 100 near duplicates have one fine code, so their errors are one draw. When it was
   two deviations too low, the first rescored rows ruled out all others, and the recall of that query was 0.4 to 0.6. The threshold now stays below
-  the k-th estimate too.
+  the k-th estimate too. Lower calibrated margins brought the fault back for written rows, whose errors are three times as large,
+  so rows outside the cells get 1.75 times the margins, as [before](bug-near-duplicates-in-the-outlier-cell.md).
 - **Masks for every sub-query that names a part of merged lists.** On a cluster in a rollout they took 5.4 of the search's 47 points, beside 18.5
   for the scan. Where 55% of the rows or more are named, the others are now dropped after refining. Such a sub-query still costs as much as one of all shards of the lists.
 - **`absl::Mutex` for the candidates.** Debian builds it with deadlock detection, which took 3% of a search.

@@ -9,6 +9,9 @@ namespace lockstep::index {
 namespace {
 
 constexpr size_t kMaxRetainedEstimateCount = 1 << 12;
+// Multiplies the errors of the rows that are in no cell. Those are large, and near duplicates share
+// them, so a search would miss all of a group together.
+constexpr float kOutlierErrorFactor = 1.75F;
 
 }  // namespace
 
@@ -95,6 +98,10 @@ void BatchScanner::ScanBatch() {
       range.end_slot = queued.end_slot;
       range.slot_masks = queued.mask_offset == kNone ? nullptr : &masks_[queued.mask_offset];
       range.estimates = &output.estimates;
+      if (queued.begin_slot >= output.table->first_outlier_slot) {
+        range.coarse_margin *= kOutlierErrorFactor;
+        range.fine_margin *= kOutlierErrorFactor;
+      }
       scanner_.AddRange(range);
       slot_count += queued.end_slot - queued.begin_slot;
     }
@@ -122,7 +129,10 @@ void BatchScanner::ScanBatch() {
     if (output.slot_count == 0 && output.estimates.empty()) continue;
     const RowSet::Table& table = *output.table;
     if (table.erases_unnamed_rows) output.target->rows->EraseUnnamedRows(table, output.estimates);
-    for (FineEstimate& estimate : output.estimates) estimate.slot += table.first_row;
+    for (FineEstimate& estimate : output.estimates) {
+      estimate.error *= estimate.slot >= table.first_outlier_slot ? kOutlierErrorFactor : 1;
+      estimate.slot += table.first_row;
+    }
     CandidateSink& sink = *output.target->sink;
     {
       const std::scoped_lock lock(sink.mutex);

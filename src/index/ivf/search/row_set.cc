@@ -48,12 +48,12 @@ void RowSet::StartQuery(const SearchQuery& query, const IvfModel& model) {
   }
   masks_deleted_rows_ = static_cast<float>(named_row_count_ - live_row_count_) >
                         kMinMaskedFraction * static_cast<float>(named_row_count_);
-  for (const auto& merged : query.merged_lists) AddMergedLists(*merged);
+  for (const auto& merged : query.merged_lists) AddMergedLists(*merged, model.GetOutlierCell());
   written_begin_ = slot_count_;
   for (const Segment* segment : query.segments) {
     const MergedLists* const lists = segment->GetOwnLists();
     if (lists == nullptr || std::ranges::count(GetTables(), lists, &Table::merged) > 0) continue;
-    AddMergedLists(*lists);
+    AddMergedLists(*lists, model.GetOutlierCell());
     tables_[table_count_ - 1].is_written = true;
   }
   written_end_ = slot_count_;
@@ -63,7 +63,7 @@ void RowSet::StartQuery(const SearchQuery& query, const IvfModel& model) {
   if (!segment_list_sizes_.empty()) list_sizes_.emplace_back(segment_list_sizes_);
 }
 
-void RowSet::AddMergedLists(const MergedLists& merged) {
+void RowSet::AddMergedLists(const MergedLists& merged, uint32_t outlier_cell) {
   const size_t first_segment = segments_.size();
   segments_.resize(first_segment + merged.GetSegmentCount());
   size_t named_row_count = 0;
@@ -78,6 +78,7 @@ void RowSet::AddMergedLists(const MergedLists& merged) {
   if (named_row_count == 0) return segments_.resize(first_segment);
   Table& table = AddTable(merged.GetFilterIndex(), nullptr);
   table.merged = &merged;
+  table.first_outlier_slot = merged.GetLists()[outlier_cell].GetFirstSlot();
   table.first_segment = first_segment;
   const bool is_partial = named_row_count < merged.GetRowCount();
   table.masks_unnamed_rows =

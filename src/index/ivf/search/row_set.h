@@ -24,6 +24,8 @@ class RowSet {
     const MergedLists* merged = nullptr;
     // The number of slot 0.
     uint32_t first_row = 0;
+    // For merged lists: that of the outlier cell, which the extra lists follow.
+    uint32_t first_outlier_slot = 0;
     // The index in `segments_` of the table's first segment.
     size_t first_segment = 0;
     // The rows of the segments that the query does not name are either masked, as by a filter, or
@@ -83,7 +85,7 @@ class RowSet {
   uint32_t FindListKey(uint32_t row) const;
 
  private:
-  void AddMergedLists(const MergedLists& merged);
+  void AddMergedLists(const MergedLists& merged, uint32_t outlier_cell);
   void AddSegment(const Segment& segment, uint32_t list_count);
   Table& AddTable(const FilterIndex& filter_index, const RowChanges* changes);
   void StartSegmentMatchers(Table& table);
