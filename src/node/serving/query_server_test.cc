@@ -3,6 +3,7 @@
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 #include <cmath>
+#include <deque>
 #include <map>
 
 #include "common/testing/assertions.h"
@@ -221,6 +222,24 @@ TEST_F(QueryServerTest, AnnouncesEachLogEndAndAnswersOnlyWithinItsWindow) {
   catalog_.PublishCatalog(std::make_shared<Catalog>(catalog));
   EXPECT_FALSE(client_.ReceiveFrame()->has_log_end());
   EXPECT_EQ(send_query(3).code(), internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE);
+}
+
+TEST_F(QueryServerTest, EveryRouterLearnsTheLastOfManyLogEnds) {
+  std::deque<TestClient> clients;
+  while (clients.size() < 30) clients.emplace_back(server_->GetPort());
+  Catalog catalog = *catalog_.GetCatalog();
+  TestLog log;
+  for (int count = 0; count < 20; ++count) {
+    log.AppendEntry({});
+    catalog.log.history = log.GetHistory();
+    catalog_.PublishCatalog(std::make_shared<Catalog>(catalog));
+    std::this_thread::sleep_for(1ms);
+  }
+  for (TestClient& client : clients) {
+    uint64_t position = 0;
+    while (position < 20) position = client.ReceiveFrame().value().log_end().position();
+    EXPECT_EQ(position, 20);
+  }
 }
 
 TEST_F(QueryServerTest, RouterPinsAPositionUntilItsNextFrameOrItsDisconnection) {

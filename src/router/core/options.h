@@ -21,8 +21,9 @@ struct EngineOptions {
   HedgingMode hedging = HedgingMode::kAdaptive;
   // The shards searched by hedges, as a fraction of the shards searched by first attempts.
   double hedge_budget = 0.08;
-  // A node is asked for its expected share of k plus this many standard deviations.
-  double truncation_margin = 3.5;
+  // A node is asked for its expected share of k plus this many standard deviations, or more among
+  // many nodes.
+  double truncation_margin = 3;
   // The upper bound of the time for which calls are deferred before shedding begins.
   Duration overload_latency = Duration::max();
   // See ReplyWindow. The default is half of the output at which a node closes its connection.

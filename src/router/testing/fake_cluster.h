@@ -91,6 +91,9 @@ class FakeCluster final : private NodeTransport {
   // The result stays valid for the life of the cluster.
   const CallResult& StartCall(const std::vector<v1::SearchRequest>& requests,
                               std::shared_ptr<const std::atomic<bool>> is_cancelled = nullptr);
+  // Like StartCall, but the call is sent with the others of the current event.
+  const CallResult& SubmitCall(const std::vector<v1::SearchRequest>& requests,
+                               std::shared_ptr<const std::atomic<bool>> is_cancelled = nullptr);
   // Starts `count` calls as one group.
   std::vector<const CallResult*> StartCalls(const v1::SearchRequest& request, int count);
   const CallResult& WaitForCall(const CallResult& result);
@@ -128,8 +131,6 @@ class FakeCluster final : private NodeTransport {
   void SendFrame(NodeIndex node, const internal::RequestFrame& frame) override;
   void FetchTable(NodeIndex node) override { table_fetches.push_back(node); }
 
-  const CallResult& SubmitCall(const std::vector<v1::SearchRequest>& requests,
-                               std::shared_ptr<const std::atomic<bool>> is_cancelled);
   void ReceiveFrame(NodeIndex node, const internal::RequestFrame& frame);
   void AnswerBatch(NodeIndex node, const internal::RequestFrame& frame);
   void SendReply(NodeIndex node, internal::ReplyFrame frame);

@@ -104,7 +104,8 @@ size_t Dispatcher::SendBatch(std::span<const AttemptReference> leaves, TimePoint
     std::string& encoded = *request_.add_queries();
     sub_query_.SerializeToString(&encoded);
     leaf.query->attempts.SplitLeaf(leaf.index, choice);
-    if ((size_bytes += encoded.size()) >= kTargetFrameBytes) break;
+    size_bytes += encoded.size();
+    if (size_bytes >= kTargetFrameBytes) break;
   }
   leaves = leaves.first(request_.queries_size());
 
@@ -160,6 +161,8 @@ Dispatcher::SentFrame& Dispatcher::SendFrame(std::span<const AttemptReference> l
   request_.mutable_shards()->Assign(shards.begin(), shards.end());
   request_.clear_limits();
   Duration delay = GetHedgeDelay(frame.node);
+  uint32_t last_k = 0;
+  uint32_t limit = 0;
   frame.attempts.reserve(leaves.size());
   for (const AttemptReference& leaf : leaves) {
     Attempt& attempt = frame.attempts.emplace_back(get_child(leaf)).GetAttempt();
@@ -169,7 +172,8 @@ Dispatcher::SentFrame& Dispatcher::SendFrame(std::span<const AttemptReference> l
     attempt.send_time = now;
     attempt.is_hedge = !pending_nodes_.empty();
     const uint32_t k = leaf.query->GetK();
-    attempt.limit = attempt.round > 0 ? k : ComputeLimit(k, share, options_.truncation_margin);
+    if (std::exchange(last_k, k) != k) limit = ComputeLimit(k, share, options_.truncation_margin);
+    attempt.limit = attempt.round > 0 ? k : limit;
     request_.add_limits(attempt.limit);
     delay = std::min(delay, leaf.query->max_hedge_delay);
   }

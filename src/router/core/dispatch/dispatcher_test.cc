@@ -1,8 +1,10 @@
 // Replica choice, hedging and admission control under load. All times are virtual.
 
 #include <algorithm>
+#include <cmath>
 
 #include "common/testing/assertions.h"
+#include "router/core/queries/sub_query.h"
 #include "router/testing/fake_cluster.h"
 
 namespace lockstep::router {
@@ -131,6 +133,36 @@ TEST_F(DispatcherTest, QueriesOfOneGroupShareTheirFrames) {
   cluster.StartCall(std::vector(16, MakeRequest(1)));
   const Statistics statistics = cluster.engine.TakeStatistics();
   EXPECT_EQ(statistics.sub_query_count, 16 * statistics.frame_count);
+}
+
+TEST_F(DispatcherTest, HedgesALateFrameAsOneFrame) {
+  FakeCluster& cluster = StartCluster({}, {48, 3, 1, 1});
+  for (FakeNode& node : cluster.nodes) {
+    node.shard_time = 1us;
+    node.straggler_probability = 1;
+  }
+  const Results results = cluster.StartCalls(MakeRequest(1), 20);
+  cluster.AdvanceTime(5ms);
+  for (FakeNode& node : cluster.nodes) node.straggler_probability = 0;
+  for (const CallResult* result : results) EXPECT_LT(cluster.WaitForCall(*result).latency, 15ms);
+  const Statistics statistics = cluster.engine.TakeStatistics();
+  EXPECT_EQ(statistics.frame_count, 2);
+  EXPECT_EQ(statistics.hedge_win_count, 20);
+}
+
+TEST_F(DispatcherTest, FewQueriesNeedASecondRound) {
+  for (const uint32_t node_count : {4, 8, 16, 48}) {
+    // The probability that a node holds at least its limit of the top 300.
+    const double share = 1.0 / node_count;
+    const uint32_t limit = ComputeLimit(300, share, EngineOptions().truncation_margin);
+    double probability = 1;
+    double term = std::pow(1 - share, 300);
+    for (uint32_t count = 0; count < limit; ++count) {
+      probability -= term;
+      term *= (300.0 - count) / (count + 1) * share / (1 - share);
+    }
+    EXPECT_LT(node_count * probability, 0.001) << node_count;
+  }
 }
 
 TEST_F(DispatcherTest, GrowingQueuesCauseNoHedgeStorm) {

@@ -280,5 +280,42 @@ TEST(QueryRunnerRandomTest, EveryAnswerIsTheTopKOfTheShardsThatItCovers) {
   }
 }
 
+// The queries of a batch differ in k, rounds and timeout, and single replies of a frame fail.
+TEST(QueryRunnerRandomTest, QueriesOfOneBatchEndIndependently) {
+  const uint64_t first_seed = std::random_device()();
+  for (uint64_t seed = first_seed; seed < first_seed + 10; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    FakeCluster cluster({}, {.hedge_budget = 2, .truncation_margin = 0, .seed = seed});
+    for (NodeIndex node = 0; node < cluster.nodes.size(); ++node) {
+      cluster.nodes[node].straggler_probability = 0.2;
+      // The last zone always answers correctly.
+      if (node >= 8) continue;
+      cluster.nodes[node].edit_reply = [&](const SubQuery&, SubReply& reply) {
+        if (cluster.random() % 8 == 0) reply.add_scores(1);
+      };
+      cluster.ScheduleEvent(cluster.random() % 1000 * 1ms, [&, node] { cluster.KillNode(node); });
+    }
+    std::vector<std::pair<v1::SearchRequest, const CallResult*>> calls;
+    for (int group = 0; group < 20; ++group) {
+      cluster.ScheduleEvent(group * 25ms, [&] {
+        for (int count = 0; count < 12; ++count) {
+          v1::SearchRequest request = MakeRequest(1 + static_cast<int>(cluster.random() % 60));
+          request.set_timeout_ms(count % 4 == 0 ? 5 : 60'000);
+          calls.emplace_back(request, &cluster.SubmitCall({request}));
+        }
+      });
+    }
+    cluster.AdvanceTime(10s);
+    for (const auto& [request, result] : calls) {
+      ASSERT_TRUE(result->is_finished);
+      if (request.timeout_ms() == 5 && !result->status.ok()) continue;
+      ASSERT_OK(result->status);
+      ASSERT_EQ(ListIds(result->batch.responses(0)), cluster.SearchByBruteForce("v1", request.k()));
+    }
+    const Statistics statistics = cluster.engine.TakeStatistics();
+    EXPECT_GT(statistics.sub_query_count, 2 * statistics.frame_count);
+  }
+}
+
 }  // namespace
 }  // namespace lockstep::router

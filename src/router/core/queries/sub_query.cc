@@ -39,6 +39,8 @@ double EstimateHitShare(const VersionRoutes& version, std::span<const uint32_t> 
 
 uint32_t ComputeLimit(uint32_t k, double share, double margin) {
   const double mean = k * share;
+  // Any one of the nodes can cause a second round. This keeps their rate below 0.1%.
+  margin *= 1 - 0.06 * std::log2(std::max(share, 1e-4));
   // The second term corrects for the skew of the binomial distribution, which matters for small
   // means. One more hit lets the router verify that the node omitted none of the top k.
   const double limit = mean + margin * std::sqrt(mean * (1 - share)) + margin * margin / 6 + 1;

@@ -11,7 +11,7 @@ namespace lockstep::router {
 double EstimateHitShare(const VersionRoutes& version, std::span<const uint32_t> shards);
 
 // Returns how many hits to request from shards that hold `share` of the rows: their expected part
-// of the top `k`, plus `margin` standard deviations.
+// of the top `k`, plus at least `margin` standard deviations.
 uint32_t ComputeLimit(uint32_t k, double share, double margin);
 
 // Makes `frame` an empty batch for queries like `query`.
