@@ -34,9 +34,11 @@ struct Scenario {
   // The last server stops answering after the warm-up, and its connections stay open.
   bool loses_host = false;
   bool has_equal_cuts = true;
+  // The slowest host takes this many times as long as the fastest.
+  double speed_ratio = 1;
 };
 
-constexpr std::array<Scenario, 11> kScenarios = {{
+constexpr std::array<Scenario, 13> kScenarios = {{
     {"12 servers", 4, 0.4},
     {"24 servers", 8, 0.3},
     {"12 servers, quiet", 4, 0.4, 0.5},
@@ -48,6 +50,8 @@ constexpr std::array<Scenario, 11> kScenarios = {{
     {"12 servers, unequal cuts", 4, 0.4, 3, 3, false, false},
     {"24 servers, unequal cuts", 8, 0.3, 3, 3, false, false},
     {"12 servers, unequal cuts, dead host", 4, 0.38, 3, 3, true, false},
+    {"24 servers, unequal hosts", 8, 0.4, 7, 3, false, true, 2},
+    {"24 servers, unequal cuts and hosts", 8, 0.4, 7, 3, false, false, 2},
 }};
 
 class Host {
@@ -136,19 +140,20 @@ class Model {
   void ConnectServer(size_t server) {
     FakeCluster& cluster = clusters_[server];
     const uint32_t group_count = scenario_.group_count;
-    const Duration query_time = FromSeconds(3 * scenario_.utilization / kQps);
     for (uint32_t node = 0; node < cluster.nodes.size(); ++node) {
       // The first zone has no copy while it stages.
       const uint32_t zone = node / group_count;
       auto& assignments = *cluster.table.mutable_nodes(node)->mutable_assignments();
       assignments.Clear();
       for (uint32_t shard = 0; shard < kShardCount && zone >= 3 - scenario_.copy_count; ++shard) {
-        const uint32_t shifted =
-            scenario_.has_equal_cuts ? shard : shard + shard / group_count * zone;
-        if (shifted % group_count != node % group_count) continue;
+        // With unequal cuts, a node shares two thirds of its shards with one node of the next zone.
+        const uint32_t shift = !scenario_.has_equal_cuts && shard / group_count % 3 == 0 ? zone : 0;
+        if ((shard + shift) % group_count != node % group_count) continue;
         assignments.Add()->set_segment_digest(cluster.table.active().segments(shard).digest());
         assignments.rbegin()->set_routable(true);
       }
+      const double slowness = std::pow(scenario_.speed_ratio, node * 7 % 11 / 10.0 - 0.5);
+      const Duration query_time = FromSeconds(3 * scenario_.utilization * slowness / kQps);
       cluster.nodes[node].straggler_probability = 0.01;
       cluster.nodes[node].scan_batch = [=, this, &cluster](const internal::RequestFrame& frame) {
         cluster.nodes[node].received_queries.clear();
