@@ -255,14 +255,21 @@ bool Dispatcher::PermitsHedge(const AttemptReference& leaf, const ReplicaChoice&
   // The replicas of a hot shard are all slower than the other nodes, and hedges among them would
   // lengthen their queues. Nor is a frame late while its node takes as long for all others.
   Duration min_age = monitor_.GetProcessingLimit(attempt.node);
+  // A node's search of some of its shards costs about as much as one of all.
+  size_t shard_count = 0;
   for (const ReplicaChoice::Group& group : choice.groups) {
-    if (group.node != kNoNode) min_age = std::max(min_age, monitor_.GetProcessingLimit(group.node));
+    if (group.node == kNoNode) continue;
+    min_age = std::max(min_age, monitor_.GetProcessingLimit(group.node));
+    shard_count += leaf.query->task.version->nodes[group.node].shards.size();
+  }
+  if (const double factor = hedge_budget_.GetDelayFactor(); factor > 1) {
+    min_age = std::max(min_age, FromSeconds(factor * ToSeconds(GetHedgeDelay(attempt.node))));
   }
   if (age < min_age) {
     ScheduleCheck(attempt.request_id, frames_.at(attempt.request_id), attempt.send_time + min_age);
     return false;
   }
-  hedge_budget_.RecordHedge(choice.shards.size());
+  hedge_budget_.RecordHedge(shard_count);
   return true;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -38,6 +39,9 @@ class HedgeBudget {
   void RecordFirstAttempt(size_t shard_count);
 
   bool PermitsHedge() const { return tokens_ > 0; }
+  // Rises from 1 to 2 as the budget runs out, so that it is spent on the latest frames, and not on
+  // the first that ask.
+  double GetDelayFactor() const { return std::clamp(2 - tokens_ / (kMaxTokens / 8), 1.0, 2.0); }
   void RecordHedge(size_t shard_count) { tokens_ -= static_cast<double>(shard_count); }
 
  private:
