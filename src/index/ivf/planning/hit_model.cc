@@ -128,6 +128,7 @@ void HitModel::StartQuery(InstructionSet instruction_set, const Quantizer& quant
   enclosing_cell_ = cells.enclosing_cell;
   row_fraction_ = row_fraction;
   scanned_row_count_ = 0;
+  unreachable_cells_.clear();
   CallVectorized(instruction_set, [&] { FillBins(cells, list_sizes, spread_factor); });
 }
 
@@ -388,7 +389,8 @@ float HitModel::SelectLists(const Goal& goal) {
   });
 }
 
-[[gnu::always_inline]] inline float HitModel::MarkReachable(Bin& bin, float bound, float score) {
+[[gnu::always_inline]] inline Integers HitModel::FindReachableBands(float bound,
+                                                                    float score) const {
   Integers lanes = 0;
   for (const BandProfile::NormClass& rows :
        std::span(model_->profile.classes).first(class_count_)) {
@@ -397,7 +399,7 @@ float HitModel::SelectLists(const Goal& goal) {
         terms.ComputeMeans(bound) + __builtin_elementwise_sqrt(terms.ComputeVariances(bound, 0));
     lanes |= (LoadFloats(rows.fractions.data()) > 0) & ~(scores < score / model_->profile.unit);
   }
-  return MarkScanned(bin, lanes);
+  return lanes;
 }
 
 float HitModel::SelectEnclosingCell(float score) {
@@ -405,7 +407,8 @@ float HitModel::SelectEnclosingCell(float score) {
   const uint8_t index = bin_indexes_[*enclosing_cell_];
   Bin& bin = bins_[bin_positions_[index]];
   if (bin.index != index) return 0;
-  return CallVectorized(instruction_set_, [&] { return MarkReachable(bin, query_->norm, score); });
+  return CallVectorized(instruction_set_,
+                        [&] { return MarkScanned(bin, FindReachableBands(query_->norm, score)); });
 }
 
 float HitModel::SelectReachableLists(size_t cell_count, float max_row_count, float score) {
@@ -413,6 +416,7 @@ float HitModel::SelectReachableLists(size_t cell_count, float max_row_count, flo
   centroids_->FindUpperBounds(instruction_set_, *query_, cell_bounds);
   std::array<float, kMaxBinCount> bounds;
   bounds.fill(-kInfinity);
+  unreachable_cells_.clear();
   for (size_t cell = 0; cell < model_->GetCellCount(); ++cell)
     bounds[bin_indexes_[cell]] = std::max(bounds[bin_indexes_[cell]], cell_bounds[cell]);
   return CallVectorized(instruction_set_, [&] {
@@ -421,7 +425,12 @@ float HitModel::SelectReachableLists(size_t cell_count, float max_row_count, flo
     for (Bin& bin : bins_) {
       if (visited_count >= cell_count || row_count >= max_row_count) break;
       visited_count += static_cast<size_t>(bin.cell_count);
-      row_count += MarkReachable(bin, bounds[bin.index], score);
+      row_count += MarkScanned(bin, FindReachableBands(bounds[bin.index], score));
+    }
+    // A bin has the bound of its widest cell. The score only rises, so no pass needs the others.
+    for (size_t cell = 0; cell_count == SIZE_MAX && cell < model_->GetCellCount(); ++cell) {
+      if (GetLaneBits(FindReachableBands(cell_bounds[cell], score)) == 0)
+        unreachable_cells_.push_back(cell);
     }
     return row_count;
   });
@@ -444,6 +453,10 @@ void HitModel::TakeSelection(bool repeats_lists, std::vector<CellSelection>& cel
     *output = {cell, selection.bands, selection.scanned_bands};
     output += selection.bands != 0 ? 1 : 0;
   }
+  if (unreachable_cells_.empty()) return;
+  std::erase_if(cells, [&](const CellSelection& selection) {
+    return std::ranges::binary_search(unreachable_cells_, selection.cell);
+  });
 }
 
 }  // namespace lockstep::index

@@ -89,7 +89,8 @@ class HitModel {
   // Makes the unscanned lists with the most hits per row, by the last prediction, scanned. Returns
   // their rows.
   float SelectLists(const Goal& goal);
-  // Makes those lists of the best `cell_count` cells, or a few more, scanned in which a row with
+  // Makes those lists of the best `cell_count` cells, or a few more, or with SIZE_MAX of all,
+  // scanned in which a row with
   // any residual that is no outlier's can reach `score`. Stops after `max_row_count`, and returns
   // their rows.
   float SelectReachableLists(size_t cell_count, float max_row_count, float score);
@@ -121,7 +122,7 @@ class HitModel {
                 std::span<const std::span<const BandValues>> list_sizes, float spread_factor);
   Prediction GuessScore(Offsets offsets);
   // `bound` is from CentroidTable::FindUpperBounds.
-  float MarkReachable(Bin& bin, float bound, float score);
+  Integers FindReachableBands(float bound, float score) const;
   // Returns the rows that were not scanned yet.
   float MarkScanned(Bin& bin, const Integers& lanes);
 
@@ -143,6 +144,8 @@ class HitModel {
   std::vector<Bin> bins_;
   // By cell: Bin::index.
   std::vector<uint8_t> bin_indexes_;
+  // Ascending. They count as scanned, but TakeSelection omits them.
+  std::vector<uint32_t> unreachable_cells_;
   // By Bin::index: the position in `bins_`.
   std::array<uint8_t, kMaxBinCount> bin_positions_ = {};
 };

@@ -23,8 +23,9 @@ constexpr size_t kUntrustedCellCount = 4;
 
 // In standard deviations of a Poisson count. The calibrated count error covers the rest.
 constexpr float kCountDeviationCount = 1.5F;
-// The fewest hits above a score that can contradict a prediction of none.
-constexpr uint32_t kTopHitCount = 6;
+// This many hits contradict a prediction of fewer than that.
+constexpr uint32_t kTopHitCount = 3;
+constexpr float kMinTopPrediction = 0.1F;
 // A node with a part of the catalog plans for at least this part of its limit.
 constexpr float kMinLimitFraction = 0.4F;
 // A minimum score lowers the hits that a search plans for by at most this factor.
@@ -165,7 +166,8 @@ bool SearchPlanner::PlanNextPass(std::span<float> scores, ListKeyFinder find_lis
     // A few rows that the model does not describe hardly move the last hit.
     const float top_score = find_score(kTopHitCount);
     if ((top_score - last_hit_.score) * last_hit_.slope > std::log(hit_count_) &&
-        !IsPredicted(top_score, kTopHitCount)) {
+        calibrated_.max_count_error * model_.PredictHits(top_score, {}).scanned_hit_count <
+            kMinTopPrediction) {
       LimitTrust(0);
     }
   }
