@@ -185,6 +185,12 @@ bool IvfSearch::RescoreCandidates(IvfScratch& scratch) {
         FindThreshold(scratch.instruction_set, keys, std::min(step_size, rescoring_budget_),
                       step_size / 16, get_threshold());
     std::span<uint32_t> rows = select_candidates(min_key);
+    if (rows.size() > rescoring_budget_) {
+      // Of equal keys, a choice that does not depend on the order of the candidates.
+      std::ranges::nth_element(rows, rows.begin() + static_cast<ptrdiff_t>(rescoring_budget_), {},
+                               [&](uint32_t index) { return estimates[index].slot; });
+      rows = rows.first(rescoring_budget_);
+    }
     if (rows.empty()) break;
     float error_sum = 0;
     for (uint32_t& index : rows) {

@@ -486,6 +486,57 @@ TEST_P(IvfSearchTest, ReturnsKHitsAmongEqualItems) {
   EXPECT_EQ(MeasureRecall(catalog, {.vector = vector_, .limit = 50}), 1);
 }
 
+// Every one of equal items must be rescored.
+TEST(IvfPassTest, DividesACostlySearchIntoBoundedPassesWithoutRepeatingItsWork) {
+  constexpr size_t kRowCount = 60'000;
+  const std::vector<TestItem> queries = MakeClusteredItems(9, kDimension, 2);
+  std::vector<TestItem> items(kRowCount, queries.front());
+  for (size_t i = 0; i < items.size(); ++i) items[i].id = i;
+  const TestIvfVersion version = BuildTestIvfVersion(Metric::kDot, items, queries, 2, 0.95, 1);
+  const SearchQuery query = {.segments = version.segments,
+                             .vector = queries.front().vector,
+                             .calibration = &version.parameters,
+                             .limit = 50,
+                             .merged_lists = version.merged_lists};
+  SearchScratch scratch;
+  QuerySearch search;
+  ASSERT_OK(search.StartSearch(query, version.quantizer.get(), scratch));
+  while (!search.IsFinished()) {
+    EXPECT_LT(search.GetPassCost(), 1'000'000);
+    for (size_t i = 0; i < kPartitionCount; ++i) ScanPartition({{&search}}, i, scratch);
+    search.FinishPass(scratch);
+  }
+  EXPECT_GE(search.GetPassCount(), 3);
+  const SearchResult result = search.TakeResult();
+  EXPECT_EQ(result.hits, SearchByBruteForce(Metric::kDot, items, query).hits);
+  EXPECT_EQ(result.rescored_row_count, kRowCount);
+}
+
+TEST(IvfBandTest, FindsTheVariantsNextToAQuery) {
+  // Item i is `centres[i % centres.size()]` plus noise of `deviation`.
+  const auto make_items = [](std::span<const TestItem> centres, size_t count, float deviation,
+                             uint64_t seed) {
+    std::vector<TestItem> items = MakeGaussianItems(count, 64, seed);
+    for (TestItem& item : items) {
+      std::ranges::transform(item.vector, centres[item.id % centres.size()].vector,
+                             item.vector.begin(),
+                             [&](float noise, float centre) { return centre + deviation * noise; });
+    }
+    return items;
+  };
+  const std::vector<TestItem> topics = MakeGaussianItems(60, 64, 1);
+  const std::vector<TestItem> products = make_items(topics, 40, 0.5F, 2);
+  std::vector<TestItem> items = make_items(topics, 18'000, 0.5F, 3);
+  std::ranges::copy(make_items(products, 12 * products.size(), 0.1F, 4), items.begin());
+  const TestCatalog catalog =
+      BuildCatalog(Metric::kDot, std::move(items), 2, make_items(topics, 600, 0.5F, 5));
+  double sum = 0;
+  for (const TestItem& query : make_items(products, products.size(), 0.14F, 6)) {
+    sum += MeasureRecall(catalog, {.vector = query.vector, .limit = 10});
+  }
+  EXPECT_GE(sum / products.size(), 0.99);
+}
+
 TEST_P(IvfSearchTest, HoldsRecallWithShardsSkewedByCategory) {
   std::vector<TestItem> items = MakeClusteredItems(kItemCount, kDimension, 1);
   std::ranges::sort(items, {}, [](const TestItem& item) { return item.vector[0]; });

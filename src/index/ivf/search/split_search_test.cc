@@ -1,0 +1,108 @@
+// The recall of a query that several nodes answer, each for its shards.
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "index/searcher.h"
+#include "index/testing/test_ivf_version.h"
+
+namespace lockstep::index {
+namespace {
+
+constexpr uint32_t kDimension = 32;
+constexpr uint32_t kNodeCount = 4;
+constexpr uint32_t kCellCount = 400;
+
+class SplitSearchTest : public ::testing::TestWithParam<Metric> {
+ protected:
+  static const std::vector<TestItem>& GetItems() {
+    static const std::vector<TestItem> kItems = MakeClusteredItems(20'000, kDimension, 1);
+    return kItems;
+  }
+
+  static const TestIvfVersion& GetVersion() {
+    static std::map<Metric, TestIvfVersion> versions;
+    if (!versions.contains(GetParam())) {
+      versions[GetParam()] =
+          BuildTestIvfVersion(GetParam(), GetItems(), MakeClusteredItems(600, kDimension, 2),
+                              kNodeCount, 0.95, kCellCount);
+    }
+    return versions.at(GetParam());
+  }
+
+  // Returns the merged hits of one sub-query per shard, each with about the router's limit.
+  static std::vector<Hit> SearchNodes(SearchQuery query) {
+    const double share = static_cast<double>(query.k) / kNodeCount;
+    query.limit = static_cast<uint32_t>(share + 4 * std::sqrt(share));
+    query.calibration = &GetVersion().parameters;
+    query.merged_lists = GetVersion().merged_lists;
+    std::vector<Hit> hits;
+    for (const Segment* segment : GetVersion().segments) {
+      SearchQuery sub_query = query;
+      sub_query.segments = {&segment, 1};
+      std::ranges::copy(
+          GetValue(Searcher().Search({&sub_query, 1}, GetVersion().quantizer.get())[0]).hits,
+          std::back_inserter(hits));
+    }
+    std::ranges::sort(hits, RanksBefore);
+    return hits;
+  }
+
+  // Blocks every other one of each query's `blocked_depth` best items.
+  double MeasureRecall(uint32_t k, uint32_t blocked_depth = 0) const {
+    size_t found_count = 0;
+    for (const TestItem& item : queries_) {
+      std::vector<uint64_t> blocked_ids;
+      std::vector<Hit> expected;
+      const std::vector<Hit> best =
+          SearchByBruteForce(GetParam(), GetItems(),
+                             {.vector = item.vector, .limit = k + blocked_depth})
+              .hits;
+      for (size_t rank = 0; rank < best.size(); ++rank) {
+        if (rank < blocked_depth && rank % 2 == 0) {
+          blocked_ids.push_back(best[rank].id);
+        } else if (expected.size() < k) {
+          expected.push_back(best[rank]);
+        }
+      }
+      std::ranges::sort(blocked_ids);
+      std::vector<Hit> found;
+      std::ranges::set_intersection(
+          SearchNodes({.vector = item.vector, .k = k, .blocked_ids = blocked_ids}), expected,
+          std::back_inserter(found), RanksBefore);
+      found_count += found.size();
+    }
+    return static_cast<double>(found_count) / static_cast<double>(k * queries_.size());
+  }
+
+  std::vector<TestItem> queries_ = MakeClusteredItems(60, kDimension, 3);
+};
+
+TEST_P(SplitSearchTest, MeetsTheTargetRecall) {
+  for (const uint32_t k : {100, 200, 300, 1000}) EXPECT_GE(MeasureRecall(k), 0.95) << "k " << k;
+}
+
+TEST_P(SplitSearchTest, HoldsRecallForTheMeanOfTwoQueries) {
+  for (size_t i = 1; i < queries_.size(); ++i) {
+    std::vector<float>& vector = queries_[i - 1].vector;
+    std::ranges::transform(vector, queries_[i].vector, vector.begin(),
+                           [](float left, float right) { return (left + right) / 2; });
+  }
+  EXPECT_GE(MeasureRecall(300), 0.95);
+}
+
+TEST_P(SplitSearchTest, HoldsRecallWhenTheBestItemsAreBlocked) {
+  for (const uint32_t blocked_depth : {20, 60, 200, 600}) {
+    EXPECT_GE(MeasureRecall(300, blocked_depth), 0.95) << blocked_depth;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(AllMetrics, SplitSearchTest,
+                         ::testing::Values(Metric::kDot, Metric::kCosine, Metric::kL2),
+                         [](const auto& info) { return std::string(GetMetricName(info.param)); });
+
+}  // namespace
+}  // namespace lockstep::index
