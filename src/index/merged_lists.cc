@@ -243,6 +243,11 @@ class MergedLists::Writer {
   mutable tbb::enumerable_thread_specific<TransformedRows> scratch_;
 };
 
+uint64_t MergedLists::GetMaxUnusedBytes(const Quantizer& quantizer) {
+  const IvfModel& model = quantizer.GetModel();
+  return (model.GetOutlierCell() + 1) * GetSlotBlockSizeBytes(model.codebook.layout);
+}
+
 uint64_t MergedLists::EstimateSlotCount(uint64_t row_count, const Quantizer& quantizer) {
   const IvfModel& model = quantizer.GetModel();
   const uint64_t max_unused_count = uint64_t{kBlockSlotCount} * (model.GetOutlierCell() + 1);

@@ -47,6 +47,8 @@ class MergedLists {
     std::array<uint32_t, kBandCount> band_ends = {};
   };
 
+  // Of the slots at the end of all lists of one merge.
+  static uint64_t GetMaxUnusedBytes(const Quantizer& quantizer);
   // The slots that a segment adds, or a few more. A merge leaves up to a block of each list unused.
   // A small segment counts only its share of those, which covers a merge of the whole version.
   static uint64_t EstimateSlotCount(uint64_t row_count, const Quantizer& quantizer);

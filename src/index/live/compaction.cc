@@ -147,9 +147,11 @@ struct Tier : WrittenSegment {
 
 // Returns the newest tiers whose copies fit in `max_bytes`, newest first.
 std::vector<Tier> ListTiers(std::span<const std::vector<WrittenSegment>> shards,
-                            uint64_t max_bytes) {
+                            const Quantizer* quantizer, uint64_t max_bytes) {
   std::vector<std::span<const WrittenSegment>> remaining(shards.begin(), shards.end());
   std::vector<Tier> tiers;
+  size_t row_count = 0;
+  uint64_t copy_bytes = 0;
   while (true) {
     Tier tier;
     for (const std::span<const WrittenSegment> segments : remaining) {
@@ -167,8 +169,12 @@ std::vector<Tier> ListTiers(std::span<const std::vector<WrittenSegment>> shards,
       tier.copy_bytes += segment.copy_bytes;
       tier.needs_reindexing |= segment.needs_reindexing;
     }
-    if (tier.shards.empty() || tier.copy_bytes > max_bytes) return tiers;
-    max_bytes -= tier.copy_bytes;
+    row_count += tier.live_row_count;
+    copy_bytes += tier.copy_bytes;
+    const uint64_t unused_bytes = quantizer != nullptr && row_count > kMaxUnpartitionedRowCount
+                                      ? MergedLists::GetMaxUnusedBytes(*quantizer)
+                                      : 0;
+    if (tier.shards.empty() || copy_bytes + unused_bytes > max_bytes) return tiers;
     tiers.push_back(std::move(tier));
   }
 }
@@ -255,8 +261,8 @@ WrittenSegment DescribeSegment(const Segment& segment, uint64_t copy_bytes) {
 }
 
 std::vector<size_t> CountDueSegments(std::span<const std::vector<WrittenSegment>> shards,
-                                     uint64_t max_bytes) {
-  const std::vector<Tier> tiers = ListTiers(shards, max_bytes);
+                                     const Quantizer* quantizer, uint64_t max_bytes) {
+  const std::vector<Tier> tiers = ListTiers(shards, quantizer, max_bytes);
   size_t due_count = 0;
   size_t buffered_row_count = 0;
   for (size_t i = 0; i < tiers.size(); ++i) {

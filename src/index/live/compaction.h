@@ -31,9 +31,10 @@ struct WrittenSegment {
 WrittenSegment DescribeSegment(const Segment& segment, uint64_t copy_bytes);
 
 // Each of `shards` has the segments of one shard's written rows, oldest first. Returns by shard how
-// many of the last ones are due for a joint compaction whose copies fit in `max_bytes`.
+// many of the last ones are due for a joint compaction whose copies fit in `max_bytes`. The
+// quantizer is null for `exact`.
 std::vector<size_t> CountDueSegments(std::span<const std::vector<WrittenSegment>> shards,
-                                     uint64_t max_bytes);
+                                     const Quantizer* quantizer, uint64_t max_bytes);
 
 // Returns whether the written rows of two shards can be in one MergedLists.
 bool CanShareLists(const LiveShardOptions& left, const LiveShardOptions& right);

@@ -172,7 +172,8 @@ class LiveShard::Compactor {
                                              segment->EstimateCopyBytes(/*has_vectors=*/true)));
       }
     }
-    const std::vector<size_t> counts = CountDueSegments(written, free_bytes_);
+    const std::vector<size_t> counts =
+        CountDueSegments(written, group.front()->context->options.quantizer.get(), free_bytes_);
     std::vector<Selection> selections;
     std::vector<CompactionSource> sources;
     for (size_t i = 0; i < group.size(); ++i) {
