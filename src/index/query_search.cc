@@ -77,7 +77,7 @@ struct QuerySearch::State {
   const Quantizer* quantizer = nullptr;
   std::vector<const Segment*> segments;
   // Those of them that are left for the `ivf` stage.
-  std::span<const Segment*> list_segments;
+  std::span<const Segment* const> list_segments;
   // Of the finished stages.
   SearchResult result;
 };
@@ -103,14 +103,9 @@ void QuerySearch::State::StartIvfStage(SearchScratch::State& scratch) {
   stage = Stage::kFinished;
   partition_mask = 0;
   if (list_segments.empty()) return;
-  const std::span<const Segment*> searched = std::exchange(list_segments, {});
-  query.segments = searched;
+  query.segments = std::exchange(list_segments, {});
   RaiseMinimumScore(result, query);
-  const IvfSearch::Status status = ivf.StartQuery(query, *quantizer, scratch.ivf);
-  if (status != IvfSearch::Status::kDeferred) return HandleIvfStatus(status, scratch);
-  list_segments = std::ranges::stable_partition(searched, IvfSearch::HasNoCells);
-  query.segments = searched.first(searched.size() - list_segments.size());
-  StartExhaustiveStage(SIZE_MAX, scratch);
+  HandleIvfStatus(ivf.StartQuery(query, *quantizer, scratch.ivf), scratch);
 }
 
 void QuerySearch::State::HandleIvfStatus(IvfSearch::Status status, SearchScratch::State& scratch) {

@@ -25,6 +25,8 @@ constexpr size_t kListSizeRatio = 16;
 // Every query scans up to this many rows of one compaction, which costs it 3 microseconds. More are
 // divided into cells.
 constexpr size_t kMaxUnpartitionedRowCount = 8192;
+// Every query scans a sample of those. Its hits show a large topic that the plan would miss.
+constexpr size_t kSampledRowCount = 2048;
 
 // A column is indexed again when this part of its rows has changed.
 constexpr size_t kReindexingDivisor = 16;
@@ -49,9 +51,9 @@ class TagCollector {
 // The input of BuildSegment.
 class RowCollector {
  public:
-  // Unless `is_partitioned`, all rows go to the outlier cell.
-  RowCollector(const LiveShardOptions& options, bool is_partitioned)
-      : options_(options), is_partitioned_(is_partitioned) {
+  // One in `outlier_period` rows goes to the outlier cell.
+  RowCollector(const LiveShardOptions& options, size_t outlier_period)
+      : options_(options), outlier_period_(outlier_period) {
     if (options.has_string_ids) columns_.string_ids.emplace();
     for (const auto& [name, type] : options.attributes) columns_.attributes.push_back({name, type});
   }
@@ -66,7 +68,8 @@ class RowCollector {
       if (quantizer != nullptr) {
         const uint32_t outlier_cell = quantizer->GetModel().GetOutlierCell();
         const bool is_known = !cells.empty() && cells[row] != outlier_cell;
-        cells_.push_back(!is_partitioned_ ? outlier_cell : is_known ? cells[row] : kUnknownCell);
+        cells_.push_back(is_known ? cells[row] : kUnknownCell);
+        if (ids_.size() % outlier_period_ == 0) cells_.back() = outlier_cell;
       }
       ids_.push_back(segment.GetIds()[row]);
       values_.resize(values_.size() + dimension);
@@ -97,7 +100,7 @@ class RowCollector {
 
  private:
   const LiveShardOptions& options_;
-  bool is_partitioned_;
+  size_t outlier_period_;
   std::vector<uint32_t> cells_;
   std::vector<uint64_t> ids_;
   std::vector<float> values_;
@@ -180,9 +183,9 @@ std::vector<Tier> ListTiers(std::span<const std::vector<WrittenSegment>> shards,
 }
 
 // Sets `result`, and returns its segment, or null if every row was deleted.
-absl::StatusOr<Segment*> CompactShard(const CompactionSource& source, bool is_partitioned,
+absl::StatusOr<Segment*> CompactShard(const CompactionSource& source, size_t outlier_period,
                                       CompactedSegment& result) {
-  RowCollector rows(*source.options, is_partitioned);
+  RowCollector rows(*source.options, outlier_period);
   for (const Segment* segment : source.segments) rows.AddLiveRows(*segment);
   const SegmentInput input =
       rows.GetInput(source.segments[0]->GetSchema(), source.segments[0]->GetShard());
@@ -210,13 +213,14 @@ absl::StatusOr<std::vector<CompactedSegment>> CompactShards(
   for (const CompactionSource& source : sources) {
     for (const Segment* segment : source.segments) row_count += segment->GetLiveRowCount();
   }
+  const size_t outlier_period =
+      row_count > kMaxUnpartitionedRowCount ? row_count / kSampledRowCount : 1;
   std::vector<CompactedSegment> results(sources.size());
   // Without the null ones.
   std::vector<Segment*> segments;
   for (size_t i = 0; i < sources.size(); ++i) {
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        Segment* const segment,
-        CompactShard(sources[i], row_count > kMaxUnpartitionedRowCount, results[i]));
+    LOCKSTEP_ASSIGN_OR_RETURN(Segment* const segment,
+                              CompactShard(sources[i], outlier_period, results[i]));
     if (segment != nullptr) segments.push_back(segment);
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const auto merged_lists,

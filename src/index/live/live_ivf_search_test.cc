@@ -33,6 +33,7 @@ class LiveIvfSearchTest : public ::testing::Test {
   struct Measurement {
     double recall = 0;
     double mean_cost = 0;
+    double mean_scanned_count = 0;
   };
 
   LiveIvfSearchTest() {
@@ -101,8 +102,10 @@ class LiveIvfSearchTest : public ::testing::Test {
       if (!unexpected.empty()) EXPECT_LE(unexpected.front().score, expected.back().score);
       sum.recall += 1 - static_cast<double>(unexpected.size()) / kLimit;
       sum.mean_cost += static_cast<double>(result.GetCost());
+      sum.mean_scanned_count += static_cast<double>(result.scanned_row_count);
     }
-    return {sum.recall / queries.size(), sum.mean_cost / queries.size()};
+    return {sum.recall / queries.size(), sum.mean_cost / queries.size(),
+            sum.mean_scanned_count / queries.size()};
   }
 
   const std::vector<TestItem> queries_ = MakeTopicItems(60, 3);
@@ -141,16 +144,16 @@ TEST_F(LiveIvfSearchTest, QueriesForAWrittenTopicDoNotScanTheLists) {
   AddItems(MakeTopicItems(600, 4, 60, 3));
   const Measurement measurement = MeasureQueries(MakeTopicItems(30, 5, 60, 3));
   EXPECT_EQ(measurement.recall, 1);
-  // The written rows are scored, and the lists add little.
-  EXPECT_LT(measurement.mean_cost - 600 * SearchResult::kRescoringCost, kItemCount / 10);
+  EXPECT_LT(measurement.mean_scanned_count, kItemCount / 10);
 }
 
 TEST_F(LiveIvfSearchTest, ManyWrittenRowsAreSearchedByCell) {
-  const double initial_cost = MeasureQueries(queries_).mean_cost;
-  AddItems(MakeTopicItems(kItemCount / 2, 4));
+  const double initial_count = MeasureQueries(queries_).mean_scanned_count;
+  AddItems(MakeTopicItems(kItemCount, 4));
   const Measurement measurement = MeasureQueries(queries_);
   EXPECT_GE(measurement.recall, 0.95);
-  EXPECT_LT(measurement.mean_cost, 1.5 * initial_cost);
+  // Every query scans a sample of about 2,000 written rows.
+  EXPECT_LT(measurement.mean_scanned_count, initial_count + kItemCount / 5.0);
 }
 
 TEST_F(LiveIvfSearchTest, SmallTopicsAmongManyWrittenRowsAreFound) {

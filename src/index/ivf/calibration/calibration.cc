@@ -76,6 +76,7 @@ FeatureRange FindRange(std::span<const float> values) {
 
 void SetFeatureRanges(const Quantizer& quantizer, MatrixView queries, RequestParameters& request) {
   std::vector<float> alphas;
+  std::vector<float> norms;
   std::vector<float> distances;
   QueryTerms terms;
   CellDistributions cells;
@@ -83,15 +84,18 @@ void SetFeatureRanges(const Quantizer& quantizer, MatrixView queries, RequestPar
     quantizer.GetTransform().TransformQuery(queries.GetRow(row), terms);
     quantizer.GetCentroidTable().ScoreCells(GetInstructionSet(), terms, cells);
     alphas.push_back(terms.alpha);
+    norms.push_back(terms.norm);
     distances.push_back(cells.distance);
   }
   std::ranges::sort(alphas);
+  std::ranges::sort(norms);
   std::ranges::sort(distances);
   const float max_distance =
       kMaxDistanceRatio *
       distances[static_cast<size_t>(kDistanceQuantile * static_cast<double>(distances.size()))];
   distances.erase(std::ranges::upper_bound(distances, max_distance), distances.end());
   request.alphas = FindRange(alphas);
+  request.max_norm = (1 + kRangeMargin) * FindRange(norms).max;
   request.distances = FindRange(distances);
 }
 

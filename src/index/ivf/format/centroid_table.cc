@@ -151,6 +151,31 @@ void CentroidTable::FindUpperBounds(InstructionSet instruction_set, const QueryT
   });
 }
 
+void CentroidTable::FindNearestCells(InstructionSet instruction_set, std::span<const float> point,
+                                     std::span<uint32_t> cells) const {
+  thread_local std::vector<float> products;
+  products.resize(padded_cell_count_);
+  CallVectorized(instruction_set, [&] {
+    MultiplyCentroids(instruction_set, point, products);
+    const std::span<float> values = products;
+    for (uint32_t& cell : cells) {
+      Floats maxima = LoadFloats(values.data());
+      for (size_t i = kLaneCount; i < values.size(); i += kLaneCount)
+        maxima = __builtin_elementwise_max(maxima, LoadFloats(&values[i]));
+      const float maximum = __builtin_reduce_max(maxima);
+      size_t first = 0;
+      while (first + kLaneCount < values.size() &&
+             GetLaneBits(LoadFloats(&values[first]) == maximum) == 0)
+        first += kLaneCount;
+      const size_t lane =
+          first + std::countr_zero(GetLaneBits(LoadFloats(&values[first]) == maximum)) % kLaneCount;
+      cell = std::min<size_t>(lane, model_.GetCellCount() - 1);
+      values[lane] = -std::numeric_limits<float>::infinity();
+    }
+  });
+  std::ranges::sort(cells);
+}
+
 void CentroidTable::MultiplyCentroids(InstructionSet instruction_set, std::span<const float> vector,
                                       std::span<float> products) const {
   Floats maxima = 0;

@@ -41,6 +41,10 @@ class CentroidTable {
   // cell can have. Any other row is an outlier.
   void FindUpperBounds(InstructionSet instruction_set, const QueryTerms& query,
                        std::vector<float>& bounds) const;
+  // Fills `cells` with those whose centroids are nearest to the direction `point`, in ascending
+  // order. A cell may repeat.
+  void FindNearestCells(InstructionSet instruction_set, std::span<const float> point,
+                        std::span<uint32_t> cells) const;
 
  private:
   // Writes the products of `vector` with all centroids, to about 15 bits.

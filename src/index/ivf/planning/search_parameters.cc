@@ -20,7 +20,7 @@ bool IsValid(const RequestParameters& request) {
            FeatureRange{0, 1}.Contains(level.scanned_fraction);
   };
   return std::ranges::all_of(request.levels, is_valid_level) &&
-         request.alphas.min <= request.alphas.max &&
+         request.alphas.min <= request.alphas.max && request.max_norm >= 0 &&
          request.distances.min <= request.distances.max &&
          FeatureRange{0, 1}.Contains(request.allowed_miss);
 }

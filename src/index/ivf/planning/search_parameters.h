@@ -49,6 +49,8 @@ struct RequestParameters {
   // Of QueryTerms::alpha and of CellDistributions::distance.
   FeatureRange alphas;
   FeatureRange distances;
+  // Of QueryTerms::norm. With a prior, it is high for a direction that the samples lack.
+  float max_norm = std::numeric_limits<float>::infinity();
   // 1 less the target recall.
   float allowed_miss = 0.05F;
 };

@@ -91,7 +91,7 @@ void SearchPlanner::StartQuery(InstructionSet instruction_set, const PlannerInpu
   is_distant_ = distance > kMaxDistanceRatio * calibration.distances.max;
   trust_ = 1;
   if (!calibration.alphas.Contains(input.query->alpha) ||
-      !calibration.distances.Contains(distance)) {
+      input.query->norm > calibration.max_norm || !calibration.distances.Contains(distance)) {
     LimitTrust(0);
   }
   LimitTrust(input.has_filter || input.k > kCalibratedKs.back() ? kDeepSearchTrust : 1);

@@ -58,8 +58,6 @@ IvfSearch::Status IvfSearch::StartQuery(const SearchQuery& query, const Quantize
                        .minimum_score = terms_.ScaleScore(query.minimum_score),
                        .search_depth_factor = query.search_depth_factor,
                        .is_item_vector = query.is_item_vector});
-  if (!planner_.IsTrusted() && std::ranges::any_of(query.segments, HasNoCells))
-    return Status::kDeferred;
   target_ = {.rows = &rows_, .terms = &terms_, .vector = query.vector, .sink = &candidates_};
   RestartPasses(scratch.instruction_set);
   return RunPasses(scratch);
@@ -104,7 +102,9 @@ bool IvfSearch::PreparePass(InstructionSet instruction_set) {
   } else {
     if (plan.restarts) RestartPasses(instruction_set);
     if (!plan.is_probe) extra_threshold_ = std::min(extra_threshold_, plan.floor);
-    pass_.SelectRanges(plan.cells, extra_threshold_);
+    pass_.SelectRanges(
+        plan.cells, extra_threshold_,
+        plan.is_probe ? std::span<const uint32_t>() : FindNearestCells(instruction_set));
     work_.probed_cell_count = std::max<uint32_t>(work_.probed_cell_count, plan.cells.size());
   }
   if (rows_.HasFilter() &&
@@ -144,6 +144,19 @@ std::optional<IvfSearch::Status> IvfSearch::CheckPass(IvfScratch& scratch) {
   }
   if (terms_.ScaleScore(rescorer_.GetThreshold()) < extra_threshold_) return std::nullopt;
   return Status::kFinished;
+}
+
+std::span<const uint32_t> IvfSearch::FindNearestCells(InstructionSet instruction_set) {
+  // For l2, those are the cells that the plan has first.
+  if (!pass_.HasWrittenCells() || quantizer_->GetModel().metric == Metric::kL2) return {};
+  thread_local std::vector<float> vector;
+  thread_local std::vector<float> point;
+  vector.assign(query_->vector.begin(), query_->vector.end());
+  point.resize(terms_.vector.size());
+  RowTerms terms;
+  quantizer_->GetTransform().TransformRows(vector, point, {&terms, 1});
+  quantizer_->GetCentroidTable().FindNearestCells(instruction_set, point, nearest_cells_);
+  return nearest_cells_;
 }
 
 bool IvfSearch::NeedsAllWrittenRows() const {
@@ -206,7 +219,8 @@ bool IvfSearch::RescoreCandidates(IvfScratch& scratch) {
     rescorer_.RescoreRows(scratch.references);
     rescorer_.SelectBestHits();
     work_.rescored_row_count += rows.size();
-    rescored_written_count_ += rows_.CountWrittenRows(rows);
+    rescored_written_count_ += std::ranges::count_if(
+        rows, [written = rows_.GetWrittenRows()](uint32_t row) { return written.Contains(row); });
     rescoring_budget_ -= std::min(rescoring_budget_, rows.size());
   }
   size_t kept_count = 0;

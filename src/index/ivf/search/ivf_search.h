@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -39,15 +40,7 @@ class IvfSearch {
     kFinished,
     // Scoring the GetMaxPassingCount rows that pass the filter is cheaper, and left to the caller.
     kDeclined,
-    // Only from StartQuery. The query is unusual, and may be for a topic of the few written rows
-    // that are in no cell. The caller scores those first, so that their hits spare it the lists.
-    kDeferred,
   };
-
-  // Whether `segment` is the cause of kDeferred.
-  static bool HasNoCells(const Segment* segment) {
-    return segment->GetOwnLists() != nullptr && segment->GetOwnLists()->GetListSizes().empty();
-  }
 
   // `query` is valid, and outlives the search with all that it refers to.
   Status StartQuery(const SearchQuery& query, const Quantizer& quantizer, IvfScratch& scratch);
@@ -89,6 +82,9 @@ class IvfSearch {
   void ObserveRows(IvfScratch& scratch) const;
   // See SearchPlanner::PlanNextPass.
   bool PlanNextPass(IvfScratch& scratch);
+  // Returns the cells that the query's vector would have as a row, or nothing unless written rows
+  // have cells. The rows of a new topic are there, however unlikely the model finds them.
+  std::span<const uint32_t> FindNearestCells(InstructionSet instruction_set);
   // Neither training nor calibration has seen the written rows, so the plan is valid for them only
   // while the query's hits are as it predicts.
   bool NeedsAllWrittenRows() const;
@@ -113,6 +109,7 @@ class IvfSearch {
   float extra_threshold_ = 0;
   // The planner is satisfied, so only the extra lists may need a pass.
   bool is_plan_complete_ = false;
+  std::array<uint32_t, 3> nearest_cells_ = {};
   // A pass after the plan has had, or will have, all written rows.
   bool scans_written_rows_ = false;
   // The part of `work_.rescored_row_count` that is written rows.

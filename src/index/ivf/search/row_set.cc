@@ -49,14 +49,15 @@ void RowSet::StartQuery(const SearchQuery& query, const IvfModel& model) {
   masks_deleted_rows_ = static_cast<float>(named_row_count_ - live_row_count_) >
                         kMinMaskedFraction * static_cast<float>(named_row_count_);
   for (const auto& merged : query.merged_lists) AddMergedLists(*merged, model.GetOutlierCell());
-  written_begin_ = slot_count_;
+  written_rows_.first = slot_count_;
   for (const Segment* segment : query.segments) {
     const MergedLists* const lists = segment->GetOwnLists();
     if (lists == nullptr || std::ranges::count(GetTables(), lists, &Table::merged) > 0) continue;
     AddMergedLists(*lists, model.GetOutlierCell());
     tables_[table_count_ - 1].is_written = true;
+    tables_[table_count_ - 1].first_outlier_slot = 0;
   }
-  written_end_ = slot_count_;
+  written_rows_.count = slot_count_ - written_rows_.first;
   for (const Segment* segment : unassigned_segments_) {
     if (segment->GetRowCount() > 0) AddSegment(*segment, model.GetOutlierCell() + 1);
   }
@@ -137,12 +138,6 @@ void RowSet::StartSegmentMatchers(Table& table) {
     matcher.StartFilter(segments_[i]->GetFilterIndex(), filter_, segments_[i]->GetChanges());
     max_passing_count_ += std::min(matcher.GetMaxPassingCount(), segments_[i]->GetLiveRowCount());
   }
-}
-
-size_t RowSet::CountWrittenRows(std::span<const uint32_t> rows) const {
-  return std::ranges::count_if(rows, [begin = written_begin_, end = written_end_](uint32_t row) {
-    return row - begin < end - begin;
-  });
 }
 
 float RowSet::EstimatePassingFraction() const {

@@ -19,12 +19,20 @@ namespace lockstep::index {
 // thread-safe.
 class RowSet {
  public:
+  struct RowInterval {
+    bool Contains(uint32_t row) const { return row - first < count; }
+
+    uint32_t first = 0;
+    uint32_t count = 0;
+  };
+
   struct Table {
     // Null for a segment's own rows, which have no codes.
     const MergedLists* merged = nullptr;
     // The number of slot 0.
     uint32_t first_row = 0;
-    // For merged lists: that of the outlier cell, which the extra lists follow.
+    // For merged lists: that of the outlier cell, which the extra lists follow. It is 0 for written
+    // rows, any of which may fit its cell badly.
     uint32_t first_outlier_slot = 0;
     // The index in `segments_` of the table's first segment.
     size_t first_segment = 0;
@@ -56,10 +64,10 @@ class RowSet {
   float GetNamedFraction() const {
     return static_cast<float>(named_row_count_) / static_cast<float>(row_count_);
   }
-  // Returns how many of `rows` are in the tables of written rows, and their share of all rows.
-  size_t CountWrittenRows(std::span<const uint32_t> rows) const;
+  // Those of the tables of written rows, and their share of all rows.
+  RowInterval GetWrittenRows() const { return written_rows_; }
   float GetWrittenFraction() const {
-    return static_cast<float>(written_end_ - written_begin_) / static_cast<float>(slot_count_);
+    return static_cast<float>(written_rows_.count) / static_cast<float>(slot_count_);
   }
   // No more rows than this pass the filter and are not deleted.
   size_t GetMaxPassingCount() const { return std::min(max_passing_count_, live_row_count_); }
@@ -118,9 +126,7 @@ class RowSet {
   const IdSet* cached_ids_ = nullptr;
   const IdSet* masked_ids_ = nullptr;
   size_t slot_count_ = 0;
-  // The rows of the tables with `is_written`.
-  uint32_t written_begin_ = 0;
-  uint32_t written_end_ = 0;
+  RowInterval written_rows_;
   size_t row_count_ = 0;
   size_t named_row_count_ = 0;
   // Those of them that are not deleted.

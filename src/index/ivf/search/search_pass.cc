@@ -18,26 +18,32 @@ void SearchPass::StartQuery(const RowSet& rows, const QueryTerms& terms, const I
   cell_count_ = model.GetOutlierCell() + 1;
   size_t extra_list_count = 0;
   size_t slot_count = 0;
+  bool has_written_cells = false;
   for (const RowSet::Table& table : rows.GetTables()) {
     if (table.merged != nullptr) extra_list_count += table.merged->GetLists().size() - cell_count_;
+    has_written_cells |= table.is_written && !table.merged->GetListSizes().empty();
     slot_count += table.matcher.GetRowCount();
   }
-  scanned_bands_.assign(rows.GetWrittenFraction() > 0 ? cell_count_ : 0, 0);
+  scanned_bands_.assign(has_written_cells ? cell_count_ : 0, 0);
   extra_block_counts_.assign(extra_list_count, 0);
   partition_stride_ =
       kPartitionCount /
       std::bit_floor(std::clamp<size_t>(slot_count / kMinPartitionSlotCount, 1, kPartitionCount));
 }
 
-void SearchPass::SelectRanges(std::span<const CellSelection> cells, float extra_threshold) {
+void SearchPass::SelectRanges(std::span<const CellSelection> cells, float extra_threshold,
+                              std::span<const uint32_t> whole_cells) {
   ranges_.clear();
   partition_mask_ = slot_count_ = 0;
   const std::span<const RowSet::Table> tables = rows_->GetTables();
   for (const CellSelection& cell : cells) {
-    if (!scanned_bands_.empty()) scanned_bands_[cell.cell] |= cell.bands;
+    for (; !whole_cells.empty() && whole_cells.front() <= cell.cell;
+         whole_cells = whole_cells.subspan(1))
+      AddWrittenRanges(whole_cells.front(), UINT16_MAX);
+    if (HasWrittenCells()) AddWrittenRanges(cell.cell, cell.bands);
     for (uint32_t table = 0; table < tables.size(); ++table) {
       if (tables[table].merged != nullptr) {
-        if (tables[table].merged->GetListSizes().empty()) continue;
+        if (tables[table].is_written || tables[table].merged->GetListSizes().empty()) continue;
         const MergedLists::List& list = tables[table].merged->GetLists()[cell.cell];
         AddCellRanges(table, cell, list.GetFirstSlot(), list.band_ends, kBlockSlotCount);
         continue;
@@ -52,6 +58,7 @@ void SearchPass::SelectRanges(std::span<const CellSelection> cells, float extra_
       AddCellRanges(table, cell, offsets[0], band_ends, 1);
     }
   }
+  for (const uint32_t cell : whole_cells) AddWrittenRanges(cell, UINT16_MAX);
   AddExtraRanges(extra_threshold);
   AssignPartitions();
 }
@@ -59,16 +66,7 @@ void SearchPass::SelectRanges(std::span<const CellSelection> cells, float extra_
 void SearchPass::SelectWrittenRanges(float extra_threshold) {
   ranges_.clear();
   partition_mask_ = slot_count_ = 0;
-  const std::span<const RowSet::Table> tables = rows_->GetTables();
-  for (uint32_t cell = 0; cell < scanned_bands_.size(); ++cell) {
-    const uint16_t bands = std::exchange(scanned_bands_[cell], UINT16_MAX);
-    for (uint32_t table = 0; table < tables.size(); ++table) {
-      if (!tables[table].is_written || tables[table].merged->GetListSizes().empty()) continue;
-      const MergedLists::List& list = tables[table].merged->GetLists()[cell];
-      AddCellRanges(table, {cell, static_cast<uint16_t>(~bands), bands}, list.GetFirstSlot(),
-                    list.band_ends, kBlockSlotCount);
-    }
-  }
+  for (uint32_t cell = 0; cell < scanned_bands_.size(); ++cell) AddWrittenRanges(cell, UINT16_MAX);
   AddExtraRanges(extra_threshold);
   AssignPartitions();
 }
@@ -113,6 +111,18 @@ void SearchPass::AssignPartitions() {
     range.end_slot = end;
   }
   AddRange(range);
+}
+
+void SearchPass::AddWrittenRanges(uint32_t cell, uint16_t bands) {
+  const CellSelection selection = {cell, static_cast<uint16_t>(bands & ~scanned_bands_[cell]),
+                                   scanned_bands_[cell]};
+  scanned_bands_[cell] |= bands;
+  const std::span<const RowSet::Table> tables = rows_->GetTables();
+  for (uint32_t table = 0; table < tables.size(); ++table) {
+    if (!tables[table].is_written || tables[table].merged->GetListSizes().empty()) continue;
+    const MergedLists::List& list = tables[table].merged->GetLists()[cell];
+    AddCellRanges(table, selection, list.GetFirstSlot(), list.band_ends, kBlockSlotCount);
+  }
 }
 
 void SearchPass::AddExtraRanges(float threshold) {

@@ -26,10 +26,13 @@ class SearchPass {
   void StartQuery(const RowSet& rows, const QueryTerms& terms, const IvfModel& model);
   // Selects the slots of `cells`, and those of the extra lists that may reach `extra_threshold`,
   // unless an earlier pass had them.
-  void SelectRanges(std::span<const CellSelection> cells, float extra_threshold);
+  // The written rows of the ascending `whole_cells` are selected in all bands.
+  void SelectRanges(std::span<const CellSelection> cells, float extra_threshold,
+                    std::span<const uint32_t> whole_cells = {});
   // Selects all slots of the written rows that no earlier pass had.
   void SelectWrittenRanges(float extra_threshold);
 
+  bool HasWrittenCells() const { return !scanned_bands_.empty(); }
   uint64_t GetPartitionMask() const { return partition_mask_; }
   uint64_t GetSlotCount() const { return slot_count_; }
   std::span<const Range> GetRanges() const { return ranges_; }
@@ -44,6 +47,8 @@ class SearchPass {
   // `granularity` slots.
   void AddCellRanges(uint32_t table, const CellSelection& cell, uint32_t first_slot,
                      std::span<const uint32_t, kBandCount> band_ends, uint32_t granularity);
+  // Adds those of the written rows in `bands` of `cell` that no earlier pass had.
+  void AddWrittenRanges(uint32_t cell, uint16_t bands);
   void AddExtraRanges(float threshold);
   void AssignPartitions();
   void AddRange(const Range& range);
@@ -59,7 +64,7 @@ class SearchPass {
   std::array<std::pair<uint32_t, uint32_t>, kPartitionCount> partition_ranges_;
   uint64_t partition_mask_ = 0;
   uint64_t slot_count_ = 0;
-  // By cell: the bands of all passes so far. Empty without written rows.
+  // By cell: the bands whose written rows a pass has had. Empty unless those have cells.
   std::vector<uint16_t> scanned_bands_;
   // By table and extra list.
   std::vector<uint32_t> extra_block_counts_;
