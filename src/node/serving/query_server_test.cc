@@ -51,6 +51,7 @@ class TestClient {
     std::string bytes;
     ASSERT_OK(frames::AppendFrame(frame, kMaxFrameBytes, bytes));
     SendBytes(bytes);
+    if (!frame.queries().empty()) sent_frames_[frame.request_id()] = frame;
   }
 
   // Returns nothing once the server has closed the connection.
@@ -75,6 +76,12 @@ class TestClient {
       last_frame = ReceiveFrame().value();
       for (const internal::SubReply& reply : last_frame.replies()) {
         replies[last_frame.request_id() + reply.query_index()] = reply;
+        if (reply.code() != internal::SUB_REPLY_CODE_OK) continue;
+        const internal::RequestFrame& request = sent_frames_.at(last_frame.request_id());
+        EXPECT_EQ(last_frame.manifest_digest(), request.manifest_digest());
+        EXPECT_TRUE(std::ranges::equal(last_frame.shards(), request.shards()));
+        EXPECT_EQ(last_frame.log_position(), request.log_position());
+        EXPECT_EQ(last_frame.log_term(), request.log_term());
       }
     }
     return replies;
@@ -82,19 +89,13 @@ class TestClient {
 
   internal::SubReply SendQuery(const internal::SubQuery& query) {
     SendFrame(MakeBatch(++last_request_id_, {query}));
-    const internal::SubReply reply = ReceiveReplies(1).at(last_request_id_);
-    if (reply.code() == internal::SUB_REPLY_CODE_OK) {
-      EXPECT_EQ(last_frame.manifest_digest(), query.manifest_digest());
-      EXPECT_THAT(last_frame.shards(), testing::ElementsAreArray(query.shards()));
-      EXPECT_EQ(last_frame.log_position(), query.log_position());
-      EXPECT_EQ(last_frame.log_term(), query.log_term());
-    }
-    return reply;
+    return ReceiveReplies(1).at(last_request_id_);
   }
 
   internal::ReplyFrame last_frame;
 
  private:
+  std::map<uint64_t, internal::RequestFrame> sent_frames_;
   uint64_t last_request_id_ = 1000;
   asio::io_context context_;
   asio::ip::tcp::socket socket_{context_};

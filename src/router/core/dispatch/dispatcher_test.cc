@@ -357,6 +357,23 @@ TEST_F(DispatcherTest, DefersNoGroupOfCallsOnceAStallHasEnded) {
   EXPECT_EQ(stages.times.wait, Duration());
 }
 
+TEST_F(DispatcherTest, LeavesANodeWhoseQueueOtherRoutersHaveFilled) {
+  for (NodeIndex node = 0; node < 24; node += 4) {
+    FakeCluster& cluster = StartCluster({}, {48, 3, 8, 1});
+    for (FakeNode& other : cluster.nodes) other.shard_time = 50us;
+    Results results;
+    for (int group = 0; group < 200; ++group) {
+      if (group == 100) cluster.engine.TakeStatistics();
+      if (group >= 100) cluster.nodes[node].busy_until = cluster.GetTime() + 60ms;
+      std::ranges::copy(cluster.StartCalls(MakeRequest(1), 4), std::back_inserter(results));
+      cluster.AdvanceTime(10ms);
+    }
+    cluster.AdvanceTime(1s);
+    EXPECT_LT(GetLateFraction(results), 0.01) << node;
+    EXPECT_EQ(cluster.engine.TakeStatistics().all_stages.times.wait, Duration()) << node;
+  }
+}
+
 TEST_F(DispatcherTest, CallsWithShortTimeoutsDoNotGetOthersShed) {
   for (const uint32_t timeout_ms : {1, 25, 40, 100}) {
     FakeCluster& cluster = StartCluster();
