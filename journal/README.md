@@ -44,6 +44,8 @@ describes the code of its time; [the manual](../README.md#documentation) describ
 - [One `ivf` search](ivf-search.md)
 - [`ivf` searches in shared passes](ivf-shared-passes.md)
 - [Product codes and the list-major scan](ivf-product-codes.md)
+- [A learned basis, and the choice of cells without a search](ivf-learned-basis.md)
+- [Written rows in `ivf` lists](ivf-written-rows.md)
 - [Cells for groups of rows that fit none](ivf-group-cells.md)
 - [The segment format](segment-format.md)
 - [How vectors are stored](vector-storage.md)

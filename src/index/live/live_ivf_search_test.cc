@@ -3,7 +3,9 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
 
+#include "index/ivf/search/search_pass.h"
 #include "index/live/live_shard.h"
 #include "index/searcher.h"
 #include "index/testing/test_ivf_version.h"
@@ -145,15 +147,18 @@ TEST_F(LiveIvfSearchTest, QueriesForAWrittenTopicDoNotScanTheLists) {
   const Measurement measurement = MeasureQueries(MakeTopicItems(30, 5, 60, 3));
   EXPECT_EQ(measurement.recall, 1);
   EXPECT_LT(measurement.mean_scanned_count, kItemCount / 10);
+  // The 200 rows of the query's topic have close scores, and may all be rescored.
+  EXPECT_LT(measurement.mean_cost, kItemCount / 10 + 200 * SearchResult::kRescoringCost);
 }
 
 TEST_F(LiveIvfSearchTest, ManyWrittenRowsAreSearchedByCell) {
-  const double initial_count = MeasureQueries(queries_).mean_scanned_count;
+  const Measurement initial = MeasureQueries(queries_);
   AddItems(MakeTopicItems(kItemCount, 4));
   const Measurement measurement = MeasureQueries(queries_);
   EXPECT_GE(measurement.recall, 0.95);
   // Every query scans a sample of about 2,000 written rows.
-  EXPECT_LT(measurement.mean_scanned_count, initial_count + kItemCount / 5.0);
+  EXPECT_LT(measurement.mean_scanned_count, initial.mean_scanned_count + kItemCount / 5.0);
+  EXPECT_LT(measurement.mean_cost, 3 * initial.mean_cost + kItemCount / 10.0);
 }
 
 TEST_F(LiveIvfSearchTest, SmallTopicsAmongManyWrittenRowsAreFound) {
@@ -162,6 +167,47 @@ TEST_F(LiveIvfSearchTest, SmallTopicsAmongManyWrittenRowsAreFound) {
   for (const TestItem& item : topic_items) items[item.id].vector = item.vector;
   AddItems(items);
   EXPECT_GE(MeasureQueries(MakeTopicItems(60, 6, 60, 30)).recall, 0.98);
+}
+
+// The plan has only the first band of one cell, as if it expected no hit elsewhere.
+TEST_F(LiveIvfSearchTest, PassHasEachWrittenRowOfTheNearestCellsOnce) {
+  const std::vector<TestItem> items = MakeTopicItems(kItemCount, 4);
+  AddItems(items);
+  const SearchQuery query = PrepareQuery(items.front().vector);
+  const Quantizer& quantizer = *GetVersion().quantizer;
+  const IvfModel& model = quantizer.GetModel();
+  std::vector<float> vector = items.front().vector;
+  std::vector<float> point(model.centroids.dimension);
+  RowTerms row_terms;
+  quantizer.GetTransform().TransformRows(vector, point, {&row_terms, 1});
+  std::array<uint32_t, 3> cells = {};
+  quantizer.GetCentroidTable().FindNearestCells(GetInstructionSet(), point, cells);
+  uint32_t assigned_cell = 0;
+  quantizer.GetAssigner().AssignCells(point, {&assigned_cell, 1});
+  ASSERT_EQ(std::ranges::count(cells, assigned_cell), 1);
+
+  RowSet rows;
+  rows.StartQuery(query, model);
+  const MergedLists& written = *rows.GetTables().back().merged;
+  const QueryTerms terms;
+  SearchPass pass;
+  pass.StartQuery(rows, terms, model);
+  const auto count_written_rows = [&] {
+    size_t count = 0;
+    for (const SearchPass::Range& range : pass.GetRanges())
+      count += rows.GetTables()[range.table].is_written ? range.end_slot - range.begin_slot : 0;
+    return count;
+  };
+  size_t expected_count = 0;
+  for (const uint32_t cell : cells) expected_count += written.GetLists()[cell].row_count;
+  pass.SelectRanges({{{assigned_cell, 1}}}, 0, cells);
+  EXPECT_EQ(count_written_rows(), expected_count);
+  pass.SelectRanges({{{assigned_cell, 2, 1}}}, 0, cells);
+  EXPECT_EQ(count_written_rows(), 0);
+  pass.SelectWrittenRanges(0);
+  EXPECT_EQ(count_written_rows(), kItemCount - expected_count);
+  // The sample is in the outlier cell, which every plan has.
+  EXPECT_GE(written.GetLists()[model.GetOutlierCell()].row_count, 2048);
 }
 
 TEST_F(LiveIvfSearchTest, ShardsShareTheListsOfTheirWrittenRows) {
