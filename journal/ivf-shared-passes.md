@@ -34,6 +34,32 @@ one, and only the shares of a profile and runs side by side compare.
 | The masks of changed columns are gathered from whole words of each segment | `live_shard_benchmark`, one run: a range of 10% with 1% and 20% of the prices changed | 521, 721 | 335, 364 |
 | The same | A tag with 1% and 20% of the tags changed | 549, 874 | 357, 408 |
 
+## Filters
+
+`ivf_benchmark trained-1.5m --float16 --shards 12 --filters --batch 128`, k = 300, AVX2, with the recall of 100 queries. Times are the
+median and range of three runs at ten runnable threads per core. The plain case took 143 to 211 µs in earlier runs, so a ratio may be up to
+1.4 times higher. A *correlated* tag marks one region of the catalog, and an *unusual* one the rows that the sample queries score lowest.
+
+| Passing rows | Recall: mean, first percentile | Scanned rows | µs | Ratio |
+|---|---|---|---|---|
+| All | 0.954, 0.86 | 43,000 | 207 (152 to 267) | |
+| Random, 50% | 0.981, 0.95 | 81,000 | 345 (323 to 354) | 1.7 |
+| Random, 10% | 0.979, 0.94 | 123,000 | 235 (225 to 344) | 1.1 |
+| Random, 1% | 0.973, 0.93 | 322,000 | 364 (336 to 387) | 1.8 |
+| Random, 0.1% | 1, 1 | 1,500, scored | 211 (204 to 212) | 1.0 |
+| Correlated, 50% | 0.985, 0.94 | 89,000 | 387 (379 to 388) | 1.9 |
+| Correlated, 10% | 0.992, 0.95 | 327,000 | 651 (525 to 685) | 3.1 |
+| Correlated, 1% | 0.999, 0.99 | 571,000 | 662 (495 to 676) | 3.2 |
+| Unusual, 50% | 0.986, 0.94 | 555,000 | 1,514 (1,424 to 1,574) | 7.3 |
+| Unusual, 10% | 0.974, 0.84 | 1,372,000 | 1,126 (925 to 1,247) | 5.4 |
+| Unusual, 1% | 1, 1 | 1,284,000 | 1,056 (1,021 to 1,087) | 5.1 |
+| A blocklist of 20% | 0.956, 0.87 | 46,000 | 229 (214 to 358) | 1.1; 1.3 to 1.6 in earlier runs |
+| A blocklist of 90% | 0.978, 0.93 | 120,000 | 306 (302 to 354) | 1.5 |
+
+The target is 2 times where 10% or more pass, and 4 times below. Correlated tags of 10% and unusual tags miss it: the plan assumes that
+every list has the same passing fraction, so it learns the depth of the hits pass by pass. Counting each list's passing rows before the plan
+is untried. Filters are also not calibrated, and so reach 0.98 where 0.95 is asked.
+
 ## What failed
 
 - **A floor on the fine estimate alone.** A candidate was kept if its estimate reached the floor. Where the floor is a known score,
