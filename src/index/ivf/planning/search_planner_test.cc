@@ -4,7 +4,7 @@
 
 #include <algorithm>
 #include <functional>
-#include <limits>
+#include <map>
 #include <vector>
 
 #include "index/ivf/format/ivf_index.h"
@@ -48,6 +48,15 @@ class SearchPlannerTest : public ::testing::TestWithParam<Metric> {
     }
   }
 
+  const TestIvfVersion& GetVersion() const {
+    static std::map<Metric, TestIvfVersion> versions;
+    if (!versions.contains(GetParam())) {
+      versions[GetParam()] =
+          BuildTestIvfVersion(GetParam(), items_, MakeClusteredItems(200, kDimension, 2), 1);
+    }
+    return versions.at(GetParam());
+  }
+
   // The best `rejected_count` rows are never observed.
   SimulatedSearch SimulateSearch(std::span<const float> vector, PlannerInput input,
                                  size_t rejected_count = 0,
@@ -55,6 +64,7 @@ class SearchPlannerTest : public ::testing::TestWithParam<Metric> {
     QueryTerms terms;
     version_.quantizer->GetTransform().TransformQuery(vector, terms);
     std::vector<ScoredRow> rows;
+    rows.reserve(items_.size());
     for (const TestItem& item : items_) {
       rows.push_back(
           {terms.ScaleScore(ComputeScore(GetParam(), vector, item.vector)), list_keys_[item.id]});
@@ -101,8 +111,7 @@ class SearchPlannerTest : public ::testing::TestWithParam<Metric> {
   }
 
   std::vector<TestItem> items_ = MakeClusteredItems(kItemCount, kDimension, 1);
-  TestIvfVersion version_ =
-      BuildTestIvfVersion(GetParam(), items_, MakeClusteredItems(200, kDimension, 2), 1);
+  const TestIvfVersion& version_ = GetVersion();
   std::vector<TestItem> queries_ = MakeClusteredItems(40, kDimension, 3);
   std::vector<uint32_t> list_keys_ = std::vector<uint32_t>(kItemCount);
   std::vector<BandValues> list_sizes_;
@@ -155,6 +164,57 @@ TEST_P(SearchPlannerTest, EndsForQueriesOfExtremeMagnitude) {
     EXPECT_EQ(search.scores.size(), 20) << factor;
     EXPECT_LE(search.passes.size(), 10) << factor;
   }
+}
+
+TEST_P(SearchPlannerTest, NoRowExceedsTheBoundOfItsCell) {
+  const Quantizer& quantizer = *version_.quantizer;
+  const uint32_t dimension = quantizer.GetModel().centroids.dimension;
+  std::vector<float> vectors = JoinVectors(items_);
+  std::vector<float> points(items_.size() * dimension);
+  std::vector<RowTerms> row_terms(items_.size());
+  quantizer.GetTransform().TransformRows(vectors, points, row_terms);
+  QueryTerms query;
+  quantizer.GetTransform().TransformQuery(queries_[0].vector, query);
+  std::vector<float> bounds;
+  quantizer.GetCentroidTable().FindUpperBounds(GetInstructionSet(), query, bounds);
+  // The value of the query itself.
+  const float max_value = GetParam() == Metric::kL2 ? query.norm * query.norm / 4 : query.norm;
+  EXPECT_LT(std::ranges::min(bounds), 0.9 * max_value);
+  for (const TestItem& item : items_) {
+    const uint32_t cell = list_keys_[item.id] / kBandCount;
+    if (cell == quantizer.GetModel().GetOutlierCell()) continue;
+    const float value =
+        ComputeScore(Metric::kDot, query.vector, {&points[item.id * dimension], dimension}) +
+        (GetParam() == Metric::kL2 ? row_terms[item.id].bias : 0);
+    ASSERT_LE(value, bounds[cell] + 1e-3 * max_value) << "item " << item.id;
+  }
+}
+
+TEST_P(SearchPlannerTest, CountsTheHitsInTheOuterHalfOfTheScannedRows) {
+  QueryTerms query;
+  version_.quantizer->GetTransform().TransformQuery(queries_[0].vector, query);
+  const std::span<const BandValues> list_sizes = list_sizes_;
+  HitModel model;
+  model.StartQuery(GetInstructionSet(), *version_.quantizer, query, {&list_sizes, 1}, 1, 1);
+  model.PredictHits(model.PredictScore(100, {}).score, {});
+  // Returns the list of each further row.
+  const auto select_rows = [&](float row_count) {
+    model.SelectLists({.min_row_count = row_count});
+    std::vector<CellSelection> cells;
+    model.TakeSelection(/*repeats_lists=*/false, cells);
+    std::vector<uint32_t> keys;
+    std::ranges::copy_if(list_keys_, std::back_inserter(keys), [&](uint32_t key) {
+      const auto cell = std::ranges::find(cells, key / kBandCount, &CellSelection::cell);
+      return cell != cells.end() && (cell->bands >> key % kBandCount & 1) != 0;
+    });
+    return keys;
+  };
+  const std::vector<uint32_t> inner_keys = select_rows(100);
+  select_rows(6000);
+  const std::vector<uint32_t> outer_keys = select_rows(100);
+  EXPECT_FALSE(model.HasHitsInOuterHalf(inner_keys, 0));
+  EXPECT_TRUE(model.HasHitsInOuterHalf(outer_keys, 50));
+  EXPECT_FALSE(model.HasHitsInOuterHalf(outer_keys, static_cast<float>(outer_keys.size())));
 }
 
 INSTANTIATE_TEST_SUITE_P(AllMetrics, SearchPlannerTest,
