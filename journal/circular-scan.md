@@ -41,6 +41,13 @@ has lasted 6 ms. One idle thread holds a timer for that moment.
   saturation (one run each).
 - **A slice of 5 ms for search threads,** so that a loop preempts them. In a test program on one core, 3, 4 and 15 of
   1,500 wake-ups were over 1 ms late, against 10, 12 and 19. End to end, the machine's noise hid any difference.
+- **Fewer sleeps.** On 24 virtual machines, the first overloaded nodes had their search threads 55% busy. At saturation,
+  `perf` showed about 170 sleeps a second on the scan's mutex and 100 on a search's candidates. Both now spin for up to
+  100 us, and each thread has a condition variable with its own mutex, because Abseil's wakes one waiter at a time. The gain
+  of this change alone is unmeasured.
+- **A yield between steps** every 2.5 ms, so that the kernel switches threads while they hold no partition, was dropped.
+  At an equal wait for cores, steps took 1.2 to 1.3 times their CPU time instead of 1.6 to 2.1. But a yield forfeits the rest
+  of the slice, and the latencies of twelve runs on a busy machine showed no consistent gain.
 - **Shorter slices for background threads** gained nothing: beside a busy thread, one at nice 10 ran for one 4 ms tick at
   a time with every slice from 1 to 10 ms.
 
@@ -48,8 +55,12 @@ has lasted 6 ms. One idle thread holds a timer for that moment.
 
 A step cannot be interrupted, and one partition of an `exact` bulk batch can take 100 ms. Bulk work therefore keeps threads
 of its own, which the kernel preempts, as [before](client-isolation.md). The cost of a pass is now known before it runs, so
-a costly query moves before it has used the ordinary threads. The limit rose from 4 to 8 times the 75th percentile, and
-0.03% to 0.07% of the held-out queries exceeded it in the runs above.
+a query moves before the pass that would exceed the limit. The limit rose from 4 to 8 times the 75th percentile, and
+0.03% to 0.09% of the held-out queries exceeded it here, and 0.04% to 0.05% on most of 24 nodes with 45M generated items.
+
+Beside 150 Gaussian vectors a second, of 8 ms each, 2,000 ordinary queries had a p99 of 7.7 and 9.9 ms. Beside 20,000
+bulk queries a second it was 8.4 and 8.7, and alone 8.0 and 9.1. Half of a costly query's time
+still falls on the ordinary threads, so enough of them overload a node like ordinary ones.
 
 ## Load and capacity
 

@@ -3,6 +3,8 @@
 #include <numeric>
 
 #include "common/testing/assertions.h"
+#include "index/testing/test_ivf_version.h"
+#include "node/serving/task_search.h"
 #include "node/testing/test_version.h"
 
 namespace lockstep::node {
@@ -108,6 +110,45 @@ TEST_F(SearchSchedulerTest, CohortsThatJoinDuringARevolutionScanEachPartitionOnc
     FillReply(*task, reply);
     version.ExpectCorrectReply(task->query, reply);
   }
+}
+
+TEST_F(SearchSchedulerTest, IvfSearchesOfAnyPassCountEqualThoseThatRunAlone) {
+  constexpr uint32_t kDimension = 16;
+  const auto queries = index::MakeClusteredItems(100, kDimension, 2);
+  const index::TestIvfVersion ivf = index::BuildTestIvfVersion(
+      index::Metric::kDot, index::MakeClusteredItems(30'000, kDimension, 1), queries, 2, 0.95, 16);
+  const auto loaded = std::make_shared<LoadedVersion>();
+  loaded->schema = ivf.schema;
+  loaded->quantizer = ivf.quantizer;
+  loaded->calibration = std::make_shared<index::CalibratedParameters>(ivf.parameters);
+  const ServedVersion version = {.loaded = loaded, .merged_lists = ivf.merged_lists};
+  const auto target = std::make_shared<const SearchTarget>(SearchTarget{
+      .shards = {0, 1}, .catalog = catalog_, .version = &version, .segments = ivf.segments});
+  const auto make_task = [&](size_t row) {
+    auto task = std::make_unique<SearchTask>();
+    task->query = version_.MakeQuery(row, {}, row % 3 == 0 ? 2000 : 30);
+    // The other vectors are Gaussian, which the model does not predict.
+    if (row % 2 == 0) std::ranges::copy(queries[row].vector, task->query.mutable_vector()->begin());
+    task->request_id = row;
+    PrepareTask(*task, target, Clock::now());
+    return task;
+  };
+  CircularScan scan({.thread_count = 4, .on_finished = MakeCallback()}, faults_);
+  for (size_t row = 0; row < queries.size();) {
+    std::array<TaskPointer, 10> tasks;
+    for (TaskPointer& task : tasks) task = make_task(row++);
+    scan.SubmitTasks(tasks, Clock::now());
+  }
+  ASSERT_TRUE(WaitForTasks(queries.size()));
+  index::SearchScratch scratch;
+  for (const TaskPointer& task : finished_tasks_) {
+    const TaskPointer lone_task = make_task(task->request_id);
+    SearchTasks({&lone_task, 1}, faults_, scratch);
+    EXPECT_EQ(task->result.hits.size(), task->query.limit());
+    EXPECT_EQ(task->result.hits, lone_task->result.hits);
+  }
+  // A search with a further pass is delivered after the rest of its cohort.
+  EXPECT_GT(cohort_sizes_.size(), queries.size() / 10);
 }
 
 TEST_F(SearchSchedulerTest, LargeFrameFormsFullCohorts) {
