@@ -265,5 +265,10 @@ back; the steps were not measured separately:
 | Chosen | 11 | 0 |
 | Chosen, at 9,500 QPS | 8 | 0 |
 
+A rollout beside a stream of changes still dropped lists in use, on 24 servers at once, and 216,000 queries were shed. A load
+that left a waiting merge its bytes did not leave it the room for changes, which the merge also needed. Both now count that room, a merge
+that replaces larger lists needs less of it, loads also wait while another merge runs or staged lists are released, and lists in use
+stay while a replica drains. `MergePlannerWaveTest` has the sizes of that run.
+
 The price: a node whose limit never has room for a second copy keeps two lists for that group, and pays a second lookup per probed cell.
 Lists in use are still dropped if a trim frees fewer bytes than the remaining segments' lists take, and a new segment needs those bytes.

@@ -46,6 +46,12 @@ bool IsStaged(const internal::RoutingTable& table, const std::string& digest) {
   return false;
 }
 
+bool HasDrainingReplica(const internal::RoutingTable& table, const std::string& node_name) {
+  const internal::NodeEntry* node = cluster::FindNode(table, node_name);
+  return node != nullptr &&
+         std::ranges::any_of(node->assignments(), &internal::Assignment::draining);
+}
+
 }  // namespace
 
 std::vector<MergeGroup> ListMergeGroups(const internal::RoutingTable& table,
@@ -107,9 +113,18 @@ MergePlanner::Actions MergePlanner::PlanMerges(const internal::RoutingTable& tab
     awaiting_digests_.clear();
     pending_groups.clear();
   }
+  // A load would take the memory that replaces lists in use, and those would have to go first.
+  const auto defer_loads = [&] {
+    for (const MergeGroup& group : pending_groups) {
+      if (FreesMemory(group) && !(running_merge_ && running_merge_->live_segments == group)) {
+        reconciler.DeferMerge(SumBytes(group));
+      }
+    }
+    return actions;
+  };
   if (running_merge_ || StartMerge(pending_groups, reconciler, actions) ||
       IsReleasingMemory(reconciler)) {
-    return actions;
+    return defer_loads();
   }
   const auto lacks_memory = [&] {
     return !pending_groups.empty() || reconciler.IsBlockedByMergedLists();
@@ -117,13 +132,15 @@ MergePlanner::Actions MergePlanner::PlanMerges(const internal::RoutingTable& tab
   const auto get_staged_bytes = [&](const Lists& lists) {
     return IsStaged(table, lists.live_segments.begin()->first) ? lists.size_bytes : 0;
   };
-  if (!lacks_memory() || DropLargestLists(get_staged_bytes, actions)) return actions;
+  if (!lacks_memory() || DropLargestLists(get_staged_bytes, actions)) return defer_loads();
 
+  const bool is_draining = HasDrainingReplica(table, node_name);
+  if (is_draining) defer_loads();
   for (MergeGroup& group : pending_groups) {
     std::erase_if(group, [&](const auto& segment) { return !IsAwaitingMerge(segment.first); });
   }
   std::erase(pending_groups, MergeGroup());
-  if (lacks_memory() && !StartMerge(pending_groups, reconciler, actions)) {
+  if (lacks_memory() && !StartMerge(pending_groups, reconciler, actions) && !is_draining) {
     DropLargestLists(
         [](const Lists& lists) { return lists.size_bytes - SumBytes(lists.live_segments); },
         actions);
@@ -145,12 +162,18 @@ bool MergePlanner::StartMerge(const std::vector<MergeGroup>& groups, Reconciler&
                               Actions& actions) {
   for (const MergeGroup& group : groups) {
     const uint64_t size_bytes = SumBytes(group);
-    if (!reconciler.ReserveMergedBytes(size_bytes)) continue;
+    if (!reconciler.ReserveMergedBytes(size_bytes, FreesMemory(group))) continue;
     actions.merge = {++merge_count_, group, size_bytes};
     running_merge_ = {merge_count_, group.size(), size_bytes, group};
     return true;
   }
   return false;
+}
+
+bool MergePlanner::FreesMemory(const MergeGroup& group) const {
+  return std::ranges::any_of(lists_, [&](const Lists& lists) {
+    return lists.size_bytes > SumBytes(group) && std::ranges::includes(group, lists.live_segments);
+  });
 }
 
 bool MergePlanner::IsReleasingMemory(const Reconciler& reconciler) const {

@@ -30,7 +30,8 @@ std::vector<MergeGroup> ListMergeGroups(const internal::RoutingTable& table,
 // memory is being released, the planner takes the first possible step of these:
 //  1. Drop outdated lists of the next version, which no query searches.
 //  2. Merge only the segments without lists. The whole group is merged once there is room.
-//  3. Drop the lists with the most bytes of segments that they no longer serve.
+//  3. Drop the lists with the most bytes of segments that they no longer serve, unless a
+//     replica is draining, whose memory may make room for the merge.
 //
 // No I/O, no clock. Not thread-safe.
 class MergePlanner {
@@ -75,6 +76,8 @@ class MergePlanner {
   void DropSupersededLists(Actions& actions);
   // Starts the first of `groups` that fits under the limit. Returns false if none does.
   bool StartMerge(const std::vector<MergeGroup>& groups, Reconciler& reconciler, Actions& actions);
+  // Returns whether the lists of `group` would replace larger ones.
+  bool FreesMemory(const MergeGroup& group) const;
   // Requires that no merge is running.
   bool IsReleasingMemory(const Reconciler& reconciler) const;
   // Of the lists that match no group, drops that with the highest `get_bytes`. Returns false if

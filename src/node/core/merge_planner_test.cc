@@ -213,5 +213,70 @@ TEST_F(MergePlannerTest, AFullNodeDropsTheListsOfOneGroupAtATime) {
   EXPECT_THAT(RunStep().dropped_ids, IsEmpty());
 }
 
+// By the bytes of changes, and by whether the two evicted replicas leave in one table.
+class MergePlannerWaveTest : public testing::TestWithParam<std::tuple<uint64_t, bool>> {};
+
+// A wave of a rollout with 1.4 times the steady memory replaces two of six shards.
+TEST_P(MergePlannerWaveTest, ActiveSegmentsAlwaysHaveLists) {
+  const auto [live_bytes, leaves_at_once] = GetParam();
+  constexpr uint64_t kMiB = 1 << 20;
+  internal::RoutingTable table;
+  for (const auto& [name, version] :
+       {std::pair{"a", table.mutable_active()}, {"b", table.mutable_next()}}) {
+    *version = MakeVersionEntry(name, std::vector<uint64_t>(6, 248 * kMiB));
+    for (auto& segment : *version->mutable_segments()) segment.set_merged_size_bytes(86 * kMiB);
+  }
+  Reconciler reconciler(kTestNodeName, 2812 * kMiB, /*fetch_concurrency=*/4);
+  MergePlanner planner;
+  std::map<uint64_t, MergePlanner::Merge> lists;
+  std::optional<MergePlanner::Merge> running_merge;
+  std::vector<std::string> unloading_digests;
+  const auto has_lists = [&](const std::string& digest) {
+    return std::ranges::any_of(
+        lists, [&](const auto& entry) { return entry.second.segments.contains(digest); });
+  };
+  // Each step releases one replica, and a merge takes four steps.
+  const auto run_steps = [&](const std::vector<std::string>& serving_digests) {
+    for (int step = 1; step <= 40; ++step) {
+      const ReconcileActions actions = reconciler.ReconcileReplicas(table, {});
+      std::ranges::copy(actions.unloaded_digests, std::back_inserter(unloading_digests));
+      const MergePlanner::Actions merges = planner.PlanMerges(table, kTestNodeName, reconciler, {});
+      for (const uint64_t id : merges.dropped_ids) {
+        reconciler.ReleaseMergedBytes(lists.extract(id).mapped().size_bytes);
+      }
+      for (const std::string& digest : serving_digests) ASSERT_TRUE(has_lists(digest)) << digest;
+      if (merges.merge) running_merge = merges.merge;
+      if (running_merge && step % 4 == 0) {
+        planner.FinishMerge(true, {});
+        lists[running_merge->id] = *running_merge;
+        running_merge.reset();
+      }
+      for (const LoadAction& load : actions.loads) {
+        reconciler.SetState(load.segment.digest(), internal::REPLICA_STATE_WARM);
+      }
+      if (unloading_digests.empty()) continue;
+      reconciler.ReleaseReplica(unloading_digests.back(), absl::OkStatus(), {});
+      unloading_digests.pop_back();
+    }
+  };
+  AssignSegments(table, {"a0", "a1", "a2", "a3", "a4", "a5", "b0", "b1"});
+  run_steps({});
+  reconciler.SetLiveUsage({.size_bytes = live_bytes * kMiB}, {});
+  const std::vector<std::string> serving_digests = {"a0", "a1", "a2", "a3"};
+  if (!leaves_at_once) {
+    for (auto& assignment : *AssignSegments(table, {"a0", "a1", "a2", "a3", "a4", "b0", "b1", "b2"})
+                                 .mutable_assignments()) {
+      assignment.set_draining(assignment.segment_digest() == "a4");
+    }
+    run_steps(serving_digests);
+  }
+  AssignSegments(table, {"a0", "a1", "a2", "a3", "b0", "b1", "b2", "b3"});
+  run_steps(serving_digests);
+  for (const char* digest : {"b0", "b1", "b2", "b3"}) EXPECT_TRUE(has_lists(digest)) << digest;
+}
+
+INSTANTIATE_TEST_SUITE_P(, MergePlannerWaveTest,
+                         testing::Combine(testing::Values(0, 10, 30, 55, 80), testing::Bool()));
+
 }  // namespace
 }  // namespace lockstep::node

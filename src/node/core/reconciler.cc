@@ -135,7 +135,11 @@ std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidate
       continue;
     }
     if (!replica.backoff) replica.error.clear();
-    if (CountIndexBytes(size_bytes, merged_bytes, deferred_bytes) > limit_bytes_) continue;
+    if (deferred_bytes > 0 &&
+        CountIndexBytes(size_bytes, merged_bytes, deferred_bytes) + CountChangeRoom() >
+            limit_bytes_) {
+      continue;
+    }
     // The changes may outgrow any plan, so a load lets them grow only if memory can be freed.
     if (const uint64_t index_bytes = CountIndexBytes(size_bytes, merged_bytes, 0);
         index_bytes + CountChangeRoom() > limit_bytes_) {
@@ -218,11 +222,15 @@ uint64_t Reconciler::CountIndexBytes(uint64_t added_bytes, uint64_t added_share_
          share_bytes;
 }
 
-bool Reconciler::ReserveMergedBytes(uint64_t size_bytes) {
-  // Lists beyond the shares are optional, so they leave room for the changes.
-  const uint64_t usable_bytes = limit_bytes_ - std::min(limit_bytes_, CountChangeRoom());
+bool Reconciler::ReserveMergedBytes(uint64_t size_bytes, bool frees_memory) {
+  // Lists beyond the shares leave room for the changes: to double, unless the lists free memory.
+  const uint64_t room_bytes =
+      frees_memory
+          ? std::min(CountChangeRoom(), live_.size_bytes + GetWriteRoomBytes(live_.size_bytes))
+          : CountChangeRoom();
+  const uint64_t usable_bytes = limit_bytes_ - std::min(limit_bytes_, room_bytes);
   if (CountIndexBytes(0, 0, size_bytes) > std::max(usable_bytes, reserved_bytes_)) {
-    if (IsUnloading()) deferred_merged_bytes_ = std::max(deferred_merged_bytes_, size_bytes);
+    if (IsUnloading()) DeferMerge(size_bytes);
     return false;
   }
   merged_bytes_ += size_bytes;

@@ -59,7 +59,12 @@ class Reconciler {
   // Merged lists use the shares that the replicas have reserved, and beyond those any free bytes.
   // Returns false if neither suffices. If replicas are unloading, the loads of the next
   // reconciliation then leave `size_bytes` free for another attempt.
-  bool ReserveMergedBytes(uint64_t size_bytes);
+  // `frees_memory`: the lists replace larger ones.
+  bool ReserveMergedBytes(uint64_t size_bytes, bool frees_memory = false);
+  // The loads of the next reconciliation leave `size_bytes` free.
+  void DeferMerge(uint64_t size_bytes) {
+    deferred_merged_bytes_ = std::max(deferred_merged_bytes_, size_bytes);
+  }
   void ReleaseMergedBytes(uint64_t size_bytes) { merged_bytes_ -= size_bytes; }
   uint64_t GetMergedBytes() const { return merged_bytes_; }
   // Returns whether a load waits only because merged lists exceed the shares.
@@ -131,7 +136,7 @@ class Reconciler {
   TimePoint shortage_expiry_time_;
   // Of the merged lists that exist or are being built.
   uint64_t merged_bytes_ = 0;
-  // Of the largest ReserveMergedBytes call that waits for unloading replicas.
+  // Of the largest DeferMerge call since the last reconciliation.
   uint64_t deferred_merged_bytes_ = 0;
   bool is_blocked_by_merged_lists_ = false;
   uint64_t peak_index_bytes_ = 0;

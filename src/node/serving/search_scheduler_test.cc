@@ -1,5 +1,7 @@
 #include "node/serving/search_scheduler.h"
 
+#include <oneapi/tbb/global_control.h>
+
 #include <numeric>
 
 #include "common/testing/assertions.h"
@@ -113,6 +115,8 @@ TEST_F(SearchSchedulerTest, CohortsThatJoinDuringARevolutionScanEachPartitionOnc
 }
 
 TEST_F(SearchSchedulerTest, IvfSearchesOfAnyPassCountEqualThoseThatRunAlone) {
+  // ThreadSanitizer cannot see the synchronization of oneTBB, with which the version is built.
+  const tbb::global_control single_thread(tbb::global_control::max_allowed_parallelism, 1);
   constexpr uint32_t kDimension = 16;
   const auto queries = index::MakeClusteredItems(100, kDimension, 2);
   const index::TestIvfVersion ivf = index::BuildTestIvfVersion(
