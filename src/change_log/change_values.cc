@@ -1,10 +1,10 @@
 #include "change_log/change_values.h"
 
+#include <charconv>
 #include <cmath>
 
 #include "common/text.h"
 #include "index/columns/string_ids.h"
-#include "manifest/column_schema.h"
 
 namespace lockstep::change_log {
 namespace {
@@ -20,6 +20,16 @@ std::optional<std::string> ConvertNumber(double number, index::ValueType type) {
   return bytes;
 }
 
+// Two spellings of one number would be two items in a checkpoint.
+template <typename Integer>
+std::optional<uint64_t> ParseCanonicalId(std::string_view id) {
+  Integer number = 0;
+  const auto [end, error] = std::from_chars(id.data(), id.data() + id.size(), number);
+  const bool has_leading_zero = id.starts_with("-0") || (id.size() > 1 && id.front() == '0');
+  if (error != std::errc() || end != id.data() + id.size() || has_leading_zero) return std::nullopt;
+  return static_cast<uint64_t>(number);
+}
+
 }  // namespace
 
 const std::string& GetChangeId(const v1::Change& change) {
@@ -31,10 +41,8 @@ const std::string& GetChangeId(const v1::Change& change) {
 
 std::optional<uint64_t> ConvertId(std::string_view id, v1::IdType id_type) {
   if (id_type == v1::ID_TYPE_STRING) return index::HashStringId(id);
-  const absl::StatusOr<uint64_t> number = manifest::ParseIntegerId(id, id_type);
-  // Two spellings of one number would be two items in a checkpoint.
-  if (!number.ok() || manifest::FormatIntegerId(*number, id_type) != id) return std::nullopt;
-  return *number;
+  return id_type == v1::ID_TYPE_SIGNED ? ParseCanonicalId<int64_t>(id)
+                                       : ParseCanonicalId<uint64_t>(id);
 }
 
 std::optional<std::string> ConvertValue(const v1::AttributeValue& value, index::ValueType type) {

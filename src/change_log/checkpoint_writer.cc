@@ -1,6 +1,7 @@
 #include "change_log/checkpoint_writer.h"
 
 #include <algorithm>
+#include <ranges>
 #include <span>
 
 #include "change_log/change_values.h"
@@ -49,9 +50,13 @@ absl::StatusOr<internal::ChangeRecords> ReadNewRecords(const LogReader& reader) 
   };
   LOCKSTEP_RETURN_IF_ERROR(
       reader.ReplayChanges(reader.GetCheckpointPosition(), add_record).status());
-  std::stable_sort(
-      changes.mutable_records()->pointer_begin(), changes.mutable_records()->pointer_end(),
-      [](const auto* left, const auto* right) { return GetRecordId(*left) < GetRecordId(*right); });
+  // Comparing through the records would miss the cache four times per id.
+  std::vector<std::pair<std::string, internal::ChangeRecord*>> keys;
+  keys.reserve(changes.records_size());
+  for (internal::ChangeRecord& record : *changes.mutable_records())
+    keys.emplace_back(GetRecordId(record), &record);
+  std::ranges::stable_sort(keys, {}, [](const auto& key) -> const auto& { return key.first; });
+  std::ranges::copy(std::views::values(keys), changes.mutable_records()->pointer_begin());
   return changes;
 }
 

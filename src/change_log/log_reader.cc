@@ -151,14 +151,23 @@ absl::StatusOr<ReplayResult> LogReader::ReplayChanges(uint64_t position,
       return absl::FailedPreconditionError(fmt::format(
           "the log starts after position {}, so it lacks the changes after {}", start, position));
     }
+    std::vector<PartReference> parts;
     for (const internal::CheckpointRun& run : checkpoint.runs()) {
       if (run.last_position() <= position) continue;
-      for (const internal::BlobReference& blob : run.parts()) {
-        LOCKSTEP_ASSIGN_OR_RETURN(const auto part, ReadRecords({run.last_position(), blob}));
-        for (const internal::ChangeRecord& record : part.records()) {
-          if (record.position() <= position) continue;
-          LOCKSTEP_RETURN_IF_ERROR(visitor(record.position(), record.time_ms(), record.change()));
-        }
+      for (const auto& blob : run.parts()) parts.push_back({run.last_position(), blob});
+    }
+    // Each part is read and parsed while the one before it is visited.
+    absl::StatusOr<internal::ChangeRecords> next = internal::ChangeRecords();
+    for (size_t index = 0; index <= parts.size(); ++index) {
+      LOCKSTEP_RETURN_IF_ERROR(next.status());
+      internal::ChangeRecords part;
+      part.Swap(&*next);
+      const auto read_next = [&](const std::stop_token&) { next = ReadRecords(parts[index]); };
+      const auto task =
+          index < parts.size() ? scheduler_.StartTask("log-read", read_next) : nullptr;
+      for (const internal::ChangeRecord& record : part.records()) {
+        if (record.position() <= position) continue;
+        LOCKSTEP_RETURN_IF_ERROR(visitor(record.position(), record.time_ms(), record.change()));
       }
     }
     position = checkpoint_position_;

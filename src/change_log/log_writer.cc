@@ -28,6 +28,9 @@ constexpr uint64_t kMaxGroupBytes = 32 << 20;
 // VectorPositions is kept this long after the last conditional write.
 constexpr Duration kVectorPositionLifetime = 10min;
 constexpr Duration kMemoryRefusalLifetime = 1min;
+// Every process saves every entry to its disk, so entries of concurrent writes are this many commit
+// intervals apart.
+constexpr int kSharedIntervalFactor = 3;
 
 bool IsFinal(const absl::Status& health) {
   return absl::IsAborted(health) || absl::IsDataLoss(health);
@@ -271,14 +274,31 @@ class StoreLogWriter final : public LogWriter {
         SetHealth(CheckIdleLog());
         continue;
       }
-      {
-        const absl::MutexLock lock(&mutex_);
-        for (const AppendPointer& append : group) append->result = fold_.GetHistory().end();
-        committing_bytes_ = 0;
-        changed_->NotifyAll();
-      }
+      AcknowledgeGroup(group, start_time, stop_token);
       scheduler_.SleepFor(start_time + options_.commit_interval - scheduler_.GetTime(), stop_token);
     }
+  }
+
+  // Then waits for the next writes of the group's producers, unless a command arrives. Each has one
+  // write in flight, and would otherwise just miss the next entry, and wait for two commits.
+  void AcknowledgeGroup(const std::vector<AppendPointer>& group, TimePoint start_time,
+                        const std::stop_token& stop_token) {
+    const absl::MutexLock lock(&mutex_);
+    for (const AppendPointer& append : group) append->result = fold_.GetHistory().end();
+    committing_bytes_ = 0;
+    changed_->NotifyAll();
+    const size_t expected_count = queue_.size() + group.size();
+    if (expected_count < 2) return;
+    const auto wait_until = [&](TimePoint deadline,
+                                size_t append_count) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+      changed_->WaitUntil(mutex_, deadline, stop_token, [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+        return queue_.size() >= append_count || std::ranges::any_of(queue_, [](const auto& append) {
+                 return append->commands.has_value();
+               });
+      });
+    };
+    wait_until(scheduler_.GetTime() + options_.commit_interval, expected_count);
+    wait_until(start_time + (kSharedIntervalFactor * options_.commit_interval), SIZE_MAX);
   }
 
   bool AdmitAppend(PendingAppend& append) const ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
