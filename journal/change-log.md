@@ -45,6 +45,13 @@ can also lose a fence, so a writer whose lease has ended still checks after its 
 `LogFencingTest` runs three writers that ignore leases, with pauses, beside `gc`. With deletions in place of fences it loses
 entries.
 
+A producer has one write in flight, so its next one just missed the following entry, and each write took two commits. The
+leader now waits up to 20 ms for the producers that it has acknowledged.
+
+A repeated write was answered with the log's end. Routers repeat writes without their clients' knowledge, so `bench` could
+place one too late. That is the probable cause of 2 answers that it reported as mixed on a machine with a load average above
+200, where acknowledgements took up to 25 s; their messages were not kept. A repetition now gets its first position.
+
 ## Merging a fork
 
 For each item that the fork changed, `restore` appends the fork's changes followed by the log's own since the fork, compacted. So a

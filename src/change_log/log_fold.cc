@@ -75,6 +75,13 @@ uint64_t LogFold::GetLastSequence(const std::string& producer_id) const {
   return producer == producers_.end() ? 0 : producer->second.sequence;
 }
 
+std::optional<uint64_t> LogFold::FindWritePosition(const std::string& producer_id,
+                                                   uint64_t sequence) const {
+  const auto producer = producers_.find(producer_id);
+  if (producer == producers_.end() || producer->second.sequence != sequence) return std::nullopt;
+  return producer->second.position;
+}
+
 std::optional<uint64_t> LogFold::FindReceipt(uint64_t request_hash) const {
   const auto receipt = rollout_ids_.find(request_hash);
   if (receipt == rollout_ids_.end()) return std::nullopt;
@@ -105,7 +112,7 @@ internal::LogCheckpoint LogFold::StartCheckpoint() {
 
 void LogFold::RecordProducer(const internal::ProducerSequence& producer) {
   Producer& known = producers_[producer.producer_id()];
-  known = {std::max(known.sequence, producer.sequence()), ++write_count_};
+  known = {std::max(known.sequence, producer.sequence()), ++write_count_, GetPosition()};
 }
 
 void LogFold::RecordReceipt(const internal::CommandReceipt& receipt) {

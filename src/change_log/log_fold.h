@@ -36,6 +36,10 @@ class LogFold {
   uint64_t GetPosition() const { return state_.history().end().position(); }
   // 0 for an unknown producer.
   uint64_t GetLastSequence(const std::string& producer_id) const;
+  // Returns the position of the producer's last write if that has `sequence`, or of the checkpoint
+  // that includes it.
+  std::optional<uint64_t> FindWritePosition(const std::string& producer_id,
+                                            uint64_t sequence) const;
   std::optional<uint64_t> FindReceipt(uint64_t request_hash) const;
 
   // Also forgets the producers beyond kMaxProducerCount.
@@ -46,6 +50,7 @@ class LogFold {
     uint64_t sequence = 0;
     // Orders the producers by their last write.
     uint64_t write_index = 0;
+    uint64_t position = 0;
   };
 
   void RecordProducer(const internal::ProducerSequence& producer);

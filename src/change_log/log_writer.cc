@@ -149,7 +149,7 @@ class StoreLogWriter final : public LogWriter {
       // The caller may not have received the first response. One part does not tell the indexes.
       if (write.ok() && !request.has_part())
         response.mutable_errors()->Add(write->errors.begin(), write->errors.end());
-      response.set_log_position(state->history().end().position());
+      response.set_log_position(GetResponsePosition(request, state->history().end().position()));
       return response;
     }
     LOCKSTEP_RETURN_IF_ERROR(write.status());
@@ -162,7 +162,7 @@ class StoreLogWriter final : public LogWriter {
     if (request.has_if_last_sequence()) append->expected_last_sequence = request.if_last_sequence();
     append->costs = EstimateCosts(append->write.changes, *memory);
     LOCKSTEP_ASSIGN_OR_RETURN(const internal::LogPoint point, Append(append));
-    response.set_log_position(point.position());
+    response.set_log_position(GetResponsePosition(request, point.position()));
     response.mutable_errors()->Add(append->write.errors.begin(), append->write.errors.end());
     const absl::MutexLock sequence_lock(&mutex_);
     response.set_last_sequence(fold_.GetLastSequence(request.producer_id()));
@@ -187,6 +187,13 @@ class StoreLogWriter final : public LogWriter {
  private:
   using AppendPointer = std::shared_ptr<PendingAppend>;
   using HistoryPointer = std::shared_ptr<const internal::LogHistory>;
+
+  // A router may repeat a write without its client's knowledge, so that gets the first position.
+  uint64_t GetResponsePosition(const v1::WriteRequest& request, uint64_t end_position) const {
+    const absl::MutexLock lock(&mutex_);
+    return fold_.FindWritePosition(request.producer_id(), request.sequence())
+        .value_or(end_position);
+  }
 
   // Until the writer has appended, its predecessor may have added entries that it has not read.
   bool KnowsEnd() const {

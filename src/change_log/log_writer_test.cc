@@ -62,6 +62,8 @@ TEST_F(LogWriterTest, RepeatedSequenceChangesNothingUnderAnyLeader) {
   request.set_sequence(41);
   const v1::WriteResponse first = writer_->AppendWrite(request).value();
   ASSERT_OK(writer_->AppendWrite(MakePriceWrite("x", 2)));
+  log_.ReplaceLeader(writer_);
+  EXPECT_EQ(writer_->AppendWrite(request).value().log_position(), first.log_position());
   log_.ReplaceLeader(writer_, /*checkpoint_entry_count=*/3);
   WriteUntilCheckpoint(*writer_);
   log_.ReplaceLeader(writer_);

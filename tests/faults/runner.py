@@ -36,6 +36,9 @@ FINAL_LOAD_DURATION_S = 0.5
 IDLE_PERIOD = "3s"
 # The kinds are drawn at random, so this gives each of them MIN_ANSWER_COUNT with a wide margin.
 MIN_CATALOG_ANSWER_COUNT = 2 * MIN_ANSWER_COUNT * len(REQUEST_KINDS)
+# The controller's default.
+MIN_REPLICAS = 2
+MAX_THRESHOLD_SHARE = 0.99
 
 
 def run_scenario(scenario, seed, directory, every_phase=False):
@@ -45,19 +48,16 @@ def run_scenario(scenario, seed, directory, every_phase=False):
     (directory / "dataset.json").write_text(json.dumps(asdict(options)))
     episodes = scenario.draw_episodes(Random(f"{scenario.name} {seed}"), every_phase)
     segment_size_bytes = dataset.write_files(directory, {episode.change for episode in episodes})
-    replica_bytes = segment_size_bytes + dataset.write_plan.estimate_shard_bytes()
     replicas_per_node = math.ceil(scenario.replicas * options.shard_count / scenario.node_count)
+    segment_bytes = replicas_per_node * segment_size_bytes
+    change_bytes = replicas_per_node * dataset.write_plan.estimate_shard_bytes()
     try:
         with Deployment(
             directory, scenario.node_count, scenario.store == "s3", scenario.uses_servers
         ) as deployment:
             deployment.start(
                 directory / "store",
-                list_server_flags(
-                    scenario,
-                    replicas_per_node * segment_size_bytes,
-                    replicas_per_node * replica_bytes,
-                ),
+                list_server_flags(scenario, segment_bytes, change_bytes),
                 adjustable_clocks=any("step_clock" in fault for fault in scenario.faults),
             )
             ScenarioRun(scenario, seed, directory, deployment, dataset).run_episodes(episodes)
@@ -66,7 +66,18 @@ def run_scenario(scenario, seed, directory, every_phase=False):
         shutil.rmtree(directory / "store")
 
 
-def list_server_flags(scenario, segment_bytes, steady_bytes):
+def compute_memory_limit(scenario, segment_bytes, change_bytes):
+    """Adds memory for changes, but never so much that a rollout is no longer rationed.
+
+    Below the first threshold, staging evicts replicas. Below the second, only one version is whole.
+    """
+    thresholds = [1 + MIN_REPLICAS / scenario.replicas, 2, math.inf]
+    threshold = min(value for value in thresholds if value > scenario.memory_factor)
+    limit_bytes = scenario.memory_factor * (segment_bytes + change_bytes)
+    return int(min(limit_bytes, MAX_THRESHOLD_SHARE * threshold * segment_bytes))
+
+
+def list_server_flags(scenario, segment_bytes, change_bytes):
     return {
         "controller": {
             "replicas": scenario.replicas,
@@ -76,7 +87,7 @@ def list_server_flags(scenario, segment_bytes, steady_bytes):
         "router": {"threads": scenario.router_thread_count},
         "node": {
             "threads": 1,
-            "index_memory_limit": int(scenario.memory_factor * steady_bytes),
+            "index_memory_limit": compute_memory_limit(scenario, segment_bytes, change_bytes),
             "staging_rate": scenario.staging_rate_factor * segment_bytes,
             "enable_fault_injection": True,
         },
