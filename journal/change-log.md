@@ -100,6 +100,8 @@ The two misses agree with two known bottlenecks. Neither was isolated by a profi
 
 ## Surprises
 
+- Followers got an entry just before the writer's state had it. If the commit thread was descheduled there, a node's report looked
+  like proof of a lost entry, and the leader began a new term. A test saw it as 2 s of CPU time for reading a large blocklist again.
 - Protobuf generates `clear_attributes()` both as the getter of the field with that name and as the mutator of `attributes`. They differ
   only in constness. The field's name is public, so C++ code reads it through a const reference.
 - A part named only by its digest can be written again while `gc` deletes the old copy, as when the blocklist returns to an earlier

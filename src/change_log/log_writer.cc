@@ -392,8 +392,9 @@ class StoreLogWriter final : public LogWriter {
     }
     duration.Observe(ToSeconds(scheduler_.GetTime() - start_time));
     change_count.Increment(entry.message.changes_size());
-    LOCKSTEP_CHECK(tail_.AppendEntry(entry).ok());
+    // A follower's report of an entry that GetState lacks would look like a loss in the store.
     const absl::MutexLock lock(&mutex_);
+    LOCKSTEP_CHECK(tail_.AppendEntry(entry).ok());
     LOCKSTEP_CHECK(fold_.ApplyEntry(entry).ok());
     if (history->end().term() == term_) unchecked_end_ = history;
     if (vector_positions_) {
