@@ -45,12 +45,19 @@ can also lose a fence, so a writer whose lease has ended still checks after its 
 `LogFencingTest` runs three writers that ignore leases, with pauses, beside `gc`. With deletions in place of fences it loses
 entries.
 
+One run of `time_writes.py --items 500000 --qps 200`, at a load average of 120 to 150 on 32 cores, acknowledged 1.2M changes with a
+p99 of 611 ms, in 4.8 entries a second. A server with 24 shards used 171 ms of CPU time a second for 18,300 changes, 75 for 90
+changes in as many entries, and 26 without writes. A profile on a directory store, at 30 entries a second, gave 37% of a server's time to
+saving each entry in a file, so concurrent writes now share at most 17 entries a second. Sorting by id took half of a checkpoint's
+time, and now uses copied keys. These two changes, and the next, were not measured by themselves.
+
 A producer has one write in flight, so its next one just missed the following entry, and each write took two commits. The
 leader now waits up to 20 ms for the producers that it has acknowledged.
 
 A repeated write was answered with the log's end. Routers repeat writes without their clients' knowledge, so `bench` could
 place one too late. That is the probable cause of 2 answers that it reported as mixed on a machine with a load average above
-200, where acknowledgements took up to 25 s; their messages were not kept. A repetition now gets its first position.
+200, where acknowledgements took up to 25 s; their messages were not kept. The fault suite once reported a stream write at
+a position before its acknowledged one, during a crash loop of the controllers, which fits too. A repetition now gets its first position.
 
 ## Merging a fork
 
