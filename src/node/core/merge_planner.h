@@ -54,6 +54,7 @@ class MergePlanner {
   Actions PlanMerges(const internal::RoutingTable& table, const std::string& node_name,
                      Reconciler& reconciler, TimePoint now);
   void FinishMerge(bool succeeded, TimePoint now);
+  bool IsMerging() const { return running_merge_.has_value(); }
 
   // Returns whether the segment has no lists, and the last plan expects to merge it.
   bool IsAwaitingMerge(const std::string& digest) const {

@@ -78,7 +78,7 @@ void ListMerger::RunStep(const internal::RoutingTable& table, const ReplicaMap& 
                                                *std::move(actions.merge), std::move(replicas)));
   }
   std::erase_if(hold_deadlines_, [&](const auto& hold) {
-    return now >= hold.second || !planner_.IsAwaitingMerge(hold.first) ||
+    return (now >= hold.second && !planner_.IsMerging()) || !planner_.IsAwaitingMerge(hold.first) ||
            IsSoleReplica(table, node_name, hold.first);
   });
 }

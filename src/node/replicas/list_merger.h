@@ -18,8 +18,8 @@ namespace lockstep::node {
 // Not thread-safe: the owner's lock covers every call but WaitForMerge.
 class ListMerger {
  public:
-  // After this long, a replica serves without codes, several times slower. Merging 45 million rows
-  // takes about 15 seconds of an idle core.
+  // After this long, a replica serves without codes, many times slower, unless a merge is running.
+  // Merging 45 million rows takes one to three minutes.
   static constexpr Duration kMaxHoldTime = std::chrono::minutes(2);
 
   // The referenced objects outlive the merger and its lists.
