@@ -10,5 +10,7 @@ correctness, memory and time. It missed those of latency and failures, on a mach
 
 1. What do a query and each phase of the rollout cost on 24 servers of 8 cores, at 80,000 QPS on 45M generated items?
 2. Which phase misses 30 ms, and whose delay is it?
+3. After the first three runs: does the wave that evicts replicas still shed queries, and does the cheaper case T1a pass, on easy items and
+   96 cores?
 
 T1 allows 192 cores, and no smaller cluster gives a node both its share of the catalog and its rate.
