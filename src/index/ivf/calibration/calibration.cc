@@ -41,7 +41,8 @@ constexpr double kVectorMissFactor = 0.92;
 constexpr double kItemMissFactor = 0.75;
 // In standard errors.
 constexpr double kHeldOutMargin = 2.5;
-constexpr int kMaxTighteningCount = 10;
+constexpr float kMaxTightening = 126;
+constexpr int kTighteningBisectionCount = 2;
 
 struct ItemQueries {
   std::vector<float> values;
@@ -99,6 +100,17 @@ void SetFeatureRanges(const Quantizer& quantizer, MatrixView queries, RequestPar
   request.distances = FindRange(distances);
 }
 
+// Each unit of `amount` removes about 3% of the misses. The maximum scans all lists.
+SearchParameters RaiseRecall(SearchParameters parameters, float amount) {
+  parameters.miss_tolerance *= amount < kMaxTightening ? std::pow(0.93F, amount) : 0;
+  parameters.tail_factor *= 1 + 0.005F * amount;
+  parameters.min_scanned_fraction =
+      std::min(parameters.min_scanned_fraction * (1 + 0.04F * amount), 1.0F);
+  parameters.coarse_margin += 0.015F * amount;
+  parameters.fine_margin += 0.015F * amount;
+  return parameters;
+}
+
 // Calibrates one kind of request.
 class Calibrator {
  public:
@@ -136,22 +148,26 @@ class Calibrator {
   const RecallMeasurement& GetReportedMeasurement() const { return reported_; }
 
  private:
+  // Training has seen the other queries, so the held-out ones may have a lower recall.
   bool TightenUntilVerified(size_t level, SearchParameters& parameters) {
-    for (int i = 0; !VerifyLevel(level, parameters); ++i) {
-      if (i == kMaxTighteningCount) {
+    const SearchParameters fitted = parameters;
+    float low = 0;
+    float high = 0;
+    // The steps grow, because a query of a tight cluster finds all of its hits or none.
+    while (!VerifyLevel(level, parameters)) {
+      if (high >= kMaxTightening) {
         spdlog::warn("no search parameters meet the recall gates at k={}", kCalibratedKs[level]);
         return false;
       }
-      // The steps grow, because a query of a tight cluster finds all of its hits or none. The last
-      // attempt scans all lists.
-      const float step = std::pow(1.6F, static_cast<float>(i));
-      parameters.miss_tolerance *= i + 1 < kMaxTighteningCount ? std::pow(0.93F, step) : 0;
-      parameters.tail_factor *= 1 + 0.005F * step;
-      parameters.min_scanned_fraction =
-          std::min(parameters.min_scanned_fraction * (1 + 0.03F * step), 1.0F);
-      parameters.coarse_margin += 0.015F * step;
-      parameters.fine_margin += 0.015F * step;
+      low = high;
+      high = 2 * high + 2;
+      parameters = RaiseRecall(fitted, high);
     }
+    for (int step = 0; high > 0 && step < kTighteningBisectionCount; ++step) {
+      const float middle = (low + high) / 2;
+      (VerifyLevel(level, RaiseRecall(fitted, middle)) ? high : low) = middle;
+    }
+    parameters = RaiseRecall(fitted, high);
     return true;
   }
 
@@ -169,14 +185,17 @@ class Calibrator {
   bool VerifyLevel(size_t level, const SearchParameters& parameters) {
     const RecallMeasurement measurement =
         meter_.MeasureRecall(searched_, GetSearchedK(level), QuerySubset::kHeldOut, parameters);
-    if (level == kReportedLevel) reported_ = measurement;
-    // Training has not seen these queries, so they may have a lower recall than the others.
     RecallGates gates = GetGates(level);
     gates.mean_margin = kHeldOutMargin;
     spdlog::debug("held-out k {}: recall {:.4f}, first percentile {:.2f}; rows {:.0f}",
                   GetSearchedK(level), measurement.mean, measurement.GetQuantile(0.01),
                   measurement.work.scanned_row_count);
-    return gates.IsMet(measurement);
+    const bool is_met = gates.IsMet(measurement) &&
+                        1 - measurement.mean <= kVectorMissFactor * (1 - gates.mean) + 1e-9;
+    // The last parameters that meet the gates are the final ones.
+    if (level == kReportedLevel && (is_met || !is_reported_met_)) reported_ = measurement;
+    is_reported_met_ |= level == kReportedLevel && is_met;
+    return is_met;
   }
 
   SearchedSegments searched_;
@@ -186,6 +205,7 @@ class Calibrator {
   double row_fraction_;
   bool meets_gates_ = true;
   RecallMeasurement reported_;
+  bool is_reported_met_ = false;
 };
 
 }  // namespace

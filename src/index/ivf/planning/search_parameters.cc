@@ -12,7 +12,7 @@ bool IsValid(const RequestParameters& request) {
   const auto is_valid_level = [](const SearchParameters& level) {
     return FeatureRange{0, 100}.Contains(level.miss_tolerance) &&
            FeatureRange{0.1F, 10}.Contains(level.spread_factor) &&
-           FeatureRange{0.1F, 10}.Contains(level.tail_factor) &&
+           FeatureRange{0.1F, 100}.Contains(level.tail_factor) &&
            FeatureRange{0.1F, 100}.Contains(level.coarse_margin) &&
            FeatureRange{0.1F, 100}.Contains(level.fine_margin) &&
            FeatureRange{0, 1}.Contains(level.min_scanned_fraction) &&
