@@ -6,7 +6,7 @@ This replaces [the router's plans](ivf-planning.md) and the rounds of [one `ivf`
 
 A [shared pass](ivf-shared-passes.md) needs its lists and its threshold before it starts. The prototype predicted the k-th score by a
 regression. On 45M really trained items its first percentile of recall was 0.50, and 1.4% of its answers were short. The old search
-observed that score in rounds, and had gained a correction for each failure. Every node now plans for itself, in about 10 µs.
+observed that score in rounds, and had gained a correction for each failure. Every node now plans for itself.
 
 ## Design
 
@@ -36,9 +36,15 @@ first percentile; rows and passes are those of the first column, for all parts t
 | `item2vec` | 0.953; 0.86 | 0.959; 0.88 | 0.967; 0.90 | 0.972; 0.92 | 35,800; 3,200 | 1.004 |
 | `als` | 0.962; 0.89 | 0.960; 0.88 | 0.959; 0.88 | 0.963; 0.88 | 3,800; 1,100 | Mostly private |
 | `sift` | 0.957; 0.85 | 0.956; 0.84 | 0.957; 0.84 | 0.959; 0.85 | 74,800; 2,200 | 1.014, after a probe |
+| Text, 384 dimensions | 0.983; 0.86 | 0.984; 0.87 | 0.984; 0.87 | 0.984; 0.88 | 55,900; 2,800 | 0.85, after a probe |
 | `easy`, 1.5M | 0.957; 0.83 | 0.960; 0.85 | 0.963; 0.88 | 0.962; 0.88 | 107,000; 1,400 | 1.11 |
 
-Small parts exceed the target, because they scan whole blocks and return more hits than their share.
+Small parts exceed the target, because they scan whole blocks and return more hits than their share. The text needs its mean for its
+first percentile. Only the 45M row was measured with the last change of calibration, which bisects its final step.
+
+On 1.5M `trained` items, 200 queries each with shuffled components, negated or averaged in pairs have 0.982, 0.985 and 0.962, for 24,
+22 and 1 times the rows. Planning takes 17 of the 122 µs of a twelfth of 45M, by a profile with AVX2 on a machine whose cores were all
+shared: 7.5 for the predictions, 3 for the bins and 2 for the centroids.
 
 ## Options
 
@@ -61,6 +67,7 @@ These are from the library, each by itself:
 | Tails up to 4 times as wide, instead of 1.5 | Text of 384 dimensions: 235,000 to 72,000 of 380,000 rows |
 | A fine margin of 1.0 instead of 1.8, at equal recall | 13% of the estimated cost at 1.5M `trained` items, 2% at a quarter of 45M |
 | A calibrated coarse margin | At 45M, 1.1, 1.4, 1.7 and 2.0 cost 197, 127, 113 and 116; at 1.5M the best is 1.4 |
+| Bisecting the tightening for the held-out queries | 5% fewer rows at 45M, where the recall was 0.960 |
 | Extrapolating the last Newton step | Two evaluations of the model find the threshold and the floor, within 3% of the count |
 
 ## The corrections that remain
