@@ -1,6 +1,6 @@
 #include "node/serving/search_scheduler.h"
 
-#include <oneapi/tbb/global_control.h>
+#include <oneapi/tbb/task_arena.h>
 
 #include <numeric>
 
@@ -115,12 +115,14 @@ TEST_F(SearchSchedulerTest, CohortsThatJoinDuringARevolutionScanEachPartitionOnc
 }
 
 TEST_F(SearchSchedulerTest, IvfSearchesOfAnyPassCountEqualThoseThatRunAlone) {
-  // ThreadSanitizer cannot see the synchronization of oneTBB, with which the version is built.
-  const tbb::global_control single_thread(tbb::global_control::max_allowed_parallelism, 1);
   constexpr uint32_t kDimension = 16;
   const auto queries = index::MakeClusteredItems(100, kDimension, 2);
-  const index::TestIvfVersion ivf = index::BuildTestIvfVersion(
-      index::Metric::kDot, index::MakeClusteredItems(30'000, kDimension, 1), queries, 2, 0.95, 16);
+  // One thread, because ThreadSanitizer cannot see the synchronization of oneTBB.
+  const index::TestIvfVersion ivf = tbb::task_arena(1).execute([&] {
+    return index::BuildTestIvfVersion(index::Metric::kDot,
+                                      index::MakeClusteredItems(30'000, kDimension, 1), queries, 2,
+                                      0.95, 16);
+  });
   const auto loaded = std::make_shared<LoadedVersion>();
   loaded->schema = ivf.schema;
   loaded->quantizer = ivf.quantizer;
