@@ -92,6 +92,7 @@ describes the code of its time; [the manual](../README.md#documentation) describ
 - [Replica choice](replica-choice.md)
 - [Fan-out and truncation](fan-out.md)
 - [Hedging](hedging.md)
+- [Scatter in batches](scatter-in-batches.md)
 - [Admission control in the router](admission-control.md)
 - [Wide clusters](wide-clusters.md)
 - [Hedging and failover in the C++ client](client-hedging.md)

@@ -11,7 +11,6 @@ using namespace std::chrono_literals;
 constexpr Duration kMinInterval = 10ms;
 constexpr int64_t kMinIntervalQueryCount = 16;
 constexpr Duration kMaxInterval = 100ms;
-constexpr Duration kMaxMeasurementAge = 1s;
 constexpr double kThroughputSmoothingSeconds = 0.1;
 // Enough to keep every node busy although their queues differ.
 constexpr Duration kTargetDelay = 10ms;
@@ -37,11 +36,6 @@ constexpr double kSpareInFlightCount = 4;
 }  // namespace
 
 void AdmissionControl::RecordCompletion(const CompletedQuery& query, TimePoint now) {
-  // An idle period says nothing about the throughput that the cluster can reach.
-  if (now - interval_.start > kMaxMeasurementAge) {
-    interval_ = {.start = now};
-    measured_seconds_ = 0;
-  }
   ++interval_.query_count;
   interval_.queue_delay_sum += query.queue_delay;
   if (query.is_answered) {
