@@ -20,12 +20,13 @@ each node, which skips those of other shards. A frame has one batch, and several
 
 The targets were 30 us in the router and 5 us for each further node. **Neither is shown.** The runs had one router loop, 4 or 16 nodes,
 2,400 `easy` items, `exact`, k=300 and 4,000 QPS from `lockstep bench`, on 32 cores with a load average of 90 to 430. Most were
-saturated and shed queries. The later build also has the circular scan. The two pairs on 4 nodes that failed no query in their first second:
+saturated and shed queries. The later build also has the circular scan. The three pairs on 4 nodes that failed no query in their first second:
 
 | Queries per frame, before and after | Router's loop, us per query | Nodes' loops after, us per sub-query | Second rounds |
 |---|---|---|---|
 | 2.1, 3.6 | 142, 125 | 34 | 0.87%, 0.08% |
 | 26, 20 | 48, 48 | 7.7 | 0.65%, 0.04% |
+| 21, 21 | 44, 57 | 6.6 | 0.68%, 0.05% |
 
 The cost follows the queries per frame, and not the format: the old frames already shared their system calls. A profile of the router
 is flat, with 23% in the kernel, 9% in nghttp2 and 9% in the merge. Next: repeat this on an idle machine.
