@@ -257,7 +257,8 @@ void SearchPlanner::ChooseThresholds(const HitModel::Prediction& last_hit, float
         model_.PredictScore(count_error * kProbedHitCount, {0, -kInfinity});
     if (probed_floor.score < floor.score) floor = probed_floor;
   }
-  const float gap = kFloorDeviationCount * floor.deviation;
+  // If the best rows are rejected, most hits can be just above the floor.
+  const float gap = input_.rejects_best_rows ? 0 : kFloorDeviationCount * floor.deviation;
   // In this order, the maximum replaces a NaN.
   pass_.floor = std::max(known_score, std::min(floor.score, last_hit.score - gap));
   pass_.threshold = std::max(pass_.floor, std::min(floor.score + gap, last_hit.score));
