@@ -66,6 +66,17 @@ ItemQueries SampleItems(std::span<const Segment* const> segments, size_t max_cou
   return items;
 }
 
+size_t CountOutliers(std::span<const std::shared_ptr<const MergedLists>> merged_lists,
+                     const Quantizer& quantizer) {
+  size_t count = 0;
+  for (const auto& merged : merged_lists) {
+    for (const MergedLists::List& list :
+         merged->GetLists().subspan(quantizer.GetModel().GetOutlierCell()))
+      count += list.row_count;
+  }
+  return count;
+}
+
 // `values` ascend.
 FeatureRange FindRange(std::span<const float> values) {
   const auto rank = static_cast<size_t>(kOmittedFraction * static_cast<double>(values.size()));
@@ -262,6 +273,10 @@ absl::StatusOr<Calibration> CalibrateIndex(const CalibrationInput& input) {
   calibration.scanned_fraction =
       reported.work.scanned_row_count / static_cast<double>(std::max<size_t>(row_count, 1));
   calibration.meets_gates &= calibration.scanned_fraction <= max_scanned_fraction;
+  // Every search scans the outliers, however many rows the base has scanned.
+  calibration.meets_gates &=
+      !base.has_value() || static_cast<double>(CountOutliers(merged_lists, *input.quantizer)) <=
+                               kMinRefusedScannedFraction * static_cast<double>(row_count);
   calibration.beats_exact =
       calibration.meets_gates && calibration.scanned_fraction <= kMaxScannedFraction;
   return calibration;

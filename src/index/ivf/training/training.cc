@@ -34,6 +34,8 @@ constexpr double kMinGain = 0.98;
 // One that lowers the scanned rows by this factor may raise the cost by these nanoseconds.
 constexpr double kMinRowGain = 0.8;
 constexpr double kMaxAddedNanoseconds = 5000;
+// The growth ends at this multiple of the lowest cost.
+constexpr double kMaxCostRatio = 1.5;
 // While a query scans more of the catalog, the cells may be too few to separate any clusters.
 constexpr double kMaxScannedFraction = 0.35;
 // More cells cannot gain if the scan takes less of the time, and reads less of the catalog.
@@ -174,6 +176,7 @@ class Trainer {
       const CostEstimate cost = partitioning_->GrowCells(cell_count_);
       // Fewer rows are worth a slightly higher cost: filters and idle queries read more of them.
       const bool is_affordable = cost.nanoseconds < min_nanoseconds + kMaxAddedNanoseconds ||
+                                 kMinGain * cost.nanoseconds < cost_.nanoseconds ||
                                  GetScannedFraction(cost_) > kMaxScannedFraction;
       if (cost.nanoseconds < kMinGain * min_nanoseconds ||
           (is_affordable && cost.scanned_row_count < kMinRowGain * cost_.scanned_row_count)) {
@@ -184,6 +187,7 @@ class Trainer {
                  GetScannedFraction(cost) <= kMaxScannedFraction) {
         ++failure_count;
       }
+      if (!is_affordable && cost.nanoseconds > kMaxCostRatio * min_nanoseconds) break;
       min_nanoseconds = std::min(min_nanoseconds, cost.nanoseconds);
       last = cost;
     }
