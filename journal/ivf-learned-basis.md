@@ -57,6 +57,9 @@ Without a prior the same catalog needs 3.8 million rows.
   so it underestimated those cells, and calibration scanned 58%. Preferring a prior whenever it scans fewer rows fixed that catalog (20%), and made
   one of 3 dimensions scan 73%. Limiting all group cells to 2% of the rows gives 6.4%.
 - **Outliers in a probe** raised the prediction for all cells: with 300 long rows in 300,000, a query scanned 89%. Without them it scans 5.8%.
+- **Small catalogs scan more than before.** The estimate's constant for rescoring hides the gain of a prior and of more cells: 100,000 generated
+  rows scan 44%, against 19% in 0.3.0. Comparing priors without that constant gave 31%, but lost the shifted rows of a full build (recall 0.84), so
+  it is not kept. Refusing every refresh that scans over half of the rows refused ordinary ones of such catalogs; a quarter of outliers is the limit instead.
 
 ## Older stores
 

@@ -125,7 +125,8 @@ def test_warning_follows_the_true_recall_of_a_hard_query(store, start_cluster):
     # The searches for a hard query need a cluster of their own, or they would be sampled too.
     probed_cluster = start_cluster(servers=1, replicas=1, cluster_name="probed")
     probed_cluster.run_command("rollout", "v1", "--wait-for=complete")
-    for query in queries:
+    # The hits of a sum of two queries are in several cells.
+    for query in np.vstack([queries[1:] + queries[:-1], queries]):
         recall = measure_recall(probed_cluster.search(query, 10), version, query, 10)
         if recall < 0.95:
             break
