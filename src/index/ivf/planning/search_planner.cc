@@ -33,6 +33,7 @@ constexpr float kMinHitFraction = 1.0F / 16;
 // The threshold is this many deviations above the floor, at most. The coarse margin then finds
 // most rows even at the floor.
 constexpr float kFloorDeviationCount = 0.55F;
+constexpr float kMinShareAboveThreshold = 0.2F;
 constexpr float kMinimumScoreMargin = 1.5F;
 // With this share of outliers among its hits, a query says nothing about the cells.
 constexpr float kMinOutlierShare = 0.9F;
@@ -154,6 +155,17 @@ bool SearchPlanner::PlanNextPass(std::span<float> scores, ListKeyFinder find_lis
   };
   Evidence evidence = {.limit_score = find_score(input_.limit)};
   evidence.is_filled = evidence.limit_score >= floor_ || floor_ <= input_.minimum_score;
+  // Rows below the threshold are found less reliably, so they must not be nearly all of the hits,
+  // as they are if the best rows were deleted or blocked.
+  if (evidence.is_filled && !pass_.is_probe && pass_.threshold > floor_ &&
+      evidence.limit_score < pass_.threshold &&
+      AddCountMargin(static_cast<float>(std::ranges::count_if(
+          scores, [&](float observed) { return observed >= pass_.threshold; }))) <
+          kMinShareAboveThreshold * hit_count_) {
+    input_.rejects_best_rows = true;
+    evidence.is_filled = false;
+    evidence.needs_restart = true;
+  }
   // The lowest score down to which the rows are complete.
   const float score =
       std::max(pass_.is_probe ? find_score(kProbedHitCount) : evidence.limit_score, floor_);
@@ -285,8 +297,9 @@ bool SearchPlanner::PlanPass(const Evidence& evidence) {
   if (has_scanned_outliers_ && pass_.row_count == 0 && evidence.is_filled) return false;
 
   pass_.restarts = !is_first && !evidence.is_filled &&
-                   (pass_.row_count == 0 || model_.PredictHits(floor_, offsets_).GetHitCount() <
-                                                AddCountMargin(static_cast<float>(input_.limit)));
+                   (evidence.needs_restart || pass_.row_count == 0 ||
+                    model_.PredictHits(floor_, offsets_).GetHitCount() <
+                        AddCountMargin(static_cast<float>(input_.limit)));
   if (pass_.restarts && pass_count_ > 1) floor_factor_ *= kRestartFactor;
   ChooseThresholds(last_hit, known_score);
   ++pass_count_;

@@ -105,6 +105,8 @@ class SearchPlanner {
     float limit_score = kNoThreshold;
     // No row that reaches it has been dropped for the floor of a pass.
     bool is_filled = false;
+    // Too few of the hits reach the threshold of the last pass.
+    bool needs_restart = false;
     // The outer half of the scanned rows has too many hits.
     bool is_too_narrow = false;
     // Most hits are outliers, or written rows without a cell.
