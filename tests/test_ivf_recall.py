@@ -234,3 +234,35 @@ def test_query_whose_scores_underflow_is_refused(cluster):
     cluster.run_command("rollout", "small", "--accept-content-change")
     with pytest.raises(SearchError, match="would underflow"):
         cluster.search(make_queries(1)[0] * 1e-25, K, space="small")
+
+
+@pytest.fixture
+def trained_version(cluster, tmp_path):
+    """Returns an active version with unequal norms, its queries, and each query's ids by rank."""
+    flags = ["--distribution=trained", "--items=60000", "--query-count=40"]
+    run_lockstep("generate", f"--output={tmp_path}", *flags)
+    vectors, queries, samples = (
+        np.load(tmp_path / f"{name}.npy") for name in ("vectors", "queries", "calibration_queries")
+    )
+    version = build_ivf_version(cluster, "trained", make_version_catalog(vectors), samples[:1000])
+    return version, queries, version.catalog.ids[np.argsort(-queries @ vectors.T)]
+
+
+def test_recall_holds_below_excluded_or_blocked_best_items(cluster, trained_version):
+    version, queries, ranked_ids = trained_version
+
+    def measure_page_recall(query, expected_ids, **conditions):
+        answer = cluster.search(query, K, space=version.catalog.space, **conditions)
+        return np.isin(expected_ids[:K], answer.ids).mean()
+
+    for depth in (2 * K, 3 * K):
+        excluded_recalls, blocked_recalls = [], []
+        for query, ids in zip(queries, ranked_ids, strict=True):
+            best_ids = ids[:depth].tolist()
+            excluded_recalls.append(measure_page_recall(query, ids[depth:], exclude_ids=best_ids))
+            cluster.run_command("blocklist", "add", *best_ids)
+            blocked_recalls.append(measure_page_recall(query, ids[depth:]))
+            cluster.run_command("blocklist", "remove", *best_ids)
+        for recalls in (excluded_recalls, blocked_recalls):
+            assert np.mean(recalls) >= 0.95, depth
+            assert min(recalls) >= 0.8, depth

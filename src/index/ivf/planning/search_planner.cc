@@ -33,6 +33,7 @@ constexpr float kMinHitFraction = 1.0F / 16;
 // The threshold is this many deviations above the floor, at most. The coarse margin then finds
 // most rows even at the floor.
 constexpr float kFloorDeviationCount = 0.55F;
+// A search restarts without that gap if less than this share of its hits reaches the threshold.
 constexpr float kMinShareAboveThreshold = 0.2F;
 constexpr float kMinimumScoreMargin = 1.5F;
 // With this share of outliers among its hits, a query says nothing about the cells.
