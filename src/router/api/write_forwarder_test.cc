@@ -71,7 +71,8 @@ class WriteForwarderTest : public ::testing::Test {
     Result result = promise->get_future();
     forwarder_->StartJob(
         {.parse_request =
-             [producer_id](v1::WriteRequest& request, MemoryReservation&) {
+             [this, producer_id](v1::WriteRequest& request, MemoryReservation&) {
+               ++dequeued_count_;
                request.set_producer_id(producer_id);
                return size_t{0};
              },
@@ -83,6 +84,7 @@ class WriteForwarderTest : public ::testing::Test {
 
   absl::Mutex mutex_;
   std::string leader_address_ ABSL_GUARDED_BY(mutex_);
+  std::atomic<size_t> dequeued_count_ = 0;
   FakeController leader_{grpc::OK};
   std::optional<WriteForwarder> forwarder_;
 };
@@ -132,12 +134,20 @@ TEST_F(WriteForwarderTest, PassesARefusalToTheClient) {
 }
 
 TEST_F(WriteForwarderTest, RefusesWritesBeyondItsQueueAndAnswersTheOthersAtShutdown) {
-  std::vector<Result> results(1200);
-  for (Result& result : results) result = StartWrite();
-  EXPECT_THAT(results.back().get(), HasError(StatusCode::kResourceExhausted, "queue"));
+  constexpr size_t kThreadCount = 64;
+  constexpr size_t kQueueCapacity = 1024;
+  std::vector<Result> results;
+  while (results.size() < kThreadCount) results.push_back(StartWrite());
+  // A thread that dequeued its first write later would make room in the full queue.
+  ASSERT_TRUE(WaitUntil([&] { return dequeued_count_ == kThreadCount; }));
+  while (results.size() < kThreadCount + kQueueCapacity) results.push_back(StartWrite());
+  for (size_t index = results.size(); index < 1200; ++index) {
+    ASSERT_THAT(StartWrite().get(), HasError(StatusCode::kResourceExhausted, "queue"));
+  }
   forwarder_.reset();
-  EXPECT_THAT(results[0].get(), HasError(StatusCode::kUnavailable, "was not applied"));
-  EXPECT_THAT(results[1000].get(), HasError(StatusCode::kUnavailable, "was not applied"));
+  for (Result& result : results) {
+    ASSERT_THAT(result.get(), HasError(StatusCode::kUnavailable, "was not applied"));
+  }
 }
 
 TEST_F(WriteForwarderTest, BeyondLoopbackNeedsATokenOrInsecure) {
