@@ -136,7 +136,7 @@ struct SearchQuery {
   // `group_attribute`.
   uint32_t max_group_count = 0;
   std::string_view group_attribute;
-  // The codes of `ivf` segments. A segment that none of them holds is several times slower.
+  // The codes of `ivf` segments. A segment that none of them holds costs about 16 times as much.
   std::span<const std::shared_ptr<const MergedLists>> merged_lists;
   // Scores every row that passes, whatever the index type: the true hits, for measuring recall.
   bool is_brute_force = false;

@@ -26,8 +26,8 @@ std::vector<MergeGroup> ListMergeGroups(const internal::RoutingTable& table,
 
 // Decides which merged lists a node builds and drops. A group is merged once none of its segments
 // is still loading, one group at a time. The lists that it replaces stay in use meanwhile, because
-// a segment without lists is several times slower. If the memory limit has no room for both, and no
-// memory is being released, the planner takes the first possible step of these:
+// a segment without lists costs about 16 times as much. If the memory limit has no room for both,
+// and no memory is being released, the planner takes the first possible step of these:
 //  1. Drop outdated lists of the next version, which no query searches.
 //  2. Merge only the segments without lists. The whole group is merged once there is room.
 //  3. Drop the lists with the most bytes of segments that they no longer serve, unless a

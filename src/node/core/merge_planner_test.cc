@@ -1,5 +1,7 @@
 #include "node/core/merge_planner.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "common/testing/assertions.h"
 #include "manifest/shard_order.h"
 #include "node/testing/test_table.h"
@@ -213,66 +215,97 @@ TEST_F(MergePlannerTest, AFullNodeDropsTheListsOfOneGroupAtATime) {
   EXPECT_THAT(RunStep().dropped_ids, IsEmpty());
 }
 
-// By the bytes of changes, and by whether the two evicted replicas leave in one table.
-class MergePlannerWaveTest : public testing::TestWithParam<std::tuple<uint64_t, bool>> {};
+// A node in a rollout with 1.4 times the steady memory. It has six active and two staged shards.
+class MergePlannerRolloutTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kMiB = 1 << 20;
 
-// A wave of a rollout with 1.4 times the steady memory replaces two of six shards.
-TEST_P(MergePlannerWaveTest, ActiveSegmentsAlwaysHaveLists) {
-  const auto [live_bytes, leaves_at_once] = GetParam();
-  constexpr uint64_t kMiB = 1 << 20;
-  internal::RoutingTable table;
-  for (const auto& [name, version] :
-       {std::pair{"a", table.mutable_active()}, {"b", table.mutable_next()}}) {
-    *version = MakeVersionEntry(name, std::vector<uint64_t>(6, 248 * kMiB));
-    for (auto& segment : *version->mutable_segments()) segment.set_merged_size_bytes(86 * kMiB);
+  MergePlannerRolloutTest() {
+    for (const auto& [name, version] :
+         {std::pair{"a", table_.mutable_active()}, {"b", table_.mutable_next()}}) {
+      *version = MakeVersionEntry(name, std::vector<uint64_t>(6, 248 * kMiB));
+      for (auto& segment : *version->mutable_segments()) segment.set_merged_size_bytes(86 * kMiB);
+    }
+    AssignSegments(table_, {"a0", "a1", "a2", "a3", "a4", "a5", "b0", "b1"});
+    RunSteps({});
   }
-  Reconciler reconciler(kTestNodeName, 2812 * kMiB, /*fetch_concurrency=*/4);
-  MergePlanner planner;
-  std::map<uint64_t, MergePlanner::Merge> lists;
-  std::optional<MergePlanner::Merge> running_merge;
-  std::vector<std::string> unloading_digests;
-  const auto has_lists = [&](const std::string& digest) {
+
+  bool HasLists(const std::string& digest) const {
     return std::ranges::any_of(
-        lists, [&](const auto& entry) { return entry.second.segments.contains(digest); });
-  };
-  // Each step releases one replica, and a merge takes four steps.
-  const auto run_steps = [&](const std::vector<std::string>& serving_digests) {
+        lists_, [&](const auto& entry) { return entry.second.segments.contains(digest); });
+  }
+
+  // Each step releases one replica, and a merge takes four steps. Returns those of
+  // `serving_digests` that had no lists in some step.
+  std::set<std::string> RunSteps(const std::vector<std::string>& serving_digests) {
+    std::set<std::string> unmerged_digests;
     for (int step = 1; step <= 40; ++step) {
-      const ReconcileActions actions = reconciler.ReconcileReplicas(table, {});
-      std::ranges::copy(actions.unloaded_digests, std::back_inserter(unloading_digests));
-      const MergePlanner::Actions merges = planner.PlanMerges(table, kTestNodeName, reconciler, {});
+      const ReconcileActions actions = reconciler_.ReconcileReplicas(table_, {});
+      std::ranges::copy(actions.unloaded_digests, std::back_inserter(unloading_digests_));
+      const MergePlanner::Actions merges =
+          planner_.PlanMerges(table_, kTestNodeName, reconciler_, {});
       for (const uint64_t id : merges.dropped_ids) {
-        reconciler.ReleaseMergedBytes(lists.extract(id).mapped().size_bytes);
+        reconciler_.ReleaseMergedBytes(lists_.extract(id).mapped().size_bytes);
       }
-      for (const std::string& digest : serving_digests) ASSERT_TRUE(has_lists(digest)) << digest;
-      if (merges.merge) running_merge = merges.merge;
-      if (running_merge && step % 4 == 0) {
-        planner.FinishMerge(true, {});
-        lists[running_merge->id] = *running_merge;
-        running_merge.reset();
+      for (const std::string& digest : serving_digests) {
+        if (!HasLists(digest)) unmerged_digests.insert(digest);
+      }
+      if (merges.merge) running_merge_ = merges.merge;
+      if (running_merge_ && step % 4 == 0) {
+        planner_.FinishMerge(true, {});
+        lists_[running_merge_->id] = *running_merge_;
+        running_merge_.reset();
       }
       for (const LoadAction& load : actions.loads) {
-        reconciler.SetState(load.segment.digest(), internal::REPLICA_STATE_WARM);
+        reconciler_.SetState(load.segment.digest(), internal::REPLICA_STATE_WARM);
       }
-      if (unloading_digests.empty()) continue;
-      reconciler.ReleaseReplica(unloading_digests.back(), absl::OkStatus(), {});
-      unloading_digests.pop_back();
+      if (unloading_digests_.empty()) continue;
+      reconciler_.ReleaseReplica(unloading_digests_.back(), absl::OkStatus(), {});
+      unloading_digests_.pop_back();
     }
-  };
-  AssignSegments(table, {"a0", "a1", "a2", "a3", "a4", "a5", "b0", "b1"});
-  run_steps({});
-  reconciler.SetLiveUsage({.size_bytes = live_bytes * kMiB}, {});
+    return unmerged_digests;
+  }
+
+  internal::RoutingTable table_;
+  Reconciler reconciler_{kTestNodeName, 2812 * kMiB, /*fetch_concurrency=*/4};
+  MergePlanner planner_;
+  std::map<uint64_t, MergePlanner::Merge> lists_;
+  std::optional<MergePlanner::Merge> running_merge_;
+  std::vector<std::string> unloading_digests_;
+};
+
+// An expected failure; see docs/known-issues.md.
+TEST_F(MergePlannerRolloutTest, ActiveSegmentsKeepTheirListsWhenOneShardIsEvicted) {
+  const std::vector<std::string> serving_digests = {"a0", "a1", "a2", "a3", "a4"};
+  // The eviction then leaves 308 MiB free. The load of b2 needs 334 MiB, and the new lists 430 MiB.
+  reconciler_.SetLiveUsage({.size_bytes = 80 * kMiB}, {});
+  ASSERT_THAT(RunSteps(serving_digests), IsEmpty());
+  AssignSegments(table_, {"a0", "a1", "a2", "a3", "a4", "b0", "b1", "b2"});
+  const std::set<std::string> unmerged_digests = RunSteps(serving_digests);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(unmerged_digests, IsEmpty()), "unmerged_digests");
+  EXPECT_THAT(RunSteps({"a0", "a1", "a2", "a3", "a4", "b0", "b1", "b2"}), IsEmpty());
+}
+
+// By the bytes of changes, and by whether the two evicted replicas leave in one table.
+class MergePlannerWaveTest : public MergePlannerRolloutTest,
+                             public testing::WithParamInterface<std::tuple<uint64_t, bool>> {};
+
+// The wave replaces two of the six shards.
+TEST_P(MergePlannerWaveTest, ActiveSegmentsAlwaysHaveLists) {
+  const auto [live_bytes, leaves_at_once] = GetParam();
+  reconciler_.SetLiveUsage({.size_bytes = live_bytes * kMiB}, {});
   const std::vector<std::string> serving_digests = {"a0", "a1", "a2", "a3"};
   if (!leaves_at_once) {
-    for (auto& assignment : *AssignSegments(table, {"a0", "a1", "a2", "a3", "a4", "b0", "b1", "b2"})
-                                 .mutable_assignments()) {
+    for (auto& assignment :
+         *AssignSegments(table_, {"a0", "a1", "a2", "a3", "a4", "b0", "b1", "b2"})
+              .mutable_assignments()) {
       assignment.set_draining(assignment.segment_digest() == "a4");
     }
-    run_steps(serving_digests);
+    EXPECT_THAT(RunSteps(serving_digests), IsEmpty());
   }
-  AssignSegments(table, {"a0", "a1", "a2", "a3", "b0", "b1", "b2", "b3"});
-  run_steps(serving_digests);
-  for (const char* digest : {"b0", "b1", "b2", "b3"}) EXPECT_TRUE(has_lists(digest)) << digest;
+  AssignSegments(table_, {"a0", "a1", "a2", "a3", "b0", "b1", "b2", "b3"});
+  EXPECT_THAT(RunSteps(serving_digests), IsEmpty());
+  for (const char* digest : {"b0", "b1", "b2", "b3"}) EXPECT_TRUE(HasLists(digest)) << digest;
 }
 
 INSTANTIATE_TEST_SUITE_P(, MergePlannerWaveTest,

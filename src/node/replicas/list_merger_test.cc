@@ -1,0 +1,57 @@
+#include "node/replicas/list_merger.h"
+
+#include <gtest/gtest-spi.h>
+
+#include "common/testing/assertions.h"
+#include "node/testing/test_table.h"
+
+namespace lockstep::node {
+namespace {
+
+// A restarted node. Segment a0 has passed the warm gate, but its merge waits for the load of a1.
+class ListMergerTest : public testing::Test {
+ protected:
+  ListMergerTest() {
+    *table_.mutable_active() = MakeVersionEntry("a", {90, 90});
+    for (auto& segment : *table_.mutable_active()->mutable_segments()) {
+      segment.set_merged_size_bytes(10);
+    }
+    AssignSegments(table_, {"a0", "a1"});
+    reconciler_.ReconcileReplicas(table_, {});
+    reconciler_.SetState("a0", internal::REPLICA_STATE_WARM);
+    merger_.HoldReplica("a0", {});
+  }
+
+  // Returns the state that the node reports for a0.
+  internal::ReplicaState RunStep() {
+    merger_.RunStep(table_, {}, {});
+    EXPECT_TRUE(merger_.IsAwaitingMerge(table_.active()));
+    internal::NodeReport report;
+    reconciler_.FillReport(report);
+    merger_.AmendReport(report);
+    EXPECT_EQ(report.replicas(0).segment_digest(), "a0");
+    return report.replicas(0).state();
+  }
+
+  internal::RoutingTable table_;
+  Reconciler reconciler_{kTestNodeName, 400, /*fetch_concurrency=*/4};
+  PagePool page_pool_{kDefaultReleaseRate};
+  boost::asio::thread_pool unmapper_{1};
+  ListMerger merger_{{kTestNodeName, reconciler_, page_pool_, unmapper_,
+                      [](const std::function<void()>& change) { change(); }}};
+};
+
+TEST_F(ListMergerTest, ReplicaWithAServingPeerIsNotWarmBeforeItsMerge) {
+  AssignSegments(table_, {"a0"}, "other").mutable_assignments(0)->set_routable(true);
+  EXPECT_EQ(RunStep(), internal::REPLICA_STATE_WARMING);
+}
+
+// An expected failure; see docs/known-issues.md.
+TEST_F(ListMergerTest, SoleReplicaIsNotWarmBeforeItsMerge) {
+  const internal::ReplicaState reported_state = RunStep();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(reported_state, internal::REPLICA_STATE_WARM),
+                          "reported_state");
+}
+
+}  // namespace
+}  // namespace lockstep::node
