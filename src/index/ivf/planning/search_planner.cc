@@ -147,7 +147,8 @@ bool SearchPlanner::AreMostOutliers(std::span<const uint32_t> list_keys) const {
   return static_cast<float>(count) > kMinOutlierShare * static_cast<float>(list_keys.size());
 }
 
-bool SearchPlanner::PlanNextPass(std::span<float> scores, ListKeyFinder find_list_keys) {
+bool SearchPlanner::PlanNextPass(std::span<float> scores, ListKeyFinder find_list_keys,
+                                 size_t rescored_row_count) {
   const auto find_score = [&](size_t rank) {
     if (rank > scores.size() || rank == 0) return kNoThreshold;
     std::ranges::nth_element(scores, scores.begin() + static_cast<ptrdiff_t>(rank - 1),
@@ -160,6 +161,7 @@ bool SearchPlanner::PlanNextPass(std::span<float> scores, ListKeyFinder find_lis
   // as they are if the best rows were deleted or blocked.
   if (evidence.is_filled && !pass_.is_probe && pass_.threshold > floor_ &&
       evidence.limit_score < pass_.threshold &&
+      static_cast<float>(rescored_row_count) < model_.GetScannedRowCount() &&
       AddCountMargin(static_cast<float>(std::ranges::count_if(
           scores, [&](float observed) { return observed >= pass_.threshold; }))) <
           kMinShareAboveThreshold * hit_count_) {

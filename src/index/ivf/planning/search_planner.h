@@ -93,7 +93,9 @@ class SearchPlanner {
   // `limit` hits, or has had every row above the minimum score as a candidate. The search may also
   // end after a probe. `scores` are those of the best rows of all passes that the request does not
   // reject, in any order, which this changes.
-  bool PlanNextPass(std::span<float> scores, ListKeyFinder find_list_keys);
+  // If `rescored_row_count` is that of all scanned rows, the scan's threshold has dropped none.
+  bool PlanNextPass(std::span<float> scores, ListKeyFinder find_list_keys,
+                    size_t rescored_row_count = 0);
 
  private:
   // The rank whose score a probe observes.

@@ -252,14 +252,15 @@ void IvfSearch::ObserveRows(IvfScratch& scratch) const {
 
 bool IvfSearch::PlanNextPass(IvfScratch& scratch) {
   ObserveRows(scratch);
-  return planner_.PlanNextPass(scratch.observed_scores, [&] {
+  const auto find_list_keys = [&] {
     const float threshold = terms_.ScaleScore(rescorer_.GetThreshold());
     scratch.rows.clear();
     for (const FineEstimate& estimate : rescored_estimates_) {
       if (estimate.score >= threshold) scratch.rows.push_back(rows_.FindListKey(estimate.slot));
     }
     return std::span<const uint32_t>(scratch.rows);
-  });
+  };
+  return planner_.PlanNextPass(scratch.observed_scores, find_list_keys, rescored_estimates_.size());
 }
 
 SearchResult IvfSearch::TakeResult() {
