@@ -54,7 +54,7 @@ def build_indexes(dataset: Dataset, layout: str, shard_count: int) -> list[Any]:
             continue
         vectors = dataset.vectors[shard::shard_count]
         index = faiss.index_factory(vectors.shape[1], layout, metric)
-        list_count = faiss.extract_index_ivf(index).nlist
+        list_count = faiss.extract_index_ivf(index.base_index).nlist
         index.train(vectors[: max(MIN_TRAINING_ROW_COUNT, TRAINING_ROWS_PER_LIST * list_count)])
         for first_row in range(0, len(vectors), ADDED_ROW_COUNT):
             index.add(vectors[first_row : first_row + ADDED_ROW_COUNT])
@@ -76,7 +76,7 @@ def search_indexes(indexes: list[Any], nprobe: int, refine_factor: float, querie
     all_scores, all_ids = [], []
     for shard, index in enumerate(indexes):
         index.k_factor = refine_factor
-        faiss.extract_index_ivf(index).nprobe = nprobe
+        faiss.extract_index_ivf(index.base_index).nprobe = nprobe
         scores, rows = index.search(queries, K if len(indexes) == 1 else SHARD_K)
         if len(indexes) == 1:
             return np.asarray(rows)
@@ -106,7 +106,7 @@ def find_lowest_nprobe(
 def tune_layout(dataset: Dataset, layout: str, indexes: list[Any]) -> Settings | None:
     """Raises k_factor until nprobe stops falling or the cost rises, and returns the cheapest."""
     candidates: list[Settings] = []
-    max_nprobe = min(1024, faiss.extract_index_ivf(indexes[0]).nlist)
+    max_nprobe = min(1024, faiss.extract_index_ivf(indexes[0].base_index).nlist)
     stream = dataset.draw_query_stream(BATCH_SIZE)
     for refine_factor in REFINE_FACTORS:
         nprobe = find_lowest_nprobe(dataset, indexes, refine_factor, max_nprobe)
