@@ -8,6 +8,7 @@ describes the code of its time; [the manual](../README.md#documentation) describ
 - [Architecture](architecture.md)
 - [The baseline against the current version](baseline.md)
 - [Measurements of release 0.2.0](measurements-0.2.0.md)
+- [Measurements of the search in shared passes](measurements-batched.md)
 - [The bugs of release 0.2.0, by id](bugs-by-id.md)
 - [The bugs of release 0.3.0, and their tests](bugs-of-0.3.0.md)
 - [The cost of the correctness fixes](cost-of-fixes.md)
