@@ -131,6 +131,8 @@ struct SearchQuery {
   const IdSet* blocked_id_set = nullptr;
   // Optional, for segments with string ids: returns whether to omit an item.
   std::function<bool(std::string_view)> is_blocked_string_id;
+  // `is_blocked_string_id` includes exclusions of the request, which may be its best items.
+  bool excludes_string_ids = false;
   RankOrder rank_order;
   // If positive, an `ivf` search may omit an item if this many better ones have its value of
   // `group_attribute`.

@@ -14,6 +14,7 @@ void ExcludeStringIds(std::string_view fields, index::SearchQuery& search) {
   if (fields.empty()) return;
   const auto string_ids = std::make_shared<absl::flat_hash_set<std::string_view>>();
   while (const auto string_id = index::ConsumeField(fields)) string_ids->insert(*string_id);
+  search.excludes_string_ids = string_ids->size() > 1;
   search.is_blocked_string_id =
       [string_ids, is_blocked = search.is_blocked_string_id](std::string_view string_id) {
         return string_ids->contains(string_id) || (is_blocked && is_blocked(string_id));

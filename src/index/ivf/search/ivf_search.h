@@ -90,7 +90,8 @@ class IvfSearch {
   bool NeedsAllWrittenRows() const;
   // The request may reject many of the best rows. A search by id excludes only one.
   bool RejectsBestRows() const {
-    return query_->exclude_ids.size() > 1 || query_->max_group_count > 0;
+    return query_->exclude_ids.size() > 1 || query_->excludes_string_ids ||
+           query_->max_group_count > 0;
   }
 
   const SearchQuery* query_ = nullptr;

@@ -27,12 +27,20 @@ bool HasBlockedStringIds(const HitSelector::Options& options) {
   return options.blocklist != nullptr && options.blocklist->MayBlockStringIds();
 }
 
+// Nodes then search for the hits below the excluded ones, whose recall would otherwise be that of
+// the last hits of a longer answer. A longer list is sent only if the first pass shows that it is
+// needed.
+bool SendsExclusionsAtOnce(const HitSelector::Options& options) {
+  return options.schema.id_type() == v1::ID_TYPE_STRING &&
+         std::cmp_less_equal(options.request.exclude_string_ids_size(), index::kMaxK);
+}
+
 // Returns k plus the number of hits that the first pass is likely to skip.
 uint32_t ChooseFirstPassK(const HitSelector::Options& options) {
   const uint64_t k = options.request.k();
   uint64_t spare_count = 0;
   // Clients exclude what they have shown, which tends to rank first.
-  if (options.schema.id_type() == v1::ID_TYPE_STRING) {
+  if (options.schema.id_type() == v1::ID_TYPE_STRING && !SendsExclusionsAtOnce(options)) {
     spare_count = std::min<uint64_t>(options.request.exclude_string_ids_size(), 4 * k);
   }
   if (options.request.has_group_limit()) spare_count += k / 2 + kMinSpareHitCount;
@@ -74,6 +82,9 @@ HitSelector::HitSelector(Options options)
     : options_(std::move(options)),
       field_count_(options_.attribute_query.returned_attributes_size() + (HasStringIds() ? 1 : 0)),
       pass_k_(ChooseFirstPassK(options_)) {
+  if (SendsExclusionsAtOnce(options_)) {
+    options_.attribute_query.set_excluded_string_ids(EncodeExcludedStringIds(options_.request));
+  }
   // A hit that only the router omits must not displace another of its group on a node.
   const v1::SearchRequest& request = options_.request;
   if (!HasStringIds() || (request.exclude_ids().empty() && request.exclude_string_ids().empty() &&
