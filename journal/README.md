@@ -13,6 +13,7 @@ describes the code of its time; [the manual](../README.md#documentation) describ
 - [The bugs of release 0.3.0, and their tests](bugs-of-0.3.0.md)
 - [The cost of the correctness fixes](cost-of-fixes.md)
 - [Peak hour on separate machines](peak-hour.md)
+- [The peak hour with the batched search](peak-hour-batched.md)
 - [Comparing with Faiss and Redis](peer-comparison.md)
 - [Fault audit](fault-audit.md)
 - [The cluster simulation](simulation.md)

@@ -97,3 +97,19 @@ Each has a test that fails without it.
 - On `easy` data with 16 clusters per cell, 11% of the queries take a second pass.
 - A search by id scans 4 to 5 times the rows of a vector query on `trained` data, because its hits are long rows of the wide last bands.
 - Calibration measures whole searches. Measuring parts would let them give up their excess recall.
+
+## Hits between the floor and the threshold
+
+An independent check found that excluding a query's best 300 items at k=100 gave single answers a recall of 0.17. The hits were above the
+floor, so the check accepted them, but all were below the scan's threshold, where the coarse codes lose rows. One run each of 120 queries on
+120,000 `trained` items:
+
+| Change | Lowest mean; lowest answer, with up to 10 x k exclusions |
+|---|---|
+| Only lowering the trust of requests with exclusions, which was the first guess | 0.916; 0.17 |
+| No gap between the floor and the threshold for such requests | 0.954; 0.80 |
+
+Blocked and deleted items are not known from the request. A search therefore also restarts without the gap if under a fifth of its hits reach
+the threshold: with the best 200 blocked, the mean rose from 0.881 to 0.948 and the lowest from 0.25 to 0.83, on 40 queries. Ordinary queries
+still take 1.01 passes. Excluded string ids were removed by the router from a longer answer, whose last hits have a recall of 0.93. They now go
+to the nodes in the first pass, which gives 0.954 or more.
