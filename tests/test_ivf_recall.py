@@ -266,3 +266,28 @@ def test_recall_holds_below_excluded_or_blocked_best_items(cluster, trained_vers
         for recalls in (excluded_recalls, blocked_recalls):
             assert np.mean(recalls) >= 0.95, depth
             assert min(recalls) >= 0.8, depth
+
+
+def test_recall_holds_on_pages_below_excluded_string_ids(cluster, tmp_path):
+    flags = ["--distribution=trained", "--items=60000", "--query-count=100"]
+    run_lockstep("generate", f"--output={tmp_path}", *flags)
+    vectors, queries = (np.load(tmp_path / f"{name}.npy") for name in ("vectors", "queries"))
+    string_ids = np.array([f"sku-{row}" for row in range(len(vectors))])
+    (tmp_path / "ids.txt").write_text("\n".join(string_ids))
+    run_lockstep(
+        "build",
+        f"--store={cluster.store.uri}",
+        f"--vectors={tmp_path / 'vectors.npy'}",
+        f"--string-ids={tmp_path / 'ids.txt'}",
+        f"--queries={tmp_path / 'calibration_queries.npy'}",
+        *("--version=strings", "--space=strings", "--index=ivf", "--require-index", "--shards=6"),
+    )
+    cluster.run_command("rollout", "strings", "--accept-content-change")
+    for depth in (2 * K, 4 * K):
+        recalls = []
+        for query in queries:
+            ranked_ids = string_ids[np.argsort(-vectors @ query)[: depth + K]]
+            excluded_ids = ranked_ids[:depth].tolist()
+            answer = cluster.search(query, K, space="strings", exclude_string_ids=excluded_ids)
+            recalls.append(np.isin(ranked_ids[depth:], answer.string_ids).mean())
+        assert np.mean(recalls) >= 0.95, depth
