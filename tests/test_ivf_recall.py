@@ -13,6 +13,7 @@ from harness import (
     measure_recall,
     run_lockstep,
 )
+from harness.search import call_search_service, make_request
 
 ITEM_COUNT = 30_000
 DIMENSION = 96
@@ -288,6 +289,7 @@ def test_recall_holds_on_pages_below_excluded_string_ids(cluster, tmp_path):
         for query in queries:
             ranked_ids = string_ids[np.argsort(-vectors @ query)[: depth + K]]
             excluded_ids = ranked_ids[:depth].tolist()
-            answer = cluster.search(query, K, space="strings", exclude_string_ids=excluded_ids)
-            recalls.append(np.isin(ranked_ids[depth:], answer.string_ids).mean())
+            request = make_request(query, K, space="strings", exclude_string_ids=excluded_ids)
+            response = call_search_service(cluster.routers[0], "Search", request)
+            recalls.append(np.isin(ranked_ids[depth:], list(response.string_ids)).mean())
         assert np.mean(recalls) >= 0.95, depth
