@@ -65,3 +65,10 @@ Without a prior the same catalog needs 3.8 million rows.
 
 `migrate` trains a new quantizer for a full `ivf` version. Its refreshes and upserts get that quantizer and share their unchanged segments;
 rebuilding each would train once per upsert, and make a rollout between them a full one. One that then misses the recall gates is rebuilt.
+
+## The fallback to `exact`
+
+The limit was half of the rows, from the older codes. The examples of the manual build 20,000 `easy` items from 200 queries, scanned 56% of
+them, and were refused with `--require-index`. `capacity` timed that `ivf` version at 107 to 122 µs per query and the `exact` one at 153 to
+200, in one run on a busy machine. The limit is now 65%. The commit that raised those builds above half was not identified; reverting the
+bisection of the calibration or the earlier end of the search for the cell count did not change it.

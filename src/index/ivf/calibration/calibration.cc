@@ -21,7 +21,7 @@ static_assert(kCalibratedKs[kReportedLevel] == 300);
 constexpr size_t kMinItemQueryCount = 150;
 constexpr size_t kMaxItemQueryCount = 1500;
 // Scanning more than this costs as much as an exact search, which shares all reads in a batch.
-constexpr double kMaxScannedFraction = 0.5;
+constexpr double kMaxScannedFraction = 0.65;
 // A refresh that scans this many times the rows of its base, and this much of the catalog, has
 // outgrown the quantizer.
 constexpr double kMaxRefreshCostFactor = 3;
