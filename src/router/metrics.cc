@@ -67,6 +67,12 @@ class StageCounters {
                       "Time by stage, of all successful queries and of the slowest 1%.",
                       {{"queries", queries}, {"stage", kStages[index].first}});
     }
+    for (size_t index = 0; index < kAttemptKindNames.size(); ++index) {
+      attempt_counters_[index] =
+          &GetCounter("lockstep_router_last_attempts_total",
+                      "The same queries, by the kind of the sub-query that was answered last.",
+                      {{"queries", queries}, {"kind", kAttemptKindNames[index]}});
+    }
   }
 
   void AddSums(const StageSums& sums) const {
@@ -74,11 +80,15 @@ class StageCounters {
     for (size_t index = 0; index < kStages.size(); ++index) {
       stage_counters_[index]->Increment(ToSeconds(sums.times.*kStages[index].second));
     }
+    for (size_t index = 0; index < kAttemptKindNames.size(); ++index) {
+      attempt_counters_[index]->Increment(sums.last_attempt_counts[index]);
+    }
   }
 
  private:
   prometheus::Counter& query_counter_;
   std::array<prometheus::Counter*, kStages.size()> stage_counters_{};
+  std::array<prometheus::Counter*, kAttemptKindNames.size()> attempt_counters_{};
 };
 
 }  // namespace

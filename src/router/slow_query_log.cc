@@ -12,6 +12,8 @@ std::string FormatTrace(const QueryTrace& trace) {
   for (const auto& [name, stage] : kStages) {
     text += fmt::format(" {}_ms={:.2f}", name, 1e3 * ToSeconds(trace.stages.*stage));
   }
+  text += fmt::format(" last_attempt={}",
+                      kAttemptKindNames[static_cast<size_t>(trace.stages.last_attempt)]);
   if (!trace.slowest_node.empty()) text += fmt::format(" slowest_node={:?}", trace.slowest_node);
   if (!trace.traceparent.empty()) text += fmt::format(" traceparent={:?}", trace.traceparent);
   return text;

@@ -463,6 +463,8 @@ TEST_F(DispatcherTest, StagesAddUpAndNameTheCauseOfASlowQuery) {
   EXPECT_EQ(trace.stages.GetTotal(), latency);
   EXPECT_EQ(trace.stages.retry, 10ms);
   EXPECT_NEAR(ToSeconds(trace.stages.network), ToSeconds(FakeCluster::kRoundTrip), 1e-5);
+  EXPECT_EQ(trace.stages.last_attempt, AttemptKind::kHedge);
+  EXPECT_THAT(statistics.all_stages.last_attempt_counts, ::testing::ElementsAre(1, 1, 0, 0));
   EXPECT_EQ(trace.version, "v1");
   EXPECT_EQ(trace.slowest_node, cluster.table.nodes(0).name());
 }

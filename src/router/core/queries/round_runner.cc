@@ -14,6 +14,12 @@ bool IsIdleLeaf(const Attempt& attempt) {
   return attempt.IsOpenLeaf() && attempt.state == State::kIdle;
 }
 
+AttemptKind GetAttemptKind(const Query& query, const Attempt& attempt) {
+  if (attempt.round > 0) return AttemptKind::kSecondRound;
+  if (attempt.is_hedge) return AttemptKind::kHedge;
+  return attempt.parent == query.first_attempt ? AttemptKind::kFirst : AttemptKind::kFailover;
+}
+
 void RecordReplyTimes(Query& query, const Attempt& attempt, const internal::ReplyFrame& frame,
                       TimePoint now) {
   StageTimes& stages = query.stages;
@@ -22,6 +28,7 @@ void RecordReplyTimes(Query& query, const Attempt& attempt, const internal::Repl
   stages.node_queue = std::chrono::microseconds(frame.queue_microseconds());
   stages.search = std::chrono::microseconds(frame.search_microseconds());
   stages.network = std::max(Duration(), now - send_time - stages.node_queue - stages.search);
+  stages.last_attempt = GetAttemptKind(query, attempt);
   query.queue_delay = std::max(query.queue_delay, stages.node_queue);
   query.last_node = attempt.node;
 }

@@ -11,6 +11,11 @@
 
 namespace lockstep::router {
 
+// Why a sub-query was sent.
+enum class AttemptKind : uint8_t { kFirst, kHedge, kFailover, kSecondRound };
+
+inline constexpr std::array kAttemptKindNames = {"first", "hedge", "failover", "second_round"};
+
 // The stages add up to the time from the call's arrival to its result. The last four describe the
 // sub-query that was answered last.
 struct StageTimes {
@@ -25,6 +30,7 @@ struct StageTimes {
   Duration node_queue{};
   // The search of the whole batch that the sub-query was in.
   Duration search{};
+  AttemptKind last_attempt = AttemptKind::kFirst;
 
   Duration GetTotal() const { return wait + plan + retry + network + node_queue + search; }
 };
@@ -41,10 +47,13 @@ inline constexpr std::array<std::pair<const char*, Duration StageTimes::*>, 6> k
 struct StageSums {
   StageTimes times;
   uint64_t query_count = 0;
+  // Indexed by StageTimes::last_attempt.
+  std::array<uint64_t, kAttemptKindNames.size()> last_attempt_counts{};
 
   void AddQuery(const StageTimes& query_times) {
     for (const auto& [name, stage] : kStages) times.*stage += query_times.*stage;
     ++query_count;
+    ++last_attempt_counts[static_cast<size_t>(query_times.last_attempt)];
   }
 };
 
