@@ -66,7 +66,7 @@ def run_fan_out_control(start_time: float, context: Context) -> None:
     exchange_round_trips(
         context,
         "fan-out",
-        ("router", NODE_ROLES),
+        ("router" if context.list_hosts("router") else "server", NODE_ROLES),
         (settings["load"]["qps"], start_time, CONTROL_SECONDS),
         f"--fan-out={len(context.list_hosts(*NODE_ROLES)) // settings['cluster']['replicas']}",
         f"--hedge-ms={settings['load']['probe_hedge_ms']}",

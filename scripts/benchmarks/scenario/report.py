@@ -9,6 +9,7 @@ from typing import Any
 
 from scenario import probe
 from scenario.config import NEW_SPACE, PROVISIONED_ROLES, REFRESH, Settings, count_provisioned_cores
+from scenario.host_usage import CPU_STATES
 
 Report = dict[str, Any]
 
@@ -23,8 +24,8 @@ def merge_load_results(settings: Settings, lockstep_binary: Path, directory: Pat
 
 
 def measure_busy_cores(records: list[Report]) -> dict[str, float]:
-    """Returns the mean busy cores of each role's processes, and of the provisioned hosts."""
-    busy_cores = dict.fromkeys((*PROVISIONED_ROLES, "host", "steal"), 0.0)
+    """Returns the mean busy cores of each role's processes, and the cores in each CPU state."""
+    busy_cores = dict.fromkeys((*PROVISIONED_ROLES, *CPU_STATES), 0.0)
     for record in records:
         if not set(record["roles"]) & set(PROVISIONED_ROLES):
             continue

@@ -6,15 +6,13 @@ Hosts share only the settings and the start time. Times in the output are second
 import contextlib
 import functools
 import json
-import os
 import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import Any
 
-from scenario import probe, servers, versions
+from scenario import host_usage, probe, servers, versions
 from scenario.config import (
     NEW_SPACE,
     NODE_ROLES,
@@ -25,20 +23,6 @@ from scenario.config import (
     Version,
 )
 from scenario.context import Context
-
-TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
-
-
-def read_host_cpu_seconds() -> dict[str, float]:
-    ticks = list(map(int, Path("/proc/stat").read_text().split()[1:9]))
-    user, nice, system, _, _, interrupt, soft_interrupt, steal = ticks
-    busy = user + nice + system + interrupt + soft_interrupt
-    return {"host": busy / TICKS_PER_SECOND, "steal": steal / TICKS_PER_SECOND}
-
-
-def read_process_cpu_seconds(pid: int) -> float:
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND
 
 
 class Timeline:
@@ -153,21 +137,24 @@ class Timeline:
 
     def sample_cpu_time(self) -> None:
         for second in self.iterate_seconds():
-            sample = read_host_cpu_seconds() | {"time": float(second)}
+            sample = host_usage.read_cpu_seconds() | host_usage.read_network_counts()
+            sample["time"] = second
             for role in PROVISIONED_ROLES:
                 with contextlib.suppress(OSError):
                     if pid := servers.find_pid(self.context, role):
-                        sample[role] = read_process_cpu_seconds(pid)
+                        sample[role] = host_usage.read_process_cpu_seconds(pid)
+                        if role in (*NODE_ROLES, *ROUTER_ROLES) and second % WINDOW_SECONDS == 0:
+                            sample |= host_usage.read_thread_seconds(pid)
             self.record["cpu_seconds"].append(sample)
 
     def sample_metrics(self, role: str) -> None:
-        """Writes the server's metrics at the edge of each window, without histogram buckets."""
+        """Writes the server's metrics at the edge of each window."""
         with self.context.get_output_path(f"{role}-metrics.jsonl").open("w") as file:
             for second in range(0, self.duration_seconds + 1, WINDOW_SECONDS):
                 self.sleep_until(second)
                 lines = (servers.request_http(self.context, role, "/metrics") or "").splitlines()
                 samples = (line.rpartition(" ") for line in lines if line.startswith("lockstep_"))
-                values = {name: float(value) for name, _, value in samples if "_bucket" not in name}
+                values = {name: float(value) for name, _, value in samples}
                 print(json.dumps(values | {"time": second}), file=file, flush=True)
 
     def run_tasks(self) -> None:
