@@ -12,7 +12,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from scenario import barrier, config, probe, report, servers, versions
+from scenario import barrier, breakdown, config, probe, report, servers, versions
 from scenario.context import Context
 from scenario.timeline import Timeline
 
@@ -128,6 +128,11 @@ def write_report(arguments: argparse.Namespace, settings: config.Settings) -> bo
     result = report.create_report(settings, arguments.lockstep, arguments.output_directory)
     (arguments.output_directory / "report.json").write_text(json.dumps(result))
     (arguments.output_directory / "windows.csv").write_text(report.format_window_table(result))
+    (arguments.output_directory / "breakdown.txt").write_text(
+        breakdown.format_breakdown(
+            arguments.output_directory, result["events"], settings["load"]["duration_seconds"]
+        )
+    )
     print(report.format_report(result))
     if arguments.chart:
         from scenario.chart import draw_chart  # The hosts need not have Matplotlib.
