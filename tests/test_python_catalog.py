@@ -9,7 +9,7 @@ import pytest
 from harness import make_queries
 from harness.binary import BINARY, run_lockstep
 from harness.shop import COLLIDING_IDS, make_shop
-from lockstep import GroupLimit, Range, TagFilter
+from lockstep import GroupLimit, Range, TagFilter, Values
 
 SHOP = make_shop(12_000)
 QUERIES = make_queries(3, dimension=16)
@@ -56,6 +56,10 @@ def post_search(cluster, **fields):
         TagFilter(ranges=[Range("listed_ns", NOW_NS + 101, NOW_NS + 133)]),
         TagFilter(ranges=[Range("stock", -0.5, 1.5), Range("stock", -1e30, 1e30)]),
         TagFilter(any_of_groups=[["color=1", "color=2"], ['size 3", EU', "unknown"]]),
+        TagFilter(values=[Values("seller", any_of=["001", "017", "unknown"])]),
+        TagFilter(values=[Values("seller", none_of=[f"{code:03}" for code in range(1, 99, 3)])]),
+        TagFilter(values=[Values("price", [19.99, 3.99, 7]), Values("stock", [-1, 2], [2])]),
+        TagFilter(values=[Values("listed_ns", [NOW_NS + 1, NOW_NS + 11]), Values("rating")]),
     ],
 )
 @pytest.mark.parametrize("group_limit", [None, GroupLimit("seller", 3), GroupLimit("stock", 2)])
@@ -73,6 +77,85 @@ def test_answer_equals_brute_force(client, filter, group_limit):
             assert (actual if isinstance(actual, list) else actual.tolist()) == values[
                 rows
             ].tolist()
+
+
+@pytest.mark.parametrize("group_limit", [None, GroupLimit("seller", 3)])
+@pytest.mark.parametrize("vector_count", [1, 2, 8])
+def test_several_vectors_score_items_by_their_maximum(client, vector_count, group_limit):
+    vectors = make_queries(vector_count, dimension=16)
+    conditions = {
+        "filter": TagFilter(none_of=["color=1"]),
+        "exclude_ids": SHOP.search_ids(vectors, 5),
+        "group_limit": group_limit,
+    }
+    # The vectors of a space without a version are unused.
+    by_space = {"unknown": np.ones((8, 2)), SPACE: vectors}
+    answer = client.search_multi(by_space, 200, return_attributes=["stock"], **conditions)
+    rows = SHOP.search_rows(vectors, 200, **conditions)
+    assert answer.string_ids == [SHOP.ids[row] for row in rows]
+    assert answer.attributes["stock"].tolist() == SHOP.attributes["stock"][rows].tolist()
+    expected_scores = (vectors @ SHOP.vectors[rows].T).max(axis=0)
+    np.testing.assert_allclose(answer.scores, expected_scores, atol=1e-4)
+
+
+def test_several_vectors_and_values_over_http_and_the_command_line(cluster, tmp_path):
+    vectors = make_queries(4, dimension=16)
+    conditions = [Values("seller", none_of=["001", "002"]), Values("stock", any_of=[-1, 2])]
+    expected_ids = [
+        SHOP.search_ids(pair, 20, filter=TagFilter(values=conditions))
+        for pair in (vectors[:2], vectors[2:])
+    ]
+    answer = post_search(
+        cluster,
+        vectors=[{"space": SPACE, "values": vector.tolist()} for vector in vectors[:2]],
+        filter={
+            "values": [
+                {"attribute": "seller", "none_of": ["001", "002"]},
+                {"attribute": "stock", "any_of": [-1, "2"]},
+            ]
+        },
+    )
+    assert answer["string_ids"] == expected_ids[0]
+    np.save(tmp_path / "queries.npy", vectors)
+    arguments = ["search", f"--space={SPACE}", f"--queries={tmp_path / 'queries.npy'}", "--k=20"]
+    arguments += ["--no-value=seller=001,002", "--any-value=stock=-1,2", "--json"]
+    lines = cluster.run_command(*arguments, "--vectors-per-query=2").stdout.splitlines()
+    assert [json.loads(line)["string_ids"] for line in lines] == expected_ids
+    result = cluster.run_command(*arguments, "--vectors-per-query=3", expected_status=1)
+    assert "not a multiple" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("condition", "message"),
+    [
+        ({"attribute": "brand", "any_of": ["a"]}, 'there is no attribute "brand"'),
+        ({"attribute": "seller", "any_of": [1]}, "type string, which cannot hold 1"),
+        ({"attribute": "seller", "none_of": [""]}, 'cannot hold ""'),
+        ({"attribute": "stock", "any_of": [1.5]}, "type int64, which cannot hold 1.5"),
+        ({"attribute": "price", "any_of": ["cheap"]}, 'cannot hold "cheap"'),
+        ({"attribute": "seller", "any_of": []}, "no value in any_of or none_of"),
+        ({"attribute": "seller", "any_of": [True]}, "expected a string or a number, got true"),
+        ({"attribute": "seller", "any_of": ["x" * 257]}, "257 bytes; the limit is 256"),
+        ({"attribute": "stock", "any_of": [1] * 10_001}, "10001 values; the limit is 10000"),
+    ],
+)
+def test_invalid_value_condition_is_refused(cluster, condition, message):
+    error = post_search(cluster, item_id="7", filter={"values": [condition]})
+    assert error["code"] == "INVALID_ARGUMENT" and message in error["message"]
+
+
+@pytest.mark.parametrize(
+    ("shapes", "message"),
+    [
+        ([(SPACE, 16)] * 9, '9 entries in space "model-a"; the limit is 8'),
+        ([(SPACE, 16), (SPACE, 15)], "vectors[1] has dimension 15"),
+        ([(f"space-{index}", 16) for index in range(9)], "too many spaces; the limit is 8"),
+    ],
+)
+def test_invalid_vector_list_is_refused(cluster, shapes, message):
+    vectors = [{"space": space, "values": [1] * dimension} for space, dimension in shapes]
+    error = post_search(cluster, vectors=vectors)
+    assert error["code"] == "INVALID_ARGUMENT" and message in error["message"]
 
 
 def test_group_limit_with_the_largest_k_returns_every_group(client):

@@ -26,6 +26,7 @@ from lockstep.types import (
     MissingVectors,
     Range,
     TagFilter,
+    Values,
     VersionInfo,
 )
 from lockstep.write_client import AsyncWriteClient, WriteClient
@@ -58,6 +59,7 @@ __all__ = [
     "TagFilter",
     "UnavailableError",
     "Update",
+    "Values",
     "VersionInfo",
     "WriteClient",
     "WriteError",

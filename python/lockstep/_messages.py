@@ -1,6 +1,7 @@
 """Conversion between NumPy arrays and the messages of SearchService."""
 
 import math
+import numbers
 import sys
 from collections.abc import Mapping
 from fractions import Fraction
@@ -10,8 +11,8 @@ import numpy as np
 from google.protobuf import descriptor_pb2, message_factory
 from numpy.typing import ArrayLike, NDArray
 
-from lockstep._arrays import Ids, convert_ids, convert_scalar
-from lockstep.types import Answer, EpochInfo, TagFilter, VersionInfo
+from lockstep._arrays import Ids, convert_ids, convert_scalar, list_values
+from lockstep.types import Answer, EpochInfo, TagFilter, Values, VersionInfo
 from lockstep.v1 import search_pb2
 
 Vectors = ArrayLike | Mapping[str, ArrayLike]
@@ -120,6 +121,34 @@ def _set_bound(message: Any, name: str, bound: Any) -> None:
     setattr(message, name, float(number))
 
 
+def set_attribute_value(message: Any, name: str, value: Any) -> None:
+    """value is a result of convert_scalar."""
+    if isinstance(value, int) and -(2**63) <= value < 2**63:
+        message.integer_value = int(value)
+    elif isinstance(value, str | int):
+        # A build also stores larger integers as strings.
+        message.string_value = str(value)
+    elif isinstance(value, numbers.Number):
+        message.float_value = float(value)  # type: ignore[arg-type]
+    else:
+        raise TypeError(
+            f"attribute {name!r} is {value!r}; expected a string, a number or a timestamp"
+        )
+
+
+def _add_value_condition(message: Any, condition: Values) -> None:
+    if condition.any_of is None and len(condition.none_of) == 0:
+        return
+    encoded = message.values.add(attribute=condition.attribute)
+    for field, values in ((encoded.any_of, condition.any_of), (encoded.none_of, condition.none_of)):
+        # ndarray.tolist would give the nanoseconds of a datetime64.
+        is_timestamp_array = isinstance(values, np.ndarray) and values.dtype.kind == "M"
+        for value in (
+            () if values is None else values if is_timestamp_array else list_values(values)
+        ):
+            set_attribute_value(field.add(), condition.attribute, convert_scalar(value))
+
+
 def set_filter(message: Any, filter: TagFilter) -> None:
     message.all_of.extend(filter.all_of)
     message.any_of.extend(filter.any_of)
@@ -131,6 +160,8 @@ def set_filter(message: Any, filter: TagFilter) -> None:
         for name, bound in (("min", bounds.min), ("max", bounds.max)):
             if bound is not None:
                 _set_bound(encoded, name, bound)
+    for condition in filter.values:
+        _add_value_condition(message, condition)
 
 
 def add_vectors(request: Any, vectors: VectorsBySpace) -> None:

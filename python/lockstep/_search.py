@@ -113,6 +113,7 @@ class SearchSession(Connection):
         group_limit: GroupLimit | None,
         return_attributes: Sequence[str],
         version: str | None,
+        alias: str | None,
         allow_partial: bool,
         min_log_position: int,
         max_staleness_ms: int | None,
@@ -131,6 +132,7 @@ class SearchSession(Connection):
             timeout_ms=math.ceil(1000 * timeout_s),
             allow_partial=allow_partial,
             version=version,
+            alias=alias,
             min_log_position=convert_uint64(min_log_position, "min_log_position"),
         )
         if max_staleness_ms is not None:
@@ -177,6 +179,7 @@ def search(
     group_limit: GroupLimit | None = None,
     return_attributes: Sequence[str] = (),
     version: str | None = None,
+    alias: str | None = None,
     allow_partial: bool = False,
     min_log_position: int = 0,
     max_staleness_ms: int | None = None,
@@ -190,12 +193,52 @@ def search(
         group_limit,
         return_attributes,
         version,
+        alias,
         allow_partial,
         min_log_position,
         max_staleness_ms,
         timeout_s,
     )
     _messages.add_vectors(request, _messages.convert_vectors(vector, space, axis_count=1))
+    return (yield from session._send_request(request))
+
+
+def search_multi(
+    session: SearchSession,
+    vectors: Vectors,
+    k: int,
+    *,
+    space: str | None = None,
+    filter: TagFilter | None = None,
+    exclude_ids: Ids | None = None,
+    group_limit: GroupLimit | None = None,
+    return_attributes: Sequence[str] = (),
+    version: str | None = None,
+    alias: str | None = None,
+    allow_partial: bool = False,
+    min_log_position: int = 0,
+    max_staleness_ms: int | None = None,
+    timeout_s: float | None = None,
+) -> Operation[Answer]:
+    """Returns one top k for up to 8 rows of a matrix, by each item's highest score."""
+    request = session._make_request(
+        k,
+        filter,
+        exclude_ids,
+        group_limit,
+        return_attributes,
+        version,
+        alias,
+        allow_partial,
+        min_log_position,
+        max_staleness_ms,
+        timeout_s,
+    )
+    for name, matrix in _messages.convert_vectors(vectors, space, axis_count=2).items():
+        if len(matrix) == 0:
+            raise ValueError(f"the array in space {name!r} has no row")
+        for row in matrix:
+            _messages.add_vectors(request, {name: row})
     return (yield from session._send_request(request))
 
 
@@ -209,6 +252,7 @@ def search_similar(
     group_limit: GroupLimit | None = None,
     return_attributes: Sequence[str] = (),
     version: str | None = None,
+    alias: str | None = None,
     allow_partial: bool = False,
     min_log_position: int = 0,
     max_staleness_ms: int | None = None,
@@ -222,6 +266,7 @@ def search_similar(
         group_limit,
         return_attributes,
         version,
+        alias,
         allow_partial,
         min_log_position,
         max_staleness_ms,
@@ -247,6 +292,7 @@ def search_batch(
     group_limit: GroupLimit | None = None,
     return_attributes: Sequence[str] = (),
     version: str | None = None,
+    alias: str | None = None,
     allow_partial: bool = False,
     min_log_position: int = 0,
     max_staleness_ms: int | None = None,
@@ -260,6 +306,7 @@ def search_batch(
         group_limit,
         return_attributes,
         version,
+        alias,
         allow_partial,
         min_log_position,
         max_staleness_ms,
@@ -330,6 +377,7 @@ def encode_and_search(
         exclude_ids,
         group_limit,
         return_attributes,
+        None,
         None,
         allow_partial,
         min_log_position,

@@ -1,11 +1,15 @@
 """Conversion of changes to the messages of WriteService."""
 
-import numbers
 from collections.abc import Iterable, Mapping
 from typing import Any
 
 from lockstep._arrays import check_column, convert_id, convert_scalar, convert_uint64, list_values
-from lockstep._messages import VectorsBySpace, convert_vectors, create_packed_classes
+from lockstep._messages import (
+    VectorsBySpace,
+    convert_vectors,
+    create_packed_classes,
+    set_attribute_value,
+)
 from lockstep.changes import AddVector, Change, Delete, ItemChange, Put, Update
 from lockstep.v1 import write_pb2
 
@@ -24,17 +28,7 @@ def _set_attributes(message: Any, attributes: Mapping[str, Any]) -> None:
         value = convert_scalar(given_value)
         if value is None or value == "":
             continue
-        if isinstance(value, int) and -(2**63) <= value < 2**63:
-            message[name].integer_value = int(value)
-        elif isinstance(value, str | int):
-            # A build also stores larger integers as strings.
-            message[name].string_value = str(value)
-        elif isinstance(value, numbers.Number):
-            message[name].float_value = float(value)  # type: ignore[arg-type]
-        else:
-            raise TypeError(
-                f"attribute {name!r} is {value!r}; expected a string, a number or a timestamp"
-            )
+        set_attribute_value(message[name], name, value)
 
 
 def _list_vectors(change: ItemChange, encoded_vectors: VectorsBySpace) -> list[dict[str, Any]]:

@@ -105,6 +105,7 @@ class Client(_search.SearchSession, BlockingConnection):
 
     search = make_blocking(_search.search)
     search_batch = make_blocking(_search.search_batch)
+    search_multi = make_blocking(_search.search_multi)
     search_similar = make_blocking(_search.search_similar)
     encode_and_search = make_blocking(_search.encode_and_search)
     get_epoch = make_blocking(_search.get_epoch)
@@ -160,6 +161,7 @@ class AsyncClient(_search.SearchSession, AsyncConnection):
 
     search = make_async(_search.search)
     search_batch = make_async(_search.search_batch)
+    search_multi = make_async(_search.search_multi)
     search_similar = make_async(_search.search_similar)
     encode_and_search = make_async(_search.encode_and_search)
     get_epoch = make_async(_search.get_epoch)

@@ -37,6 +37,26 @@ def _make_reusable(values: Any, parameter: str) -> Any:
 
 
 @dataclass(frozen=True, slots=True)
+class Values:
+    """Passes items whose attribute has one of any_of, unless that is None, and none of none_of.
+
+    A value is a string, a number, or a date or timestamp as in Range.
+    """
+
+    attribute: str
+    any_of: Collection[Any] | None = None
+    none_of: Collection[Any] = ()
+
+    def __post_init__(self) -> None:
+        object.__setattr__(self, "none_of", _make_reusable(self.none_of, "none_of"))
+        if self.any_of is None:
+            return
+        object.__setattr__(self, "any_of", _make_reusable(self.any_of, "any_of"))
+        if len(self.any_of) == 0:
+            raise ValueError(f"any_of of attribute {self.attribute!r} is empty, so no item passes")
+
+
+@dataclass(frozen=True, slots=True)
 class TagFilter:
     """Conditions on the tags and attributes. An item must meet all of them."""
 
@@ -47,17 +67,21 @@ class TagFilter:
     # An item needs a tag of each group. An empty group is an InvalidArgumentError.
     any_of_groups: Sequence[Sequence[str]] = ()
     ranges: Sequence[Range] = ()
+    values: Sequence[Values] = ()
 
     def __post_init__(self) -> None:
-        for name in ("all_of", "any_of", "none_of", "any_of_groups", "ranges"):
+        for name in ("all_of", "any_of", "none_of", "any_of_groups", "ranges", "values"):
             values = getattr(self, name)
             object.__setattr__(self, name, () if values is None else _make_reusable(values, name))
         groups = [_make_reusable(tags, "a group of any_of_groups") for tags in self.any_of_groups]
         if not all(isinstance(tags, Collection) for tags in self.any_of_groups):
             object.__setattr__(self, "any_of_groups", tuple(groups))
-        for bounds in self.ranges:
-            if not isinstance(bounds, Range):
-                raise TypeError(f"ranges holds {bounds!r}; expected a Range")
+        for name, expected_type in (("ranges", Range), ("values", Values)):
+            for condition in getattr(self, name):
+                if not isinstance(condition, expected_type):
+                    raise TypeError(
+                        f"{name} holds {condition!r}; expected a {expected_type.__name__}"
+                    )
 
 
 @dataclass(frozen=True, slots=True, eq=False)

@@ -60,6 +60,15 @@ std::optional<std::string> ConvertValue(const v1::AttributeValue& value, index::
   }
 }
 
+std::string DescribeUnfitValue(std::string_view attribute, std::string_view type_name,
+                               const v1::AttributeValue& value) {
+  return fmt::format("attribute {} has type {}, which cannot hold {}", QuoteText(attribute),
+                     type_name,
+                     value.has_string_value()    ? QuoteText(value.string_value())
+                     : value.has_integer_value() ? fmt::to_string(value.integer_value())
+                                                 : fmt::to_string(value.float_value()));
+}
+
 absl::Status CheckChangeFits(const v1::Change& change, const internal::ColumnSchema& columns) {
   const std::string& id = GetChangeId(change);
   if (!ConvertId(id, columns.id_type())) {

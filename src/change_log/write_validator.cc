@@ -251,11 +251,7 @@ class ChangeValidator {
       for (const std::string& type_name : *types) {
         const std::optional<index::ValueType> type = index::ParseValueType(type_name);
         if (type && ConvertValue(value, *type)) continue;
-        return MakeError("attribute {} has type {}, which cannot hold {}", QuoteText(name),
-                         type_name,
-                         value.has_string_value()    ? QuoteText(value.string_value())
-                         : value.has_integer_value() ? fmt::to_string(value.integer_value())
-                                                     : fmt::to_string(value.float_value()));
+        return MakeError("{}", DescribeUnfitValue(name, type_name, value));
       }
       if (value.has_string_value()) {
         LOCKSTEP_RETURN_IF_ERROR(

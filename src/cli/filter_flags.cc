@@ -10,15 +10,33 @@ namespace {
 
 constexpr int kMaxValueCount = 100'000;
 
-std::vector<std::string> ParseTagList(const std::string& flag_name, const std::string& text) {
-  std::vector<std::string> tags;
-  if (const absl::Status status = builder::SplitFields(text, tags); !status.ok()) {
+std::vector<std::string> ParseList(const std::string& flag_name, const std::string& text,
+                                   const std::string& element_name) {
+  std::vector<std::string> elements;
+  if (const absl::Status status = builder::SplitFields(text, elements); !status.ok()) {
     throw CLI::ValidationError(flag_name, std::string(status.message()));
   }
-  std::erase(tags, "");
+  std::erase(elements, "");
   // An unset shell variable must not remove a condition.
-  if (tags.empty()) throw CLI::ValidationError(flag_name, "expected at least one tag");
-  return tags;
+  if (elements.empty()) {
+    throw CLI::ValidationError(flag_name, "expected at least one " + element_name);
+  }
+  return elements;
+}
+
+// The router reads the strings in the attribute's type.
+v1::ValueCondition ParseValueCondition(const std::string& flag_name, const std::string& text,
+                                       bool is_negated) {
+  const size_t equals = text.find('=');
+  if (equals == std::string::npos) {
+    throw CLI::ValidationError(flag_name, "expected ATTRIBUTE=VALUE,..., got " + QuoteText(text));
+  }
+  v1::ValueCondition condition;
+  condition.set_attribute(text.substr(0, equals));
+  for (const std::string& value : ParseList(flag_name, text.substr(equals + 1), "value")) {
+    (is_negated ? condition.add_none_of() : condition.add_any_of())->set_string_value(value);
+  }
+  return condition;
 }
 
 // Returns false unless `text` is empty or a number.
@@ -71,7 +89,7 @@ void AddRepeatableFlag(CLI::App& command, const std::string& name,
 void AddFilterFlags(CLI::App& command, v1::SearchRequest& request) {
   const auto add_tag_flag = [&](const std::string& name, auto get_tags, const char* description) {
     const auto add_tags = [name, get_tags, &request](const std::string& text) {
-      const std::vector<std::string> tags = ParseTagList(name, text);
+      const std::vector<std::string> tags = ParseList(name, text, "tag");
       get_tags(request.mutable_filter())->Add(tags.begin(), tags.end());
     };
     AddRepeatableFlag(command, name, add_tags, description);
@@ -93,6 +111,15 @@ void AddFilterFlags(CLI::App& command, v1::SearchRequest& request) {
   };
   AddRepeatableFlag(command, "--range", add_range,
                     "ATTRIBUTE=MIN:MAX; both are included, and either may be empty");
+  const auto add_value_flag = [&](const std::string& name, bool is_negated,
+                                  const char* description) {
+    const auto add_condition = [name, is_negated, &request](const std::string& text) {
+      *request.mutable_filter()->add_values() = ParseValueCondition(name, text, is_negated);
+    };
+    AddRepeatableFlag(command, name, add_condition, description);
+  };
+  add_value_flag("--any-value", false, "ATTRIBUTE=VALUE,...: require one of these values");
+  add_value_flag("--no-value", true, "ATTRIBUTE=VALUE,...: omit items with one of these values");
   command.add_option_function<std::string>(
       "--group-limit",
       [&request](const std::string& text) {

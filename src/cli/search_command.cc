@@ -29,6 +29,7 @@ struct SearchFlags {
   std::string query_file;
   std::optional<std::string> item_id;
   uint32_t k = 300;
+  uint64_t vectors_per_query = 1;
   uint64_t query_limit = std::numeric_limits<uint64_t>::max();
   std::vector<std::string> exclude_ids;
   // Has the fields of AddFilterFlags, and after CompleteRequest all but the vectors.
@@ -121,39 +122,48 @@ std::string FormatResponse(const v1::SearchResponse& response, uint64_t row, boo
   return text;
 }
 
-// Returns the output for `row_count` rows from `first_row` on. Thread-safe.
+// Returns the output for `query_count` queries from `first_query` on. Thread-safe.
 absl::StatusOr<std::string> SearchRows(const SearchFlags& flags, const builder::RowSource& queries,
-                                       uint64_t first_row, uint64_t row_count,
+                                       uint64_t first_query, uint64_t query_count,
                                        client::SearchClient& client) {
   const uint32_t dimension = queries.GetDimension();
-  std::vector<float> values(row_count * dimension);
-  LOCKSTEP_RETURN_IF_ERROR(queries.ReadRows(first_row, values));
+  std::vector<float> values(query_count * flags.vectors_per_query * dimension);
+  LOCKSTEP_RETURN_IF_ERROR(queries.ReadRows(first_query * flags.vectors_per_query, values));
   v1::BatchSearchRequest batch;
-  for (auto row = values.begin(); row != values.end(); row += dimension) {
+  for (auto row = values.begin(); row != values.end();) {
     v1::SearchRequest& request = *batch.add_requests() = flags.request;
-    v1::QueryVector& vector = *request.add_vectors();
-    vector.set_space(flags.space);
-    vector.mutable_values()->Add(row, row + dimension);
+    for (uint64_t count = 0; count < flags.vectors_per_query; ++count, row += dimension) {
+      v1::QueryVector& vector = *request.add_vectors();
+      vector.set_space(flags.space);
+      vector.mutable_values()->Add(row, row + dimension);
+    }
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const auto responses, client.BatchSearch(std::move(batch)));
   std::string text;
   for (const v1::SearchResponse& response : responses.responses()) {
-    text += FormatResponse(response, first_row++, flags.json);
+    text += FormatResponse(response, first_query++, flags.json);
   }
   return text;
 }
 
 absl::Status SearchFile(const SearchFlags& flags, client::SearchClient& client) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto queries, builder::OpenVectorFile(flags.query_file));
-  const uint64_t row_count = std::min(flags.query_limit, queries->GetRowCount());
+  if (queries->GetRowCount() % flags.vectors_per_query != 0) {
+    return absl::InvalidArgumentError(
+        fmt::format("--queries has {} rows, which is not a multiple of --vectors-per-query {}",
+                    queries->GetRowCount(), flags.vectors_per_query));
+  }
+  const uint64_t query_count =
+      std::min(flags.query_limit, queries->GetRowCount() / flags.vectors_per_query);
   const uint64_t batch_size = std::min(kMaxBatchQueryCount, kMaxBatchHitCount / flags.k);
   std::deque<std::future<absl::StatusOr<std::string>>> pending_batches;
-  for (uint64_t row = 0; row < row_count || !pending_batches.empty();) {
-    if (row < row_count && pending_batches.size() < kMaxPendingBatchCount) {
-      pending_batches.push_back(std::async(std::launch::async, [&, row] {
-        return SearchRows(flags, *queries, row, std::min(batch_size, row_count - row), client);
+  for (uint64_t first = 0; first < query_count || !pending_batches.empty();) {
+    if (first < query_count && pending_batches.size() < kMaxPendingBatchCount) {
+      pending_batches.push_back(std::async(std::launch::async, [&, first] {
+        return SearchRows(flags, *queries, first, std::min(batch_size, query_count - first),
+                          client);
       }));
-      row += batch_size;
+      first += batch_size;
       continue;
     }
     LOCKSTEP_ASSIGN_OR_RETURN(const std::string text, pending_batches.front().get());
@@ -190,7 +200,12 @@ CommandRunner ConfigureSearch(CLI::App& command) {
   command.add_option("--item-id", flags->item_id, "Search with this item's vector")
       ->excludes(queries);
   command.add_option("--k", flags->k, "Items per answer")->check(CLI::Range(1U, index::kMaxK));
-  command.add_option("--limit", flags->query_limit, "Search only the first rows of --queries")
+  command
+      .add_option("--vectors-per-query", flags->vectors_per_query,
+                  "This many consecutive rows are one query, which scores an item by their maximum")
+      ->check(CLI::Range(size_t{1}, index::kMaxQueryVectorCount))
+      ->needs(queries);
+  command.add_option("--limit", flags->query_limit, "Search only the first queries of --queries")
       ->default_str("");
   AddFilterFlags(command, flags->request);
   const auto add_excluded_ids = [flags](const std::string& text) {
@@ -204,6 +219,7 @@ CommandRunner ConfigureSearch(CLI::App& command) {
   AddRepeatableFlag(command, "--exclude-ids", add_excluded_ids, "Omit these items");
   command.add_option("--pin-version", flags->version,
                      "The active, previous or staged version that must answer");
+  command.add_option("--alias", *flags->request.mutable_alias(), "The alias that must answer");
   command.add_option("--min-epoch", flags->min_epoch, "Refuse answers from an older epoch");
   command.add_option("--min-log-position", flags->min_log_position,
                      "Answer with the changes up to this position");

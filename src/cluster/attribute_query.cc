@@ -3,6 +3,8 @@
 #include <cmath>
 #include <limits>
 
+#include "absl/strings/numbers.h"
+#include "change_log/change_values.h"
 #include "common/text.h"
 #include "index/columns/value.h"
 #include "manifest/column_schema.h"
@@ -49,13 +51,52 @@ absl::Status AddRange(const v1::AttributeRange& range, const internal::ColumnSch
   return absl::OkStatus();
 }
 
+absl::Status AddValueSets(const v1::ValueCondition& condition, const internal::ColumnSchema& schema,
+                          internal::AttributeQuery& query) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const ValueType type,
+                            manifest::GetAttributeType(schema, condition.attribute()));
+  for (const bool is_negated : {false, true}) {
+    const auto& values = is_negated ? condition.none_of() : condition.any_of();
+    if (values.empty()) continue;
+    internal::AttributeQuery::ValueSet& value_set = *query.add_value_sets();
+    value_set.set_attribute(condition.attribute());
+    value_set.set_is_negated(is_negated);
+    for (const v1::AttributeValue& value : values) {
+      std::optional<std::string> bytes = EncodeFilterValue(value, type);
+      if (!bytes) {
+        return absl::InvalidArgumentError(change_log::DescribeUnfitValue(
+            condition.attribute(), index::GetValueTypeName(type), value));
+      }
+      value_set.add_values(*std::move(bytes));
+    }
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
+
+std::optional<std::string> EncodeFilterValue(v1::AttributeValue value, ValueType type) {
+  if (type != ValueType::kString && value.has_string_value()) {
+    const std::string text = value.string_value();
+    if (int64_t integer = 0; absl::SimpleAtoi(text, &integer)) {
+      value.set_integer_value(integer);
+    } else if (const std::optional<long double> number = ParseNumber(text)) {
+      value.set_float_value(static_cast<double>(*number));
+    }
+  }
+  std::optional<std::string> bytes = change_log::ConvertValue(value, type);
+  if (bytes && bytes->empty()) bytes.reset();
+  return bytes;
+}
 
 absl::StatusOr<internal::AttributeQuery> MakeAttributeQuery(const v1::SearchRequest& request,
                                                             const internal::ColumnSchema& schema) {
   internal::AttributeQuery query;
   for (const v1::AttributeRange& range : request.filter().ranges()) {
     LOCKSTEP_RETURN_IF_ERROR(AddContext(AddRange(range, schema, query), "filter.ranges"));
+  }
+  for (const v1::ValueCondition& condition : request.filter().values()) {
+    LOCKSTEP_RETURN_IF_ERROR(AddContext(AddValueSets(condition, schema, query), "filter.values"));
   }
   const auto add_attribute = [&](const std::string& name, std::string_view field) {
     query.add_returned_attributes(name);

@@ -43,9 +43,15 @@ index::TagFilter MakeIndexFilter(index::TagFilter filter,
   for (const internal::AttributeQuery::Range& range : attributes.ranges()) {
     filter.ranges.push_back({range.attribute(), range.min(), range.max()});
   }
+  const auto add_value_set = [&](const std::string& name, const auto& values, bool is_negated) {
+    filter.value_sets.push_back({name, {values.begin(), values.end()}, is_negated});
+    std::ranges::sort(filter.value_sets.back().values);
+  };
+  for (const internal::AttributeQuery::ValueSet& value_set : attributes.value_sets()) {
+    add_value_set(value_set.attribute(), value_set.values(), value_set.is_negated());
+  }
   if (!attributes.returned_attributes().empty() && !attributes.full_groups().empty()) {
-    filter.excluded_attribute = attributes.returned_attributes(0);
-    filter.excluded_values = {attributes.full_groups().begin(), attributes.full_groups().end()};
+    add_value_set(attributes.returned_attributes(0), attributes.full_groups(), true);
   }
   return filter;
 }

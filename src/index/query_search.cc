@@ -8,6 +8,7 @@
 #include "index/exact/exhaustive_search.h"
 #include "index/ivf/search/ivf_search.h"
 #include "index/kernels/score.h"
+#include "index/maximum_merge.h"
 #include "index/segment/segment.h"
 #include "index/zero_query.h"
 
@@ -62,12 +63,16 @@ struct QuerySearch::State {
   enum class Stage : uint8_t { kExhaustive, kIvf, kFinished };
 
   // Each continues until the search needs a pass or is finished.
+  absl::Status StartVector(const SearchQuery& new_query, const Quantizer* new_quantizer,
+                           SearchScratch::State& scratch);
   void StartExhaustiveStage(size_t max_passing_count, SearchScratch::State& scratch);
   void FinishExhaustiveStage(SearchScratch::State& scratch);
   void StartIvfStage(SearchScratch::State& scratch);
   void HandleIvfStatus(IvfSearch::Status status, SearchScratch::State& scratch);
 
   Stage stage = Stage::kFinished;
+  // The search for the query's next vector, if it has one.
+  State* next = nullptr;
   uint32_t pass_count = 0;
   uint64_t partition_mask = 0;
   IvfSearch ivf;
@@ -80,6 +85,11 @@ struct QuerySearch::State {
   std::span<const Segment* const> list_segments;
   // Of the finished stages.
   SearchResult result;
+  // Owns `next`, and keeps its memory.
+  std::unique_ptr<State> next_storage;
+  // In the head of a list of several: the query with all vectors and segments.
+  SearchQuery whole_query;
+  std::vector<const Segment*> all_segments;
 };
 
 void QuerySearch::State::StartExhaustiveStage(size_t max_passing_count,
@@ -130,57 +140,104 @@ QuerySearch::QuerySearch(QuerySearch&&) noexcept = default;
 QuerySearch& QuerySearch::operator=(QuerySearch&&) noexcept = default;
 QuerySearch::~QuerySearch() = default;
 
-absl::Status QuerySearch::StartSearch(const SearchQuery& query, const Quantizer* quantizer,
-                                      SearchScratch& scratch) {
-  State& state = *state_;
-  state.stage = State::Stage::kFinished;
-  state.partition_mask = state.pass_count = 0;
-  state.result = {};
-  if (query.segments.empty()) return absl::OkStatus();
-  LOCKSTEP_RETURN_IF_ERROR(ValidateQuery(query, quantizer));
-  const Metric metric = query.segments.front()->GetSchema().metric;
-  if (!query.is_brute_force && ScoresAllRowsZero(metric, query.vector)) {
-    state.result = ScoreLowestIds(query, scratch.state_->ivf.instruction_set);
+absl::Status QuerySearch::State::StartVector(const SearchQuery& new_query,
+                                             const Quantizer* new_quantizer,
+                                             SearchScratch::State& scratch) {
+  next = nullptr;
+  stage = Stage::kFinished;
+  partition_mask = pass_count = 0;
+  result = {};
+  if (new_query.segments.empty()) return absl::OkStatus();
+  LOCKSTEP_RETURN_IF_ERROR(ValidateQuery(new_query, new_quantizer));
+  const Metric metric = new_query.segments.front()->GetSchema().metric;
+  if (!new_query.is_brute_force && ScoresAllRowsZero(metric, new_query.vector)) {
+    result = ScoreLowestIds(new_query, scratch.ivf.instruction_set);
     return absl::OkStatus();
   }
   const auto is_exhaustive = [&](const Segment* segment) {
-    return query.is_brute_force || !segment->HasLists();
+    return new_query.is_brute_force || !segment->HasLists();
   };
-  state.segments.assign(query.segments.begin(), query.segments.end());
-  std::ranges::sort(state.segments, {}, [&](const Segment* segment) {
+  segments.assign(new_query.segments.begin(), new_query.segments.end());
+  std::ranges::sort(segments, {}, [&](const Segment* segment) {
     return std::pair(!is_exhaustive(segment), segment->GetShard());
   });
-  const auto first_list_segment = std::ranges::partition_point(state.segments, is_exhaustive);
-  state.list_segments = {first_list_segment, state.segments.end()};
-  state.query = query;
-  state.query.segments = {state.segments.begin(), first_list_segment};
-  state.quantizer = quantizer;
-  if (state.query.segments.empty()) {
-    state.StartIvfStage(*scratch.state_);
+  const auto first_list_segment = std::ranges::partition_point(segments, is_exhaustive);
+  list_segments = {first_list_segment, segments.end()};
+  query = new_query;
+  query.segments = {segments.begin(), first_list_segment};
+  quantizer = new_quantizer;
+  if (query.segments.empty()) {
+    StartIvfStage(scratch);
   } else {
-    state.StartExhaustiveStage(SIZE_MAX, *scratch.state_);
+    StartExhaustiveStage(SIZE_MAX, scratch);
   }
   return absl::OkStatus();
 }
 
-bool QuerySearch::IsFinished() const { return state_->stage == State::Stage::kFinished; }
-uint64_t QuerySearch::GetPartitionMask() const { return state_->partition_mask; }
+absl::Status QuerySearch::StartSearch(const SearchQuery& query, const Quantizer* quantizer,
+                                      SearchScratch& scratch) {
+  LOCKSTEP_RETURN_IF_ERROR(state_->StartVector(query, quantizer, *scratch.state_));
+  if (query.further_vectors.empty() || query.segments.empty()) return absl::OkStatus();
+  const size_t dimension = query.vector.size();
+  if (query.further_vectors.size() % dimension != 0) {
+    return absl::InvalidArgumentError("further_vectors has an incomplete vector");
+  }
+  SearchQuery part = query;
+  State* last = state_.get();
+  for (size_t offset = 0; offset < query.further_vectors.size(); offset += dimension) {
+    if (last->next_storage == nullptr) last->next_storage = std::make_unique<State>();
+    last = last->next = last->next_storage.get();
+    part.vector = query.further_vectors.subspan(offset, dimension);
+    LOCKSTEP_RETURN_IF_ERROR(last->StartVector(part, quantizer, *scratch.state_));
+  }
+  state_->all_segments.assign(query.segments.begin(), query.segments.end());
+  state_->whole_query = query;
+  state_->whole_query.segments = state_->all_segments;
+  return absl::OkStatus();
+}
+
+bool QuerySearch::IsFinished() const {
+  const State* state = state_.get();
+  while (state != nullptr && state->stage == State::Stage::kFinished) state = state->next;
+  return state == nullptr;
+}
+
+uint64_t QuerySearch::GetPartitionMask() const {
+  uint64_t mask = 0;
+  for (const State* state = state_.get(); state != nullptr; state = state->next) {
+    mask |= state->partition_mask;
+  }
+  return mask;
+}
+
 uint32_t QuerySearch::GetPassCount() const { return state_->pass_count; }
-SearchResult QuerySearch::TakeResult() { return std::exchange(state_->result, {}); }
+
+SearchResult QuerySearch::TakeResult() {
+  if (state_->next == nullptr) return std::exchange(state_->result, {});
+  std::vector<SearchResult> results;
+  for (State* state = state_.get(); state != nullptr; state = state->next) {
+    results.push_back(std::exchange(state->result, {}));
+  }
+  return MergeByMaximum(state_->whole_query, results);
+}
 
 uint64_t QuerySearch::GetPassCost() const {
-  if (IsFinished()) return 0;
-  return state_->stage == State::Stage::kIvf ? state_->ivf.GetPassCost()
-                                             : state_->exhaustive.GetCost();
+  uint64_t cost = 0;
+  for (const State* state = state_.get(); state != nullptr; state = state->next) {
+    if (state->stage == State::Stage::kIvf) cost += state->ivf.GetPassCost();
+    if (state->stage == State::Stage::kExhaustive) cost += state->exhaustive.GetCost();
+  }
+  return cost;
 }
 
 void QuerySearch::FinishPass(SearchScratch& scratch) {
-  State& state = *state_;
-  ++state.pass_count;
-  if (state.stage == State::Stage::kIvf) {
-    state.HandleIvfStatus(state.ivf.FinishPass(scratch.state_->ivf), *scratch.state_);
-  } else {
-    state.FinishExhaustiveStage(*scratch.state_);
+  ++state_->pass_count;
+  for (State* state = state_.get(); state != nullptr; state = state->next) {
+    if (state->stage == State::Stage::kIvf) {
+      state->HandleIvfStatus(state->ivf.FinishPass(scratch.state_->ivf), *scratch.state_);
+    } else if (state->stage == State::Stage::kExhaustive) {
+      state->FinishExhaustiveStage(*scratch.state_);
+    }
   }
 }
 
@@ -196,12 +253,13 @@ void ScanPartition(std::span<QuerySearch* const> searches, size_t partition,
     }
   }
   for (QuerySearch* search : searches) {
-    QuerySearch::State& state = *search->state_;
-    if ((state.partition_mask >> partition & 1) == 0) continue;
-    if (state.stage == QuerySearch::State::Stage::kIvf) {
-      state.ivf.QueuePartition(partition, scanner);
-    } else {
-      pending.push_back(&state.exhaustive);
+    for (QuerySearch::State* state = search->state_.get(); state != nullptr; state = state->next) {
+      if ((state->partition_mask >> partition & 1) == 0) continue;
+      if (state->stage == QuerySearch::State::Stage::kIvf) {
+        state->ivf.QueuePartition(partition, scanner);
+      } else {
+        pending.push_back(&state->exhaustive);
+      }
     }
   }
   scanner.ScanBatch();

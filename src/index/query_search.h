@@ -79,6 +79,7 @@ class QuerySearch {
   friend void ScanPartition(std::span<QuerySearch* const>, size_t, SearchScratch&);
   struct State;
 
+  // The head of a list with one element for each vector.
   std::unique_ptr<State> state_;
 };
 

@@ -101,6 +101,21 @@ TEST_P(ExactSearchTest, MatchesBruteForceInAnyDimension) {
   }
 }
 
+TEST_P(ExactSearchTest, ScoresItemsByTheMaximumOverSeveralVectors) {
+  constexpr uint32_t kDimension = 16;
+  BuildShards(MakeGaussianItems(1000, kDimension, 1));
+  const std::vector<TestItem> vectors = MakeGaussianItems(4, kDimension, 2);
+  // A zero vector, and then each of `vectors`, which repeats a query's first vector.
+  std::vector<float> further_vectors(kDimension);
+  for (const TestItem& item : vectors) {
+    ExpectExactResults(vectors, {.limit = 20});
+    further_vectors.insert(further_vectors.end(), item.vector.begin(), item.vector.end());
+    for (const uint32_t limit : {1, 20, 999, 1000}) {
+      ExpectExactResults(vectors, {.further_vectors = further_vectors, .limit = limit});
+    }
+  }
+}
+
 TEST_P(ExactSearchTest, MatchesTheFloat64Ranking) {
   BuildShards(MakeGaussianItems(5000, 64, 1));
   const std::vector<float> vector = MakeGaussianVector(64, 2);

@@ -17,6 +17,7 @@ namespace lockstep::index {
 
 inline constexpr uint32_t kMaxDimension = 4096;
 inline constexpr uint32_t kMaxK = 10'000;
+inline constexpr size_t kMaxQueryVectorCount = 8;
 
 struct CalibratedParameters;
 class IdSet;
@@ -91,17 +92,25 @@ struct ValueRange {
   std::string max;
 };
 
+// Passes an item whose value of `attribute` is one of `values`, or with `is_negated` any other
+// item.
+struct ValueSet {
+  std::string attribute;
+  // Ascending, not empty, and in the encoding of columns/value.h.
+  std::vector<std::string> values;
+  bool is_negated = false;
+};
+
 // An item passes if it has every tag of `all_of`, a tag of `any_of` and of each of `any_of_groups`
-// unless that list is empty, no tag of `none_of`, a value in each of `ranges`, and none of
-// `excluded_values` in `excluded_attribute`.
+// unless that list is empty, no tag of `none_of`, and a value in each of `ranges`, and if it passes
+// each of `value_sets`.
 struct TagFilter {
   std::vector<std::string> all_of;
   std::vector<std::string> any_of;
   std::vector<std::string> none_of;
   std::vector<std::vector<std::string>> any_of_groups;
   std::vector<ValueRange> ranges;
-  std::string excluded_attribute;
-  std::vector<std::string> excluded_values;
+  std::vector<ValueSet> value_sets;
 };
 
 class Segment;
@@ -111,6 +120,8 @@ struct SearchQuery {
   std::span<const Segment* const> segments;
   // As the client sent it: finite, and of the schema's dimension.
   std::span<const float> vector;
+  // More such vectors, row after row, for QuerySearch. An item's score is the maximum over all.
+  std::span<const float> further_vectors;
   // That of the version, for `ivf`.
   const CalibratedParameters* calibration = nullptr;
   // The number of hits that the query needs from all shards of the version. 0 means `limit`.

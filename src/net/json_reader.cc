@@ -38,7 +38,7 @@ class RequestReader final : public JsonReader {
       levels_.push_back({&request_});
       return true;
     }
-    if (attribute_ != nullptr || !Expects(FieldDescriptor::CPPTYPE_MESSAGE)) {
+    if (ExpectsAttributeValue() || !Expects(FieldDescriptor::CPPTYPE_MESSAGE)) {
       return RejectValue("an object");
     }
     const Level& level = levels_.back();
@@ -99,8 +99,8 @@ class RequestReader final : public JsonReader {
   }
 
   bool number_float(double value, const std::string& text) override {
-    if (attribute_ != nullptr) {
-      attribute_->set_float_value(value);
+    if (ExpectsAttributeValue()) {
+      AddAttributeValue().set_float_value(value);
       return true;
     }
     const long double number =
@@ -109,20 +109,20 @@ class RequestReader final : public JsonReader {
   }
 
   bool number_integer(int64_t value) override {
-    if (attribute_ == nullptr) return StoreNumber(value, {});
-    attribute_->set_integer_value(value);
+    if (!ExpectsAttributeValue()) return StoreNumber(value, {});
+    AddAttributeValue().set_integer_value(value);
     return true;
   }
 
   bool number_unsigned(uint64_t value) override {
-    if (attribute_ == nullptr) return StoreNumber(value, {});
+    if (!ExpectsAttributeValue()) return StoreNumber(value, {});
     return std::in_range<int64_t>(value) ? number_integer(static_cast<int64_t>(value))
                                          : number_float(static_cast<double>(value), {});
   }
 
   bool string(std::string& text) override {
-    if (attribute_ != nullptr) {
-      attribute_->set_string_value(text);
+    if (ExpectsAttributeValue()) {
+      AddAttributeValue().set_string_value(text);
       return true;
     }
     if (Expects(FieldDescriptor::CPPTYPE_STRING)) {
@@ -177,7 +177,7 @@ class RequestReader final : public JsonReader {
   }
 
   bool RejectValue(std::string_view value) {
-    if (attribute_ != nullptr) {
+    if (ExpectsAttributeValue()) {
       return SetError(fmt::format("expected a string or a number, got {}", value));
     }
     return SetError(fmt::format("expected type {}, got {}",
@@ -187,6 +187,20 @@ class RequestReader final : public JsonReader {
 
   bool Expects(FieldDescriptor::CppType type) const {
     return !levels_.empty() && levels_.back().field->cpp_type() == type;
+  }
+
+  bool ExpectsAttributeValue() const {
+    return attribute_ != nullptr ||
+           (Expects(FieldDescriptor::CPPTYPE_MESSAGE) &&
+            levels_.back().field->message_type() == v1::AttributeValue::descriptor());
+  }
+
+  // Requires ExpectsAttributeValue.
+  v1::AttributeValue& AddAttributeValue() {
+    if (attribute_ != nullptr) return *attribute_;
+    const Level& level = levels_.back();
+    return *DynamicCastToGenerated<v1::AttributeValue>(
+        level.message->GetReflection()->AddMessage(level.message, level.field));
   }
 
   bool ExpectsId() const {
@@ -221,7 +235,8 @@ class RequestReader final : public JsonReader {
       if (ExpectsInteger<int32_t>(FieldDescriptor::CPPTYPE_INT32, number)) {
         return StoreValue<int32_t>(&Reflection::SetInt32, &Reflection::AddInt32, number);
       }
-      if (Expects(FieldDescriptor::CPPTYPE_STRING) && levels_.back().field->name() == "id" &&
+      if (Expects(FieldDescriptor::CPPTYPE_STRING) &&
+          (levels_.back().field->name() == "id" || levels_.back().field->name() == "ids") &&
           number >= -0x1p63 && number < 0x1p64) {
         return StoreValue(&Reflection::SetString, &Reflection::AddString,
                           number < 0 ? fmt::to_string(static_cast<int64_t>(number))

@@ -52,16 +52,23 @@ class Shop:
                 passes &= values.data >= convert(bounds.min)
             if bounds.max is not None:
                 passes &= values.data <= convert(bounds.max)
+        for condition in filter.values:
+            values = self.attributes[condition.attribute]
+            has_value = ~np.ma.getmaskarray(values)
+            if condition.any_of is not None:
+                passes &= has_value & np.isin(values.data, np.array(condition.any_of, values.dtype))
+            passes &= ~(has_value & np.isin(values.data, np.array(condition.none_of, values.dtype)))
         return passes
 
     def search_rows(self, query, k, filter=None, exclude_ids=(), group_limit=None):
-        """Returns the rows of the true answer."""
+        """Returns the rows of the true answer. query is a vector, or a matrix of several."""
         passes = self.find_passing_rows(filter or lockstep.TagFilter())
         excluded_ids = set(exclude_ids)
         groups = group_limit and self.attributes[group_limit.attribute].tolist()
         counts = Counter()
         rows = []
-        for row in np.argsort(-(self.vectors.astype(np.float64) @ query)).tolist():
+        scores = (np.atleast_2d(query) @ self.vectors.T.astype(np.float64)).max(axis=0)
+        for row in np.argsort(-scores).tolist():
             if not passes[row] or self.ids[row] in excluded_ids:
                 continue
             if group_limit and groups[row] is not None:

@@ -13,7 +13,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18lockstep/v1/search.proto\x12\x0blockstep.v1\",\n\x0bQueryVector\x12\r\n\x05space\x18\x01 \x01(\t\x12\x0e\n\x06values\x18\x02 \x03(\x02\"\x18\n\x08TagGroup\x12\x0c\n\x04tags\x18\x01 \x03(\t\"\x8d\x01\n\x0e\x41ttributeRange\x12\x11\n\tattribute\x18\x01 \x01(\t\x12\r\n\x03min\x18\x02 \x01(\x01H\x00\x12\x15\n\x0binteger_min\x18\x04 \x01(\x03H\x00\x12\r\n\x03max\x18\x03 \x01(\x01H\x01\x12\x15\n\x0binteger_max\x18\x05 \x01(\x03H\x01\x42\r\n\x0blower_boundB\r\n\x0bupper_bound\"\x97\x01\n\tTagFilter\x12\x0e\n\x06\x61ll_of\x18\x01 \x03(\t\x12\x0e\n\x06\x61ny_of\x18\x02 \x03(\t\x12\x0f\n\x07none_of\x18\x03 \x03(\t\x12+\n\x06ranges\x18< \x03(\x0b\x32\x1b.lockstep.v1.AttributeRange\x12,\n\rany_of_groups\x18= \x03(\x0b\x32\x15.lockstep.v1.TagGroup\"2\n\nGroupLimit\x12\x11\n\tattribute\x18\x01 \x01(\t\x12\x11\n\tmax_count\x18\x02 \x01(\x05\"\xbc\x03\n\rSearchRequest\x12)\n\x07vectors\x18\x01 \x03(\x0b\x32\x18.lockstep.v1.QueryVector\x12\t\n\x01k\x18\x02 \x01(\x05\x12\x11\n\tmin_epoch\x18\x03 \x01(\x04\x12\x12\n\ntimeout_ms\x18\x04 \x01(\r\x12\x15\n\rallow_partial\x18\x05 \x01(\x08\x12\x13\n\x0b\x65xclude_ids\x18\x06 \x03(\x04\x12\x14\n\x07item_id\x18\x07 \x01(\x04H\x00\x88\x01\x01\x12&\n\x06\x66ilter\x18\x08 \x01(\x0b\x32\x16.lockstep.v1.TagFilter\x12\x1b\n\x0estring_item_id\x18< \x01(\tH\x01\x88\x01\x01\x12\x1a\n\x12\x65xclude_string_ids\x18= \x03(\t\x12,\n\x0bgroup_limit\x18> \x01(\x0b\x32\x17.lockstep.v1.GroupLimit\x12\x19\n\x11return_attributes\x18? \x03(\t\x12\x0f\n\x07version\x18P \x01(\t\x12\x18\n\x10min_log_position\x18\t \x01(\x04\x12\x18\n\x10max_staleness_ms\x18\n \x01(\rB\n\n\x08_item_idB\x11\n\x0f_string_item_id\"\x81\x01\n\x0f\x41ttributeValues\x12\x11\n\tattribute\x18\x01 \x01(\t\x12\x0f\n\x07strings\x18\x02 \x03(\t\x12\x10\n\x08integers\x18\x03 \x03(\x10\x12\x0e\n\x06\x66loats\x18\x04 \x03(\x02\x12\x0f\n\x07\x64oubles\x18\x05 \x03(\x01\x12\x17\n\x0fmissing_indexes\x18\x06 \x03(\r\"\xda\x02\n\x0eSearchResponse\x12\x0b\n\x03ids\x18\x01 \x03(\x06\x12\x0e\n\x06scores\x18\x02 \x03(\x02\x12\r\n\x05\x65poch\x18\x03 \x01(\x04\x12\x0f\n\x07version\x18\x04 \x01(\t\x12\x15\n\rversion_epoch\x18\x05 \x01(\x04\x12\r\n\x05space\x18\x06 \x01(\t\x12\x16\n\x0emissing_shards\x18\x07 \x03(\r\x12\x12\n\nstring_ids\x18< \x03(\t\x12\x30\n\nattributes\x18= \x03(\x0b\x32\x1c.lockstep.v1.AttributeValues\x12$\n\x07id_type\x18> \x01(\x0e\x32\x13.lockstep.v1.IdType\x12\x1e\n\x16\x61pplied_catalog_fields\x18? \x01(\x08\x12\x15\n\rwas_forwarded\x18@ \x01(\x08\x12\x14\n\x0clog_position\x18\x08 \x01(\x04\x12\x14\n\x0cstaleness_ms\x18\t \x01(\r\"B\n\x12\x42\x61tchSearchRequest\x12,\n\x08requests\x18\x01 \x03(\x0b\x32\x1a.lockstep.v1.SearchRequest\"E\n\x13\x42\x61tchSearchResponse\x12.\n\tresponses\x18\x01 \x03(\x0b\x32\x1b.lockstep.v1.SearchResponse\"\x11\n\x0fGetEpochRequest\"\x13\n\x11WatchEpochRequest\"w\n\x0bVersionInfo\x12\x0f\n\x07version\x18\x01 \x01(\t\x12\r\n\x05space\x18\x02 \x01(\t\x12\x11\n\tdimension\x18\x03 \x01(\r\x12)\n\x07id_type\x18< \x01(\x0e\x32\x13.lockstep.v1.IdTypeH\x00\x88\x01\x01\x42\n\n\x08_id_type\"\x98\x01\n\tEpochInfo\x12\r\n\x05\x65poch\x18\x01 \x01(\x04\x12(\n\x06\x61\x63tive\x18\x02 \x01(\x0b\x32\x18.lockstep.v1.VersionInfo\x12&\n\x04next\x18\x03 \x01(\x0b\x32\x18.lockstep.v1.VersionInfo\x12*\n\x08previous\x18\x04 \x01(\x0b\x32\x18.lockstep.v1.VersionInfo*F\n\x06IdType\x12\x14\n\x10ID_TYPE_UNSIGNED\x10\x00\x12\x12\n\x0eID_TYPE_SIGNED\x10\x01\x12\x12\n\x0eID_TYPE_STRING\x10\x02\x32\xae\x02\n\rSearchService\x12\x41\n\x06Search\x12\x1a.lockstep.v1.SearchRequest\x1a\x1b.lockstep.v1.SearchResponse\x12P\n\x0b\x42\x61tchSearch\x12\x1f.lockstep.v1.BatchSearchRequest\x1a .lockstep.v1.BatchSearchResponse\x12@\n\x08GetEpoch\x12\x1c.lockstep.v1.GetEpochRequest\x1a\x16.lockstep.v1.EpochInfo\x12\x46\n\nWatchEpoch\x12\x1e.lockstep.v1.WatchEpochRequest\x1a\x16.lockstep.v1.EpochInfo0\x01\x42\x18Z\x16lockstep/v1;lockstepv1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18lockstep/v1/search.proto\x12\x0blockstep.v1\",\n\x0bQueryVector\x12\r\n\x05space\x18\x01 \x01(\t\x12\x0e\n\x06values\x18\x02 \x03(\x02\"\x18\n\x08TagGroup\x12\x0c\n\x04tags\x18\x01 \x03(\t\"\x8d\x01\n\x0e\x41ttributeRange\x12\x11\n\tattribute\x18\x01 \x01(\t\x12\r\n\x03min\x18\x02 \x01(\x01H\x00\x12\x15\n\x0binteger_min\x18\x04 \x01(\x03H\x00\x12\r\n\x03max\x18\x03 \x01(\x01H\x01\x12\x15\n\x0binteger_max\x18\x05 \x01(\x03H\x01\x42\r\n\x0blower_boundB\r\n\x0bupper_bound\"a\n\x0e\x41ttributeValue\x12\x16\n\x0cstring_value\x18\x01 \x01(\tH\x00\x12\x17\n\rinteger_value\x18\x02 \x01(\x12H\x00\x12\x15\n\x0b\x66loat_value\x18\x03 \x01(\x01H\x00\x42\x07\n\x05value\"~\n\x0eValueCondition\x12\x11\n\tattribute\x18\x01 \x01(\t\x12+\n\x06\x61ny_of\x18\x02 \x03(\x0b\x32\x1b.lockstep.v1.AttributeValue\x12,\n\x07none_of\x18\x03 \x03(\x0b\x32\x1b.lockstep.v1.AttributeValue\"\xc4\x01\n\tTagFilter\x12\x0e\n\x06\x61ll_of\x18\x01 \x03(\t\x12\x0e\n\x06\x61ny_of\x18\x02 \x03(\t\x12\x0f\n\x07none_of\x18\x03 \x03(\t\x12+\n\x06ranges\x18< \x03(\x0b\x32\x1b.lockstep.v1.AttributeRange\x12,\n\rany_of_groups\x18= \x03(\x0b\x32\x15.lockstep.v1.TagGroup\x12+\n\x06values\x18\x04 \x03(\x0b\x32\x1b.lockstep.v1.ValueCondition\"2\n\nGroupLimit\x12\x11\n\tattribute\x18\x01 \x01(\t\x12\x11\n\tmax_count\x18\x02 \x01(\x05\"\xcb\x03\n\rSearchRequest\x12)\n\x07vectors\x18\x01 \x03(\x0b\x32\x18.lockstep.v1.QueryVector\x12\t\n\x01k\x18\x02 \x01(\x05\x12\x11\n\tmin_epoch\x18\x03 \x01(\x04\x12\x12\n\ntimeout_ms\x18\x04 \x01(\r\x12\x15\n\rallow_partial\x18\x05 \x01(\x08\x12\x13\n\x0b\x65xclude_ids\x18\x06 \x03(\x04\x12\x14\n\x07item_id\x18\x07 \x01(\x04H\x00\x88\x01\x01\x12&\n\x06\x66ilter\x18\x08 \x01(\x0b\x32\x16.lockstep.v1.TagFilter\x12\x1b\n\x0estring_item_id\x18< \x01(\tH\x01\x88\x01\x01\x12\x1a\n\x12\x65xclude_string_ids\x18= \x03(\t\x12,\n\x0bgroup_limit\x18> \x01(\x0b\x32\x17.lockstep.v1.GroupLimit\x12\x19\n\x11return_attributes\x18? \x03(\t\x12\x0f\n\x07version\x18P \x01(\t\x12\x18\n\x10min_log_position\x18\t \x01(\x04\x12\x18\n\x10max_staleness_ms\x18\n \x01(\r\x12\r\n\x05\x61lias\x18\x0b \x01(\tB\n\n\x08_item_idB\x11\n\x0f_string_item_id\"\x81\x01\n\x0f\x41ttributeValues\x12\x11\n\tattribute\x18\x01 \x01(\t\x12\x0f\n\x07strings\x18\x02 \x03(\t\x12\x10\n\x08integers\x18\x03 \x03(\x10\x12\x0e\n\x06\x66loats\x18\x04 \x03(\x02\x12\x0f\n\x07\x64oubles\x18\x05 \x03(\x01\x12\x17\n\x0fmissing_indexes\x18\x06 \x03(\r\"\xda\x02\n\x0eSearchResponse\x12\x0b\n\x03ids\x18\x01 \x03(\x06\x12\x0e\n\x06scores\x18\x02 \x03(\x02\x12\r\n\x05\x65poch\x18\x03 \x01(\x04\x12\x0f\n\x07version\x18\x04 \x01(\t\x12\x15\n\rversion_epoch\x18\x05 \x01(\x04\x12\r\n\x05space\x18\x06 \x01(\t\x12\x16\n\x0emissing_shards\x18\x07 \x03(\r\x12\x12\n\nstring_ids\x18< \x03(\t\x12\x30\n\nattributes\x18= \x03(\x0b\x32\x1c.lockstep.v1.AttributeValues\x12$\n\x07id_type\x18> \x01(\x0e\x32\x13.lockstep.v1.IdType\x12\x1e\n\x16\x61pplied_catalog_fields\x18? \x01(\x08\x12\x15\n\rwas_forwarded\x18@ \x01(\x08\x12\x14\n\x0clog_position\x18\x08 \x01(\x04\x12\x14\n\x0cstaleness_ms\x18\t \x01(\r\"B\n\x12\x42\x61tchSearchRequest\x12,\n\x08requests\x18\x01 \x03(\x0b\x32\x1a.lockstep.v1.SearchRequest\"E\n\x13\x42\x61tchSearchResponse\x12.\n\tresponses\x18\x01 \x03(\x0b\x32\x1b.lockstep.v1.SearchResponse\"\xbe\x01\n\x0fGetItemsRequest\x12\x0b\n\x03ids\x18\x01 \x03(\t\x12\r\n\x05space\x18\x02 \x01(\t\x12\x14\n\x0comit_vectors\x18\x03 \x01(\x08\x12\x0f\n\x07version\x18\x04 \x01(\t\x12\r\n\x05\x61lias\x18\x05 \x01(\t\x12\x11\n\tmin_epoch\x18\x06 \x01(\x04\x12\x18\n\x10min_log_position\x18\x07 \x01(\x04\x12\x18\n\x10max_staleness_ms\x18\x08 \x01(\r\x12\x12\n\ntimeout_ms\x18\t \x01(\r\"\xde\x01\n\x04Item\x12\n\n\x02id\x18\x01 \x01(\t\x12%\n\x05state\x18\x02 \x01(\x0e\x32\x16.lockstep.v1.ItemState\x12\x0e\n\x06vector\x18\x03 \x03(\x02\x12\x0c\n\x04tags\x18\x04 \x03(\t\x12\x35\n\nattributes\x18\x05 \x03(\x0b\x32!.lockstep.v1.Item.AttributesEntry\x1aN\n\x0f\x41ttributesEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12*\n\x05value\x18\x02 \x01(\x0b\x32\x1b.lockstep.v1.AttributeValue:\x02\x38\x01\"\xa6\x01\n\x10GetItemsResponse\x12 \n\x05items\x18\x01 \x03(\x0b\x32\x11.lockstep.v1.Item\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12\x0f\n\x07version\x18\x03 \x01(\t\x12\x15\n\rversion_epoch\x18\x04 \x01(\x04\x12\r\n\x05space\x18\x05 \x01(\t\x12\x14\n\x0clog_position\x18\x06 \x01(\x04\x12\x14\n\x0cstaleness_ms\x18\x07 \x01(\r\"\x11\n\x0fGetEpochRequest\"\x13\n\x11WatchEpochRequest\"w\n\x0bVersionInfo\x12\x0f\n\x07version\x18\x01 \x01(\t\x12\r\n\x05space\x18\x02 \x01(\t\x12\x11\n\tdimension\x18\x03 \x01(\r\x12)\n\x07id_type\x18< \x01(\x0e\x32\x13.lockstep.v1.IdTypeH\x00\x88\x01\x01\x42\n\n\x08_id_type\"\x98\x01\n\tAliasInfo\x12\r\n\x05\x61lias\x18\x01 \x01(\t\x12(\n\x06\x61\x63tive\x18\x02 \x01(\x0b\x32\x18.lockstep.v1.VersionInfo\x12&\n\x04next\x18\x03 \x01(\x0b\x32\x18.lockstep.v1.VersionInfo\x12*\n\x08previous\x18\x04 \x01(\x0b\x32\x18.lockstep.v1.VersionInfo\"\xc1\x01\n\tEpochInfo\x12\r\n\x05\x65poch\x18\x01 \x01(\x04\x12(\n\x06\x61\x63tive\x18\x02 \x01(\x0b\x32\x18.lockstep.v1.VersionInfo\x12&\n\x04next\x18\x03 \x01(\x0b\x32\x18.lockstep.v1.VersionInfo\x12*\n\x08previous\x18\x04 \x01(\x0b\x32\x18.lockstep.v1.VersionInfo\x12\'\n\x07\x61liases\x18\x05 \x03(\x0b\x32\x16.lockstep.v1.AliasInfo*F\n\x06IdType\x12\x14\n\x10ID_TYPE_UNSIGNED\x10\x00\x12\x12\n\x0eID_TYPE_SIGNED\x10\x01\x12\x12\n\x0eID_TYPE_STRING\x10\x02*\x8a\x01\n\tItemState\x12\x1a\n\x16ITEM_STATE_UNSPECIFIED\x10\x00\x12\x13\n\x0fITEM_STATE_LIVE\x10\x01\x12\x15\n\x11ITEM_STATE_ABSENT\x10\x02\x12\x16\n\x12ITEM_STATE_BLOCKED\x10\x03\x12\x1d\n\x19ITEM_STATE_MISSING_VECTOR\x10\x04\x32\xf7\x02\n\rSearchService\x12\x41\n\x06Search\x12\x1a.lockstep.v1.SearchRequest\x1a\x1b.lockstep.v1.SearchResponse\x12P\n\x0b\x42\x61tchSearch\x12\x1f.lockstep.v1.BatchSearchRequest\x1a .lockstep.v1.BatchSearchResponse\x12G\n\x08GetItems\x12\x1c.lockstep.v1.GetItemsRequest\x1a\x1d.lockstep.v1.GetItemsResponse\x12@\n\x08GetEpoch\x12\x1c.lockstep.v1.GetEpochRequest\x1a\x16.lockstep.v1.EpochInfo\x12\x46\n\nWatchEpoch\x12\x1e.lockstep.v1.WatchEpochRequest\x1a\x16.lockstep.v1.EpochInfo0\x01\x42\x18Z\x16lockstep/v1;lockstepv1b\x06proto3')
 
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, globals())
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'lockstep.v1.search_pb2', globals())
@@ -21,36 +21,54 @@ if _descriptor._USE_C_DESCRIPTORS == False:
 
   DESCRIPTOR._options = None
   DESCRIPTOR._serialized_options = b'Z\026lockstep/v1;lockstepv1'
-  _IDTYPE._serialized_start=1846
-  _IDTYPE._serialized_end=1916
+  _ITEM_ATTRIBUTESENTRY._options = None
+  _ITEM_ATTRIBUTESENTRY._serialized_options = b'8\001'
+  _IDTYPE._serialized_start=2916
+  _IDTYPE._serialized_end=2986
+  _ITEMSTATE._serialized_start=2989
+  _ITEMSTATE._serialized_end=3127
   _QUERYVECTOR._serialized_start=41
   _QUERYVECTOR._serialized_end=85
   _TAGGROUP._serialized_start=87
   _TAGGROUP._serialized_end=111
   _ATTRIBUTERANGE._serialized_start=114
   _ATTRIBUTERANGE._serialized_end=255
-  _TAGFILTER._serialized_start=258
-  _TAGFILTER._serialized_end=409
-  _GROUPLIMIT._serialized_start=411
-  _GROUPLIMIT._serialized_end=461
-  _SEARCHREQUEST._serialized_start=464
-  _SEARCHREQUEST._serialized_end=908
-  _ATTRIBUTEVALUES._serialized_start=911
-  _ATTRIBUTEVALUES._serialized_end=1040
-  _SEARCHRESPONSE._serialized_start=1043
-  _SEARCHRESPONSE._serialized_end=1389
-  _BATCHSEARCHREQUEST._serialized_start=1391
-  _BATCHSEARCHREQUEST._serialized_end=1457
-  _BATCHSEARCHRESPONSE._serialized_start=1459
-  _BATCHSEARCHRESPONSE._serialized_end=1528
-  _GETEPOCHREQUEST._serialized_start=1530
-  _GETEPOCHREQUEST._serialized_end=1547
-  _WATCHEPOCHREQUEST._serialized_start=1549
-  _WATCHEPOCHREQUEST._serialized_end=1568
-  _VERSIONINFO._serialized_start=1570
-  _VERSIONINFO._serialized_end=1689
-  _EPOCHINFO._serialized_start=1692
-  _EPOCHINFO._serialized_end=1844
-  _SEARCHSERVICE._serialized_start=1919
-  _SEARCHSERVICE._serialized_end=2221
+  _ATTRIBUTEVALUE._serialized_start=257
+  _ATTRIBUTEVALUE._serialized_end=354
+  _VALUECONDITION._serialized_start=356
+  _VALUECONDITION._serialized_end=482
+  _TAGFILTER._serialized_start=485
+  _TAGFILTER._serialized_end=681
+  _GROUPLIMIT._serialized_start=683
+  _GROUPLIMIT._serialized_end=733
+  _SEARCHREQUEST._serialized_start=736
+  _SEARCHREQUEST._serialized_end=1195
+  _ATTRIBUTEVALUES._serialized_start=1198
+  _ATTRIBUTEVALUES._serialized_end=1327
+  _SEARCHRESPONSE._serialized_start=1330
+  _SEARCHRESPONSE._serialized_end=1676
+  _BATCHSEARCHREQUEST._serialized_start=1678
+  _BATCHSEARCHREQUEST._serialized_end=1744
+  _BATCHSEARCHRESPONSE._serialized_start=1746
+  _BATCHSEARCHRESPONSE._serialized_end=1815
+  _GETITEMSREQUEST._serialized_start=1818
+  _GETITEMSREQUEST._serialized_end=2008
+  _ITEM._serialized_start=2011
+  _ITEM._serialized_end=2233
+  _ITEM_ATTRIBUTESENTRY._serialized_start=2155
+  _ITEM_ATTRIBUTESENTRY._serialized_end=2233
+  _GETITEMSRESPONSE._serialized_start=2236
+  _GETITEMSRESPONSE._serialized_end=2402
+  _GETEPOCHREQUEST._serialized_start=2404
+  _GETEPOCHREQUEST._serialized_end=2421
+  _WATCHEPOCHREQUEST._serialized_start=2423
+  _WATCHEPOCHREQUEST._serialized_end=2442
+  _VERSIONINFO._serialized_start=2444
+  _VERSIONINFO._serialized_end=2563
+  _ALIASINFO._serialized_start=2566
+  _ALIASINFO._serialized_end=2718
+  _EPOCHINFO._serialized_start=2721
+  _EPOCHINFO._serialized_end=2914
+  _SEARCHSERVICE._serialized_start=3130
+  _SEARCHSERVICE._serialized_end=3505
 # @@protoc_insertion_point(module_scope)

@@ -29,6 +29,43 @@ ID_TYPE_STRING: IdType.ValueType  # 2
 global___IdType = IdType
 
 
+class _ItemState:
+    ValueType = typing.NewType('ValueType', builtins.int)
+    V: typing_extensions.TypeAlias = ValueType
+class _ItemStateEnumTypeWrapper(google.protobuf.internal.enum_type_wrapper._EnumTypeWrapper[_ItemState.ValueType], builtins.type):
+    DESCRIPTOR: google.protobuf.descriptor.EnumDescriptor
+    ITEM_STATE_UNSPECIFIED: _ItemState.ValueType  # 0
+    ITEM_STATE_LIVE: _ItemState.ValueType  # 1
+    """Searches can return the item."""
+
+    ITEM_STATE_ABSENT: _ItemState.ValueType  # 2
+    """The item was deleted, or never existed."""
+
+    ITEM_STATE_BLOCKED: _ItemState.ValueType  # 3
+    """The id is on the blocklist, whether or not the item exists."""
+
+    ITEM_STATE_MISSING_VECTOR: _ItemState.ValueType  # 4
+    """The item exists, and has no vector in the version's space."""
+
+class ItemState(_ItemState, metaclass=_ItemStateEnumTypeWrapper):
+    pass
+
+ITEM_STATE_UNSPECIFIED: ItemState.ValueType  # 0
+ITEM_STATE_LIVE: ItemState.ValueType  # 1
+"""Searches can return the item."""
+
+ITEM_STATE_ABSENT: ItemState.ValueType  # 2
+"""The item was deleted, or never existed."""
+
+ITEM_STATE_BLOCKED: ItemState.ValueType  # 3
+"""The id is on the blocklist, whether or not the item exists."""
+
+ITEM_STATE_MISSING_VECTOR: ItemState.ValueType  # 4
+"""The item exists, and has no vector in the version's space."""
+
+global___ItemState = ItemState
+
+
 class QueryVector(google.protobuf.message.Message):
     DESCRIPTOR: google.protobuf.descriptor.Descriptor
     SPACE_FIELD_NUMBER: builtins.int
@@ -92,14 +129,57 @@ class AttributeRange(google.protobuf.message.Message):
     def WhichOneof(self, oneof_group: typing_extensions.Literal["upper_bound",b"upper_bound"]) -> typing.Optional[typing_extensions.Literal["max","integer_max"]]: ...
 global___AttributeRange = AttributeRange
 
+class AttributeValue(google.protobuf.message.Message):
+    """In JSON, a bare string or number."""
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    STRING_VALUE_FIELD_NUMBER: builtins.int
+    INTEGER_VALUE_FIELD_NUMBER: builtins.int
+    FLOAT_VALUE_FIELD_NUMBER: builtins.int
+    string_value: typing.Text
+    integer_value: builtins.int
+    float_value: builtins.float
+    def __init__(self,
+        *,
+        string_value: typing.Text = ...,
+        integer_value: builtins.int = ...,
+        float_value: builtins.float = ...,
+        ) -> None: ...
+    def HasField(self, field_name: typing_extensions.Literal["float_value",b"float_value","integer_value",b"integer_value","string_value",b"string_value","value",b"value"]) -> builtins.bool: ...
+    def ClearField(self, field_name: typing_extensions.Literal["float_value",b"float_value","integer_value",b"integer_value","string_value",b"string_value","value",b"value"]) -> None: ...
+    def WhichOneof(self, oneof_group: typing_extensions.Literal["value",b"value"]) -> typing.Optional[typing_extensions.Literal["string_value","integer_value","float_value"]]: ...
+global___AttributeValue = AttributeValue
+
+class ValueCondition(google.protobuf.message.Message):
+    """Passes an item whose value of an attribute is one of `any_of`, unless that list is empty, and
+    none of `none_of`. For a numeric attribute, a string is read as a decimal number.
+    """
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    ATTRIBUTE_FIELD_NUMBER: builtins.int
+    ANY_OF_FIELD_NUMBER: builtins.int
+    NONE_OF_FIELD_NUMBER: builtins.int
+    attribute: typing.Text
+    @property
+    def any_of(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___AttributeValue]: ...
+    @property
+    def none_of(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___AttributeValue]: ...
+    def __init__(self,
+        *,
+        attribute: typing.Text = ...,
+        any_of: typing.Optional[typing.Iterable[global___AttributeValue]] = ...,
+        none_of: typing.Optional[typing.Iterable[global___AttributeValue]] = ...,
+        ) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["any_of",b"any_of","attribute",b"attribute","none_of",b"none_of"]) -> None: ...
+global___ValueCondition = ValueCondition
+
 class TagFilter(google.protobuf.message.Message):
-    """Conditions on the tags and attributes given at build time. An item must meet all of them."""
+    """Conditions on the tags and attributes. An item must meet all of them."""
     DESCRIPTOR: google.protobuf.descriptor.Descriptor
     ALL_OF_FIELD_NUMBER: builtins.int
     ANY_OF_FIELD_NUMBER: builtins.int
     NONE_OF_FIELD_NUMBER: builtins.int
     RANGES_FIELD_NUMBER: builtins.int
     ANY_OF_GROUPS_FIELD_NUMBER: builtins.int
+    VALUES_FIELD_NUMBER: builtins.int
     @property
     def all_of(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]: ...
     @property
@@ -112,6 +192,8 @@ class TagFilter(google.protobuf.message.Message):
     def ranges(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___AttributeRange]: ...
     @property
     def any_of_groups(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___TagGroup]: ...
+    @property
+    def values(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___ValueCondition]: ...
     def __init__(self,
         *,
         all_of: typing.Optional[typing.Iterable[typing.Text]] = ...,
@@ -119,8 +201,9 @@ class TagFilter(google.protobuf.message.Message):
         none_of: typing.Optional[typing.Iterable[typing.Text]] = ...,
         ranges: typing.Optional[typing.Iterable[global___AttributeRange]] = ...,
         any_of_groups: typing.Optional[typing.Iterable[global___TagGroup]] = ...,
+        values: typing.Optional[typing.Iterable[global___ValueCondition]] = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["all_of",b"all_of","any_of",b"any_of","any_of_groups",b"any_of_groups","none_of",b"none_of","ranges",b"ranges"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["all_of",b"all_of","any_of",b"any_of","any_of_groups",b"any_of_groups","none_of",b"none_of","ranges",b"ranges","values",b"values"]) -> None: ...
 global___TagFilter = TagFilter
 
 class GroupLimit(google.protobuf.message.Message):
@@ -157,10 +240,12 @@ class SearchRequest(google.protobuf.message.Message):
     VERSION_FIELD_NUMBER: builtins.int
     MIN_LOG_POSITION_FIELD_NUMBER: builtins.int
     MAX_STALENESS_MS_FIELD_NUMBER: builtins.int
+    ALIAS_FIELD_NUMBER: builtins.int
     @property
     def vectors(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___QueryVector]:
-        """The same query in one or more spaces. The router uses the vector in the active version's
-        space, else the one in the previous version's space while that version is resident.
+        """The same query in one or more spaces. The router uses the vectors in the active version's
+        space, else those in the previous version's space while that version is resident. A space may
+        have up to 8 vectors, and an item's score is the maximum of its scores for them.
         """
         pass
     k: builtins.int
@@ -204,6 +289,9 @@ class SearchRequest(google.protobuf.message.Message):
     max_staleness_ms: builtins.int
     """If positive, a bound on SearchResponse.staleness_ms."""
 
+    alias: typing.Text
+    """The alias whose versions may answer. Needed only where the request's spaces do not decide."""
+
     def __init__(self,
         *,
         vectors: typing.Optional[typing.Iterable[global___QueryVector]] = ...,
@@ -221,9 +309,10 @@ class SearchRequest(google.protobuf.message.Message):
         version: typing.Text = ...,
         min_log_position: builtins.int = ...,
         max_staleness_ms: builtins.int = ...,
+        alias: typing.Text = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["_item_id",b"_item_id","_string_item_id",b"_string_item_id","filter",b"filter","group_limit",b"group_limit","item_id",b"item_id","string_item_id",b"string_item_id"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["_item_id",b"_item_id","_string_item_id",b"_string_item_id","allow_partial",b"allow_partial","exclude_ids",b"exclude_ids","exclude_string_ids",b"exclude_string_ids","filter",b"filter","group_limit",b"group_limit","item_id",b"item_id","k",b"k","max_staleness_ms",b"max_staleness_ms","min_epoch",b"min_epoch","min_log_position",b"min_log_position","return_attributes",b"return_attributes","string_item_id",b"string_item_id","timeout_ms",b"timeout_ms","vectors",b"vectors","version",b"version"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["_item_id",b"_item_id","_string_item_id",b"_string_item_id","alias",b"alias","allow_partial",b"allow_partial","exclude_ids",b"exclude_ids","exclude_string_ids",b"exclude_string_ids","filter",b"filter","group_limit",b"group_limit","item_id",b"item_id","k",b"k","max_staleness_ms",b"max_staleness_ms","min_epoch",b"min_epoch","min_log_position",b"min_log_position","return_attributes",b"return_attributes","string_item_id",b"string_item_id","timeout_ms",b"timeout_ms","vectors",b"vectors","version",b"version"]) -> None: ...
     @typing.overload
     def WhichOneof(self, oneof_group: typing_extensions.Literal["_item_id",b"_item_id"]) -> typing.Optional[typing_extensions.Literal["item_id"]]: ...
     @typing.overload
@@ -312,7 +401,9 @@ class SearchResponse(google.protobuf.message.Message):
     """With ID_TYPE_SIGNED, `ids` holds int64 values in two's complement."""
 
     applied_catalog_fields: builtins.bool
-    """Set if the request has string ids, ranges, any_of_groups, group_limit or return_attributes."""
+    """Set if the request has string ids, ranges, values, any_of_groups, group_limit or
+    return_attributes.
+    """
 
     was_forwarded: builtins.bool
     """The server lacks the version, or holds only a part where others hold all, so other servers
@@ -371,6 +462,132 @@ class BatchSearchResponse(google.protobuf.message.Message):
     def ClearField(self, field_name: typing_extensions.Literal["responses",b"responses"]) -> None: ...
 global___BatchSearchResponse = BatchSearchResponse
 
+class GetItemsRequest(google.protobuf.message.Message):
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    IDS_FIELD_NUMBER: builtins.int
+    SPACE_FIELD_NUMBER: builtins.int
+    OMIT_VECTORS_FIELD_NUMBER: builtins.int
+    VERSION_FIELD_NUMBER: builtins.int
+    ALIAS_FIELD_NUMBER: builtins.int
+    MIN_EPOCH_FIELD_NUMBER: builtins.int
+    MIN_LOG_POSITION_FIELD_NUMBER: builtins.int
+    MAX_STALENESS_MS_FIELD_NUMBER: builtins.int
+    TIMEOUT_MS_FIELD_NUMBER: builtins.int
+    @property
+    def ids(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]:
+        """Up to 1,000 string ids, or integer ids in decimal. JSON also accepts numbers."""
+        pass
+    space: typing.Text
+    """Selects the version as the space of a search's vector does. Empty selects the active version."""
+
+    omit_vectors: builtins.bool
+    """Leaves Item.vector empty."""
+
+    version: typing.Text
+    """These are as in SearchRequest."""
+
+    alias: typing.Text
+    min_epoch: builtins.int
+    min_log_position: builtins.int
+    max_staleness_ms: builtins.int
+    timeout_ms: builtins.int
+    def __init__(self,
+        *,
+        ids: typing.Optional[typing.Iterable[typing.Text]] = ...,
+        space: typing.Text = ...,
+        omit_vectors: builtins.bool = ...,
+        version: typing.Text = ...,
+        alias: typing.Text = ...,
+        min_epoch: builtins.int = ...,
+        min_log_position: builtins.int = ...,
+        max_staleness_ms: builtins.int = ...,
+        timeout_ms: builtins.int = ...,
+        ) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["alias",b"alias","ids",b"ids","max_staleness_ms",b"max_staleness_ms","min_epoch",b"min_epoch","min_log_position",b"min_log_position","omit_vectors",b"omit_vectors","space",b"space","timeout_ms",b"timeout_ms","version",b"version"]) -> None: ...
+global___GetItemsRequest = GetItemsRequest
+
+class Item(google.protobuf.message.Message):
+    """An absent or blocked item has only `id` and `state`."""
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    class AttributesEntry(google.protobuf.message.Message):
+        DESCRIPTOR: google.protobuf.descriptor.Descriptor
+        KEY_FIELD_NUMBER: builtins.int
+        VALUE_FIELD_NUMBER: builtins.int
+        key: typing.Text
+        @property
+        def value(self) -> global___AttributeValue: ...
+        def __init__(self,
+            *,
+            key: typing.Text = ...,
+            value: typing.Optional[global___AttributeValue] = ...,
+            ) -> None: ...
+        def HasField(self, field_name: typing_extensions.Literal["value",b"value"]) -> builtins.bool: ...
+        def ClearField(self, field_name: typing_extensions.Literal["key",b"key","value",b"value"]) -> None: ...
+
+    ID_FIELD_NUMBER: builtins.int
+    STATE_FIELD_NUMBER: builtins.int
+    VECTOR_FIELD_NUMBER: builtins.int
+    TAGS_FIELD_NUMBER: builtins.int
+    ATTRIBUTES_FIELD_NUMBER: builtins.int
+    id: typing.Text
+    """As in the request."""
+
+    state: global___ItemState.ValueType
+    @property
+    def vector(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[builtins.float]: ...
+    @property
+    def tags(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]:
+        """Ascending."""
+        pass
+    @property
+    def attributes(self) -> google.protobuf.internal.containers.MessageMap[typing.Text, global___AttributeValue]:
+        """Those that have a value."""
+        pass
+    def __init__(self,
+        *,
+        id: typing.Text = ...,
+        state: global___ItemState.ValueType = ...,
+        vector: typing.Optional[typing.Iterable[builtins.float]] = ...,
+        tags: typing.Optional[typing.Iterable[typing.Text]] = ...,
+        attributes: typing.Optional[typing.Mapping[typing.Text, global___AttributeValue]] = ...,
+        ) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["attributes",b"attributes","id",b"id","state",b"state","tags",b"tags","vector",b"vector"]) -> None: ...
+global___Item = Item
+
+class GetItemsResponse(google.protobuf.message.Message):
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    ITEMS_FIELD_NUMBER: builtins.int
+    EPOCH_FIELD_NUMBER: builtins.int
+    VERSION_FIELD_NUMBER: builtins.int
+    VERSION_EPOCH_FIELD_NUMBER: builtins.int
+    SPACE_FIELD_NUMBER: builtins.int
+    LOG_POSITION_FIELD_NUMBER: builtins.int
+    STALENESS_MS_FIELD_NUMBER: builtins.int
+    @property
+    def items(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___Item]:
+        """In the order of the request's ids."""
+        pass
+    epoch: builtins.int
+    """These are as in SearchResponse."""
+
+    version: typing.Text
+    version_epoch: builtins.int
+    space: typing.Text
+    log_position: builtins.int
+    staleness_ms: builtins.int
+    def __init__(self,
+        *,
+        items: typing.Optional[typing.Iterable[global___Item]] = ...,
+        epoch: builtins.int = ...,
+        version: typing.Text = ...,
+        version_epoch: builtins.int = ...,
+        space: typing.Text = ...,
+        log_position: builtins.int = ...,
+        staleness_ms: builtins.int = ...,
+        ) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["epoch",b"epoch","items",b"items","log_position",b"log_position","space",b"space","staleness_ms",b"staleness_ms","version",b"version","version_epoch",b"version_epoch"]) -> None: ...
+global___GetItemsResponse = GetItemsResponse
+
 class GetEpochRequest(google.protobuf.message.Message):
     DESCRIPTOR: google.protobuf.descriptor.Descriptor
     def __init__(self,
@@ -407,12 +624,38 @@ class VersionInfo(google.protobuf.message.Message):
     def WhichOneof(self, oneof_group: typing_extensions.Literal["_id_type",b"_id_type"]) -> typing.Optional[typing_extensions.Literal["id_type"]]: ...
 global___VersionInfo = VersionInfo
 
+class AliasInfo(google.protobuf.message.Message):
+    """The versions of one alias, as in EpochInfo."""
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    ALIAS_FIELD_NUMBER: builtins.int
+    ACTIVE_FIELD_NUMBER: builtins.int
+    NEXT_FIELD_NUMBER: builtins.int
+    PREVIOUS_FIELD_NUMBER: builtins.int
+    alias: typing.Text
+    @property
+    def active(self) -> global___VersionInfo: ...
+    @property
+    def next(self) -> global___VersionInfo: ...
+    @property
+    def previous(self) -> global___VersionInfo: ...
+    def __init__(self,
+        *,
+        alias: typing.Text = ...,
+        active: typing.Optional[global___VersionInfo] = ...,
+        next: typing.Optional[global___VersionInfo] = ...,
+        previous: typing.Optional[global___VersionInfo] = ...,
+        ) -> None: ...
+    def HasField(self, field_name: typing_extensions.Literal["active",b"active","next",b"next","previous",b"previous"]) -> builtins.bool: ...
+    def ClearField(self, field_name: typing_extensions.Literal["active",b"active","alias",b"alias","next",b"next","previous",b"previous"]) -> None: ...
+global___AliasInfo = AliasInfo
+
 class EpochInfo(google.protobuf.message.Message):
     DESCRIPTOR: google.protobuf.descriptor.Descriptor
     EPOCH_FIELD_NUMBER: builtins.int
     ACTIVE_FIELD_NUMBER: builtins.int
     NEXT_FIELD_NUMBER: builtins.int
     PREVIOUS_FIELD_NUMBER: builtins.int
+    ALIASES_FIELD_NUMBER: builtins.int
     epoch: builtins.int
     """0 until the first activation."""
 
@@ -426,13 +669,18 @@ class EpochInfo(google.protobuf.message.Message):
     def previous(self) -> global___VersionInfo:
         """Set while the version that was active before is resident."""
         pass
+    @property
+    def aliases(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___AliasInfo]:
+        """All aliases. The three fields above are those of "default"."""
+        pass
     def __init__(self,
         *,
         epoch: builtins.int = ...,
         active: typing.Optional[global___VersionInfo] = ...,
         next: typing.Optional[global___VersionInfo] = ...,
         previous: typing.Optional[global___VersionInfo] = ...,
+        aliases: typing.Optional[typing.Iterable[global___AliasInfo]] = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["active",b"active","next",b"next","previous",b"previous"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["active",b"active","epoch",b"epoch","next",b"next","previous",b"previous"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["active",b"active","aliases",b"aliases","epoch",b"epoch","next",b"next","previous",b"previous"]) -> None: ...
 global___EpochInfo = EpochInfo

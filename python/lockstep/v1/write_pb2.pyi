@@ -33,26 +33,6 @@ class ItemVector(google.protobuf.message.Message):
     def ClearField(self, field_name: typing_extensions.Literal["space",b"space","tags",b"tags","values",b"values"]) -> None: ...
 global___ItemVector = ItemVector
 
-class AttributeValue(google.protobuf.message.Message):
-    """In JSON, a bare string or number."""
-    DESCRIPTOR: google.protobuf.descriptor.Descriptor
-    STRING_VALUE_FIELD_NUMBER: builtins.int
-    INTEGER_VALUE_FIELD_NUMBER: builtins.int
-    FLOAT_VALUE_FIELD_NUMBER: builtins.int
-    string_value: typing.Text
-    integer_value: builtins.int
-    float_value: builtins.float
-    def __init__(self,
-        *,
-        string_value: typing.Text = ...,
-        integer_value: builtins.int = ...,
-        float_value: builtins.float = ...,
-        ) -> None: ...
-    def HasField(self, field_name: typing_extensions.Literal["float_value",b"float_value","integer_value",b"integer_value","string_value",b"string_value","value",b"value"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["float_value",b"float_value","integer_value",b"integer_value","string_value",b"string_value","value",b"value"]) -> None: ...
-    def WhichOneof(self, oneof_group: typing_extensions.Literal["value",b"value"]) -> typing.Optional[typing_extensions.Literal["string_value","integer_value","float_value"]]: ...
-global___AttributeValue = AttributeValue
-
 class PutItem(google.protobuf.message.Message):
     """Creates or replaces an item. Each `id` in this file is a string id, or an integer id in decimal.
     JSON also accepts a number.
@@ -64,11 +44,11 @@ class PutItem(google.protobuf.message.Message):
         VALUE_FIELD_NUMBER: builtins.int
         key: typing.Text
         @property
-        def value(self) -> global___AttributeValue: ...
+        def value(self) -> lockstep.v1.search_pb2.AttributeValue: ...
         def __init__(self,
             *,
             key: typing.Text = ...,
-            value: typing.Optional[global___AttributeValue] = ...,
+            value: typing.Optional[lockstep.v1.search_pb2.AttributeValue] = ...,
             ) -> None: ...
         def HasField(self, field_name: typing_extensions.Literal["value",b"value"]) -> builtins.bool: ...
         def ClearField(self, field_name: typing_extensions.Literal["key",b"key","value",b"value"]) -> None: ...
@@ -85,13 +65,13 @@ class PutItem(google.protobuf.message.Message):
     @property
     def tags(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]: ...
     @property
-    def attributes(self) -> google.protobuf.internal.containers.MessageMap[typing.Text, global___AttributeValue]: ...
+    def attributes(self) -> google.protobuf.internal.containers.MessageMap[typing.Text, lockstep.v1.search_pb2.AttributeValue]: ...
     def __init__(self,
         *,
         id: typing.Text = ...,
         vectors: typing.Optional[typing.Iterable[global___ItemVector]] = ...,
         tags: typing.Optional[typing.Iterable[typing.Text]] = ...,
-        attributes: typing.Optional[typing.Mapping[typing.Text, global___AttributeValue]] = ...,
+        attributes: typing.Optional[typing.Mapping[typing.Text, lockstep.v1.search_pb2.AttributeValue]] = ...,
         ) -> None: ...
     def ClearField(self, field_name: typing_extensions.Literal["attributes",b"attributes","id",b"id","tags",b"tags","vectors",b"vectors"]) -> None: ...
 global___PutItem = PutItem
@@ -105,11 +85,11 @@ class UpdateItem(google.protobuf.message.Message):
         VALUE_FIELD_NUMBER: builtins.int
         key: typing.Text
         @property
-        def value(self) -> global___AttributeValue: ...
+        def value(self) -> lockstep.v1.search_pb2.AttributeValue: ...
         def __init__(self,
             *,
             key: typing.Text = ...,
-            value: typing.Optional[global___AttributeValue] = ...,
+            value: typing.Optional[lockstep.v1.search_pb2.AttributeValue] = ...,
             ) -> None: ...
         def HasField(self, field_name: typing_extensions.Literal["value",b"value"]) -> builtins.bool: ...
         def ClearField(self, field_name: typing_extensions.Literal["key",b"key","value",b"value"]) -> None: ...
@@ -132,7 +112,7 @@ class UpdateItem(google.protobuf.message.Message):
     """Needs a vector."""
 
     @property
-    def attributes(self) -> google.protobuf.internal.containers.MessageMap[typing.Text, global___AttributeValue]:
+    def attributes(self) -> google.protobuf.internal.containers.MessageMap[typing.Text, lockstep.v1.search_pb2.AttributeValue]:
         """`attributes` applies after `clear_attributes`."""
         pass
     @property
@@ -153,7 +133,7 @@ class UpdateItem(google.protobuf.message.Message):
         id: typing.Text = ...,
         vectors: typing.Optional[typing.Iterable[global___ItemVector]] = ...,
         create_if_absent: builtins.bool = ...,
-        attributes: typing.Optional[typing.Mapping[typing.Text, global___AttributeValue]] = ...,
+        attributes: typing.Optional[typing.Mapping[typing.Text, lockstep.v1.search_pb2.AttributeValue]] = ...,
         clear_attributes: typing.Optional[typing.Iterable[typing.Text]] = ...,
         clear_tags: builtins.bool = ...,
         clear_tag_fields: typing.Optional[typing.Iterable[typing.Text]] = ...,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/attribute_query.h"
+#include "cluster/query_vectors.h"
 #include "common/text.h"
 #include "index/columns/string_ids.h"
 #include "manifest/column_schema.h"
@@ -34,6 +35,7 @@ absl::Status SetSource(const internal::VersionEntry& version, const v1::SearchRe
           fmt::format("a request has no vector in space {:?}", version.space()));
     }
     *query.mutable_vector() = vector->values();
+    cluster::AddFurtherVectors(request, version.space(), query);
   }
   return absl::OkStatus();
 }

@@ -12,6 +12,8 @@ namespace {
 
 // Setting the bit of one listed row costs about as much as comparing the codes of this many rows.
 constexpr size_t kListedRowCost = 16;
+// Comparing a code with this many ranges costs about as much as looking it up in a bitmap.
+constexpr size_t kMaxComparedRangeCount = 6;
 
 // Returns the mask of those of 64 `codes` that are from `begin` up to `begin + count`.
 [[gnu::always_inline]] inline uint64_t FindCodesInRange(const uint32_t* codes, uint32_t begin,
@@ -21,6 +23,14 @@ constexpr size_t kListedRowCost = 16;
   Codes block;
   std::memcpy(&block, codes, sizeof(block));
   return __builtin_bit_cast(uint64_t, __builtin_convertvector(block - begin < count, Mask));
+}
+
+// Returns the mask of those of 64 `codes` whose bit is set in `code_bitmap`.
+[[gnu::always_inline]] inline uint64_t FindCodesInBitmap(const uint32_t* codes,
+                                                         const uint32_t* code_bitmap) {
+  std::array<uint32_t, 64> flags;
+  for (size_t i = 0; i < 64; ++i) flags[i] = (code_bitmap[codes[i] / 32] >> (codes[i] % 32)) & 1;
+  return FindCodesInRange(flags.data(), 1, 1);
 }
 
 // Returns an integer with the order of the encoded number at `bytes`.
@@ -48,123 +58,115 @@ uint64_t FindValuesInRange(const ValueBlock& block, uint64_t rows, const ValueRa
   return matches & rows;
 }
 
-size_t CountChangedRows(const ColumnChanges* changes) {
-  return changes != nullptr ? changes->row_count : 0;
-}
-
 }  // namespace
 
 size_t AttributeMatcher::StartFilter(std::span<const AttributeIndex> attributes, size_t row_count,
                                      const TagFilter* filter, const RowChanges* changes) {
-  ranges_.clear();
-  excluded_attribute_ = nullptr;
-  excluded_changes_ = nullptr;
+  conditions_.clear();
   if (filter == nullptr) return row_count;
-  const auto find_changes = [changes](std::string_view name) {
-    return changes != nullptr ? changes->FindAttribute(name) : nullptr;
+  const auto add_condition = [&](std::string_view name) -> Condition& {
+    Condition& condition = conditions_.emplace_back();
+    condition.attribute = FindAttribute(attributes, name);
+    condition.changes = changes != nullptr ? changes->FindAttribute(name) : nullptr;
+    return condition;
   };
-  size_t max_passing_count = row_count;
-  for (const ValueRange& bounds : filter->ranges) {
-    Range range = {&bounds, FindAttribute(attributes, bounds.attribute),
-                   find_changes(bounds.attribute)};
-    if (range.attribute != nullptr) {
-      range.codes = range.attribute->FindCodes(bounds.min, bounds.max);
-      range.passing_count = range.attribute->GetRows(range.codes).size();
+  for (const ValueRange& range : filter->ranges) {
+    Condition& condition = add_condition(range.attribute);
+    condition.range = &range;
+    if (condition.attribute == nullptr) continue;
+    condition.AddCodes(condition.attribute->FindCodes(range.min, range.max));
+  }
+  for (const ValueSet& value_set : filter->value_sets) {
+    Condition& condition = add_condition(value_set.attribute);
+    condition.value_set = &value_set;
+    if (condition.attribute == nullptr) continue;
+    for (const std::string& value : value_set.values) {
+      condition.AddCodes(condition.attribute->FindCodes(value, value));
     }
-    if (range.passing_count < row_count || range.changes != nullptr) ranges_.push_back(range);
-    max_passing_count =
-        std::min(max_passing_count, range.passing_count + CountChangedRows(range.changes));
+    if (condition.code_ranges.size() <= kMaxComparedRangeCount) continue;
+    condition.code_bitmap.resize(condition.attribute->GetCodeCount() / 32 + 1);
+    for (const auto [begin, end] : condition.code_ranges) {
+      for (uint32_t code = begin; code < end; ++code) {
+        condition.code_bitmap[code / 32] |= 1U << (code % 32);
+      }
+    }
   }
-  std::ranges::sort(ranges_, {}, &Range::passing_count);
-  if (filter->excluded_values.empty()) return max_passing_count;
-  excluded_changes_ = find_changes(filter->excluded_attribute);
-  if (excluded_changes_ != nullptr) {
-    excluded_values_ = {filter->excluded_values.begin(), filter->excluded_values.end()};
+  size_t max_passing_count = row_count;
+  for (Condition& condition : conditions_) {
+    condition.passing_count =
+        condition.IsNegated() ? row_count - condition.named_row_count : condition.named_row_count;
+    const size_t changed_count = condition.changes != nullptr ? condition.changes->row_count : 0;
+    max_passing_count = std::min(max_passing_count, condition.passing_count + changed_count);
   }
-  const AttributeIndex* const attribute = FindAttribute(attributes, filter->excluded_attribute);
-  if (attribute == nullptr) return max_passing_count;
-  return std::min(max_passing_count, row_count -
-                                         ExcludeValues(*attribute, filter->excluded_values) +
-                                         CountChangedRows(excluded_changes_));
+  std::erase_if(conditions_, [&](const Condition& condition) {
+    return condition.passing_count == row_count && condition.changes == nullptr;
+  });
+  std::ranges::sort(conditions_, {}, &Condition::passing_count);
+  return max_passing_count;
 }
 
-size_t AttributeMatcher::ExcludeValues(const AttributeIndex& attribute,
-                                       std::span<const std::string> values) {
-  excluded_codes_.assign(attribute.GetCodeCount() / 32 + 1, 0);
-  size_t row_count = 0;
-  for (const std::string& value : values) {
-    const CodeRange codes = attribute.FindCodes(value, value);
-    if (codes.begin == codes.end) continue;
-    uint32_t& word = excluded_codes_[codes.begin / 32];
-    const uint32_t bit = 1U << (codes.begin % 32);
-    if ((word & bit) != 0) continue;
-    word |= bit;
-    row_count += attribute.GetRows(codes).size();
-    excluded_attribute_ = &attribute;
+void AttributeMatcher::Condition::AddCodes(CodeRange codes) {
+  const uint32_t last_end = code_ranges.empty() ? 0 : code_ranges.back().end;
+  // The second test skips a repeated value.
+  if (codes.begin == codes.end || codes.begin < last_end) return;
+  named_row_count += attribute->GetRows(codes).size();
+  if (!code_ranges.empty() && codes.begin == last_end) {
+    code_ranges.back().end = codes.end;
+  } else {
+    code_ranges.push_back(codes);
   }
-  return row_count;
 }
 
-void AttributeMatcher::ApplyRange(const Range& range, size_t first_word,
-                                  std::span<uint64_t> masks) {
-  if (range.passing_count == 0) {
-    std::ranges::fill(masks, 0);
+void AttributeMatcher::Condition::ApplyStoredValues(size_t first_word,
+                                                    std::span<uint64_t> masks) const {
+  if (named_row_count == 0) {
+    if (!IsNegated()) std::ranges::fill(masks, 0);
     return;
   }
-  const std::span<const uint32_t> codes = range.attribute->GetCodes();
-  const std::span<const uint32_t> rows = range.attribute->GetRows(range.codes);
-  if (64 * masks.size() == codes.size() && kListedRowCost * rows.size() < codes.size()) {
-    MaskBuffer range_bitmap(masks.size(), 0);
-    SetBits(rows, range_bitmap);
-    for (size_t i = 0; i < masks.size(); ++i) masks[i] &= range_bitmap[i];
+  const uint64_t inversion = IsNegated() ? ~uint64_t{0} : 0;
+  const std::span<const uint32_t> codes = attribute->GetCodes();
+  if (64 * masks.size() == codes.size() && kListedRowCost * named_row_count < codes.size()) {
+    MaskBuffer named_rows(masks.size(), 0);
+    for (const CodeRange code_range : code_ranges) {
+      SetBits(attribute->GetRows(code_range), named_rows);
+    }
+    for (size_t i = 0; i < masks.size(); ++i) masks[i] &= named_rows[i] ^ inversion;
     return;
   }
-  const uint32_t begin = range.codes.begin;
-  const uint32_t code_count = range.codes.end - begin;
+  const std::span<const CodeRange> ranges = code_ranges;
+  const uint32_t* const bitmap = code_bitmap.empty() ? nullptr : code_bitmap.data();
   CallVectorized(GetInstructionSet(), [&] {
     for (size_t i = 0; i < masks.size(); ++i) {
-      if (masks[i] != 0)
-        masks[i] &= FindCodesInRange(&codes[64 * (first_word + i)], begin, code_count);
+      if (masks[i] == 0) continue;
+      const uint32_t* const word_codes = &codes[64 * (first_word + i)];
+      uint64_t named = 0;
+      if (bitmap != nullptr) {
+        named = FindCodesInBitmap(word_codes, bitmap);
+      } else {
+        for (const auto [begin, end] : ranges) {
+          named |= FindCodesInRange(word_codes, begin, end - begin);
+        }
+      }
+      masks[i] &= named ^ inversion;
     }
+  });
+}
+
+void AttributeMatcher::Condition::ApplyAllValues(size_t first_word,
+                                                 std::span<uint64_t> masks) const {
+  if (changes == nullptr) return ApplyStoredValues(first_word, masks);
+  const MaskBuffer candidates(masks.begin(), masks.end());
+  ApplyStoredValues(first_word, masks);
+  changes->ReplaceMasks(first_word, candidates, masks, [&](const ValueBlock& block, uint64_t rows) {
+    if (range != nullptr) return FindValuesInRange(block, rows, *range);
+    return block.MatchValues(rows, [&](std::string_view value) {
+      return std::ranges::binary_search(value_set->values, value, std::less()) != IsNegated();
+    });
   });
 }
 
 void AttributeMatcher::ClearMasks(size_t first_word, std::span<uint64_t> masks) const {
-  MaskBuffer candidates;
-  for (const Range& range : ranges_) {
-    if (range.changes != nullptr) candidates.assign(masks.begin(), masks.end());
-    ApplyRange(range, first_word, masks);
-    if (range.changes == nullptr) continue;
-    range.changes->ReplaceMasks(first_word, candidates, masks,
-                                [&](const ValueBlock& block, uint64_t rows) {
-                                  return FindValuesInRange(block, rows, *range.bounds);
-                                });
-  }
-  if (excluded_changes_ != nullptr) candidates.assign(masks.begin(), masks.end());
-  ApplyExclusion(first_word, masks);
-  if (excluded_changes_ == nullptr) return;
-  excluded_changes_->ReplaceMasks(
-      first_word, candidates, masks, [&](const ValueBlock& block, uint64_t rows) {
-        return block.MatchValues(
-            rows, [&](std::string_view value) { return !excluded_values_.contains(value); });
-      });
-}
-
-void AttributeMatcher::ApplyExclusion(size_t first_word, std::span<uint64_t> masks) const {
-  if (excluded_attribute_ == nullptr) return;
-  const uint32_t* const codes = &excluded_attribute_->GetCodes()[64 * first_word];
-  const uint32_t* const excluded_codes = excluded_codes_.data();
-  CallVectorized(GetInstructionSet(), [&] {
-    for (size_t i = 0; i < masks.size(); ++i) {
-      if (masks[i] == 0) continue;
-      std::array<uint32_t, 64> flags;
-      for (size_t bit = 0; bit < 64; ++bit) {
-        const uint32_t code = codes[64 * i + bit];
-        flags[bit] = (excluded_codes[code / 32] >> (code % 32)) & 1;
-      }
-      masks[i] &= FindCodesInRange(flags.data(), 0, 1);
-    }
-  });
+  for (const Condition& condition : conditions_) condition.ApplyAllValues(first_word, masks);
 }
 
 }  // namespace lockstep::index

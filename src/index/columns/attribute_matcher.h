@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "absl/container/flat_hash_set.h"
+#include "absl/container/inlined_vector.h"
 #include "index/columns/attribute_index.h"
 #include "index/live/row_changes.h"
 #include "index/types.h"
@@ -24,29 +24,31 @@ class AttributeMatcher {
   void ClearMasks(size_t first_word, std::span<uint64_t> masks) const;
 
  private:
-  struct Range {
-    const ValueRange* bounds;
+  struct Condition {
+    bool IsNegated() const { return value_set != nullptr && value_set->is_negated; }
+    // Ranges are added in ascending order.
+    void AddCodes(CodeRange codes);
+    // Each takes the arguments of ClearMasks. The first ignores `changes`.
+    void ApplyStoredValues(size_t first_word, std::span<uint64_t> masks) const;
+    void ApplyAllValues(size_t first_word, std::span<uint64_t> masks) const;
+
+    // Exactly one of these two is null.
+    const ValueRange* range = nullptr;
+    const ValueSet* value_set = nullptr;
     // Each may be null.
-    const AttributeIndex* attribute;
-    const ColumnChanges* changes;
-    CodeRange codes = {};
-    // Of the stored values.
+    const AttributeIndex* attribute = nullptr;
+    const ColumnChanges* changes = nullptr;
+    // The codes of the values that the condition names, and the number of rows that store them.
+    absl::InlinedVector<CodeRange, 1> code_ranges;
+    size_t named_row_count = 0;
+    // The same codes if they have many ranges, in words that a gather can load.
+    std::vector<uint32_t> code_bitmap;
+    // By the stored values.
     size_t passing_count = 0;
   };
 
-  // Returns the number of rows that have one of the values.
-  size_t ExcludeValues(const AttributeIndex& attribute, std::span<const std::string> values);
-  static void ApplyRange(const Range& range, size_t first_word, std::span<uint64_t> masks);
-  void ApplyExclusion(size_t first_word, std::span<uint64_t> masks) const;
-
-  std::vector<Range> ranges_;
-  // Null unless a row has an excluded value.
-  const AttributeIndex* excluded_attribute_ = nullptr;
-  // A bitmap over the codes of `excluded_attribute_`, in words that a gather can load.
-  std::vector<uint32_t> excluded_codes_;
-  // Null unless the attribute of the excluded values has changed.
-  const ColumnChanges* excluded_changes_ = nullptr;
-  absl::flat_hash_set<std::string_view> excluded_values_;
+  // In ascending order of passing_count.
+  std::vector<Condition> conditions_;
 };
 
 }  // namespace lockstep::index

@@ -71,9 +71,16 @@ TEST(ColumnsTest, MasksOfAnyRangeOfRowsFollowTheValues) {
     std::mt19937 random(seed);
     const int64_t min = static_cast<int64_t>(random() % 320) - 10;
     const int64_t max = min + static_cast<int64_t>(random() % (seed % 2 == 0 ? 10 : 300)) - 1;
-    const TagFilter filter = {.ranges = {{"price", EncodeInteger(min), EncodeInteger(max)}},
-                              .excluded_attribute = "seller",
-                              .excluded_values = {std::string(1 + random() % 4, 's')}};
+    const std::string seller(1 + random() % 4, 's');
+    TagFilter filter = {.ranges = {{"price", EncodeInteger(min), EncodeInteger(max)}},
+                        .value_sets = {{"seller", {seller}, /*is_negated=*/true}}};
+    ValueSet prices = {.attribute = "price", .is_negated = seed % 4 < 2};
+    for (size_t count = 1 + random() % (seed % 5 == 0 ? 200 : 8); count > 0; --count) {
+      prices.values.push_back(EncodeInteger(static_cast<int64_t>(random() % 320) - 10));
+    }
+    std::ranges::sort(prices.values);
+    const bool has_prices = seed % 7 < 3;
+    if (has_prices) filter.value_sets.push_back(prices);
     FilterMatcher matcher;
     matcher.StartFilter(shop.segment->GetFilterIndex(), &filter);
     const size_t first_word = seed % 3 == 0 ? 0 : random() % word_count;
@@ -83,8 +90,9 @@ TEST(ColumnsTest, MasksOfAnyRangeOfRowsFollowTheValues) {
     for (size_t row = 64 * first_word; row < kRowCount; ++row) {
       const uint64_t id = shop.segment->GetIds()[row];
       const bool passes = GetPrice(id) >= EncodeInteger(min) &&
-                          GetPrice(id) <= EncodeInteger(max) &&
-                          GetSeller(id) != filter.excluded_values[0];
+                          GetPrice(id) <= EncodeInteger(max) && GetSeller(id) != seller &&
+                          (!has_prices || std::ranges::binary_search(prices.values, GetPrice(id)) !=
+                                              prices.is_negated);
       ASSERT_EQ(HasBit(masks, row - 64 * first_word), passes) << "seed " << seed << ", id " << id;
     }
   }

@@ -10,12 +10,6 @@ namespace {
 
 constexpr uint32_t kNoSegment = ~uint32_t{0};
 
-struct HitRow {
-  // An index into the query's segments.
-  uint32_t segment = kNoSegment;
-  uint32_t row = 0;
-};
-
 HitRow SearchSegments(std::span<const Segment* const> segments, uint64_t id) {
   for (uint32_t segment = 0; segment < segments.size(); ++segment) {
     if (const auto row = segments[segment]->FindRow(id)) {
@@ -24,6 +18,8 @@ HitRow SearchSegments(std::span<const Segment* const> segments, uint64_t id) {
   }
   FailCheck("a hit is in one of the searched segments");
 }
+
+}  // namespace
 
 std::vector<HitRow> LocateHits(std::span<const Segment* const> segments,
                                std::span<const Hit> hits) {
@@ -51,8 +47,6 @@ std::vector<HitRow> LocateHits(std::span<const Segment* const> segments,
   }
   return rows;
 }
-
-}  // namespace
 
 // Nearly every read misses the cache, so each level of indirection is a pass that prefetches the
 // next.

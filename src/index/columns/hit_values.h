@@ -11,6 +11,15 @@
 
 namespace lockstep::index {
 
+struct HitRow {
+  // An index into the query's segments.
+  uint32_t segment = 0;
+  uint32_t row = 0;
+};
+
+// Returns the row of each of the `hits` of a search of `segments`. Thread-safe.
+std::vector<HitRow> LocateHits(std::span<const Segment* const> segments, std::span<const Hit> hits);
+
 // Returns a record (hit_record.h) for each of the `hits` of a search of `segments`: its string id,
 // if `has_string_ids`, and its value of each of `attributes`. Returns nothing if the records exceed
 // `max_bytes`. Thread-safe.

@@ -16,7 +16,7 @@ bool ReadsChangedColumn(const TagFilter& filter, const RowChanges& changes) {
   };
   return (changes.tags.DiffersFromBase() && HasTagConditions(filter)) ||
          std::ranges::any_of(filter.ranges, has_changed, &ValueRange::attribute) ||
-         (!filter.excluded_values.empty() && has_changed(filter.excluded_attribute));
+         std::ranges::any_of(filter.value_sets, has_changed, &ValueSet::attribute);
 }
 
 void FilterMatcher::StartFilter(const FilterIndex& index, const TagFilter* filter,

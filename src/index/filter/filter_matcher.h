@@ -21,7 +21,7 @@ inline bool HasTagConditions(const TagFilter& filter) {
 // Returns whether `filter`, which may be null, can reject a row.
 inline bool HasConditions(const TagFilter* filter) {
   return filter != nullptr &&
-         (HasTagConditions(*filter) || !filter->ranges.empty() || !filter->excluded_values.empty());
+         (HasTagConditions(*filter) || !filter->ranges.empty() || !filter->value_sets.empty());
 }
 
 // Returns whether `filter` reads a column of `changes` that has ever changed.

@@ -16,7 +16,6 @@
 #include "index/columns/hit_record.h"
 #include "index/columns/hit_values.h"
 #include "index/columns/segment_columns.h"
-#include "index/kernels/score.h"
 #include "index/searcher.h"
 #include "index/testing/test_ivf_version.h"
 
@@ -73,7 +72,7 @@ class LiveShardModelTest : public ::testing::TestWithParam<std::tuple<IndexType,
       ModelItem item = items.at(hit.id);
       ASSERT_FALSE(item.vector.empty() || std::ranges::binary_search(query.exclude_ids, hit.id));
       ASSERT_TRUE(PassesFilter(item, *query.filter));
-      ASSERT_EQ(hit.score, ComputeScore(schema_.metric, query.vector, item.vector));
+      ASSERT_EQ(hit.score, ComputeQueryScore(schema_.metric, query, item.vector));
       if (has_string_ids_) ASSERT_EQ(ConsumeField(fields), random_.GetStringId(hit.id));
       ASSERT_EQ(ConsumeField(fields), item.attributes["price"]);
       ASSERT_EQ(ConsumeField(fields), item.attributes["brand"]);
@@ -92,12 +91,15 @@ class LiveShardModelTest : public ::testing::TestWithParam<std::tuple<IndexType,
     std::ranges::sort(exclude_ids);
     const uint32_t k = 1 + random.DrawIndex(60);
     const bool is_brute_force = random.DrawIndex(4) == 0;
+    const std::vector<float> further_vector =
+        !is_zero && random.DrawIndex(4) == 0 ? random.DrawVector() : std::vector<float>();
     std::vector<SearchQuery> queries;
     for (const RecordedState* state : states) {
       SearchQuery& query = queries.emplace_back(SearchQuery{.segments = state->snapshot->segments,
                                                             .vector = vector,
                                                             .calibration = &version_.parameters,
                                                             .limit = k});
+      query.further_vectors = further_vector;
       query.filter = &filter;
       query.exclude_ids = exclude_ids;
       query.is_brute_force = is_brute_force;

@@ -47,8 +47,7 @@ void UseSegment(const Segment* segment) {
   const TagFilter wide_filter = {.any_of = {"rare", "frequent"}};
   const TagFilter narrow_filter = {.all_of = {"rare"}};
   const TagFilter attribute_filter = {.ranges = {{"price", EncodeInteger(1), EncodeInteger(2)}},
-                                      .excluded_attribute = "seller",
-                                      .excluded_values = {"s"}};
+                                      .value_sets = {{"seller", {"s"}, /*is_negated=*/true}}};
   SelectColumns(*segment, segment->GetRowsById());
   const std::span segments(&segment, 1);
   std::vector<SearchQuery> queries = {

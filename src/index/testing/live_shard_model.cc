@@ -75,11 +75,14 @@ bool PassesFilter(const ModelItem& item, const TagFilter& filter) {
   const auto is_in_range = [&](const ValueRange& range) {
     return get_value(range.attribute) >= range.min && get_value(range.attribute) <= range.max;
   };
+  const auto passes_set = [&](const ValueSet& set) {
+    return std::ranges::binary_search(set.values, get_value(set.attribute)) != set.is_negated;
+  };
   return std::ranges::all_of(filter.all_of, has_tag) && has_any_tag(filter.any_of) &&
          std::ranges::all_of(filter.any_of_groups, has_any_tag) &&
          std::ranges::none_of(filter.none_of, has_tag) &&
          std::ranges::all_of(filter.ranges, is_in_range) &&
-         std::ranges::count(filter.excluded_values, get_value(filter.excluded_attribute)) == 0;
+         std::ranges::all_of(filter.value_sets, passes_set);
 }
 
 SearchResult SearchModel(Metric metric, const ModelState& state, SearchQuery query) {
@@ -182,8 +185,14 @@ TagFilter RandomItems::DrawFilter() {
   }
   if (DrawIndex(8) == 0) filter.ranges.push_back({"brand", "a", "b"});
   if (DrawIndex(4) == 0) {
-    filter.excluded_attribute = "brand";
-    filter.excluded_values = {brands_[1 + DrawIndex(brands_.size() - 1)]};
+    filter.value_sets.push_back(
+        {"brand", {brands_[1 + DrawIndex(brands_.size() - 1)]}, /*is_negated=*/true});
+  }
+  if (DrawIndex(6) == 0) {
+    ValueSet prices = {"price", std::vector<std::string>(1 + DrawIndex(40)), DrawIndex(3) == 0};
+    for (std::string& value : prices.values) value = prices_[1 + DrawIndex(prices_.size() - 1)];
+    std::ranges::sort(prices.values);
+    filter.value_sets.push_back(std::move(prices));
   }
   return filter;
 }

@@ -94,6 +94,15 @@ double ComputeReferenceScore(Metric metric, std::span<const float> query,
   return product / std::sqrt(query_squared_norm * item_squared_norm);
 }
 
+float ComputeQueryScore(Metric metric, const SearchQuery& query, std::span<const float> item) {
+  float score = ComputeScore(metric, query.vector, item);
+  for (size_t offset = 0; offset < query.further_vectors.size(); offset += item.size()) {
+    const std::span<const float> vector = query.further_vectors.subspan(offset, item.size());
+    score = std::max(score, ComputeScore(metric, vector, item));
+  }
+  return score;
+}
+
 SearchResult SearchByBruteForce(Metric metric, std::span<const TestItem> items,
                                 const SearchQuery& query) {
   SearchResult result;
@@ -103,7 +112,7 @@ SearchResult SearchByBruteForce(Metric metric, std::span<const TestItem> items,
         std::ranges::binary_search(query.blocked_ids, item.id)) {
       continue;
     }
-    const float score = ComputeScore(metric, query.vector, item.vector);
+    const float score = ComputeQueryScore(metric, query, item.vector);
     if (score >= query.minimum_score) result.hits.push_back({item.id, score});
   }
   result.truncated = result.hits.size() > query.limit;

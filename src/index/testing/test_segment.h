@@ -44,6 +44,9 @@ TestSegment BuildTestSegment(const Schema& schema, std::span<const TestItem> ite
 double ComputeReferenceScore(Metric metric, std::span<const float> query,
                              std::span<const float> item);
 
+// Returns the maximum over the vectors of `query`.
+float ComputeQueryScore(Metric metric, const SearchQuery& query, std::span<const float> item);
+
 // Applies ComputeScore to all `items` that `query` admits, and sorts them. Ignores the query's
 // segments.
 SearchResult SearchByBruteForce(Metric metric, std::span<const TestItem> items,

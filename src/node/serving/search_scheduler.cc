@@ -45,9 +45,10 @@ void SearchScheduler::SubmitTasks(std::vector<TaskPointer>& tasks, TimePoint now
   for (TaskPointer& task : tasks) {
     if (task->IsFinished()) continue;
     const bool is_ordinary = !task->query.is_bulk() && !task->is_costly;
-    task->max_cost = is_ordinary && HasCostLimit(*task)
-                         ? cost_limit_.GetMaxCost(task->target->shards.size())
-                         : UINT64_MAX;
+    task->max_cost =
+        is_ordinary && HasCostLimit(*task)
+            ? cost_limit_.GetMaxCost(task->target->shards.size()) * task->CountVectors()
+            : UINT64_MAX;
     std::vector<TaskPointer>& scan_tasks = is_ordinary ? ordinary_tasks : bulk_tasks;
     scan_tasks.reserve(tasks.size());
     scan_tasks.push_back(std::move(task));
@@ -72,7 +73,8 @@ void SearchScheduler::DeliverOrdinaryTasks(std::vector<TaskPointer> tasks) {
     if (task->is_costly) {
       cost_limit_.RecordExcess();
     } else if (task->code == internal::SUB_REPLY_CODE_OK && HasCostLimit(*task)) {
-      cost_limit_.RecordSearch(task->result.GetCost(), task->target->shards.size());
+      cost_limit_.RecordSearch(task->result.GetCost() / task->CountVectors(),
+                               task->target->shards.size());
     }
   }
   on_finished_(std::move(tasks));

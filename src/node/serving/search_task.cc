@@ -17,6 +17,8 @@ bool IsSearchValid(const internal::SubQuery& query, const index::Schema& schema)
   return query.limit() >= 1 && query.limit() <= index::kMaxK &&
          static_cast<uint32_t>(query.vector_size()) == schema.dimension &&
          index::ValidateVector(schema.metric, MakeSpan(query.vector())).ok() &&
+         static_cast<size_t>(query.further_vectors_size()) <
+             index::kMaxQueryVectorCount * schema.dimension &&
          static_cast<size_t>(query.attribute_query().returned_attributes_size()) <=
              index::kMaxAttributeCount &&
          !std::isnan(query.minimum_score()) && std::ranges::is_sorted(query.exclude_ids());

@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <limits>
 #include <memory>
@@ -56,6 +57,9 @@ struct SearchTask {
   index::SearchResult result;
 
   bool IsFinished() const { return code != internal::SUB_REPLY_CODE_UNSPECIFIED; }
+  size_t CountVectors() const {
+    return 1 + query.further_vectors_size() / std::max(1, query.vector_size());
+  }
   manifest::SearchTraits GetSearchTraits() const {
     return target->version->loaded->GetSearchTraits();
   }

@@ -35,6 +35,7 @@ index::SearchQuery MakeSearchQuery(SearchTask& task) {
   const cluster::Blocklist& blocklist = *task.target->catalog->blocklist;
   index::SearchQuery search{.segments = task.target->segments,
                             .vector = MakeSpan(query.vector()),
+                            .further_vectors = MakeSpan(query.further_vectors()),
                             .calibration = task.target->version->loaded->calibration.get(),
                             .k = std::min(query.k(), index::kMaxK),
                             .is_item_vector = query.is_item_vector(),

@@ -105,6 +105,8 @@ void HandleWrite(const HttpApiBackend& backend, std::string body, HttpResponder 
 std::string FormatEpoch(const v1::EpochInfo& info) {
   auto object = nlohmann::ordered_json::parse(FormatJson(info));
   for (const char* name : {"active", "next", "previous"}) object.emplace(name, nullptr);
+  const auto is_default = [](const v1::AliasInfo& alias) { return alias.alias() == "default"; };
+  if (std::ranges::all_of(info.aliases(), is_default)) object.erase("aliases");
   return object.dump();
 }
 

@@ -48,7 +48,10 @@ TEST_F(EngineTest, RefusesInvalidRequestsWithoutAskingNodes) {
   const std::vector<std::pair<Edit, std::string>> cases = {
       {[](auto& request) { request.set_k(0); }, "k is 0"},
       {[](auto& request) { request.clear_vectors(); }, "exactly one"},
-      {[](auto& request) { request.MergeFrom(MakeRequest(1)); }, "repeats space"},
+      {[](auto& request) {
+         for (int count = 0; count < 8; ++count) request.MergeFrom(MakeRequest(1));
+       },
+       "9 entries in space"},
       {[](auto& request) { request.mutable_vectors(0)->add_values(1); }, "dimension 2"},
       {[](auto& request) { request.mutable_vectors(0)->set_values(0, NAN); }, "vectors[0]"},
       {[](auto& request) { request.mutable_vectors(0)->set_values(0, 1e30F); }, "vectors[0]"},

@@ -10,6 +10,7 @@
 #include <cstring>
 #include <limits>
 
+#include "cluster/attribute_query.h"
 #include "index/kernels/float16.h"
 #include "manifest/id_hash.h"
 
@@ -59,16 +60,26 @@ bool PassesFilter(const CatalogPart& part, uint64_t row, const v1::TagFilter& fi
   const auto is_in_range = [&](const v1::AttributeRange& range) {
     return IsInRange(*part.columns->FindAttribute(range.attribute()), row, range);
   };
+  const auto has_value = [&](const v1::ValueCondition& condition) {
+    const index::Attribute& attribute = *part.columns->FindAttribute(condition.attribute());
+    const auto is_equal = [&](const v1::AttributeValue& value) {
+      return cluster::EncodeFilterValue(value, attribute.type) == attribute.values.GetValue(row);
+    };
+    return (condition.any_of().empty() || std::ranges::any_of(condition.any_of(), is_equal)) &&
+           std::ranges::none_of(condition.none_of(), is_equal);
+  };
   return std::ranges::all_of(filter.all_of(), has_tag) && has_any(filter.any_of()) &&
          std::ranges::all_of(filter.any_of_groups(),
                              [&](auto& group) { return has_any(group.tags()); }) &&
          std::ranges::none_of(filter.none_of(), has_tag) &&
-         std::ranges::all_of(filter.ranges(), is_in_range);
+         std::ranges::all_of(filter.ranges(), is_in_range) &&
+         std::ranges::all_of(filter.values(), has_value);
 }
 
 absl::Status CheckAttributes(const CatalogPart& part, const v1::SearchRequest& request) {
   std::vector<std::string> names;
   for (const auto& range : request.filter().ranges()) names.push_back(range.attribute());
+  for (const auto& values : request.filter().values()) names.push_back(values.attribute());
   if (request.has_group_limit()) names.push_back(request.group_limit().attribute());
   for (const std::string& name : names) {
     if (part.columns->FindAttribute(name) != nullptr) continue;

@@ -72,7 +72,7 @@ SearchResult SearchCatalog(const TestCatalog& catalog, SearchQuery query,
   EXPECT_EQ(std::ranges::adjacent_find(hits, std::not_fn(RanksBefore)), hits.end());
   for (const Hit& hit : hits) {
     const auto item = std::ranges::lower_bound(catalog.items, hit.id, {}, &TestItem::id);
-    EXPECT_EQ(hit.score, ComputeScore(catalog.version.schema.metric, query.vector, item->vector));
+    EXPECT_EQ(hit.score, ComputeQueryScore(catalog.version.schema.metric, query, item->vector));
   }
   return merged;
 }
@@ -124,6 +124,23 @@ TEST_P(IvfSearchTest, MeetsTheTargetRecallOnUnseenQueriesForEveryK) {
   }
   EXPECT_GE(MeasureMeanRecall(GetCatalog(), {.limit = 3000}, 5), 0.95);
   EXPECT_GE(MeasureMeanRecall(GetCatalog(), {.limit = kMaxK}, 2), 0.99);
+}
+
+TEST_P(IvfSearchTest, SeveralVectorsHoldRecallAndGiveTheMaximumScore) {
+  const std::vector<float> distant_vectors = JoinVectors(MakeClusteredItems(7, kDimension, 5));
+  EXPECT_GE(MeasureMeanRecall(GetCatalog(), {.further_vectors = distant_vectors, .limit = 300}, 10),
+            0.95);
+  // The searches with similar vectors find the same items, and each misses others.
+  for (const TestItem& item : MakeClusteredItems(10, kDimension, 6)) {
+    std::vector<float> similar_vectors = JoinVectors(MakeGaussianItems(3, kDimension, item.id));
+    for (size_t i = 0; i < similar_vectors.size(); ++i) {
+      similar_vectors[i] = item.vector[i % kDimension] + similar_vectors[i] / 16;
+    }
+    EXPECT_GE(
+        MeasureRecall(GetCatalog(),
+                      {.vector = item.vector, .further_vectors = similar_vectors, .limit = 300}),
+        0.9);
+  }
 }
 
 TEST_P(IvfSearchTest, HoldsRecallForQueriesUnlikeTheSamples) {

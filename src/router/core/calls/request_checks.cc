@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "index/columns/value.h"
 #include "index/kernels/score.h"
 #include "manifest/names.h"
 #include "router/core/calls/call_cost.h"
@@ -27,11 +28,6 @@ absl::Status ValidateQueryVector(const v1::SearchRequest& request, int position)
     return MakeInvalid("vectors[{}].space has {} bytes; the limit is {}", position,
                        vector.space().size(), kMaxSpaceNameBytes);
   }
-  for (int earlier = 0; earlier < position; ++earlier) {
-    if (request.vectors(earlier).space() == vector.space()) {
-      return MakeInvalid("vectors[{}] repeats space \"{}\"", position, vector.space());
-    }
-  }
   if (vector.values().empty() || GetValues(vector).size() > index::kMaxDimension) {
     return MakeInvalid("vectors[{}] has dimension {}; it must be from 1 to {}", position,
                        vector.values_size(), index::kMaxDimension);
@@ -44,10 +40,65 @@ absl::Status ValidateQueryVector(const v1::SearchRequest& request, int position)
   return absl::OkStatus();
 }
 
+absl::Status ValidateVectors(const v1::SearchRequest& request) {
+  const auto& vectors = request.vectors();
+  int space_count = 0;
+  for (int position = 0; position < vectors.size(); ++position) {
+    LOCKSTEP_RETURN_IF_ERROR(ValidateQueryVector(request, position));
+    const v1::QueryVector& vector = vectors[position];
+    size_t earlier_count = 0;
+    for (int earlier = 0; earlier < position; ++earlier) {
+      if (vectors[earlier].space() != vector.space()) continue;
+      ++earlier_count;
+      if (vectors[earlier].values_size() == vector.values_size()) continue;
+      return MakeInvalid("vectors[{}] has dimension {}, and vectors[{}] of the same space has {}",
+                         position, vector.values_size(), earlier, vectors[earlier].values_size());
+    }
+    if (earlier_count == index::kMaxQueryVectorCount) {
+      return MakeInvalid(R"(vectors has {} entries in space "{}"; the limit is {})",
+                         std::ranges::count(vectors, vector.space(), &v1::QueryVector::space),
+                         vector.space(), index::kMaxQueryVectorCount);
+    }
+    if (earlier_count == 0 && ++space_count > kMaxSpaceCount) {
+      return MakeInvalid("vectors has too many spaces; the limit is {}", kMaxSpaceCount);
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::Status ValidateTags(const google::protobuf::RepeatedPtrField<std::string>& tags) {
   for (const std::string& tag : tags) {
     if (tag.size() > kMaxTagBytes) {
       return MakeInvalid("filter has a tag of {} bytes; the limit is {}", tag.size(), kMaxTagBytes);
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ValidateValueConditions(const v1::TagFilter& filter) {
+  if (filter.values_size() > kMaxValueConditionCount) {
+    return MakeInvalid("filter.values has {} conditions; the limit is {}", filter.values_size(),
+                       kMaxValueConditionCount);
+  }
+  if (const int value_count = CountValues(filter); value_count > kMaxFilterValueCount) {
+    return MakeInvalid("filter.values has {} values; the limit is {}", value_count,
+                       kMaxFilterValueCount);
+  }
+  for (int index = 0; index < filter.values_size(); ++index) {
+    const v1::ValueCondition& condition = filter.values(index);
+    if (condition.any_of().empty() && condition.none_of().empty()) {
+      return MakeInvalid("filter.values[{}] has no value in any_of or none_of", index);
+    }
+    for (const auto* values : {&condition.any_of(), &condition.none_of()}) {
+      for (const v1::AttributeValue& value : *values) {
+        if (value.value_case() == v1::AttributeValue::VALUE_NOT_SET) {
+          return MakeInvalid("filter.values[{}] has an AttributeValue without a value", index);
+        }
+        if (value.string_value().size() > index::kMaxValueBytes) {
+          return MakeInvalid("filter.values[{}] has a string of {} bytes; the limit is {}", index,
+                             value.string_value().size(), index::kMaxValueBytes);
+        }
+      }
     }
   }
   return absl::OkStatus();
@@ -71,7 +122,7 @@ absl::Status ValidateFilter(const v1::TagFilter& filter) {
     }
     LOCKSTEP_RETURN_IF_ERROR(ValidateTags(group.tags()));
   }
-  return absl::OkStatus();
+  return ValidateValueConditions(filter);
 }
 
 absl::Status ValidateAttributeFields(const v1::SearchRequest& request) {
@@ -100,6 +151,8 @@ absl::Status ValidateStringSizes(const v1::SearchRequest& request) {
   for (const std::string& name : request.return_attributes()) check_size("return_attributes", name);
   for (const v1::AttributeRange& range : request.filter().ranges())
     check_size("filter.ranges", range.attribute());
+  for (const v1::ValueCondition& condition : request.filter().values())
+    check_size("filter.values", condition.attribute());
   return status;
 }
 
@@ -180,13 +233,8 @@ absl::Status ValidateRequest(const v1::SearchRequest& request) {
     return MakeInvalid("version has {} bytes; the limit is {}", request.version().size(),
                        manifest::kMaxNameBytes);
   }
-  if (request.vectors_size() > kMaxVectorCount) {
-    return MakeInvalid("vectors has {} entries; the limit is {}", request.vectors_size(),
-                       kMaxVectorCount);
-  }
-  for (int position = 0; position < request.vectors_size(); ++position) {
-    LOCKSTEP_RETURN_IF_ERROR(ValidateQueryVector(request, position));
-  }
+  if (!request.alias().empty()) return MakeInvalid("this router does not serve alias");
+  LOCKSTEP_RETURN_IF_ERROR(ValidateVectors(request));
   if (const int count = request.exclude_ids_size() + request.exclude_string_ids_size();
       count > kMaxExcludedIdCount) {
     return MakeInvalid("exclude_ids has {} entries; the limit is {}", count, kMaxExcludedIdCount);

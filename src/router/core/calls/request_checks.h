@@ -10,7 +10,7 @@
 
 namespace lockstep::router {
 
-inline constexpr int kMaxVectorCount = 8;
+inline constexpr int kMaxSpaceCount = 8;
 inline constexpr size_t kMaxSpaceNameBytes = 1024;
 inline constexpr int kMaxExcludedIdCount = 100'000;
 inline constexpr int kMaxFilterTagCount = 1024;
@@ -19,6 +19,9 @@ inline constexpr size_t kMaxTagBytes = 1024;
 // one.
 inline constexpr size_t kMaxRequestStringBytes = 1024;
 inline constexpr int kMaxRangeCount = 16;
+inline constexpr int kMaxValueConditionCount = 16;
+// Of all those conditions together.
+inline constexpr int kMaxFilterValueCount = 10'000;
 inline constexpr int kMaxReturnedAttributeCount = 16;
 inline constexpr int kMaxBatchRequestCount = 10'000;
 // The sum of k over a batch.

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "cluster/blocklist/blocklist.h"
+#include "cluster/query_vectors.h"
 #include "router/core/calls/request_checks.h"
 
 namespace lockstep::router {
@@ -83,6 +84,9 @@ void WriteSubQuery(const Query& query, AttemptIndex leaf, TimePoint now,
     message.set_max_value_bytes(HitSelector::kMaxPartBytes);
   }
   AppendValues(*message.mutable_vector(), task.vector);
+  if (task.request->vectors_size() > 1) {
+    cluster::AddFurtherVectors(*task.request, task.version->entry->space(), message);
+  }
   message.set_k(query.GetK());
   message.set_is_item_vector(IsItemSearch(*task.request));
   if (attempt.minimum_score != kNoMinimumScore) message.set_minimum_score(attempt.minimum_score);
