@@ -46,6 +46,8 @@ struct NodeState {
   uint32_t missed_check_count = 0;
   uint64_t table_number = 0;
   NodeLogState log;
+  // The end of the log when the node last lagged. Later pins have waited for the node.
+  uint64_t missed_position = 0;
 };
 
 // One thread's knowledge of the nodes' health and load. Not thread-safe.
@@ -67,6 +69,7 @@ class NodeMonitor {
   void RemoveFrame(NodeIndex node) { --nodes_[node].frame_count; }
   void RecordLatency(NodeIndex node, Duration latency, TimePoint now);
   void RecordProcessingTime(NodeIndex node, Duration time);
+  void RecordLag(NodeIndex node, uint64_t log_end) { nodes_[node].missed_position = log_end; }
   // Reduces the node's share of new sub-queries, which then recovers over kSlowStartDuration.
   void StartProbation(NodeIndex node, TimePoint now);
 

@@ -34,7 +34,8 @@ float GetHealthFactor(const NodeMonitor& monitor, NodeIndex node,
     return constraints.allow_silent && !is_abandoned ? 1e24F : kInfinity;
   }
   if (state.reachability == Reachability::kUnknown) return 1e18F;
-  if (state.log.position < constraints.log_position ||
+  // Another thread may have raised the pin from newer reports, which this one has not seen.
+  if (state.log.position < std::min(constraints.log_position, state.missed_position) ||
       state.log.oldest_position > constraints.log_position) {
     return 1e15F;
   }

@@ -31,7 +31,7 @@ struct ChoiceConstraints {
   bool allow_silent = true;
   // Silent nodes that are not used even with `allow_silent`.
   std::span<const NodeIndex> abandoned_nodes;
-  // The query's pin. Nodes that have not reported it are used if no other replica is left.
+  // The query's pin. Nodes that lag behind it are used if no other replica is left.
   uint64_t log_position = 0;
 };
 

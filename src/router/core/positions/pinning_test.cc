@@ -15,11 +15,6 @@ constexpr FakeCluster::Layout kLayout = {.shard_count = 4, .nodes_per_zone = 2};
 
 class PinningTest : public ::testing::Test {
  protected:
-  PinningTest() {
-    cluster_.table.set_min_replica_count(2);
-    cluster_.PublishTable();
-  }
-
   static void ReportZones(FakeCluster& cluster,
                           const std::vector<std::optional<uint64_t>>& positions) {
     for (NodeIndex node = 0; node < cluster.nodes.size(); ++node) {
@@ -63,11 +58,33 @@ class PinningTest : public ::testing::Test {
   change_log::FollowerStatus status_;
 };
 
-TEST_F(PinningTest, PinsWhatMinReplicasHaveAndAsksOnlyThose) {
+TEST_F(PinningTest, PinsWhatAllReplicasHaveAndAsksAllOfThem) {
   ReportZones({9, 7, 5});
-  for (int count = 0; count < 20; ++count) ASSERT_EQ(SearchPosition(), 7);
+  for (int count = 0; count < 20; ++count) ASSERT_EQ(SearchPosition(), 5);
+  for (const FakeNode& node : cluster_.nodes) EXPECT_FALSE(node.received_queries.empty());
+}
+
+TEST_F(PinningTest, DoesNotAskAReplicaThatLagsUntilItHasThePin) {
+  ReportZones({6, 6, 5});
+  cluster_.AdvanceTime(kMaxReplicaLag);
+  for (const uint64_t position : {5, 6}) {
+    ReportZones({9, 7, position});
+    for (int count = 0; count < 10; ++count) ASSERT_EQ(SearchPosition(), 7);
+  }
   EXPECT_THAT(cluster_.nodes[4].received_queries, testing::IsEmpty());
   EXPECT_THAT(cluster_.nodes[5].received_queries, testing::IsEmpty());
+}
+
+TEST_F(PinningTest, ThreadWithOlderReportsAsksAllReplicas) {
+  FakeCluster other_thread(kLayout, options_);
+  ReportZones({8, 8, 8});
+  EXPECT_EQ(SearchPosition(), 8);
+  ReportZones(other_thread, {8, 0, 0});
+  for (FakeNode& node : other_thread.nodes) node.log_position = 8;
+  for (const CallResult* result : other_thread.RunLoad(MakeRequest(5), 1000, 50ms)) {
+    EXPECT_EQ(result->batch.responses(0).log_position(), 8);
+  }
+  for (const FakeNode& node : other_thread.nodes) EXPECT_FALSE(node.received_queries.empty());
 }
 
 TEST_F(PinningTest, TheSlowestShardDecides) {
@@ -129,6 +146,7 @@ TEST_F(PinningTest, ThreadWithOlderReportsDoesNotGoBack) {
   ReportZones(other_thread, {3, 3, 3});
   EXPECT_EQ(other_thread.RunSearch(MakeRequest(5)).value().log_position(), 3);
   ReportZones({8, 8, 3});
+  cluster_.AdvanceTime(kMaxReplicaLag);
   EXPECT_EQ(SearchPosition(), 8);
   for (NodeIndex node = 0; node < 4; ++node) other_thread.nodes[node].log_position = 8;
   EXPECT_EQ(other_thread.RunSearch(MakeRequest(5)).value().log_position(), 8);
@@ -136,6 +154,7 @@ TEST_F(PinningTest, ThreadWithOlderReportsDoesNotGoBack) {
 
 TEST_F(PinningTest, WaitsForALaggingReplicaInsteadOfGoingBack) {
   ReportZones({8, 8, 3});
+  cluster_.AdvanceTime(kMaxReplicaLag);
   EXPECT_EQ(SearchPosition(), 8);
   for (NodeIndex node = 0; node < 4; ++node) cluster_.KillNode(node);
   cluster_.AdvanceTime(100ms);
@@ -262,9 +281,9 @@ TEST_F(PinningTest, GoesBackAfterARestoreAndAvoidsTheNodesOfTheLostTerm) {
 TEST_F(PinningTest, WatchEndsOnceEveryVersionIsAtThePosition) {
   cluster_.ActivateVersion(cluster_.AddVersion("v2", "b"));
   const auto watch = WatchPosition(6);
-  ReportZones({6, 5, 5});
-  EXPECT_FALSE(watch->visibility.HasBeenNotified());
   ReportZones({6, 6, 5});
+  EXPECT_FALSE(watch->visibility.HasBeenNotified());
+  ReportZones({6, 6, 6});
   EXPECT_TRUE(watch->visibility.HasBeenNotified());
   EXPECT_EQ(SearchPosition("a"), 6);
   EXPECT_EQ(SearchPosition("b"), 6);

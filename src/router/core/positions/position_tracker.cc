@@ -39,7 +39,7 @@ std::optional<LogPin> PositionTracker::GetPin(const Routes& routes, const Versio
     if (cached.version == &version) return cached.pin;
   }
   std::optional<LogPin> pin;
-  if (const NodeState* report = ChooseReport(routes, version, now)) {
+  if (const NodeState* report = ChooseReport(version, now)) {
     const bool is_active = routes.active && &version == &*routes.active;
     pin = shared_.RaisePin(version.entry->manifest().digest(), is_active, GetLogEnd(*report), now);
   }
@@ -47,8 +47,7 @@ std::optional<LogPin> PositionTracker::GetPin(const Routes& routes, const Versio
   return pin;
 }
 
-const NodeState* PositionTracker::ChooseReport(const Routes& routes, const VersionRoutes& version,
-                                               TimePoint now) {
+const NodeState* PositionTracker::ChooseReport(const VersionRoutes& version, TimePoint now) {
   const change_log::FollowerStatusPointer status = shared_.GetLogStatus();
   usable_nodes_.assign(version.nodes.size(), nullptr);
   uint64_t highest_position = 0;
@@ -60,15 +59,17 @@ const NodeState* PositionTracker::ChooseReport(const Routes& routes, const Versi
     }
     usable_nodes_[node] = &state;
     highest_position = std::max(highest_position, state.log.position);
+    if (state.log.position >= lag_position_) continue;
+    monitor_.RecordLag(node,
+                       first_reports_.empty() ? lag_position_ : first_reports_.back().position);
     // A node that is paused or cut off is then found to be down, even without queries.
-    if (state.log.position < lag_position_) monitor_.PingNode(node, now);
+    monitor_.PingNode(node, now);
   }
   // The node that reported the last entries is gone, or a restore has lost them.
   lag_position_ = std::min(lag_position_, highest_position);
   std::erase_if(first_reports_,
                 [&](const FirstReport& report) { return report.position > highest_position; });
 
-  const size_t required_count = std::max(1U, routes.table->min_replica_count());
   // Below this position, some shard has no replica that keeps the state.
   uint64_t oldest_position = 0;
   shard_reports_.clear();
@@ -83,7 +84,7 @@ const NodeState* PositionTracker::ChooseReport(const Routes& routes, const Versi
     }
     if (replica_reports_.empty()) continue;
     std::ranges::sort(replica_reports_, std::greater(), GetPosition);
-    size_t index = std::min(required_count, replica_reports_.size()) - 1;
+    size_t index = replica_reports_.size() - 1;
     while (index > 0 &&
            GetPosition(replica_reports_[index]) < std::max(lag_position_, shard_oldest_position)) {
       --index;

@@ -11,11 +11,11 @@ namespace lockstep::router {
 
 // A node lags if it lacks an entry that another node reported this long ago. This is shorter than a
 // request with the default timeout waits for its `min_log_position`.
-inline constexpr Duration kMaxReplicaLag = std::chrono::milliseconds(200);
+inline constexpr Duration kMaxReplicaLag = std::chrono::milliseconds(150);
 
-// Chooses the log position of each version from the nodes' reports: the highest one that
-// RoutingTable.min_replica_count replicas of each shard have applied. Replicas that are down or
-// that lag do not count. See journal/log-pinning.md. Not thread-safe.
+// Chooses the log position of each version from the nodes' reports: the highest one that all its
+// replicas have applied, so that a query and its hedges can go to any of them. Replicas that are
+// down or that lag do not count. See journal/log-pinning.md. Not thread-safe.
 class PositionTracker {
  public:
   // The references must outlive the tracker.
@@ -51,7 +51,7 @@ class PositionTracker {
   // Raises `lag_position_` to the reports that are older than kMaxReplicaLag.
   void ExpireReports(TimePoint now);
   // Returns the node whose entry the version is pinned at, or null.
-  const NodeState* ChooseReport(const Routes& routes, const VersionRoutes& version, TimePoint now);
+  const NodeState* ChooseReport(const VersionRoutes& version, TimePoint now);
 
   NodeMonitor& monitor_;
   SharedPins& shared_;
