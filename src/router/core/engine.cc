@@ -387,7 +387,7 @@ void Engine::RecordOutcome(const QueryOutcome& outcome, TimePoint now) {
                                  .latency = latency - stages.wait,
                                  .queue_delay = outcome.queue_delay + 2 * work_duration_,
                                  .search_time = stages.search},
-                                now);
+                                runner_.GetOrdinaryCount(), now);
   }
   if (outcome.status.ok() && !outcome.is_bulk) {
     statistics_.all_stages.AddQuery(stages);

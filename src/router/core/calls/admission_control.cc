@@ -1,25 +1,24 @@
 #include "router/core/calls/admission_control.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace lockstep::router {
 namespace {
 
 using namespace std::chrono_literals;
 
-// An interval ends when it has both the minimum duration and count, or the maximum duration.
-constexpr Duration kMinInterval = 10ms;
-constexpr int64_t kMinIntervalQueryCount = 16;
-constexpr Duration kMaxInterval = 100ms;
-constexpr double kThroughputSmoothingSeconds = 0.1;
 // Enough to keep every node busy although their queues differ.
 constexpr Duration kTargetDelay = 10ms;
-// Below this fraction of the target, the cores have time to spare. Calls that arrive in groups
-// exceed a limit that is made for their mean, so it is then doubled, and left to expire.
-constexpr int kIdleDelayDivisor = 5;
-// The mean queue delay from which the limit applies. Below it, a burst is answered sooner in the
-// order of its arrival, because the limit makes its oldest calls wait for its end.
+// The queue delay from which the limit applies. Below it, a burst is answered sooner in the order
+// of its arrival, because the limit makes its oldest calls wait for its end.
 constexpr Duration kLimitThreshold = 25ms;
+// The limit starts at this `congested_time_`. One group of queries adds at most the step, so a
+// single stall cannot start it.
+constexpr Duration kMaxCongestedTime = 20ms;
+constexpr Duration kMaxCongestedStep = 4ms;
+// With 1, the limit would reach the target delay in one latency, and overshoot.
+constexpr double kLimitGain = 0.5;
 constexpr Duration kLimitHoldTime = 200ms;
 // Longer than the gaps between shed calls under a slight overload, in which a new backlog would
 // form and be answered late.
@@ -29,48 +28,41 @@ constexpr int kOverloadDeferralFactor = 3;
 // A shorter backlog comes from a burst or a stall.
 constexpr Duration kLastingBacklogAge = 500ms;
 constexpr Duration kDeferralCheckInterval = 5ms;
-// Added to the limit. It keeps the measurements current, and moves threads that share nodes toward
+// Above the target. It keeps the measurements current, and moves threads that share nodes toward
 // equal shares.
 constexpr double kSpareInFlightCount = 4;
 
 }  // namespace
 
-void AdmissionControl::RecordCompletion(const CompletedQuery& query, TimePoint now) {
-  ++interval_.query_count;
-  interval_.queue_delay_sum += query.queue_delay;
-  if (query.is_answered) {
-    ++interval_.success_count;
-    interval_.service_time_sum += std::max(query.search_time, query.latency - query.queue_delay);
-    interval_.search_time_sum += query.search_time;
-  }
-  const Duration elapsed = now - interval_.start;
-  if (elapsed < (interval_.query_count < kMinIntervalQueryCount ? kMaxInterval : kMinInterval)) {
-    return;
-  }
+void AdmissionControl::RecordCompletion(const CompletedQuery& query, size_t in_flight_count,
+                                        TimePoint now) {
+  if (query.is_answered) search_time_ += (query.search_time - search_time_) / 16;
+  const Duration step = std::min(kMaxCongestedStep, now - std::exchange(completion_time_, now));
+  const bool is_congested = query.queue_delay > std::max(kLimitThreshold, search_time_);
+  congested_time_ =
+      std::clamp(congested_time_ + (is_congested ? step : -step), Duration(), kMaxCongestedTime);
 
-  const double seconds = ToSeconds(elapsed);
-  const double rate = static_cast<double>(interval_.success_count) / seconds;
-  measured_seconds_ = std::min(measured_seconds_, kThroughputSmoothingSeconds) + seconds;
-  successes_per_second_ += (rate - successes_per_second_) * seconds / measured_seconds_;
-  service_time_ = interval_.service_time_sum / std::max<int64_t>(1, interval_.success_count);
-  search_time_ = interval_.search_time_sum / std::max<int64_t>(1, interval_.success_count);
-  const Duration queue_delay = interval_.queue_delay_sum / interval_.query_count;
-  if (queue_delay > std::max(kLimitThreshold, search_time_)) {
-    limit_end_ = std::max(limit_end_, now + kLimitHoldTime);
+  // By Little's law, this fraction of the queries in flight is the queue beyond the target.
+  const Duration target_delay = GetTargetDelay();
+  const double excess = ToSeconds(query.queue_delay - target_delay) /
+                        ToSeconds(std::max({query.latency, query.queue_delay, target_delay}));
+  if (now < limit_end_) {
+    // The limit already allows for the queue that earlier queries met.
+    if (excess > 0 ? now - query.latency < limit_start_ : !query.is_answered) return;
+    in_flight_limit_ += kLimitGain * (kSpareInFlightCount / in_flight_limit_ - excess);
+  } else if (is_congested && congested_time_ == kMaxCongestedTime) {
+    in_flight_limit_ = kSpareInFlightCount + static_cast<double>(in_flight_count) * (1 - excess);
+    limit_start_ = now;
+    limit_end_ = now + kLimitHoldTime;
   }
-  has_idle_capacity_ = queue_delay < kTargetDelay / kIdleDelayDivisor;
-  interval_ = {.start = now};
 }
 
 // The next batch of long searches must be able to form while the current one runs.
 Duration AdmissionControl::GetTargetDelay() const { return std::max(kTargetDelay, search_time_); }
 
 bool AdmissionControl::HasCapacity(size_t in_flight_count, TimePoint now) {
-  if (now >= limit_end_) return true;
-  const double limit =
-      kSpareInFlightCount + successes_per_second_ * ToSeconds(service_time_ + GetTargetDelay());
-  if (static_cast<double>(in_flight_count) < (has_idle_capacity_ ? 2 : 1) * limit) return true;
-  if (!has_idle_capacity_) limit_end_ = std::max(limit_end_, now + kLimitHoldTime);
+  if (now >= limit_end_ || static_cast<double>(in_flight_count) < in_flight_limit_) return true;
+  limit_end_ = now + kLimitHoldTime;
   return false;
 }
 
@@ -109,9 +101,7 @@ std::list<PinnedCall> AdmissionControl::TakeExpiredCalls(TimePoint now) {
 
 absl::Status AdmissionControl::MakeOverloadError() const {
   return absl::ResourceExhaustedError(
-      fmt::format("the cluster is overloaded: it answers {:.0f} queries per second of this router "
-                  "thread, which receives more",
-                  successes_per_second_));
+      "the cluster is overloaded: this router thread receives more queries than are answered");
 }
 
 }  // namespace lockstep::router

@@ -20,9 +20,11 @@ struct CompletedQuery {
 
 // Keeps the queues behind the router short, in two steps. See journal/admission-control.md.
 //
-// While the mean queue delay is high, the queries in flight are limited to the throughput times the
-// sum of the service time and a target delay (Little's law). The other calls are deferred, and
-// the newest starts first, so a burst or a stall delays its own backlog and fails nothing.
+// Nothing is limited until most queries have met a long queue for a while, which shows that no
+// choice of replicas avoids it. The queries in flight are then limited. Each one that waited for
+// less than a target delay raises the limit, and each that waited longer lowers it, so the limit
+// binds only while queues exist. The other calls are deferred, and the newest starts first, so a
+// burst or a stall delays its own backlog and fails nothing.
 //
 // A deferred call is shed after half its timeout, which affects no other call. Once calls have been
 // deferred without a break for half a second, the excess load is lasting. Calls that could not
@@ -35,7 +37,7 @@ class AdmissionControl {
   // `overload_latency` is EngineOptions::overload_latency.
   explicit AdmissionControl(Duration overload_latency) : overload_latency_(overload_latency) {}
 
-  void RecordCompletion(const CompletedQuery& query, TimePoint now);
+  void RecordCompletion(const CompletedQuery& query, size_t in_flight_count, TimePoint now);
 
   // Returns whether one more query may start.
   bool HasCapacity(size_t in_flight_count, TimePoint now);
@@ -54,27 +56,17 @@ class AdmissionControl {
   bool IsOverloaded(TimePoint now) const { return now < overload_end_; }
 
  private:
-  struct Interval {
-    TimePoint start;
-    int64_t query_count = 0;
-    int64_t success_count = 0;
-    Duration queue_delay_sum{};
-    // Of the successful queries.
-    Duration service_time_sum{};
-    Duration search_time_sum{};
-  };
-
   Duration GetTargetDelay() const;
 
   const Duration overload_latency_;
-  Interval interval_;
-  // Means over the last finished interval.
-  Duration service_time_{};
+  // A moving average.
   Duration search_time_{};
-  // A moving average over `measured_seconds_`.
-  double successes_per_second_ = 0;
-  double measured_seconds_ = 0;
-  bool has_idle_capacity_ = false;
+  TimePoint completion_time_;
+  // Rises with the time in which queries meet a long queue, and falls with the other time.
+  Duration congested_time_{};
+  // Applies from `limit_start_` to `limit_end_`.
+  double in_flight_limit_ = 0;
+  TimePoint limit_start_;
   TimePoint limit_end_;
   TimePoint overload_end_;
   // Oldest first.

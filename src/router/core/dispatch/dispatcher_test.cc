@@ -357,6 +357,19 @@ TEST_F(DispatcherTest, DefersNoGroupOfCallsOnceAStallHasEnded) {
   EXPECT_EQ(stages.times.wait, Duration());
 }
 
+TEST_F(DispatcherTest, BriefQueuesOnAllNodesDeferNoCall) {
+  FakeCluster& cluster = StartCluster();
+  for (FakeNode& node : cluster.nodes) node.shard_time = 25us;
+  for (int group = 0; group < 400; ++group) {
+    if (group % 50 == 25) {
+      for (FakeNode& node : cluster.nodes) node.busy_until = cluster.GetTime() + 40ms;
+    }
+    cluster.StartCalls(MakeRequest(1), 8);
+    cluster.AdvanceTime(FromSeconds(std::exponential_distribution(100.0)(cluster.random)));
+  }
+  EXPECT_EQ(cluster.engine.TakeStatistics().all_stages.times.wait, Duration());
+}
+
 TEST_F(DispatcherTest, LeavesANodeWhoseQueueOtherRoutersHaveFilled) {
   for (NodeIndex node = 0; node < 24; node += 4) {
     FakeCluster& cluster = StartCluster({}, {48, 3, 8, 1});
