@@ -306,6 +306,16 @@ def test_attribute_without_values_in_the_sample_needs_a_type(store, tmp_path):
     run_prepare(store, SAMPLE, attribute=f"price:float32={path}")
 
 
+@pytest.mark.parametrize(
+    ("item_count", "shard_count"), [(384_000_000, 48), (384_000_001, 96), (10**9, 192)]
+)
+def test_default_shard_count_grows_with_the_catalog(store, item_count, shard_count):
+    store.run_build("v1", SAMPLE, step="prepare", total_items=item_count)
+
+    plan = json.loads((store.path / "builds/v1/plan.json").read_text())
+    assert len(plan["manifest"]["segments"]) == shard_count
+
+
 def test_plan_of_an_earlier_format_is_refused_before_any_shard(store):
     run_prepare(store)
     path = store.path / "builds/v1/plan.json"

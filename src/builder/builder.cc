@@ -32,8 +32,8 @@ absl::StatusOr<ManifestBuilder> BuildAllShards(store::Store& store, const Versio
   if (input.tags.has_value()) AddFoundTagFields(input.tags->names, builder.manifest);
   LOCKSTEP_RETURN_IF_ERROR(
       RecordExportLog(store, version.cluster_name, builder.log_position, builder.manifest));
-  LOCKSTEP_RETURN_IF_ERROR(
-      BuildShards(store, input, ListAllShards(version.shard_count), memory_limit_bytes, builder));
+  LOCKSTEP_RETURN_IF_ERROR(BuildShards(store, input, ListAllShards(input.shard_rows.size()),
+                                       memory_limit_bytes, builder));
   return builder;
 }
 
@@ -55,7 +55,7 @@ absl::StatusOr<std::optional<ManifestBuilder>> BuildIvfShards(store::Store& stor
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
                             BuildAllShards(store, version, input, options.memory_limit_bytes));
   LOCKSTEP_ASSIGN_OR_RETURN(const index::Calibration calibration,
-                            CalibrateVersion(store, ListAllShards(version.shard_count),
+                            CalibrateVersion(store, ListAllShards(input.shard_rows.size()),
                                              options.memory_limit_bytes, builder));
   if (version.is_copy ? calibration.meets_gates : calibration.beats_exact) return builder;
   fallback_reason =

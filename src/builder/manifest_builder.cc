@@ -135,7 +135,7 @@ absl::StatusOr<ManifestBuilder> CreateManifestBuilder(const VersionOptions& opti
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> probes,
                             ReadProbeFiles(options.probe_files, manifest.dimension()));
   manifest.set_probes(std::string(manifest::ViewBytes(probes)));
-  for (uint32_t shard = 0; shard < options.shard_count; ++shard) {
+  for (size_t shard = 0; shard < input.shard_rows.size(); ++shard) {
     manifest.add_segments();
     builder.samples.add_segment_answers();
   }

@@ -25,7 +25,8 @@ inline constexpr size_t kAnsweredQueryCount = 8;
 struct VersionOptions {
   std::string name;
   std::string space;
-  uint32_t shard_count = 48;
+  // Without it, GetDefaultShardCount.
+  std::optional<uint32_t> shard_count;
   index::Metric metric = index::Metric::kDot;
   index::IndexType index_type = index::IndexType::kExact;
   // A full version without one never loses precision.

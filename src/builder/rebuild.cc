@@ -43,7 +43,6 @@ absl::StatusOr<ManifestBuilder> RebuildSegments(store::Store& store, BuildOption
   VersionOptions& version = options.version;
   version.is_copy = true;
   version.space = source.space();
-  version.shard_count = source.segments_size();
   version.metric = manifest::GetSchema(source).metric;
   version.index_type = manifest::GetSchema(source).type;
   version.target_recall = source.recall().target();

@@ -205,8 +205,9 @@ absl::Status RepeatPublishedShards(store::Store& store, const BuildOptions& opti
 
 absl::Status PrepareSplitBuild(store::Store& store, const BuildOptions& options,
                                std::optional<uint64_t> total_row_count) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const BuildInput input,
-                            LoadBuildInput(options.files, options.version.shard_count));
+  std::optional<uint32_t> shard_count = options.version.shard_count;
+  if (!shard_count && total_row_count) shard_count = GetDefaultShardCount(*total_row_count);
+  LOCKSTEP_ASSIGN_OR_RETURN(const BuildInput input, LoadBuildInput(options.files, shard_count));
   internal::BuildPlan plan;
   plan.set_total_row_count(total_row_count.value_or(input.ids.size()));
   plan.set_nonce(absl::Uniform<uint64_t>(absl::BitGen()));

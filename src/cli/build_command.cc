@@ -148,7 +148,7 @@ absl::Status CompleteVersionOptions(BuildFlags& flags) {
   }
   for (std::string& field : version.tag_fields) field = NormalizeText(field);
   for (std::string& field : version.derived_tag_fields) field = NormalizeText(field);
-  version.shard_count = flags.shard_count.value_or(version.shard_count);
+  version.shard_count = flags.shard_count;
   version.target_recall = flags.target_recall.value_or(version.target_recall);
   if (!(version.target_recall > 0 && version.target_recall <= 1)) {
     return absl::InvalidArgumentError(
@@ -224,7 +224,9 @@ void AddSchemaFlags(CLI::App& command, BuildFlags& flags) {
   // An unset shell variable must not skip the comparison with the space of a base or a plan.
   command.add_option("--space", flags.options.version.space, "Name of the embedding model's space")
       ->check([](const std::string& name) { return name.empty() ? "the name is empty" : ""; });
-  command.add_option("--shards", flags.shard_count, "Number of shards (default: 48)")
+  command
+      .add_option("--shards", flags.shard_count,
+                  "Number of shards (default: 48, or more above 384M items)")
       ->check(CLI::Range(1U, manifest::kMaxShardCount));
   const auto check_sharding = [](const std::string& value) {
     if (value == "hash") return;

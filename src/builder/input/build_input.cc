@@ -13,6 +13,7 @@
 #include "index/kernels/score.h"
 #include "manifest/column_schema.h"
 #include "manifest/id_hash.h"
+#include "manifest/manifest.h"
 
 namespace lockstep::builder {
 namespace {
@@ -155,7 +156,7 @@ absl::StatusOr<std::vector<AttributeFile>> SelectAttributeFiles(
   return selected;
 }
 
-absl::StatusOr<BuildInput> LoadInput(const InputFiles& files, uint32_t shard_count,
+absl::StatusOr<BuildInput> LoadInput(const InputFiles& files, std::optional<uint32_t> shard_count,
                                      const internal::ColumnSchema* base) {
   BuildInput input{.files = files};
   if (!files.vectors.empty() || files.ids.empty()) {
@@ -167,7 +168,8 @@ absl::StatusOr<BuildInput> LoadInput(const InputFiles& files, uint32_t shard_cou
   std::ranges::sort(input.files.attributes, {}, &AttributeFile::name);
   input.columns.attributes.resize(input.files.attributes.size());
   LOCKSTEP_RETURN_IF_ERROR(RunInParallel(2 + input.files.attributes.size(), [&](size_t task) {
-    if (task == 0) return AssignShards(input, shard_count);
+    if (task == 0)
+      return AssignShards(input, shard_count.value_or(GetDefaultShardCount(input.ids.size())));
     return task == 1 ? LoadTags(input) : LoadAttribute(input, task - 2, base);
   }));
   LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateColumnSchema(MakeColumnSchema(input)));
@@ -208,7 +210,18 @@ std::string BuildInput::FormatId(uint32_t row) const {
                             : manifest::FormatIntegerId(ids[row], id_type);
 }
 
-absl::StatusOr<BuildInput> LoadBuildInput(const InputFiles& files, uint32_t shard_count) {
+uint32_t GetDefaultShardCount(uint64_t row_count) {
+  constexpr uint64_t kMaxMeanShardRowCount = 8'000'000;
+  uint32_t shard_count = 48;
+  while (row_count > shard_count * kMaxMeanShardRowCount &&
+         2 * shard_count <= manifest::kMaxShardCount) {
+    shard_count *= 2;
+  }
+  return shard_count;
+}
+
+absl::StatusOr<BuildInput> LoadBuildInput(const InputFiles& files,
+                                          std::optional<uint32_t> shard_count) {
   return LoadInput(files, shard_count, nullptr);
 }
 

@@ -51,8 +51,13 @@ struct BuildInput {
   std::string FormatId(uint32_t row) const;
 };
 
+// Doubles from 48 as the catalog grows, so that a shard can be built within the default memory
+// limit, and a nightly build rarely changes the count.
+uint32_t GetDefaultShardCount(uint64_t row_count);
+
 // Checks everything but the values of the vectors.
-absl::StatusOr<BuildInput> LoadBuildInput(const InputFiles& files, uint32_t shard_count);
+absl::StatusOr<BuildInput> LoadBuildInput(const InputFiles& files,
+                                          std::optional<uint32_t> shard_count);
 // The same for rows that join the version `base`: the vectors must have its dimension, the ids must
 // fit its id type, and the attributes must be among its own, whose types they get.
 absl::StatusOr<BuildInput> LoadBuildInput(const InputFiles& files, const internal::Manifest& base);
