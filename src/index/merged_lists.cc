@@ -187,11 +187,11 @@ class MergedLists::Writer {
       keys[i] = uint64_t{~std::bit_cast<uint32_t>(priority)} << 32 | i;
     }
     std::ranges::sort(keys);
-    std::vector<float> points(kBlockSlotCount * dimension_);
-    std::array<float, kBlockSlotCount> norms;
-    std::array<float, kBlockSlotCount> biases;
-    for (size_t first = 0; first < keys.size(); first += kBlockSlotCount) {
-      const size_t count = std::min<size_t>(kBlockSlotCount, keys.size() - first);
+    std::vector<float> points(std::min(kMaxEncodedRowCount, keys.size()) * dimension_);
+    std::array<float, kMaxEncodedRowCount> norms;
+    std::array<float, kMaxEncodedRowCount> biases;
+    for (size_t first = 0; first < keys.size(); first += kMaxEncodedRowCount) {
+      const size_t count = std::min(kMaxEncodedRowCount, keys.size() - first);
       for (size_t i = 0; i < count; ++i) {
         const auto row = static_cast<uint32_t>(keys[first + i]);
         std::copy_n(&rows.points[row * dimension_], dimension_, &points[i * dimension_]);
@@ -200,7 +200,7 @@ class MergedLists::Writer {
         slots[first + i] = sources[row];
         if (merged_.tail_bounds_.empty()) continue;
         ExtendBounds({model_.prior.GetPriority(norms[i], biases[i]), norms[i], norms[i]},
-                     merged_.tail_bounds_[(first_slot + first) / kBlockSlotCount]);
+                     merged_.tail_bounds_[(first_slot + first + i) / kBlockSlotCount]);
       }
       const size_t slot = first_slot + first;
       EncodeCodeBlock(

@@ -4,7 +4,7 @@
 #include <array>
 #include <cmath>
 #include <cstring>
-#include <numeric>
+#include <limits>
 #include <vector>
 
 #include "index/ivf/codes/codeword_search.h"
@@ -23,8 +23,10 @@ constexpr float kMinRelativeStep = 2e-5F;
 constexpr float kMaxErrorFraction = 0.8F;
 // Limits the corrections of a fine code's last components, in mean squares of a component.
 constexpr float kFeedbackDamping = 2;
+// Blocks share a header unless that multiplies a step of one of them by more than this.
+constexpr float kMaxStepGrowth = 2;
 
-using SlotValues = std::array<float, kBlockSlotCount>;
+using SlotValues = std::array<float, kMaxEncodedRowCount>;
 using LaneBytes = uint8_t __attribute__((ext_vector_type(kLaneCount)));
 
 // Reused by all blocks that a thread encodes.
@@ -50,10 +52,11 @@ class BlockEncoder {
         row_count_(rows.norms.size()),
         padded_row_count_((row_count_ + kLaneCount - 1) / kLaneCount * kLaneCount) {}
 
-  [[gnu::always_inline]] void EncodeBlock(uint8_t* block, uint8_t* fine_codes) {
+  [[gnu::always_inline]] void EncodeBlocks(uint8_t* blocks, uint8_t* fine_codes) {
     PrepareCenter();
-    std::memset(block, 0, codebook_.layout.GetBlockSizeBytes());
-    auto& factors = *reinterpret_cast<BlockFactors*>(block);
+    blocks_ = blocks;
+    const size_t block_count = (row_count_ + kBlockSlotCount - 1) / kBlockSlotCount;
+    std::memset(blocks, 0, block_count * codebook_.layout.GetBlockSizeBytes());
     for (size_t row = 0; row < row_count_; ++row) {
       const PointSplit split = SplitPoint(&rows_.points[row * dimension_], center_,
                                           inverse_center_norm_, GetResidual(row));
@@ -61,16 +64,30 @@ class BlockEncoder {
       residual_norms_[row] = rows_.norms[row] * split.residual_norm;
     }
     std::fill(GetResidual(row_count_), GetResidual(padded_row_count_), 0);
-    for (size_t row = 0; row < row_count_; row += kLaneCount) {
-      WriteCoarseCodes(row, block + sizeof(BlockFactors));
+    for (size_t row = 0; row < row_count_; row += kLaneCount) WriteCoarseCodes(row);
+    for (size_t row = 0; row < row_count_; ++row) {
+      scales_[row] = residual_norms_[row] / std::max(code_residual_products_[row], kMinCodeProduct);
     }
-    WriteFactors(factors);
-    codebook_.fine_rotation.RotateRows({GetResidual(0), GetResidual(padded_row_count_)});
-    for (size_t row = 0; row < row_count_; row += kLaneCount) WriteFineCodes(row, fine_codes);
-    factors.fine_error = ComputeBlockError(factors);
+    for (size_t begin = 0, end = 0; begin < row_count_; begin = end) {
+      end = FindSharedEnd(begin);
+      WriteFactors(begin, end);
+      for (size_t row = begin + kBlockSlotCount; row < end; row += kBlockSlotCount) {
+        std::memcpy(&GetFactors(row), &GetFactors(begin), offsetof(BlockFactors, scales));
+      }
+    }
+    for (size_t begin = 0; begin < row_count_; begin += kBlockSlotCount) {
+      const size_t end = std::min(begin + kBlockSlotCount, padded_row_count_);
+      codebook_.fine_rotation.RotateRows({GetResidual(begin), GetResidual(end)});
+      for (size_t row = begin; row < end; row += kLaneCount) WriteFineCodes(row, fine_codes);
+      GetFactors(begin).fine_error = ComputeBlockError(begin, std::min(end, row_count_));
+    }
   }
 
  private:
+  BlockFactors& GetFactors(size_t row) const {
+    return *reinterpret_cast<BlockFactors*>(blocks_ + row / kBlockSlotCount *
+                                                          codebook_.layout.GetBlockSizeBytes());
+  }
   float* GetResidual(size_t row) const { return memory_.residuals.data() + row * dimension_; }
 
   [[gnu::always_inline]] void PrepareCenter() {
@@ -92,7 +109,9 @@ class BlockEncoder {
     }
   }
 
-  [[gnu::always_inline]] void WriteCoarseCodes(size_t first_row, uint8_t* lines) {
+  [[gnu::always_inline]] void WriteCoarseCodes(size_t first_row) {
+    uint8_t* const lines =
+        reinterpret_cast<uint8_t*>(&GetFactors(first_row) + 1) + first_row % kBlockSlotCount;
     TransposeRows(GetResidual(first_row), dimension_, memory_.columns.data());
     Floats gains = 0;
     Floats squares = 0;
@@ -108,7 +127,7 @@ class BlockEncoder {
       packed_codes = packed_codes >> 4 | codes << 4;
       if (group % 2 == 0) continue;
       const LaneBytes bytes = __builtin_convertvector(packed_codes, LaneBytes);
-      std::memcpy(lines + group / 2 * kBlockSlotCount + first_row, &bytes, sizeof(bytes));
+      std::memcpy(lines + group / 2 * kBlockSlotCount, &bytes, sizeof(bytes));
     }
     StoreFloats(gains + 0.5F * squares, &code_residual_products_[first_row]);
     StoreFloats(squares, &code_squares_[first_row]);
@@ -121,18 +140,46 @@ class BlockEncoder {
     return values;
   }
 
-  [[gnu::always_inline]] void WriteFactors(BlockFactors& factors) {
-    SlotValues scales;
-    float max_scale = kMinCodeDivisor;
-    for (size_t row = 0; row < row_count_; ++row) {
-      scales[row] = residual_norms_[row] / std::max(code_residual_products_[row], kMinCodeProduct);
-      max_scale = std::max({max_scale, scales[row], std::abs(weights_[row]) * kMinRelativeStep});
+  // Returns the end of the rows whose blocks share the header of the block at row `begin`.
+  [[gnu::always_inline]] size_t FindSharedEnd(size_t begin) const {
+    // The scale, whose minimum is 0, the bias and the weight.
+    using Factors = float __attribute__((ext_vector_type(3)));
+    constexpr float kInfinity = std::numeric_limits<float>::infinity();
+    Factors minimums = kInfinity;
+    Factors maximums = -kInfinity;
+    Factors min_spans = kInfinity;
+    for (size_t first = begin; first < row_count_; first += kBlockSlotCount) {
+      Factors block_minimums = {0, kInfinity, kInfinity};
+      Factors block_maximums = -kInfinity;
+      for (size_t row = first; row < std::min(first + kBlockSlotCount, row_count_); ++row) {
+        const Factors factors = {scales_[row], rows_.biases[row], weights_[row]};
+        block_minimums = factors < block_minimums ? factors : block_minimums;
+        block_maximums = factors > block_maximums ? factors : block_maximums;
+      }
+      minimums = __builtin_elementwise_min(minimums, block_minimums);
+      maximums = __builtin_elementwise_max(maximums, block_maximums);
+      min_spans = __builtin_elementwise_min(min_spans, block_maximums - block_minimums);
+      if (first > begin &&
+          __builtin_reduce_or(maximums - minimums > kMaxStepGrowth * min_spans) != 0)
+        return first;
     }
+    return row_count_;
+  }
+
+  // Writes the header of the first block, and the bytes of all rows.
+  [[gnu::always_inline]] void WriteFactors(size_t begin, size_t end) {
+    BlockFactors& factors = GetFactors(begin);
+    const size_t count = end - begin;
+    float max_scale = kMinCodeDivisor;
+    for (size_t row = begin; row < end; ++row) {
+      max_scale = std::max({max_scale, scales_[row], std::abs(weights_[row]) * kMinRelativeStep});
+    }
+    size_t scale_sum = 0;
     factors.scale_step = max_scale / kMaxByte;
-    for (size_t row = 0; row < row_count_; ++row) {
+    for (size_t row = begin; row < end; ++row) {
       // Upwards, so that t stays within the range of the fine code.
-      const float multiple = ClampByte(std::ceil(scales[row] / factors.scale_step));
-      factors.scales[row] = static_cast<uint8_t>(multiple);
+      const float multiple = ClampByte(std::ceil(scales_[row] / factors.scale_step));
+      scale_sum += GetFactors(row).scales[row % kBlockSlotCount] = static_cast<uint8_t>(multiple);
       const float scale = multiple * factors.scale_step;
       const float length = multiple > 0 ? residual_norms_[row] / scale : 0;
       residual_norms_[row] = length;
@@ -141,39 +188,36 @@ class BlockEncoder {
                              code_squares_[row] -
                              code_center_products_[row] * code_center_products_[row];
     }
-    const size_t scale_sum =
-        std::accumulate(factors.scales, factors.scales + row_count_, size_t{0});
-    factors.mean_bytes[0] = std::max<size_t>((scale_sum + row_count_ / 2) / row_count_, 1);
-    factors.coarse_error = ComputeBlockError(factors);
-    RoundTerms(rows_.biases, 0, factors.min_bias, factors.bias_step, factors);
-    RoundTerms(std::span(weights_).first(row_count_), 1, factors.min_weight, factors.weight_step,
-               factors);
+    factors.mean_bytes[0] = std::max<size_t>((scale_sum + count / 2) / count, 1);
+    factors.coarse_error = ComputeBlockError(begin, end);
+    RoundTerms(begin, rows_.biases.subspan(begin, count), 0, factors.min_bias, factors.bias_step);
+    RoundTerms(begin, std::span(weights_).subspan(begin, count), 1, factors.min_weight,
+               factors.weight_step);
   }
 
   // NaN becomes 0.
   static float ClampByte(float value) { return value > 0 ? std::min(value, kMaxByte) : 0; }
 
-  [[gnu::always_inline]] static void RoundTerms(std::span<const float> values, size_t term,
-                                                float& minimum, float& step,
-                                                BlockFactors& factors) {
+  [[gnu::always_inline]] void RoundTerms(size_t begin, std::span<const float> values, size_t term,
+                                         float& minimum, float& step) {
     minimum = std::ranges::min(values);
     step = std::max({(std::ranges::max(values) - minimum) / kMaxByte,
                      std::abs(minimum) * kMinRelativeStep, kMinCodeDivisor});
     size_t sum = 0;
     for (uint32_t row = 0; row < values.size(); ++row) {
-      sum += factors.terms[GetTermIndex(row)][term] =
+      sum += GetFactors(begin + row).terms[GetTermIndex(row % kBlockSlotCount)][term] =
           static_cast<uint8_t>(ClampByte((values[row] - minimum) / step + 0.5F));
     }
-    factors.mean_bytes[1 + term] = (sum + values.size() / 2) / values.size();
+    GetFactors(begin).mean_bytes[1 + term] = (sum + values.size() / 2) / values.size();
   }
 
   // Summarizes `squared_errors_` over the rows that have a residual.
-  [[gnu::always_inline]] float ComputeBlockError(const BlockFactors& factors) const {
+  [[gnu::always_inline]] float ComputeBlockError(size_t begin, size_t end) const {
     float sum = 0;
     float maximum = 0;
     float count = kMinCodeDivisor;
-    for (size_t row = 0; row < row_count_; ++row) {
-      if (factors.scales[row] == 0) continue;
+    for (size_t row = begin; row < end; ++row) {
+      if (GetFactors(row).scales[row % kBlockSlotCount] == 0) continue;
       sum += squared_errors_[row];
       maximum = std::max(maximum, squared_errors_[row]);
       ++count;
@@ -236,6 +280,8 @@ class BlockEncoder {
   const size_t row_count_;
   const size_t padded_row_count_;
   float inverse_center_norm_ = 0;
+  uint8_t* blocks_ = nullptr;
+  SlotValues scales_ = {};
   SlotValues weights_ = {};
   // Of x, and after WriteFactors of t.
   SlotValues residual_norms_ = {};
@@ -253,14 +299,15 @@ void EncodeCodeBlock(const Codebook& codebook, std::span<const float> center, co
                      uint8_t* block, uint8_t* fine_codes) {
   thread_local EncoderMemory memory;
   const auto [dimension, group_count] = codebook.layout;
-  memory.residuals.resize(size_t{kBlockSlotCount} * dimension);
+  memory.residuals.resize(
+      std::max(memory.residuals.size(), (rows.norms.size() + kLaneCount) * dimension));
   memory.columns.resize(dimension);
   memory.squares.resize(size_t{kCodewordCount} * group_count);
   memory.center_products.resize(memory.squares.size());
   memory.rotated_center.resize(dimension);
   memory.feedback_gains.resize(dimension);
   BlockEncoder encoder(codebook, center, rows, memory);
-  CallVectorized(GetInstructionSet(), [&] { encoder.EncodeBlock(block, fine_codes); });
+  CallVectorized(GetInstructionSet(), [&] { encoder.EncodeBlocks(block, fine_codes); });
 }
 
 }  // namespace lockstep::index

@@ -19,25 +19,49 @@ namespace {
 constexpr size_t kMaxKernelRangeCount = 4;
 // The loops are also compiled for this constant layout, that of the most common dimension.
 constexpr CodeLayout kCommonLayout = {.dimension = 128, .group_count = 32};
-// The prefetch of blocks leads the scan by at least and at most this much.
-constexpr size_t kMinPrefetchBytes = 8 << 10;
-constexpr size_t kMaxPrefetchBytes = 128 << 10;
-
 // A range whose masks leave at most this many slots per block is refined without a coarse scan,
 // which would take longer.
 constexpr size_t kMaxSparseSlotCount = 3;
 
-struct AddedList {
-  // Such a list has one range, and follows all other lists.
-  bool IsSparse() const { return end_block == 0; }
+// In lists.
+constexpr size_t kCenterPrefetchDistance = 4;
+// In ranges.
+constexpr size_t kVectorPrefetchDistance = 12;
 
+struct AddedList {
   CodeList codes;
+  float inverse_center_norm = 0;
+  // Its ranges for the coarse scan in the scanner's `order`, until they have tiles.
   uint32_t first_range = 0;
   uint32_t range_count = 0;
-  // The blocks from the first to the last that a range needs.
-  uint32_t begin_block = std::numeric_limits<uint32_t>::max();
-  uint32_t end_block = 0;
 };
+
+// Up to kTileRangeCount ranges that start at one block, by descending end.
+struct Tile {
+  // Into the scanner's `order`.
+  uint32_t first_range;
+  uint32_t range_count;
+  uint32_t begin_block;
+  uint32_t end_block;
+};
+
+// What the tests of the blocks need of one range, or of one per lane.
+template <typename Value>
+struct TestTerms {
+  Value alpha;
+  Value center_product;
+  Value coarse_unit;
+  Value inverse_unit;
+  // Of the code's error of norm 1, in units.
+  Value coarse_error;
+  Value coarse_margin;
+  Value threshold;
+};
+
+bool ShareArrays(const CodeList& left, const CodeList& right) {
+  return left.blocks == right.blocks && left.fine_codes == right.fine_codes &&
+         left.layout == right.layout;
+}
 
 uint32_t GetBeginBlock(const ScanRange& range) { return range.begin_slot / kBlockSlotCount; }
 uint32_t GetEndBlock(const ScanRange& range) { return (range.end_slot - 1) / kBlockSlotCount + 1; }
@@ -51,97 +75,22 @@ uint32_t GetEndBlock(const ScanRange& range) { return (range.end_slot - 1) / kBl
   return range.slot_masks == nullptr ? mask : mask & range.slot_masks[block - GetBeginBlock(range)];
 }
 
-bool HasSparseMasks(InstructionSet instruction_set, const ScanRange& range) {
-  if (range.slot_masks == nullptr) return false;
-  const std::span masks(range.slot_masks, GetEndBlock(range) - GetBeginBlock(range));
-  return CallVectorized(instruction_set, [masks] {
-    size_t slot_count = 0;
-    return std::ranges::all_of(masks, [&](uint64_t mask) {
-      return (slot_count += std::popcount(mask)) <= kMaxSparseSlotCount * masks.size();
-    });
-  });
+// Returns the first block of which `range` may omit a slot, or UINT32_MAX.
+uint32_t FindFirstMaskedBlock(const ScanRange& range) {
+  if (range.slot_masks != nullptr || range.begin_slot % kBlockSlotCount != 0)
+    return GetBeginBlock(range);
+  return range.end_slot % kBlockSlotCount != 0 ? range.end_slot / kBlockSlotCount : UINT32_MAX;
 }
 
-// Yields the blocks of consecutive lists ahead of their scan.
-class BlockPrefetcher {
- public:
-  // `lists` have one layout.
-  explicit BlockPrefetcher(std::span<const AddedList> lists)
-      : lists_(lists),
-        block_size_(lists.front().codes.layout.GetBlockSizeBytes()),
-        max_lead_(kMaxPrefetchBytes / block_size_ + 1) {
-    for (size_t i = 0; i < kMinPrefetchBytes / block_size_ + 1; ++i) PrefetchBlock();
+[[gnu::always_inline]] inline bool HasSparseMasks(const ScanRange& range) {
+  if (range.slot_masks == nullptr) return false;
+  const std::span masks(range.slot_masks, GetEndBlock(range) - GetBeginBlock(range));
+  size_t slot_count = 0;
+  for (const uint64_t mask : masks) {
+    if ((slot_count += std::popcount(mask)) > kMaxSparseSlotCount * masks.size()) return false;
   }
-
-  // Returns the next block to prefetch, or `default_block` if the scan is far enough behind.
-  [[gnu::always_inline]] const uint8_t* TakeBlock(const uint8_t* default_block) {
-    if (lead_ >= max_lead_) return default_block;
-    if (next_block_ == end_block_) {
-      if (lists_.empty() || lists_.front().IsSparse()) return default_block;
-      const AddedList& list = lists_.front();
-      lists_ = lists_.subspan(1);
-      next_block_ = list.codes.blocks + list.begin_block * block_size_;
-      end_block_ = list.codes.blocks + list.end_block * block_size_;
-      for (size_t i = 0; i < list.codes.center.size(); i += kLaneCount) {
-        PrefetchLine(&list.codes.center[i]);
-      }
-    }
-    ++lead_;
-    return std::exchange(next_block_, next_block_ + block_size_);
-  }
-
-  // Keeps the minimum lead when the scan passes a block, which it may have skipped.
-  [[gnu::always_inline]] void FinishBlock() {
-    if (--lead_ * static_cast<ptrdiff_t>(block_size_) < ptrdiff_t{kMinPrefetchBytes}) {
-      PrefetchBlock();
-    }
-  }
-
- private:
-  [[gnu::always_inline]] void PrefetchBlock() {
-    const uint8_t* const block = TakeBlock(nullptr);
-    for (size_t i = 0; block != nullptr && i < block_size_; i += 64) PrefetchLine(block + i);
-  }
-
-  std::span<const AddedList> lists_;
-  const size_t block_size_;
-  const ptrdiff_t max_lead_;
-  ptrdiff_t lead_ = 0;
-  const uint8_t* next_block_ = nullptr;
-  const uint8_t* end_block_ = nullptr;
-};
-
-// Up to kTileRangeCount ranges of one list, by descending end.
-struct RangeTile {
-  static constexpr size_t kVectorCount = kTileRangeCount / kRefineLaneCount;
-  template <typename Vector>
-  using Column = std::array<Vector, kVectorCount>;
-
-  Column<LaneIntegers> begin_blocks = {};
-  Column<LaneIntegers> end_blocks = {};
-  Column<LaneFloats> alphas = {};
-  Column<LaneFloats> center_products = {};
-  Column<LaneFloats> coarse_units = {};
-  Column<LaneFloats> inverse_units = {};
-  // Of the code's error of norm 1, in units.
-  Column<LaneFloats> coarse_errors = {};
-  Column<LaneFloats> coarse_margins = {};
-  Column<LaneFloats> thresholds = {};
-  // Into the ranges of the ListScanner.
-  std::array<uint32_t, kTileRangeCount> indexes = {};
-  uint32_t range_count = 0;
-  // The slots of a range in its block i are masks[i & index_mask].
-  struct SlotMasks {
-    const uint64_t* masks;
-    uint32_t begin_block;
-    uint32_t index_mask;
-  };
-  std::array<SlotMasks, kTileRangeCount> slot_masks = {};
-  // The masks of the ranges that have none of their own, or a part of a block, for one block.
-  std::array<uint64_t, kTileRangeCount> block_masks = {};
-  // One bit per range that has a part of a block.
-  uint32_t partial_ranges = 0;
-};
+  return true;
+}
 
 // Adding this to a small float rounds it, and leaves that integer in the lowest bits.
 constexpr float kRoundingOffset = 3 << 22;
@@ -198,7 +147,7 @@ struct BlockMeans {
 
 // Writes the tests of one block for the ranges of `vector`. `rounding_variance` is that of a sum of
 // entries.
-[[gnu::always_inline]] inline void PrepareTests(const RangeTile& tile, size_t vector,
+[[gnu::always_inline]] inline void PrepareTests(const TestTerms<LaneFloats>& terms, size_t vector,
                                                 const BlockFactors& factors,
                                                 const BlockMeans& means, float rounding_variance,
                                                 BlockTests& tests) {
@@ -208,20 +157,18 @@ struct BlockMeans {
   constexpr float kLimitSlack = 128;
   const size_t first = vector * kRefineLaneCount;
   const LaneFloats needed_scores =
-      tile.thresholds[vector] -
-      (tile.alphas[vector] * means.bias + tile.center_products[vector] * means.weight);
-  const LaneFloats errors = tile.coarse_errors[vector] * factors.coarse_error;
-  const LaneIntegers margins =
-      RoundLanes(ComputeMargins(tile.coarse_margins[vector],
-                                __builtin_elementwise_sqrt(errors * errors + rounding_variance),
-                                factors.coarse_error,
-                                needed_scores * (tile.inverse_units[vector] * means.inverse_scale)),
-                 -127, 127);
+      terms.threshold - (terms.alpha * means.bias + terms.center_product * means.weight);
+  const LaneFloats errors = terms.coarse_error * factors.coarse_error;
+  const LaneIntegers margins = RoundLanes(
+      ComputeMargins(
+          terms.coarse_margin, __builtin_elementwise_sqrt(errors * errors + rounding_variance),
+          factors.coarse_error, needed_scores * (terms.inverse_unit * means.inverse_scale)),
+      -127, 127);
   StoreRepeatedWords((margins & 0xFF) | margins << 8, tests.margins + first);
 
-  const LaneFloats sum_steps = tile.coarse_units[vector] * factors.scale_step;
-  const LaneFloats bias_steps = tile.alphas[vector] * factors.bias_step;
-  const LaneFloats weight_steps = tile.center_products[vector] * factors.weight_step;
+  const LaneFloats sum_steps = terms.coarse_unit * factors.scale_step;
+  const LaneFloats bias_steps = terms.alpha * factors.bias_step;
+  const LaneFloats weight_steps = terms.center_product * factors.weight_step;
   const LaneFloats gains = kWeightSum / (127 * sum_steps + __builtin_elementwise_abs(bias_steps) +
                                          __builtin_elementwise_abs(weight_steps) + kMinCodeDivisor);
   StoreRepeatedWords(RoundLanes(sum_steps * gains * 32768), tests.sum_weights + first);
@@ -236,250 +183,288 @@ struct BlockMeans {
                      tests.limits + first);
 }
 
-// Returns one bit for each range of the first `vector_count` vectors that includes `block`.
-[[gnu::always_inline]] inline uint32_t FindActiveRanges(const RangeTile& tile, size_t vector_count,
-                                                        int32_t block) {
-  uint32_t bits = 0;
-  for (size_t vector = 0; vector < vector_count; ++vector) {
-    bits |= GetLaneMask((tile.begin_blocks[vector] <= block) & (tile.end_blocks[vector] > block))
-            << (vector * kRefineLaneCount);
-  }
-  return bits;
-}
-
 }  // namespace
 
 struct ListScanner::State {
-  // `shared_lists` are not empty, and share their layout and arrays.
   template <typename Kernel>
-  void ScanLists(std::span<const AddedList> shared_lists) {
-    const CodeLayout layout = shared_lists.front().codes.layout;
-    if (layout == kCommonLayout)
-      return ScanLists<Kernel>(shared_lists, [] { return kCommonLayout; });
-    ScanLists<Kernel>(shared_lists, [layout] { return layout; });
-  }
-
-  template <typename Kernel>
-  void ScanLists(std::span<const AddedList> shared_lists, const auto& get_layout) {
-    BlockPrefetcher prefetcher(shared_lists);
-    refiner.StartRefining(shared_lists.front().codes, refined_ranges.data());
-    const auto refine_matches = [&] { refiner.RefineMatches<Kernel>(get_layout()); };
-    for (const AddedList& list : shared_lists) {
-      for (size_t first = 0; first < list.range_count; first += kTileRangeCount) {
-        Kernel::CallFunction([&] {
-          if (first == 0) SortRanges(list);
-          const size_t count = std::min(kTileRangeCount, list.range_count - first);
-          FillTile(list.codes.center.first(get_layout().dimension),
-                   std::span(order).subspan(first, count));
-        });
-        Kernel::CallFunction([&] {
-          if (list.IsSparse()) return MatchMaskedSlots<Kernel>(list, refine_matches);
-          ScanTile<Kernel>(get_layout(), list, first == 0, prefetcher, refine_matches);
-        });
-      }
-      if (!list.IsSparse()) counts.loaded_block_count += list.end_block - list.begin_block;
-    }
-    Kernel::CallFunction(refine_matches);
-    Kernel::CallFunction(
-        [&] { counts.refined_row_count += refiner.FinishRefining<Kernel>(get_layout()); });
-  }
-
-  // Sets `order` to the indexes of the list's ranges, by descending end. Counting the greater keys
-  // has no unpredictable branches.
-  [[gnu::always_inline]] void SortRanges(const AddedList& list) {
-    const size_t count = list.range_count;
-    order.resize(count);
-    sort_keys.assign((count + kRefineLaneCount - 1) / kRefineLaneCount, -1);
-    const int index_bits = std::bit_width(count);
-    auto* const keys = reinterpret_cast<int32_t*>(sort_keys.data());
-    for (size_t i = 0; i < count; ++i) {
-      const uint32_t length = GetEndBlock(ranges[list.first_range + i]) - list.begin_block;
-      keys[i] = std::min<uint32_t>(length, INT32_MAX >> index_bits) << index_bits | i;
-    }
-    for (size_t first = 0; first < count; first += kRefineLaneCount) {
-      const LaneIntegers own_keys = sort_keys[first / kRefineLaneCount];
-      LaneIntegers ranks = 0;
-      for (size_t i = 0; i < count; ++i) ranks -= own_keys < keys[i];
-      for (size_t i = first; i < std::min(count, first + kRefineLaneCount); ++i) {
-        order[ranks[i - first]] = list.first_range + i;
+  size_t ScanLists() {
+    Kernel::CallFunction([&] { PrepareRanges(); });
+    size_t refined_count = 0;
+    // The prefetches continue across all lists that share their arrays.
+    for (const AddedList& list : lists) {
+      if (list.codes.blocks == nullptr) continue;
+      const CodeList arrays = list.codes;
+      Kernel::CallFunction([&] { MakeTiles(arrays); });
+      refined_count += arrays.layout == kCommonLayout
+                           ? ScanArrays<Kernel>(arrays, [] { return kCommonLayout; })
+                           : ScanArrays<Kernel>(arrays, [&] { return arrays.layout; });
+      for (AddedList& other : lists) {
+        if (ShareArrays(other.codes, arrays)) other.codes.blocks = nullptr;
       }
     }
+    return refined_count;
   }
 
-  [[gnu::always_inline]] void FillTile(std::span<const float> center,
-                                       std::span<const uint32_t> indexes) {
-    const float inverse_center_norm = ComputeInverseNorm(center);
-    tile.range_count = indexes.size();
-    tile.partial_ranges = 0;
-    tile.end_blocks = {};
-    for (size_t i = 0; i < indexes.size(); ++i) {
-      const ScanRange& range = ranges[indexes[i]];
+  // In the order in which they were added, so that the vector of a query is loaded once.
+  [[gnu::always_inline]] void PrepareRanges() {
+    const QueryTables* last_tables = nullptr;
+    for (uint32_t i = 0; i < ranges.size(); ++i) {
+      const ScanRange& range = ranges[i];
+      if (range.begin_slot >= range.end_slot) continue;
+      const bool is_sparse = HasSparseMasks(range);
+      (is_sparse ? sparse_ranges : dense_ranges).push_back(i);
+      lists[range.list].range_count += is_sparse ? 0 : 1;
+      if (std::exchange(last_tables, range.tables) != range.tables) PrefetchLine(range.tables);
+    }
+    uint32_t range_count = 0;
+    for (size_t i = 0; i < lists.size(); ++i) {
+      const auto center =
+          lists[std::min(i + kCenterPrefetchDistance, lists.size() - 1)].codes.center;
+      PrefetchBytes(center.data(), center.size_bytes());
+      lists[i].inverse_center_norm = ComputeInverseNorm(lists[i].codes.center);
+      lists[i].first_range = range_count += lists[i].range_count;
+    }
+    order.resize(range_count);
+    for (const uint32_t index : dense_ranges)
+      order[--lists[ranges[index].list].first_range] = index;
+    test_terms.resize(std::max(test_terms.size(), ranges.size()));
+    refined_ranges.resize(test_terms.size());
+    for (size_t i = 0; i < ranges.size(); ++i) {
+      const ScanRange& range = ranges[i];
       const QueryTables& tables = *range.tables;
-      const auto set_lane = [i](auto& column, auto value) {
-        std::memcpy(reinterpret_cast<char*>(column.data()) + i * sizeof(value), &value,
-                    sizeof(value));
-      };
+      const AddedList& list = lists[range.list];
+      const std::span<const float> center = list.codes.center;
+      const QueryTables* const later =
+          ranges[std::min(i + kVectorPrefetchDistance, ranges.size() - 1)].tables;
+      if (std::exchange(last_tables, later) != later)
+        PrefetchBytes(later->GetVector(), center.size_bytes());
       const float center_product =
-          inverse_center_norm *
+          list.inverse_center_norm *
           ComputeLaneProduct(tables.GetVector(), center.data(), center.size());
       const float cosine = center_product * tables.inverse_norm;
       const float squared_sine = std::max(1 - cosine * cosine, 0.0F);
-      set_lane(tile.begin_blocks, GetBeginBlock(range));
-      set_lane(tile.end_blocks, GetEndBlock(range));
-      set_lane(tile.alphas, tables.alpha);
-      set_lane(tile.center_products, center_product);
-      set_lane(tile.coarse_units, tables.coarse_unit);
-      set_lane(tile.inverse_units, tables.inverse_coarse_unit);
-      set_lane(tile.coarse_errors, tables.coarse_error * std::sqrt(squared_sine));
-      set_lane(tile.coarse_margins, range.coarse_margin);
-      set_lane(tile.thresholds, range.threshold);
-      tile.indexes[i] = indexes[i];
-      const bool has_partial_block = (range.begin_slot | range.end_slot) % kBlockSlotCount != 0;
-      tile.partial_ranges |= uint32_t{has_partial_block} << i;
-      tile.block_masks[i] = ~uint64_t{0};
-      tile.slot_masks[i] = {&tile.block_masks[i], 0, 0};
-      if (range.slot_masks != nullptr && !has_partial_block) {
-        tile.slot_masks[i] = {range.slot_masks, GetBeginBlock(range), ~uint32_t{0}};
+      test_terms[i] = {
+          .alpha = tables.alpha,
+          .center_product = center_product,
+          .coarse_unit = tables.coarse_unit,
+          .inverse_unit = tables.inverse_coarse_unit,
+          .coarse_error = tables.coarse_error * __builtin_elementwise_sqrt(squared_sine),
+          .coarse_margin = range.coarse_margin,
+          .threshold = range.threshold};
+      refined_ranges[i].PrepareRange(range, center_product, squared_sine);
+    }
+  }
+
+  // Sorts by ascending begin and then descending end. Counting the lower keys has no unpredictable
+  // branches.
+  [[gnu::always_inline]] void SortRanges(std::span<uint32_t> indexes) {
+    if (indexes.size() < 2) return;
+    unsorted_indexes.assign(indexes.begin(), indexes.end());
+    tie_counts.assign(indexes.size(), 0);
+    sort_keys.resize(indexes.size());
+    std::ranges::transform(indexes, sort_keys.begin(), [&](uint32_t index) {
+      return (int64_t{GetBeginBlock(ranges[index])} << 32) - GetEndBlock(ranges[index]);
+    });
+    for (size_t i = 0; i < indexes.size(); ++i) {
+      size_t rank = 0;
+#pragma clang loop vectorize_width(4) interleave_count(1)
+      for (const int64_t key : sort_keys) rank += key < sort_keys[i] ? 1 : 0;
+      indexes[rank + tie_counts[rank]++] = unsorted_indexes[i];
+    }
+  }
+
+  [[gnu::always_inline]] void MakeTiles(const CodeList& arrays) {
+    tiles.clear();
+    runs.clear();
+    const size_t block_size = arrays.layout.GetBlockSizeBytes();
+    for (const AddedList& list : lists) {
+      if (!ShareArrays(list.codes, arrays)) continue;
+      SortRanges(std::span(order).subspan(list.first_range, list.range_count));
+      for (uint32_t i = list.first_range; i < list.first_range + list.range_count; ++i) {
+        const ScanRange& range = ranges[order[i]];
+        if (i == list.first_range || tiles.back().range_count == kTileRangeCount ||
+            tiles.back().begin_block != GetBeginBlock(range)) {
+          tiles.emplace_back(uint32_t{i}, 0U, GetBeginBlock(range), GetEndBlock(range));
+          runs.emplace_back(arrays.blocks + GetBeginBlock(range) * block_size,
+                            arrays.blocks + GetEndBlock(range) * block_size);
+        }
+        ++tiles.back().range_count;
       }
-      tests.entries[i] = tables.GetCoarseEntries();
-      refined_ranges[indexes[i]].PrepareRange(range, center_product, squared_sine);
+    }
+  }
+
+  // Returns the number of refined rows.
+  template <typename Kernel>
+  size_t ScanArrays(const CodeList& arrays, const auto& get_layout) {
+    refiner.StartRefining(arrays, refined_ranges.data(), prefetcher);
+    const auto refine_matches = [&] { refiner.RefineMatches<Kernel>(get_layout()); };
+    Kernel::CallFunction([&] {
+      prefetcher.SetCachedLines(reinterpret_cast<const uint8_t*>(&tests));
+      prefetcher.StartRuns(runs);
+      for (size_t i = 0; i < tiles.size(); ++i) {
+        if (i + 1 < tiles.size()) PrefetchTables(get_layout(), tiles[i + 1]);
+        ScanTile<Kernel>(get_layout, arrays.blocks, tiles[i], refine_matches);
+      }
+      for (const uint32_t index : sparse_ranges) {
+        if (ShareArrays(lists[ranges[index].list].codes, arrays)) {
+          MatchMaskedSlots<Kernel>(arrays, index, refine_matches);
+        }
+      }
+    });
+    Kernel::CallFunction(refine_matches);
+    size_t refined_count = 0;
+    Kernel::CallFunction([&] { refined_count = refiner.FinishRefining<Kernel>(get_layout()); });
+    return refined_count;
+  }
+
+  [[gnu::always_inline]] const int8_t* GetCoarseEntries(CodeLayout layout, uint32_t index) const {
+    return refined_ranges[index].fine_weights - size_t{layout.group_count} * kCodewordCount;
+  }
+
+  [[gnu::always_inline]] void PrefetchTables(CodeLayout layout, const Tile& tile) const {
+    for (const uint32_t index : std::span(order).subspan(tile.first_range, tile.range_count)) {
+      PrefetchBytes(GetCoarseEntries(layout, index),
+                    size_t{layout.group_count} * kCodewordCount + layout.dimension);
     }
   }
 
   template <typename Kernel>
-  [[gnu::always_inline]] void MatchMaskedSlots(const AddedList& list, const auto& refine_matches) {
-    const ScanRange range = ranges[list.first_range];
+  [[gnu::always_inline]] void MatchMaskedSlots(const CodeList& arrays, uint32_t index,
+                                               const auto& refine_matches) {
+    const ScanRange range = ranges[index];
     for (uint32_t block = GetBeginBlock(range); block < GetEndBlock(range); ++block) {
       const uint64_t slots = GetSlotMask(range, block);
       if (slots == 0) continue;
-      PrefetchFactors(list.codes.blocks + block * list.codes.layout.GetBlockSizeBytes());
-      RowRefiner::BlockMatch* const match = refiner.GetFreeMatches();
-      *match = {slots, block, list.first_range};
+      PrefetchBytes(arrays.blocks + block * arrays.layout.GetBlockSizeBytes(),
+                    sizeof(BlockFactors));
+      BlockMatch* const match = refiner.GetFreeMatches();
+      *match = {slots, block, index};
       if (refiner.AcceptMatches(match + 1)) Kernel::CallFunction(refine_matches);
     }
   }
 
-  // The first tile of a list has its longest range, and advances the prefetch.
+  [[gnu::always_inline]] void FillLane(size_t lane, const TestTerms<float>& terms) {
+    constexpr size_t kTermCount = sizeof(terms) / sizeof(float);
+    auto* const columns = reinterpret_cast<float*>(&lane_terms[lane / kRefineLaneCount]);
+    const auto values = std::bit_cast<std::array<float, kTermCount>>(terms);
+#pragma unroll
+    for (size_t i = 0; i < kTermCount; ++i) {
+      columns[i * kRefineLaneCount + lane % kRefineLaneCount] = values[i];
+    }
+  }
+
   template <typename Kernel>
-  [[gnu::always_inline]] void ScanTile(CodeLayout layout, const AddedList& list, bool is_first_tile,
-                                       BlockPrefetcher& prefetcher, const auto& refine_matches) {
-    const size_t block_size = layout.GetBlockSizeBytes();
+  [[gnu::always_inline]] void ScanTile(const auto& get_layout, const uint8_t* blocks, Tile tile,
+                                       const auto& refine_matches) {
+    const CodeLayout layout = get_layout();
+    const uint32_t* const indexes = &order[tile.first_range];
+    uint32_t end_blocks[kTileRangeCount];
+    uint32_t first_masked_block = tile.end_block;
+    size_t count = tile.range_count;
+    for (size_t lane = 0; lane < count; ++lane) {
+      const ScanRange& range = ranges[indexes[lane]];
+      end_blocks[lane] = GetEndBlock(range);
+      first_masked_block = std::min(first_masked_block, FindFirstMaskedBlock(range));
+      tests.entries[lane] = GetCoarseEntries(layout, indexes[lane]);
+      tests.range_indexes[lane] = indexes[lane];
+      FillLane(lane, test_terms[indexes[lane]]);
+    }
     const float rounding_variance = static_cast<float>(layout.group_count) / 12;
-    size_t vector_count = (tile.range_count + kRefineLaneCount - 1) / kRefineLaneCount;
-    const int32_t end_block =
-        is_first_tile ? list.end_block : __builtin_reduce_max(tile.end_blocks[0]);
-    for (int32_t block = list.begin_block; block < end_block; ++block) {
-      while (vector_count > 1 && tile.end_blocks[vector_count - 1][0] <= block) --vector_count;
-      uint32_t active_ranges = FindActiveRanges(tile, vector_count, block);
-      for (uint32_t bits = active_ranges & tile.partial_ranges; bits != 0; bits &= bits - 1) {
-        const int lane = std::countr_zero(bits);
-        tile.block_masks[lane] = GetSlotMask(ranges[tile.indexes[lane]], block);
-      }
-      RowRefiner::BlockMatch* match = refiner.GetFreeMatches();
-      const uint8_t* const bytes = list.codes.blocks + block * block_size;
+    // No block has a scale step of 0.
+    LaneIntegers tested_header = 0;
+    for (uint32_t block = tile.begin_block; block < tile.end_block; ++block) {
+      while (end_blocks[count - 1] <= block) --count;
+      const uint8_t* const bytes = blocks + block * layout.GetBlockSizeBytes();
       const auto& factors = *reinterpret_cast<const BlockFactors*>(bytes);
-      const BlockMeans means(factors);
-      for (size_t vector = 0; vector < vector_count; ++vector) {
-        PrepareTests(tile, vector, factors, means, rounding_variance, tests);
+      const LaneIntegers header = *reinterpret_cast<const LaneIntegers*>(bytes);
+      constexpr uint32_t kUnusedLane = 1 << offsetof(BlockFactors, fine_error) / sizeof(float);
+      if ((GetLaneMask(header != tested_header) & ~kUnusedLane) != 0) {
+        tested_header = header;
+        const BlockMeans means(factors);
+        for (size_t vector = 0; vector * kRefineLaneCount < count; ++vector) {
+          PrepareTests(lane_terms[vector], vector, factors, means, rounding_variance, tests);
+        }
       }
-      size_t count = std::popcount(active_ranges);
-      counts.scanned_block_count += count;
+      BlockMatch* const first_match = refiner.GetFreeMatches();
+      BlockMatch* match = first_match;
+      size_t lane = 0;
       const auto match_ranges = [&]<size_t kCount>() __attribute__((always_inline)) {
-        std::array<uint32_t, kCount> lanes;
-#pragma unroll
-        for (uint32_t& lane : lanes) {
-          lane = std::countr_zero(active_ranges);
-          active_ranges &= active_ranges - 1;
-        }
-        const auto masks = Kernel::MatchBlock(
-            {bytes, layout.group_count / 2, prefetcher.TakeBlock(bytes + block_size)}, tests,
-            lanes);
-#pragma unroll
-        for (size_t i = 0; i < kCount; ++i) {
-          const auto [slot_masks, begin_block, index_mask] = tile.slot_masks[lanes[i]];
-          const uint64_t slots = masks[i] & slot_masks[(block - begin_block) & index_mask];
-          *match = {slots, static_cast<uint32_t>(block), tile.indexes[lanes[i]]};
-          match += slots != 0;
-        }
+        const uint8_t* const prefetched =
+            prefetcher.TakeLines(GetPrefetchRate(kCount) * layout.group_count / 4);
+        match = Kernel::template MatchBlock<kCount>(get_layout, bytes, block, prefetched, tests,
+                                                    lane, match);
       };
-      for (; count >= kMaxKernelRangeCount; count -= kMaxKernelRangeCount) {
+      for (; lane + kMaxKernelRangeCount <= count; lane += kMaxKernelRangeCount) {
         match_ranges.template operator()<kMaxKernelRangeCount>();
       }
-      if (count == 3) match_ranges.template operator()<3>();
-      if (count == 2) match_ranges.template operator()<2>();
-      if (count == 1) match_ranges.template operator()<1>();
-      if (is_first_tile) prefetcher.FinishBlock();
+      if (count - lane == 1) match_ranges.template operator()<1>();
+      if (count - lane == 2) match_ranges.template operator()<2>();
+      if (count - lane == 3) match_ranges.template operator()<3>();
+      prefetcher.SkipBytes(layout.GetBlockSizeBytes());
+      if (block >= first_masked_block) {
+        for (const BlockMatch unmasked :
+             std::span(first_match, std::exchange(match, first_match))) {
+          const uint64_t mask = GetSlotMask(ranges[unmasked.range_index], block);
+          match = AppendMatch(unmasked.slots & mask, block, unmasked.range_index, match);
+        }
+      }
       if (refiner.AcceptMatches(match)) Kernel::CallFunction(refine_matches);
     }
   }
 
-  RangeTile tile;
+  // Of the current tile.
+  std::array<TestTerms<LaneFloats>, kTileRangeCount / kRefineLaneCount> lane_terms = {};
   BlockTests tests = {};
   RowRefiner refiner;
+  BlockPrefetcher prefetcher;
   InstructionSet instruction_set = InstructionSet::kPortable;
-  // Only the last one may have no ranges.
+  // The blocks of a list become null once it has been scanned.
   std::vector<AddedList> lists;
   std::vector<ScanRange> ranges;
-  std::vector<std::pair<CodeList, ScanRange>> sparse_ranges;
-  // At least one per range.
+  // These two have at least one element per range.
+  std::vector<TestTerms<float>> test_terms;
   std::vector<RefinedRange> refined_ranges;
-  std::vector<LaneIntegers> sort_keys;
+  // Indexes of `ranges`. `order` has the dense ones by list.
+  std::vector<uint32_t> dense_ranges;
+  std::vector<uint32_t> sparse_ranges;
   std::vector<uint32_t> order;
-  ScanCounts counts;
+  std::vector<Tile> tiles;
+  // By tile.
+  std::vector<BlockPrefetcher::Bytes> runs;
+  // For SortRanges.
+  std::vector<uint32_t> unsorted_indexes;
+  std::vector<uint32_t> tie_counts;
+  std::vector<int64_t> sort_keys;
 };
 
 ListScanner::ListScanner(InstructionSet instruction_set) : state_(std::make_unique<State>()) {
-  state_->instruction_set = instruction_set;
+  const bool lacks_kernel =
+      instruction_set == InstructionSet::kAvx512 && !Avx512ScanKernel::IsSupported();
+  state_->instruction_set = lacks_kernel ? InstructionSet::kAvx2 : instruction_set;
 }
 
 ListScanner::~ListScanner() = default;
 
-void ListScanner::AddList(const CodeList& list) {
-  std::vector<AddedList>& lists = state_->lists;
-  if (lists.empty() || lists.back().range_count > 0) lists.emplace_back();
-  lists.back().codes = list;
-  lists.back().first_range = state_->ranges.size();
+uint32_t ListScanner::AddList(const CodeList& list) {
+  state_->lists.emplace_back().codes = list;
+  return state_->lists.size() - 1;
 }
 
-void ListScanner::AddRange(const ScanRange& range) {
-  if (range.begin_slot >= range.end_slot) return;
-  AddedList& list = state_->lists.back();
-  if (HasSparseMasks(state_->instruction_set, range)) {
-    state_->sparse_ranges.emplace_back(list.codes, range);
-    return;
-  }
-  ++list.range_count;
-  list.begin_block = std::min(list.begin_block, GetBeginBlock(range));
-  list.end_block = std::max(list.end_block, GetEndBlock(range));
-  state_->ranges.push_back(range);
+ScanRange& ListScanner::AddRange(const ScanRange& range) {
+  return state_->ranges.emplace_back(range);
 }
 
-ScanCounts ListScanner::ScanLists() {
+size_t ListScanner::ScanLists() {
   State& state = *state_;
-  if (!state.lists.empty() && state.lists.back().range_count == 0) state.lists.pop_back();
-  for (const auto& [codes, range] : state.sparse_ranges) {
-    state.lists.push_back({codes, static_cast<uint32_t>(state.ranges.size()), 1});
-    state.ranges.push_back(range);
-  }
-  state.sparse_ranges.clear();
-  state.refined_ranges.resize(std::max(state.refined_ranges.size(), state.ranges.size()));
-  for (auto begin = state.lists.begin(); begin != state.lists.end();) {
-    const auto end = std::find_if(begin, state.lists.end(), [&](const AddedList& list) {
-      return list.codes.layout != begin->codes.layout || list.codes.blocks != begin->codes.blocks ||
-             list.codes.fine_codes != begin->codes.fine_codes;
-    });
-    const std::span<const AddedList> lists(std::exchange(begin, end), end);
-    if (state.instruction_set == InstructionSet::kAvx512) {
-      state.ScanLists<Avx512ScanKernel>(lists);
-    } else if (state.instruction_set == InstructionSet::kAvx2) {
-      state.ScanLists<Avx2ScanKernel>(lists);
-    } else {
-      state.ScanLists<PortableScanKernel>(lists);
-    }
-  }
+  const auto scan_lists =
+      SelectKernel(state.instruction_set, &State::ScanLists<PortableScanKernel>,
+                   &State::ScanLists<Avx2ScanKernel>, &State::ScanLists<Avx512ScanKernel>);
+  const size_t refined_count = (state.*scan_lists)();
   state.lists.clear();
   state.ranges.clear();
-  return std::exchange(state.counts, {});
+  state.dense_ranges.clear();
+  state.sparse_ranges.clear();
+  return refined_count;
 }
 
 }  // namespace lockstep::index

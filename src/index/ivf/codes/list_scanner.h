@@ -23,6 +23,8 @@ struct FineEstimate {
 // One query's part of a list. Scores are those of code_layout.h, and both limits may be -infinity.
 struct ScanRange {
   const QueryTables* tables = nullptr;
+  // A result of ListScanner::AddList.
+  uint32_t list = 0;
   // Any slots that have rows of the list; ranges that start at the same block are faster.
   uint32_t begin_slot = 0;
   uint32_t end_slot = 0;
@@ -41,14 +43,6 @@ struct ScanRange {
   std::vector<FineEstimate>* estimates = nullptr;
 };
 
-struct ScanCounts {
-  // Pairs of a range and a block.
-  uint64_t scanned_block_count = 0;
-  // Blocks that at least one range of their list needed.
-  uint64_t loaded_block_count = 0;
-  uint64_t refined_row_count = 0;
-};
-
 // Scans lists for many queries at once, and reads each block once. The set of a range's estimates
 // depends on neither the other ranges nor the instruction set; their order does. Not thread-safe.
 class ListScanner {
@@ -56,13 +50,14 @@ class ListScanner {
   explicit ListScanner(InstructionSet instruction_set = GetInstructionSet());
   ~ListScanner();
 
-  // The following ranges are in `list`. A list without ranges costs nothing.
-  void AddList(const CodeList& list);
-  // What `range` and its list point to must stay valid until ScanLists returns.
-  void AddRange(const ScanRange& range);
-  // Scans and removes all added ranges. Many lists per call are faster, because each is prefetched
-  // during the scan of the previous ones.
-  ScanCounts ScanLists();
+  // Returns the number of lists that have been added since the last ScanLists.
+  uint32_t AddList(const CodeList& list);
+  // Returns a copy of `range`, which may be changed until the next call. What it and its list point
+  // to must stay valid until ScanLists returns. Consecutive ranges of one query are faster.
+  ScanRange& AddRange(const ScanRange& range);
+  // Scans and removes all added lists, and returns the number of refined rows. Many lists per call
+  // are faster, because each is prefetched during the scan of the previous ones.
+  size_t ScanLists();
 
  private:
   struct State;

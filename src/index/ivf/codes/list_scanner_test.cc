@@ -339,6 +339,7 @@ TEST(ListScannerTest, EstimatesDependOnNeitherTheBatchNorTheInstructionSet) {
     std::vector<std::vector<FineEstimate>> estimates(ranges.size());
     for (size_t i = 0; i < ranges.size(); ++i) {
       if (i % kRangesPerList == 0) scanner.AddList(lists[i / kRangesPerList].GetCodes());
+      ranges[i].list = i / kRangesPerList;
       ranges[i].estimates = &estimates[i];
       scanner.AddRange(ranges[i]);
     }

@@ -56,7 +56,7 @@ void QueryTables::BuildTables(const Codebook& codebook, float query_alpha,
   const size_t code_size = codebook.layout.GetFineCodeSizeBytes();
   alpha = query_alpha;
   fine_weight_line = entry_count / sizeof(CacheLine);
-  vector_line = fine_weight_line + (code_size + kFineChunkBytes - 1) / kFineChunkBytes;
+  vector_line = fine_weight_line + 2 * ((code_size + kFineChunkBytes - 1) / kFineChunkBytes);
   lines.assign(vector_line + query_vector.size_bytes() / sizeof(CacheLine), {});
   std::memcpy(&lines[vector_line], query_vector.data(), query_vector.size_bytes());
   thread_local std::vector<float> buffer;
@@ -90,11 +90,9 @@ void QueryTables::BuildTables(const Codebook& codebook, float query_alpha,
     }
     Integers weight_sums = 0;
     for (size_t i = 0; i < dimension; i += kLaneCount) {
-      const size_t byte = i % code_size;
-      int8_t* const chunk = lines[fine_weight_line + byte / kFineChunkBytes].bytes;
-      weight_sums +=
-          WriteRoundedBytes(LoadFloats(&rotated[i]) * (1 / weight_step),
-                            chunk + i / code_size * kFineChunkBytes + byte % kFineChunkBytes);
+      const size_t index = GetFineWeightIndex(i % code_size) + i / code_size * kFineChunkBytes;
+      weight_sums += WriteRoundedBytes(LoadFloats(&rotated[i]) * (1 / weight_step),
+                                       entries + entry_count + index);
     }
     fine_unit = weight_step * codebook.fine_step;
     fine_error = norm / std::sqrt(static_cast<float>(dimension)) / fine_unit;

@@ -12,7 +12,13 @@ namespace lockstep::index {
 // Two entries can be added without overflow.
 inline constexpr int kMaxTableEntry = 63;
 // A kernel reads a fine code in chunks of this size.
-inline constexpr size_t kFineChunkBytes = 32;
+inline constexpr size_t kFineChunkBytes = 64;
+
+// Returns the index of the weight of a fine code's low 4 bits at `byte`. That of the high 4 bits is
+// kFineChunkBytes higher.
+constexpr size_t GetFineWeightIndex(size_t byte) {
+  return byte + byte / kFineChunkBytes * kFineChunkBytes;
+}
 
 // What a ListScanner needs of a query, for every list of one codebook. Its memory can be reused.
 struct QueryTables {
@@ -26,7 +32,7 @@ struct QueryTables {
 
   // By group and code: the codeword's product with p, in multiples of `coarse_unit`.
   const int8_t* GetCoarseEntries() const { return reinterpret_cast<const int8_t*>(lines.data()); }
-  // By chunk of a fine code: the weights of its low 4 bits, and then those of its high 4 bits.
+  // See GetFineWeightIndex. They follow the entries.
   const int8_t* GetFineWeights() const { return lines[fine_weight_line].bytes; }
   const float* GetVector() const { return reinterpret_cast<const float*>(&lines[vector_line]); }
 

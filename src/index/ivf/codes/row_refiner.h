@@ -16,7 +16,7 @@
 namespace lockstep::index {
 
 // What refining needs of a range.
-struct RefinedRange {
+struct alignas(64) RefinedRange {
   // The lanes are those of BlockFactors' first four floats, and of RowRefiner::Match::terms.
   using Quad = float __attribute__((ext_vector_type(4)));
 
@@ -55,19 +55,15 @@ struct RefinedRange {
 
 // The second stage of a ListScanner: scores the rows that the coarse codes matched by their fine
 // codes. Matches are buffered across blocks and lists, so that the fine codes can be prefetched and
-// the loops have few unpredictable branches. `Kernel` is from scan_kernels.h, and `layout` is the
+// the loops have few unpredictable branches. The buffer is short, because no block is prefetched
+// while it is refined. `Kernel` is from scan_kernels.h, and `layout` is the
 // same in all calls up to FinishRefining. Not thread-safe.
 class RowRefiner {
  public:
-  // The slots of a block that the coarse codes matched for a range.
-  struct BlockMatch {
-    uint64_t slots;
-    uint32_t block;
-    uint32_t range_index;
-  };
-
   // Until FinishRefining, all matches are in the arrays of `list` and for one of `ranges`.
-  void StartRefining(const CodeList& list, const RefinedRange* ranges) {
+  void StartRefining(const CodeList& list, const RefinedRange* ranges,
+                     BlockPrefetcher& prefetcher) {
+    prefetcher_ = &prefetcher;
     blocks_ = list.blocks;
     fine_codes_ = list.fine_codes;
     ranges_ = ranges;
@@ -84,34 +80,38 @@ class RowRefiner {
   // Refines the buffered matches, except for the last few rows, which it prefetches.
   template <typename Kernel>
   [[gnu::always_inline]] void RefineMatches(CodeLayout layout) {
-    ExpandMatches(layout);
-    if (candidate_count_ < kPrefetchDistance + kRefineLaneCount) return;
-    const size_t count =
-        (candidate_count_ - kPrefetchDistance) / kRefineLaneCount * kRefineLaneCount;
-    RefineCandidates<Kernel>(layout, count);
-    candidate_count_ -= count;
-    std::memmove(candidates_.data(), &candidates_[count], candidate_count_ * sizeof(Candidate));
+    ExpandMatches<Kernel>(layout);
+    while (end_ - begin_ >= kPrefetchDistance + kRefineLaneCount) {
+      const size_t count = end_ - begin_ - kPrefetchDistance;
+      RefineCandidates<Kernel>(layout, std::min<size_t>(count - count % kRefineLaneCount, 64));
+    }
+    if (begin_ < kMaxBeginIndex) return;
+    std::memmove(candidates_.data(), &candidates_[begin_], (end_ - begin_) * sizeof(uint64_t));
+    end_ -= std::exchange(begin_, 0);
   }
 
   // Follows RefineMatches. Refines the last rows, and returns the number since StartRefining.
   template <typename Kernel>
   [[gnu::always_inline]] size_t FinishRefining(CodeLayout layout) {
-    if (candidate_count_ > 0) {
-      std::fill_n(&candidates_[candidate_count_], kPrefetchDistance + kRefineLaneCount,
-                  candidates_[candidate_count_ - 1]);
-      RefineCandidates<Kernel>(layout, std::exchange(candidate_count_, 0));
+    if (end_ > begin_) {
+      std::fill_n(&candidates_[end_], kPrefetchDistance + kRefineLaneCount, candidates_[end_ - 1]);
     }
+    while (end_ > begin_) RefineCandidates<Kernel>(layout, std::min<size_t>(end_ - begin_, 64));
+    begin_ = end_ = 0;
     return std::exchange(refined_count_, 0);
   }
 
  private:
   using Quad = RefinedRange::Quad;
 
-  static constexpr size_t kMaxBlockMatchCount = 128;
+  static constexpr size_t kMaxBlockMatchCount = 16;
   // In candidates.
-  static constexpr size_t kPrefetchDistance = 96;
+  static constexpr size_t kPrefetchDistance = 64;
+  // The lines of later blocks that are prefetched per candidate.
+  static constexpr size_t kPrefetchRate = 2;
+  static constexpr size_t kMaxBeginIndex = 256;
   // A ring of this size holds the matches of all buffered candidates.
-  static constexpr size_t kMatchCount = 512;
+  static constexpr size_t kMatchCount = 128;
   static_assert(kMatchCount >=
                 kMaxBlockMatchCount + kTileRangeCount + kPrefetchDistance + kRefineLaneCount);
 
@@ -135,10 +135,14 @@ class RowRefiner {
                                            candidate.match_offset);
   }
 
+  Candidate GetCandidate(size_t index) const {
+    return std::bit_cast<Candidate>(candidates_[index]);
+  }
+
+  template <typename Kernel>
   [[gnu::always_inline]] void ExpandMatches(CodeLayout layout) {
-    constexpr size_t kStep = 6;
-    const size_t old_count = candidate_count_;
-    Candidate* output = &candidates_[old_count];
+    const size_t old_end = end_;
+    uint64_t* output = &candidates_[old_end];
     size_t match_index = next_match_index_;
     for (auto [slots, block, range_index] :
          std::span(block_matches_).first(std::exchange(block_match_count_, 0))) {
@@ -155,21 +159,12 @@ class RowRefiner {
                                range.sum_offset + range.sum_margin * factors->fine_error};
       const uint64_t first = match_index * sizeof(Match) << 32 | block * kBlockSlotCount;
       match_index = (match_index + 1) % kMatchCount;
-      Candidate* const end = output + std::popcount(slots);
-      do {
-#pragma unroll
-        for (size_t i = 0; i < kStep; ++i) {
-          output[i] = std::bit_cast<Candidate>(first + std::countr_zero(slots));
-          slots &= slots - 1;
-        }
-        output += kStep;
-      } while (output < end);
-      output = end;
+      output = Kernel::ExpandSlots(slots, first, output);
     }
     next_match_index_ = match_index;
-    candidate_count_ = output - candidates_.data();
-    for (size_t i = old_count; i < std::min(candidate_count_, kPrefetchDistance); ++i) {
-      PrefetchFineCode(layout, candidates_[i].slot);
+    end_ = output - candidates_.data();
+    for (size_t i = old_end; i < std::min(end_, begin_ + kPrefetchDistance); ++i) {
+      PrefetchFineCode(layout, GetCandidate(i).slot);
     }
   }
 
@@ -199,12 +194,14 @@ class RowRefiner {
             __builtin_shufflevector(high_01, high_23, 2, 3, 10, 11, 6, 7, 14, 15)};
   }
 
-  // The first `count` candidates are followed by at least kPrefetchDistance valid ones. The first
+  // Removes `count` <= 64 candidates, which at least kPrefetchDistance valid ones follow. The first
   // loop has no unpredictable branch, and selects the few rows for the second.
   template <typename Kernel>
   [[gnu::always_inline]] void RefineCandidates(CodeLayout layout, size_t count) {
     const size_t code_size = layout.GetFineCodeSizeBytes();
-    const size_t chunk_count = (code_size + kFineChunkBytes - 1) / kFineChunkBytes;
+    const size_t begin = begin_;
+    LaneIntegers all_sums[64 / kRefineLaneCount];
+    uint64_t kept_lanes = 0;
     const uint8_t* const fine_codes = fine_codes_;
     for (size_t first = 0; first < count; first += kRefineLaneCount) {
       using LaneWords = uint16_t __attribute__((ext_vector_type(kRefineLaneCount)));
@@ -213,22 +210,24 @@ class RowRefiner {
       LaneFloats sum_offsets;
       LaneBytes scales;
       LaneWords terms;
-      LaneIntegers products[kRefineLaneCount];
+      typename Kernel::Products products[kRefineLaneCount];
+      const uint8_t* const prefetched = prefetcher_->TakeLines(kPrefetchRate * kRefineLaneCount);
 #pragma unroll
       for (size_t lane = 0; lane < kRefineLaneCount; ++lane) {
-        PrefetchFineCode(layout, candidates_[first + lane + kPrefetchDistance].slot);
-        const Candidate candidate = candidates_[first + lane];
+        PrefetchFineCode(layout, GetCandidate(begin + first + lane + kPrefetchDistance).slot);
+        PrefetchBytes(prefetched + lane * kPrefetchRate * kLineBytes, kPrefetchRate * kLineBytes);
+        const Candidate candidate = GetCandidate(begin + first + lane);
         const Match& match = GetMatch(candidate);
         const uint32_t slot = candidate.slot % kBlockSlotCount;
         quads[lane] = match.terms;
         sum_offsets[lane] = match.sum_offset;
         scales[lane] = match.factors->scales[slot];
         terms[lane] = std::bit_cast<uint16_t>(match.factors->terms[GetTermIndex(slot)]);
-        Kernel::MultiplyFineCode(fine_codes + candidate.slot * code_size, match.fine_weights,
-                                 chunk_count, products[lane]);
+        Kernel::MultiplyFineCode(fine_codes + candidate.slot * code_size, code_size,
+                                 match.fine_weights, products[lane]);
       }
-      LaneIntegers& sums = sums_[first / kRefineLaneCount];
-      Kernel::AddLanes(products, sums);
+      LaneIntegers& sums = all_sums[first / kRefineLaneCount];
+      Kernel::AddProducts(products, sums);
       const auto [scale_steps, bias_steps, weight_steps, excesses] = TransposeQuads(quads);
       const LaneIntegers wide_terms = __builtin_convertvector(terms, LaneIntegers);
       const LaneFloats row_terms =
@@ -236,18 +235,14 @@ class RowRefiner {
           weight_steps * __builtin_convertvector(wide_terms >> 8, LaneFloats);
       const LaneFloats residual_terms = scale_steps * __builtin_convertvector(scales, LaneFloats) *
                                         (__builtin_convertvector(sums, LaneFloats) + sum_offsets);
-      kept_lanes_[first / kRefineLaneCount] =
-          ~GetLaneMask(excesses + row_terms + residual_terms < 0);
+      kept_lanes |= uint64_t{GetLaneMask(!(excesses + row_terms + residual_terms < 0))} << first;
     }
-    for (size_t first = 0; first < count; first += 64) {
-      uint64_t bits;
-      std::memcpy(&bits, &kept_lanes_[first / kRefineLaneCount], sizeof(bits));
-      bits &= ~uint64_t{0} >> (64 - std::min<size_t>(count - first, 64));
-      for (; bits != 0; bits &= bits - 1) {
-        const size_t i = first + std::countr_zero(bits);
-        AppendEstimate(candidates_[i], sums_[i / kRefineLaneCount][i % kRefineLaneCount]);
-      }
+    for (kept_lanes &= ~uint64_t{0} >> (64 - count); kept_lanes != 0;
+         kept_lanes &= kept_lanes - 1) {
+      const size_t i = std::countr_zero(kept_lanes);
+      AppendEstimate(GetCandidate(begin + i), reinterpret_cast<const int32_t*>(all_sums)[i]);
     }
+    begin_ += count;
     refined_count_ += count;
   }
 
@@ -258,33 +253,34 @@ class RowRefiner {
     const uint32_t slot = candidate.slot % kBlockSlotCount;
     const auto [bias, weight] = factors.terms[GetTermIndex(slot)];
     const float scale = match.terms[0] * factors.scales[slot];
-    range.estimates->push_back(
-        {.slot = candidate.slot,
-         .score = range.weights[1] * factors.min_bias + range.weights[2] * factors.min_weight +
-                  (match.terms[1] * bias + match.terms[2] * weight +
-                   scale * (static_cast<float>(sum) + range.sum_offset)),
-         .error =
-             scale * range.error * factors.fine_error +
-             RefinedRange::kTermError * (std::abs(match.terms[1]) + std::abs(match.terms[2]))});
+    // A copy of a whole estimate would wait for the stores of its members.
+    range.estimates->emplace_back(
+        uint32_t{candidate.slot},
+        range.weights[1] * factors.min_bias + range.weights[2] * factors.min_weight +
+            (match.terms[1] * bias + match.terms[2] * weight +
+             scale * (static_cast<float>(sum) + range.sum_offset)),
+        scale * range.error * factors.fine_error +
+            RefinedRange::kTermError * (std::abs(match.terms[1]) + std::abs(match.terms[2])));
   }
 
   static constexpr size_t kCandidateCount =
-      (kMaxBlockMatchCount + kTileRangeCount) * kBlockSlotCount +
-      2 * (kPrefetchDistance + kRefineLaneCount);
+      kMaxBeginIndex + (kMaxBlockMatchCount + kTileRangeCount) * kBlockSlotCount +
+      2 * (kPrefetchDistance + kRefineLaneCount) + kExpansionPadding;
 
   const uint8_t* blocks_ = nullptr;
   const uint8_t* fine_codes_ = nullptr;
   const RefinedRange* ranges_ = nullptr;
+  BlockPrefetcher* prefetcher_ = nullptr;
   size_t block_match_count_ = 0;
   size_t next_match_index_ = 0;
-  size_t candidate_count_ = 0;
+  // Of the buffered candidates.
+  size_t begin_ = 0;
+  size_t end_ = 0;
   size_t refined_count_ = 0;
   std::array<BlockMatch, kMaxBlockMatchCount + kTileRangeCount> block_matches_ = {};
   std::array<Match, kMatchCount> matches_ = {};
-  std::array<Candidate, kCandidateCount> candidates_ = {};
-  // By kRefineLaneCount candidates.
-  std::array<LaneIntegers, kCandidateCount / kRefineLaneCount> sums_ = {};
-  std::array<uint8_t, kCandidateCount / kRefineLaneCount> kept_lanes_ = {};
+  // Each has the bits of a Candidate.
+  std::array<uint64_t, kCandidateCount> candidates_ = {};
 };
 
 }  // namespace lockstep::index

@@ -6,12 +6,22 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
+#include <numeric>
 
+#include "index/ivf/codes/block_prefetcher.h"
 #include "index/ivf/codes/code_layout.h"
 #include "index/ivf/codes/query_tables.h"
 #include "index/kernels/instruction_set.h"
+
+// Processors with AVX-512 but without these byte instructions use Avx2ScanKernel.
+#define LOCKSTEP_TARGET_AVX512_VBMI                                                         \
+  __attribute__((target("avx2,fma,f16c,bmi,bmi2,popcnt,avx512f,avx512bw,avx512dq,avx512vl," \
+                        "avx512vnni,avx512vbmi,avx512vbmi2,gfni"),                          \
+                 min_vector_width(512)))
 
 namespace lockstep::index {
 
@@ -45,43 +55,55 @@ struct alignas(64) BlockTests {
   // 16 bits.
   int32_t limits[kTileRangeCount];
   const int8_t* entries[kTileRangeCount];
+  // For the matches.
+  uint32_t range_indexes[kTileRangeCount];
 };
 
-struct BlockScan {
-  const uint8_t* block;
-  // Of the codes. Even.
-  size_t line_count;
-  // The block to prefetch, which is spread over the kernel to overlap its arithmetic.
-  const uint8_t* prefetched_block;
+// ExpandSlots may write this many values beyond its result.
+inline constexpr size_t kExpansionPadding = 8;
+
+// The slots of a block that the coarse codes matched for a range.
+struct BlockMatch {
+  uint64_t slots;
+  uint32_t block;
+  uint32_t range_index;
 };
 
-[[gnu::always_inline]] inline void PrefetchLine(const void* address) {
-  __builtin_prefetch(address, 0, 2);
+// Writes a match at `output`, and returns the next position unless `slots` is 0.
+[[gnu::always_inline]] inline BlockMatch* AppendMatch(uint64_t slots, uint32_t block,
+                                                      uint32_t range_index, BlockMatch* output) {
+  *output = {slots, block, range_index};
+  return output + (slots != 0 ? 1 : 0);
 }
 
-[[gnu::always_inline]] inline void PrefetchFactors(const uint8_t* block) {
-  for (size_t i = 0; i < sizeof(BlockFactors); i += 64) PrefetchLine(block + i);
-}
+// The lines that MatchBlock prefetches per two lines of codes.
+constexpr size_t GetPrefetchRate(size_t range_count) { return range_count / 2 + 1; }
 
-// A kernel has four functions:
+// A kernel has these functions:
 // - CallFunction compiles a function for the instruction set, and never inlines it.
-// - MatchBlock returns the matching slots of a block for each of kCount <= 4 `ranges` of a tile.
+// - MatchBlock appends the matches of block `index`, which is at `block`, for kCount <= 4
+//   consecutive ranges of a tile. It prefetches the lines from `prefetched` on.
+// - ExpandSlots writes `first` plus the index of each set bit of `slots`, and returns the end.
 // - MultiplyFineCode writes integers whose sum is the product of a fine code with its weights.
-// - AddLanes writes the sum of each of kRefineLaneCount vectors.
+// - AddProducts writes the sum of each of kRefineLaneCount such vectors.
 struct PortableScanKernel {
+  using Products = int32_t;
+
   static void CallFunction(const auto& function) { function(); }
 
   template <size_t kCount>
-  static std::array<uint64_t, kCount> MatchBlock(const BlockScan& scan, const BlockTests& tests,
-                                                 const std::array<uint32_t, kCount>& ranges) {
-    const auto& factors = *reinterpret_cast<const BlockFactors*>(scan.block);
-    std::array<uint64_t, kCount> masks = {};
+  static BlockMatch* MatchBlock(const auto& get_layout, const uint8_t* block, uint32_t index,
+                                const uint8_t*, const BlockTests& tests, size_t first_range,
+                                BlockMatch* output) {
+    const size_t line_count = get_layout().group_count / 2;
+    const auto& factors = *reinterpret_cast<const BlockFactors*>(block);
     for (size_t i = 0; i < kCount; ++i) {
-      const uint32_t range = ranges[i];
+      const size_t range = first_range + i;
+      uint64_t slots = 0;
       for (uint32_t slot = 0; slot < kBlockSlotCount; ++slot) {
         int sum = 0;
-        for (size_t line = 0; line < scan.line_count; ++line) {
-          const uint8_t codes = scan.block[sizeof(BlockFactors) + line * kBlockSlotCount + slot];
+        for (size_t line = 0; line < line_count; ++line) {
+          const uint8_t codes = block[sizeof(BlockFactors) + line * kBlockSlotCount + slot];
           const int8_t* const entries = tests.entries[range] + 2 * line * kCodewordCount;
           sum = std::clamp(sum + entries[codes & 15] + entries[16 + (codes >> 4)], -128, 127);
         }
@@ -93,31 +115,47 @@ struct PortableScanKernel {
                           terms[0] * static_cast<int8_t>(tests.term_weights[range]) +
                           terms[1] * static_cast<int8_t>(tests.term_weights[range] >> 8);
         if (sum > kMaxUnsaturatedSum || value > static_cast<int16_t>(tests.limits[range])) {
-          masks[i] |= uint64_t{1} << slot;
+          slots |= uint64_t{1} << slot;
         }
       }
+      output = AppendMatch(slots, index, tests.range_indexes[range], output);
     }
-    return masks;
+    return output;
   }
 
-  static void MultiplyFineCode(const uint8_t* code, const int8_t* weights, size_t chunk_count,
-                               LaneIntegers& products) {
-    int32_t sum = 0;
-    for (size_t first = 0; first < chunk_count * kFineChunkBytes; first += kFineChunkBytes) {
-      for (size_t i = 0; i < kFineChunkBytes; ++i) {
-        sum += (code[first + i] & 15) * weights[2 * first + i] +
-               (code[first + i] >> 4) * weights[2 * first + kFineChunkBytes + i];
+  [[gnu::always_inline]] static uint64_t* ExpandSlots(uint64_t slots, uint64_t first,
+                                                      uint64_t* output) {
+    // Few matches have more slots, so the loop has a predictable branch.
+    constexpr size_t kStep = 5;
+    uint64_t* const end = output + std::popcount(slots);
+    do {
+#pragma unroll
+      for (size_t i = 0; i < kStep; ++i) {
+        output[i] = first + std::countr_zero(slots);
+        slots &= slots - 1;
       }
-    }
-    products = LaneIntegers{sum, 0, 0, 0, 0, 0, 0, 0};
+      output += kStep;
+    } while (output < end);
+    return end;
   }
 
-  static void AddLanes(const LaneIntegers* vectors, LaneIntegers& sums) {
-    for (size_t i = 0; i < kRefineLaneCount; ++i) sums[i] = __builtin_reduce_add(vectors[i]);
+  static void MultiplyFineCode(const uint8_t* code, size_t code_size, const int8_t* weights,
+                               Products& products) {
+    products = 0;
+    for (size_t i = 0; i < code_size; ++i) {
+      const int8_t* const weight = weights + GetFineWeightIndex(i);
+      products += (code[i] & 15) * weight[0] + (code[i] >> 4) * weight[kFineChunkBytes];
+    }
+  }
+
+  static void AddProducts(const Products* products, LaneIntegers& sums) {
+    std::memcpy(&sums, products, sizeof(sums));
   }
 };
 
-struct Avx2ScanKernel {
+struct Avx2ScanKernel : PortableScanKernel {
+  using Products = LaneIntegers;
+
   [[gnu::flatten, gnu::noinline]] LOCKSTEP_TARGET_AVX2 static void CallFunction(
       const auto& function) {
     function();
@@ -140,7 +178,7 @@ struct Avx2ScanKernel {
   // Returns the matches among the 32 slots of `half` of a block.
   LOCKSTEP_TARGET_AVX2 static uint32_t TestSums(__m256i sums, const BlockFactors& factors,
                                                 size_t half, const BlockTests& tests,
-                                                uint32_t range) {
+                                                size_t range) {
     const __m256i even_bytes = _mm256_set1_epi16(0xFF);
     const __m256i scales = LoadBytes(factors.scales + 32 * half);
     sums = _mm256_adds_epi8(sums, _mm256_set1_epi32(tests.margins[range]));
@@ -159,19 +197,23 @@ struct Avx2ScanKernel {
   }
 
   template <size_t kCount>
-  LOCKSTEP_TARGET_AVX2 static std::array<uint64_t, kCount> MatchBlock(
-      const BlockScan& scan, const BlockTests& tests, const std::array<uint32_t, kCount>& ranges) {
-    const auto [block, line_count, prefetched_block] = scan;
+  LOCKSTEP_TARGET_AVX2 static BlockMatch* MatchBlock(const auto& get_layout, const uint8_t* block,
+                                                     uint32_t index, const uint8_t* prefetched,
+                                                     const BlockTests& tests, size_t first_range,
+                                                     BlockMatch* output) {
+    const size_t line_count = get_layout().group_count / 2;
     const int8_t* entries[kCount];
 #pragma unroll
-    for (size_t i = 0; i < kCount; ++i) entries[i] = tests.entries[ranges[i]];
+    for (size_t i = 0; i < kCount; ++i) entries[i] = tests.entries[first_range + i];
     __m256i sums[kCount][2] = {};
-    PrefetchFactors(prefetched_block);
-    size_t entry = 0;
-#pragma nounroll
-    do {
+    __builtin_assume(line_count % 2 == 0);
+#pragma unroll 2
+    for (size_t entry = 0; entry < line_count * 2 * kCodewordCount; entry += 2 * kCodewordCount) {
       const size_t offset = sizeof(BlockFactors) + 2 * entry;
-      PrefetchLine(prefetched_block + offset);
+      if (entry % (4 * kCodewordCount) == 0) {
+        PrefetchBytes(prefetched + GetPrefetchRate(kCount) * entry,
+                      GetPrefetchRate(kCount) * kLineBytes);
+      }
       __m256i low_codes[2];
       __m256i high_codes[2];
       for (size_t half = 0; half < 2; ++half) {
@@ -191,42 +233,40 @@ struct Avx2ScanKernel {
           asm volatile("" : "+x"(sums[i][half]));
         }
       }
-      entry += 2 * kCodewordCount;
-    } while (entry < line_count * 2 * kCodewordCount);
+    }
     const auto& factors = *reinterpret_cast<const BlockFactors*>(block);
-    std::array<uint64_t, kCount> masks = {};
 #pragma unroll
     for (size_t i = 0; i < kCount; ++i) {
-#pragma unroll
-      for (size_t half = 0; half < 2; ++half) {
-        masks[i] |= uint64_t{TestSums(sums[i][half], factors, half, tests, ranges[i])} << 32 * half;
-      }
+      output =
+          AppendMatch(TestSums(sums[i][0], factors, 0, tests, first_range + i) |
+                          uint64_t{TestSums(sums[i][1], factors, 1, tests, first_range + i)} << 32,
+                      index, tests.range_indexes[first_range + i], output);
     }
-    return masks;
+    return output;
   }
 
-  LOCKSTEP_TARGET_AVX2 static __m256i MultiplyChunk(const uint8_t* code, const int8_t* weights,
-                                                    size_t chunk) {
+  // Multiplies 32 bytes of a code from `offset` on.
+  LOCKSTEP_TARGET_AVX2 static __m256i MultiplyBytes(const uint8_t* code, const int8_t* weights,
+                                                    size_t offset) {
     const __m256i low_bits = _mm256_set1_epi8(15);
-    const __m256i bytes = LoadBytes(code + chunk * kFineChunkBytes);
-    weights += 2 * chunk * kFineChunkBytes;
+    const __m256i bytes = LoadBytes(code + offset);
+    weights += GetFineWeightIndex(offset);
     return _mm256_add_epi16(_mm256_maddubs_epi16(bytes & low_bits, LoadBytes(weights)),
                             _mm256_maddubs_epi16(_mm256_srli_epi16(bytes, 4) & low_bits,
                                                  LoadBytes(weights + kFineChunkBytes)));
   }
 
-  LOCKSTEP_TARGET_AVX2 static void MultiplyFineCode(const uint8_t* code, const int8_t* weights,
-                                                    size_t chunk_count, LaneIntegers& products) {
+  LOCKSTEP_TARGET_AVX2 static void MultiplyFineCode(const uint8_t* code, size_t code_size,
+                                                    const int8_t* weights, Products& products) {
     products = 0;
-    for (size_t chunk = 0; chunk < chunk_count; chunk += 2) {
-      __m256i words = MultiplyChunk(code, weights, chunk);
-      if (chunk + 1 < chunk_count)
-        words = _mm256_add_epi16(words, MultiplyChunk(code, weights, chunk + 1));
-      products += __builtin_bit_cast(LaneIntegers, _mm256_madd_epi16(words, _mm256_set1_epi16(1)));
+    for (size_t i = 0; i < code_size; i += kFineChunkBytes) {
+      __m256i words = MultiplyBytes(code, weights, i);
+      if (i + 32 < code_size) words = _mm256_add_epi16(words, MultiplyBytes(code, weights, i + 32));
+      products += __builtin_bit_cast(Products, _mm256_madd_epi16(words, _mm256_set1_epi16(1)));
     }
   }
 
-  LOCKSTEP_TARGET_AVX2 static void AddLanes(const LaneIntegers* vectors, LaneIntegers& sums) {
+  LOCKSTEP_TARGET_AVX2 static void AddProducts(const Products* vectors, LaneIntegers& sums) {
     __m256i halves[2];
     for (size_t i = 0; i < 2; ++i, vectors += 4) {
       halves[i] =
@@ -239,18 +279,27 @@ struct Avx2ScanKernel {
   }
 };
 
-struct Avx512ScanKernel : Avx2ScanKernel {
-  [[gnu::flatten, gnu::noinline]] LOCKSTEP_TARGET_AVX512 static void CallFunction(
+struct Avx512ScanKernel {
+  using Products = __m512i;
+
+  static bool IsSupported() {
+    return __builtin_cpu_supports("avx512vbmi") && __builtin_cpu_supports("avx512vbmi2") &&
+           __builtin_cpu_supports("gfni");
+  }
+
+  [[gnu::flatten, gnu::noinline]] LOCKSTEP_TARGET_AVX512_VBMI static void CallFunction(
       const auto& function) {
     function();
   }
 
-  LOCKSTEP_TARGET_AVX512 static __m512i BroadcastEntries(const int8_t* entries) {
-    return _mm512_broadcast_i32x4(_mm_load_si128(reinterpret_cast<const __m128i*>(entries)));
+  // Returns kOffset plus the high 4 bits of each byte.
+  template <uint8_t kOffset>
+  LOCKSTEP_TARGET_AVX512_VBMI static __m512i ExtractHighBits(__m512i bytes) {
+    return _mm512_gf2p8affine_epi64_epi8(bytes, _mm512_set1_epi64(0x1020'4080'0000'0000), kOffset);
   }
 
-  LOCKSTEP_TARGET_AVX512 static uint64_t TestSums(__m512i sums, const BlockFactors& factors,
-                                                  const BlockTests& tests, uint32_t range) {
+  LOCKSTEP_TARGET_AVX512_VBMI static uint64_t TestSums(__m512i sums, const BlockFactors& factors,
+                                                       const BlockTests& tests, size_t range) {
     constexpr uint64_t kOddBytes = 0xAAAA'AAAA'AAAA'AAAA;
     const __m512i even_bytes = _mm512_set1_epi16(0xFF);
     const __m512i scales = _mm512_loadu_si512(factors.scales);
@@ -271,49 +320,101 @@ struct Avx512ScanKernel : Avx2ScanKernel {
                                _mm512_subs_epi8(_mm512_set1_epi8(kMaxUnsaturatedSum), sums));
   }
 
+  // A register holds the entries of four groups, because a broadcast of one group's entries takes
+  // as long as their lookup on AMD processors.
   template <size_t kCount>
-  LOCKSTEP_TARGET_AVX512 static std::array<uint64_t, kCount> MatchBlock(
-      const BlockScan& scan, const BlockTests& tests, const std::array<uint32_t, kCount>& ranges) {
+  LOCKSTEP_TARGET_AVX512_VBMI static BlockMatch* MatchBlock(
+      const auto& get_layout, const uint8_t* block, uint32_t index, const uint8_t* prefetched,
+      const BlockTests& tests, size_t first_range, BlockMatch* output) {
+    const size_t line_count = get_layout().group_count / 2;
     const __m512i low_bits = _mm512_set1_epi8(15);
     __m512i sums[kCount] = {};
-    PrefetchFactors(scan.prefetched_block);
-    const size_t entry_count = scan.line_count * 2 * kCodewordCount;
-#pragma unroll 2
-    for (size_t entry = 0; entry < entry_count; entry += 2 * kCodewordCount) {
+    const int8_t* tables[kCount];
+#pragma unroll
+    for (size_t i = 0; i < kCount; ++i) tables[i] = tests.entries[first_range + i];
+#pragma unroll 4
+    for (size_t entry = 0; entry < line_count * 2 * kCodewordCount; entry += 4 * kCodewordCount) {
       const size_t offset = sizeof(BlockFactors) + 2 * entry;
-      PrefetchLine(scan.prefetched_block + offset);
-      const __m512i codes = _mm512_loadu_si512(scan.block + offset);
-      const __m512i low_codes = codes & low_bits;
-      const __m512i high_codes = _mm512_srli_epi16(codes, 4) & low_bits;
+      PrefetchBytes(prefetched + GetPrefetchRate(kCount) * entry,
+                    GetPrefetchRate(kCount) * kLineBytes);
+      const __m512i even_line = _mm512_loadu_si512(block + offset);
+      const __m512i odd_line = _mm512_loadu_si512(block + offset + kBlockSlotCount);
+      const __m512i indexes[] = {even_line & low_bits, ExtractHighBits<16>(even_line),
+                                 (odd_line & low_bits) | _mm512_set1_epi8(32),
+                                 ExtractHighBits<48>(odd_line)};
 #pragma unroll
       for (size_t i = 0; i < kCount; ++i) {
-        const int8_t* const entries = tests.entries[ranges[i]] + entry;
-        sums[i] = _mm512_adds_epi8(
-            sums[i], _mm512_add_epi8(_mm512_shuffle_epi8(BroadcastEntries(entries), low_codes),
-                                     _mm512_shuffle_epi8(BroadcastEntries(entries + kCodewordCount),
-                                                         high_codes)));
+        const __m512i entries = _mm512_load_si512(tables[i] + entry);
+#pragma unroll
+        for (size_t group = 0; group < 4; group += 2) {
+          sums[i] = _mm512_adds_epi8(
+              sums[i], _mm512_add_epi8(_mm512_permutexvar_epi8(indexes[group], entries),
+                                       _mm512_permutexvar_epi8(indexes[group + 1], entries)));
+        }
       }
     }
-    const auto& factors = *reinterpret_cast<const BlockFactors*>(scan.block);
-    std::array<uint64_t, kCount> masks;
+    const auto& factors = *reinterpret_cast<const BlockFactors*>(block);
+    std::array<uint64_t, kCount> results;
 #pragma unroll
-    for (size_t i = 0; i < kCount; ++i) masks[i] = TestSums(sums[i], factors, tests, ranges[i]);
-    return masks;
+    for (size_t i = 0; i < kCount; ++i)
+      results[i] = TestSums(sums[i], factors, tests, first_range + i);
+#pragma unroll
+    for (size_t i = 0; i < kCount; ++i) {
+      output = AppendMatch(results[i], index, tests.range_indexes[first_range + i], output);
+    }
+    return output;
   }
 
-  LOCKSTEP_TARGET_AVX512 static void MultiplyFineCode(const uint8_t* code, const int8_t* weights,
-                                                      size_t chunk_count, LaneIntegers& products) {
-    // Like the weights, a register has the low bits of a chunk and then its high bits.
-    const __m512i shifts = _mm512_set_epi64(4, 4, 4, 4, 0, 0, 0, 0);
-    __m512i sums = _mm512_setzero_si512();
-    for (size_t i = 0; i < chunk_count * kFineChunkBytes; i += kFineChunkBytes) {
-      const __m512i bytes = _mm512_srlv_epi64(_mm512_broadcast_i64x4(LoadBytes(code + i)), shifts);
-      sums = _mm512_dpbusd_epi32(sums, bytes & _mm512_set1_epi8(15),
-                                 _mm512_load_si512(weights + 2 * i));
+  LOCKSTEP_TARGET_AVX512_VBMI static uint64_t* ExpandSlots(uint64_t slots, uint64_t first,
+                                                           uint64_t* output) {
+    static constexpr auto kIndexes = [] {
+      std::array<uint8_t, kBlockSlotCount> indexes;
+      std::iota(indexes.begin(), indexes.end(), 0);
+      return indexes;
+    }();
+    const __m512i all_indexes = _mm512_loadu_si512(kIndexes.data());
+    // The zeroing form has a false dependency on its destination on AMD processors.
+    __m512i indexes = _mm512_mask_compress_epi8(all_indexes, slots, all_indexes);
+    uint64_t* const end = output + std::popcount(slots);
+    for (;; indexes = _mm512_alignr_epi64(indexes, indexes, 1)) {
+      _mm512_storeu_si512(
+          output, _mm512_cvtepu8_epi64(_mm512_castsi512_si128(indexes)) | _mm512_set1_epi64(first));
+      if ((output += 8) >= end) return end;
     }
-    products = __builtin_bit_cast(
-        LaneIntegers,
-        _mm256_add_epi32(_mm512_castsi512_si256(sums), _mm512_extracti64x4_epi64(sums, 1)));
+  }
+
+  LOCKSTEP_TARGET_AVX512_VBMI static void MultiplyFineCode(const uint8_t* code, size_t code_size,
+                                                           const int8_t* weights,
+                                                           Products& products) {
+    products = _mm512_setzero_si512();
+    for (size_t i = 0; i < code_size; i += kFineChunkBytes) {
+      const __m512i bytes = _mm512_maskz_loadu_epi8(
+          ~uint64_t{0} >> (64 - std::min(code_size - i, kFineChunkBytes)), code + i);
+      products = _mm512_dpbusd_epi32(products, bytes & _mm512_set1_epi8(15),
+                                     _mm512_load_si512(weights + 2 * i));
+      products = _mm512_dpbusd_epi32(products, ExtractHighBits<0>(bytes),
+                                     _mm512_load_si512(weights + 2 * i + kFineChunkBytes));
+    }
+  }
+
+  LOCKSTEP_TARGET_AVX512_VBMI static void AddProducts(const Products* vectors, LaneIntegers& sums) {
+    // Each 128 bits of a half have partial sums of four vectors.
+    __m512i halves[2];
+#pragma unroll
+    for (size_t i = 0; i < 2; ++i, vectors += 4) {
+      const __m512i low = _mm512_add_epi32(_mm512_unpacklo_epi32(vectors[0], vectors[1]),
+                                           _mm512_unpackhi_epi32(vectors[0], vectors[1]));
+      const __m512i high = _mm512_add_epi32(_mm512_unpacklo_epi32(vectors[2], vectors[3]),
+                                            _mm512_unpackhi_epi32(vectors[2], vectors[3]));
+      halves[i] =
+          _mm512_add_epi32(_mm512_unpacklo_epi64(low, high), _mm512_unpackhi_epi64(low, high));
+    }
+    const __m512i even = _mm512_setr_epi64(0, 1, 8, 9, 4, 5, 12, 13);
+    const __m512i odd = _mm512_setr_epi64(2, 3, 10, 11, 6, 7, 14, 15);
+    const __m512i pairs = _mm512_add_epi32(_mm512_permutex2var_epi64(halves[0], even, halves[1]),
+                                           _mm512_permutex2var_epi64(halves[0], odd, halves[1]));
+    sums = __builtin_bit_cast(LaneIntegers, _mm256_add_epi32(_mm512_castsi512_si256(pairs),
+                                                             _mm512_extracti64x4_epi64(pairs, 1)));
   }
 };
 

@@ -36,16 +36,11 @@ void BatchScanner::AddQuery(const ScanTarget& target, std::span<const SearchPass
     }
     const uint32_t key = first_keys_[range.table] + range.list;
     if (list_indexes_[key] == kNone) {
-      if (list_count_ == lists_.size()) lists_.emplace_back();
-      QueuedList& list = lists_[list_count_];
-      list.merged = table.merged;
-      list.list = range.list;
-      list.key = key;
-      list_indexes_[key] = list_count_++;
+      list_indexes_[key] = scanner_.AddList(table.merged->GetCodes(range.list));
+      added_keys_.push_back(key);
     }
-    lists_[list_indexes_[key]].ranges.push_back(
-        {output, range.begin_slot, range.end_slot,
-         table.has_masks ? AppendMasks(*target.rows, table, range) : kNone});
+    const uint32_t mask_offset = table.has_masks ? AppendMasks(*target.rows, table, range) : kNone;
+    ranges_.emplace_back(output, list_indexes_[key], range.begin_slot, range.end_slot, mask_offset);
     outputs_[output].slot_count += range.end_slot - range.begin_slot;
   }
 }
@@ -89,26 +84,21 @@ void BatchScanner::ScoreRows(const RowSet::Table& table, SearchPass::Range range
 
 void BatchScanner::ScanBatch() {
   uint64_t slot_count = 0;
-  for (QueuedList& list : std::span(lists_).first(list_count_)) {
-    scanner_.AddList(list.merged->GetCodes(list.list));
-    for (const QueuedRange& queued : list.ranges) {
-      Output& output = outputs_[queued.output];
-      ScanRange range = output.target->limits;
-      range.begin_slot = queued.begin_slot;
-      range.end_slot = queued.end_slot;
-      range.slot_masks = queued.mask_offset == kNone ? nullptr : &masks_[queued.mask_offset];
-      range.estimates = &output.estimates;
-      if (queued.begin_slot >= output.table->first_outlier_slot) {
-        range.coarse_margin *= kOutlierErrorFactor;
-        range.fine_margin *= kOutlierErrorFactor;
-      }
-      scanner_.AddRange(range);
-      slot_count += queued.end_slot - queued.begin_slot;
+  for (const QueuedRange& queued : ranges_) {
+    Output& output = outputs_[queued.output];
+    ScanRange& range = scanner_.AddRange(output.target->limits);
+    range.list = queued.list;
+    range.begin_slot = queued.begin_slot;
+    range.end_slot = queued.end_slot;
+    range.slot_masks = queued.mask_offset == kNone ? nullptr : &masks_[queued.mask_offset];
+    range.estimates = &output.estimates;
+    if (queued.begin_slot >= output.table->first_outlier_slot) {
+      range.coarse_margin *= kOutlierErrorFactor;
+      range.fine_margin *= kOutlierErrorFactor;
     }
-    list.ranges.clear();
-    list_indexes_[list.key] = kNone;
+    slot_count += queued.end_slot - queued.begin_slot;
   }
-  const float refined_fraction = static_cast<float>(scanner_.ScanLists().refined_row_count) /
+  const float refined_fraction = static_cast<float>(scanner_.ScanLists()) /
                                  static_cast<float>(std::max<uint64_t>(slot_count, 1));
   const std::span<Output> outputs = std::span(outputs_).first(output_count_);
   for (const Output& output : outputs) {
@@ -143,7 +133,10 @@ void BatchScanner::ScanBatch() {
     output.estimates.clear();
     if (output.estimates.capacity() > kMaxRetainedEstimateCount) output.estimates.shrink_to_fit();
   }
-  output_count_ = list_count_ = 0;
+  for (const uint32_t key : added_keys_) list_indexes_[key] = kNone;
+  added_keys_.clear();
+  ranges_.clear();
+  output_count_ = 0;
   tables_.clear();
   masks_.clear();
 }

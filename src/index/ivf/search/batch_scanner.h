@@ -56,17 +56,12 @@ class BatchScanner {
   };
   struct QueuedRange {
     uint32_t output;
+    // In `scanner_`.
+    uint32_t list;
     uint32_t begin_slot;
     uint32_t end_slot;
     // Into `masks_`, or kNone.
     uint32_t mask_offset;
-  };
-  struct QueuedList {
-    const MergedLists* merged = nullptr;
-    uint32_t list = 0;
-    // Into `list_indexes_`.
-    uint32_t key = 0;
-    std::vector<QueuedRange> ranges;
   };
 
   // Returns the key of the first list of `merged`.
@@ -78,15 +73,15 @@ class BatchScanner {
 
   InstructionSet instruction_set_;
   ListScanner scanner_;
-  // Later elements of these two only keep their memory.
+  // Later elements only keep their memory.
   std::vector<Output> outputs_;
   size_t output_count_ = 0;
-  std::vector<QueuedList> lists_;
-  size_t list_count_ = 0;
+  std::vector<QueuedRange> ranges_;
   // The merged lists of the batch. Their lists have consecutive keys.
   std::vector<const MergedLists*> tables_;
-  // By key: the index in `lists_`, or kNone.
+  // By key: the index of the list in `scanner_`, or kNone.
   std::vector<uint32_t> list_indexes_;
+  std::vector<uint32_t> added_keys_;
   // By table of the current query.
   std::vector<uint32_t> first_keys_;
   std::vector<uint64_t> masks_;

@@ -8,7 +8,7 @@ namespace lockstep::index {
 namespace {
 
 // Each partition costs a query a few cache misses, so small tables use fewer of them.
-constexpr size_t kMinPartitionSlotCount = 1 << 17;
+constexpr size_t kMinPartitionSlotCount = 1 << 18;
 
 }  // namespace
 
