@@ -3,7 +3,7 @@
 import math
 import numbers
 import sys
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from fractions import Fraction
 from typing import Any
 
@@ -12,7 +12,16 @@ from google.protobuf import descriptor_pb2, message_factory
 from numpy.typing import ArrayLike, NDArray
 
 from lockstep._arrays import Ids, convert_ids, convert_scalar, list_values
-from lockstep.types import Answer, EpochInfo, TagFilter, Values, VersionInfo
+from lockstep.types import (
+    Answer,
+    EpochInfo,
+    Item,
+    ItemsAnswer,
+    ItemState,
+    TagFilter,
+    Values,
+    VersionInfo,
+)
 from lockstep.v1 import search_pb2
 
 Vectors = ArrayLike | Mapping[str, ArrayLike]
@@ -54,6 +63,8 @@ SearchRequest = _CLASSES["lockstep.packed.SearchRequest"]
 SearchResponse = _CLASSES["lockstep.packed.SearchResponse"]
 BatchSearchRequest = _CLASSES["lockstep.packed.BatchSearchRequest"]
 BatchSearchResponse = _CLASSES["lockstep.packed.BatchSearchResponse"]
+GetItemsRequest = _CLASSES["lockstep.packed.GetItemsRequest"]
+GetItemsResponse = _CLASSES["lockstep.packed.GetItemsResponse"]
 
 
 def convert_vectors(vectors: Vectors, space: str | None, axis_count: int) -> VectorsBySpace:
@@ -210,6 +221,31 @@ def convert_response(response: Any) -> Answer:
         tuple(response.missing_shards),
         response.string_ids[:],
         {values.attribute: _convert_attribute(values) for values in response.attributes},
+        response.log_position,
+        response.staleness_ms,
+    )
+
+
+def _convert_item(item_id: int | str, item: Any) -> Item:
+    attributes = item.attributes
+    values = ((name, attributes[name]) for name in attributes)
+    return Item(
+        item_id,
+        ItemState(item.state),
+        np.frombuffer(data, "<f4") if (data := item.vector) else None,
+        item.tags[:],
+        {name: getattr(value, value.WhichOneof("value")) for name, value in values},
+    )
+
+
+def parse_items(ids: Sequence[int | str], payload: bytes) -> ItemsAnswer:
+    response = GetItemsResponse.FromString(payload)
+    return ItemsAnswer(
+        list(map(_convert_item, ids, response.items)),
+        response.epoch,
+        response.version,
+        response.version_epoch,
+        response.space,
         response.log_position,
         response.staleness_ms,
     )

@@ -10,13 +10,20 @@ from typing import Any, TypeVar, cast
 from numpy.typing import ArrayLike
 
 from lockstep import _messages
-from lockstep._arrays import Ids, check_timeout, convert_id, convert_uint64
+from lockstep._arrays import (
+    Ids,
+    check_column,
+    check_timeout,
+    convert_id,
+    convert_uint64,
+    list_values,
+)
 from lockstep._connection import Connection, FilePath
 from lockstep._hedging import SILENCE_FRACTION, ReplyFilter, RouterPool, get_outcome
 from lockstep._messages import Vectors
 from lockstep._operation import Call, Invoke, Operation, Reply, Wait
 from lockstep.errors import LockstepError, make_error
-from lockstep.types import Answer, EpochInfo, GroupLimit, TagFilter
+from lockstep.types import Answer, EpochInfo, GroupLimit, ItemsAnswer, TagFilter
 
 SERVICE = "/lockstep.v1.SearchService/"
 # A router refuses a vector with these codes if its space is retired, or staged again.
@@ -105,6 +112,22 @@ class SearchSession(Connection):
         if not isinstance(reply.outcome, LockstepError):
             self._observe_epoch_info(reply.outcome)
 
+    def _set_bounds(
+        self,
+        request: Any,
+        min_log_position: int,
+        max_staleness_ms: int | None,
+        timeout_s: float | None,
+    ) -> None:
+        """request is a SearchRequest or a GetItemsRequest."""
+        timeout_s = self._timeout_s if timeout_s is None else check_timeout(timeout_s)
+        request.timeout_ms = math.ceil(1000 * timeout_s)
+        request.min_epoch = self._min_epoch
+        request.min_log_position = convert_uint64(min_log_position, "min_log_position")
+        if max_staleness_ms is not None:
+            # On the wire, 0 is no bound.
+            request.max_staleness_ms = convert_uint64(max_staleness_ms, "max_staleness_ms", 1)
+
     def _make_request(
         self,
         k: int,
@@ -119,7 +142,6 @@ class SearchSession(Connection):
         max_staleness_ms: int | None,
         timeout_s: float | None,
     ) -> Any:
-        timeout_s = self._timeout_s if timeout_s is None else check_timeout(timeout_s)
         for name, value, expected_type in (
             ("filter", filter, TagFilter),
             ("group_limit", group_limit, GroupLimit),
@@ -127,17 +149,9 @@ class SearchSession(Connection):
             if value is not None and not isinstance(value, expected_type):
                 raise TypeError(f"{name} is {value!r}; expected a {expected_type.__name__}")
         request = _messages.SearchRequest(
-            k=k,
-            min_epoch=self._min_epoch,
-            timeout_ms=math.ceil(1000 * timeout_s),
-            allow_partial=allow_partial,
-            version=version,
-            alias=alias,
-            min_log_position=convert_uint64(min_log_position, "min_log_position"),
+            k=k, allow_partial=allow_partial, version=version, alias=alias
         )
-        if max_staleness_ms is not None:
-            # On the wire, 0 is no bound.
-            request.max_staleness_ms = convert_uint64(max_staleness_ms, "max_staleness_ms", 1)
+        self._set_bounds(request, min_log_position, max_staleness_ms, timeout_s)
         if exclude_ids is not None:
             _messages.set_exclusions(request, exclude_ids)
         if filter is not None:
@@ -323,6 +337,39 @@ def search_batch(
     answers = list(map(_messages.convert_response, messages))
     session.observe_epoch(answers[0].epoch if answers else 0)
     return answers
+
+
+def get_items(
+    session: SearchSession,
+    ids: Ids,
+    *,
+    space: str | None = None,
+    omit_vectors: bool = False,
+    version: str | None = None,
+    alias: str | None = None,
+    min_log_position: int = 0,
+    max_staleness_ms: int | None = None,
+    timeout_s: float | None = None,
+) -> Operation[ItemsAnswer]:
+    """Returns what the version of space, or the active one, stores for up to 1,000 ids."""
+    check_column(ids, "ids", is_ordered=False)
+    id_list = [
+        value if isinstance(value, str) else convert_id(value, "ids") for value in list_values(ids)
+    ]
+    request = _messages.GetItemsRequest(
+        ids=[value if isinstance(value, str) else str(value) for value in id_list],
+        space=space,
+        omit_vectors=omit_vectors,
+        version=version,
+        alias=alias,
+    )
+    session._set_bounds(request, min_log_position, max_staleness_ms, timeout_s)
+    response = yield from session._routers.call_routers(
+        SERVICE + "GetItems", request.SerializeToString(), request.timeout_ms / 1000
+    )
+    answer = _messages.parse_items(id_list, response.payload)
+    session.observe_epoch(answer.epoch)
+    return answer
 
 
 def get_epoch(session: SearchSession) -> Operation[EpochInfo]:

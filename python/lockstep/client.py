@@ -108,6 +108,7 @@ class Client(_search.SearchSession, BlockingConnection):
     search_multi = make_blocking(_search.search_multi)
     search_similar = make_blocking(_search.search_similar)
     encode_and_search = make_blocking(_search.encode_and_search)
+    get_items = make_blocking(_search.get_items)
     get_epoch = make_blocking(_search.get_epoch)
 
     def watch_epoch(self) -> Iterator[EpochInfo]:
@@ -164,6 +165,7 @@ class AsyncClient(_search.SearchSession, AsyncConnection):
     search_multi = make_async(_search.search_multi)
     search_similar = make_async(_search.search_similar)
     encode_and_search = make_async(_search.encode_and_search)
+    get_items = make_async(_search.get_items)
     get_epoch = make_async(_search.get_epoch)
 
     async def watch_epoch(self) -> AsyncIterator[EpochInfo]:

@@ -1,5 +1,6 @@
 """The values that searches take and return."""
 
+import enum
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
@@ -108,6 +109,45 @@ class Answer:
     log_position: int = 0
     # The time since the leader last confirmed log_position as the end of the log.
     staleness_ms: int = 0
+
+
+class ItemState(enum.Enum):
+    LIVE = 1
+    # Deleted, or never created.
+    ABSENT = 2
+    # On the blocklist, whether or not the item exists.
+    BLOCKED = 3
+    # The item exists, and has no vector in the version's space.
+    MISSING_VECTOR = 4
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Item:
+    """An absent or blocked item has no vector, tags or attributes."""
+
+    # As in the request.
+    id: int | str
+    state: ItemState
+    # Read-only. None unless the item is live, and with omit_vectors.
+    vector: NDArray[np.float32] | None
+    # Ascending.
+    tags: Sequence[str]
+    # Those that have a value.
+    attributes: Mapping[str, str | int | float]
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class ItemsAnswer:
+    """The items of one version at one log position. The other fields are as in Answer."""
+
+    # In the order of the request.
+    items: Sequence[Item]
+    epoch: int
+    version: str
+    version_epoch: int
+    space: str
+    log_position: int
+    staleness_ms: int
 
 
 @dataclass(frozen=True, slots=True)

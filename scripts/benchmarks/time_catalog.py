@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Measures string ids, attributes and group limits on given vectors, in 48 ivf shards.
+"""Measures string ids, attributes, group limits, several vectors and get_items, in 48 ivf shards.
 
 Prints the service's CPU time per query with the recall, and then the time per call through each
 interface. The dataset directory holds vectors.npy, calibration_queries.npy and queries.npy, for
@@ -11,14 +11,16 @@ import asyncio
 import statistics
 import tempfile
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import lockstep
 import numpy as np
 from local_cluster import BINARY, LocalCluster, start_cluster
-from lockstep import GroupLimit, Range
+from lockstep import GroupLimit, Range, Values
 from numpy.typing import NDArray
 from tagged_catalog import SPACE
 from time_interfaces import Case, Interfaces, make_blocklist_calls, print_row, print_table
@@ -48,6 +50,20 @@ COST_CASES = [
     Case("2 OR groups, 16% pass", any_of_groups=[["a0", "a1"], ["b0", "b1"]]),
     Case("3 per seller (Zipf)", group_limit=SELLER_LIMIT),
     Case("3 per brand (follows the vectors)", group_limit=GroupLimit("brand", 3)),
+    Case(
+        "a tag, a range and 3 per seller, 10% pass",
+        any_of=["a0"],
+        ranges=[Range("price", 25, 74.99)],
+        group_limit=SELLER_LIMIT,
+    ),
+    Case("1 seller, 6% pass", values=[Values("seller", [1])]),
+    Case("1 seller, 0.01% pass", values=[Values("seller", [1000])]),
+    Case("100 sellers, 17% pass", values=[Values("seller", range(2, 300, 3))]),
+    Case("100 sellers, 0.3% pass", values=[Values("seller", range(3000, 3300, 3))]),
+    Case("all but 100 sellers, 83% pass", values=[Values("seller", none_of=range(2, 300, 3))]),
+    Case("200 brands (follow the vectors)", values=[Values("brand", range(0, 2000, 10))]),
+    Case("4 vectors", vector_count=4),
+    Case("8 vectors", vector_count=8),
 ]
 LATENCY_CASES = [
     Case("string ids, k=10", k=10),
@@ -65,6 +81,11 @@ LATENCY_CASES = [
     Case("100 OR groups", any_of_groups=[["a0", "a1", f"b{index}"] for index in range(100)]),
     Case("3 per seller", group_limit=SELLER_LIMIT),
     Case("3 per seller, k=10,000", k=10_000, group_limit=SELLER_LIMIT),
+    Case("1 value", values=[Values("seller", [1])]),
+    Case("10,000 values", values=[Values("seller", range(1, 20_001, 2))]),
+    Case("2 vectors, k=10", k=10, vector_count=2),
+    Case("4 vectors", vector_count=4),
+    Case("8 vectors, k=10,000", k=10_000, vector_count=8),
 ]
 
 
@@ -80,11 +101,18 @@ class Catalog:
         for bounds in case.ranges:
             values = self.attributes[bounds.attribute]
             passes &= (values >= np.float32(bounds.min)) & (values <= np.float32(bounds.max))
+        for condition in case.values:
+            values = self.attributes[condition.attribute]
+            passes &= ~np.isin(values, list(condition.none_of))
+            if condition.any_of is not None:
+                passes &= np.isin(values, list(condition.any_of))
+        if case.any_of:
+            passes &= rows % 5 == 0
         if case.any_of_groups:
             passes &= (rows % 5 < 2) & (rows // 5 % 5 < 2)
         rows = rows[passes]
         if not case.group_limit:
-            return set(rows[np.argpartition(-scores[rows], K)[:K]].tolist())
+            return set(rows[np.argpartition(-scores[rows], min(K, len(rows) - 1))[:K]].tolist())
         groups = self.attributes[case.group_limit.attribute]
         counts: Counter[int] = Counter()
         selected: set[int] = set()
@@ -135,6 +163,12 @@ def search_queries(
     with lockstep.Client(
         lockstep.read_router_addresses(cluster.cluster_file), timeout_s=30, hedging=False
     ) as client:
+        if case.vector_count > 1:
+            with ThreadPoolExecutor(BATCH_SIZE // case.vector_count) as executor:
+                search = partial(client.search_multi, k=K, space=SPACE, **options)
+                return list(
+                    executor.map(search, np.split(queries, len(queries) // case.vector_count))
+                )
         batches = np.split(queries, len(queries) // BATCH_SIZE)
         return [
             answer
@@ -147,8 +181,8 @@ def measure_cpu_microseconds(
     cluster: LocalCluster, case: Case, queries: NDArray[np.float32]
 ) -> float:
     start_seconds = cluster.get_cpu_seconds("server")
-    search_queries(cluster, case, queries)
-    return 1e6 * (cluster.get_cpu_seconds("server") - start_seconds) / len(queries)
+    answer_count = len(search_queries(cluster, case, queries))
+    return 1e6 * (cluster.get_cpu_seconds("server") - start_seconds) / answer_count
 
 
 def print_costs(
@@ -164,9 +198,11 @@ def print_costs(
     for (cluster, case), costs in zip(runs, zip(*rounds, strict=True), strict=True):
         recalls = []
         answers = search_queries(cluster, case, queries[:RECALL_QUERY_COUNT])
-        for answer, scores in zip(answers, all_scores, strict=True):
+        max_scores = all_scores.reshape(len(answers), case.vector_count, -1).max(axis=1)
+        for answer, scores in zip(answers, max_scores, strict=True):
             rows = [int(sku[4:]) for sku in answer.string_ids] or answer.ids.tolist()
-            recalls.append(len(catalog.search_rows(case, scores).intersection(rows)) / K)
+            true_rows = catalog.search_rows(case, scores)
+            recalls.append(len(true_rows.intersection(rows)) / len(true_rows))
         cost = statistics.median(costs)
         cells = [f"{cost:.0f} ({min(costs):.0f} to {max(costs):.0f})", f"{cost / plain_cost:.2f}"]
         print_row([case.name, *cells, f"{np.mean(recalls):.3f}", f"{min(recalls):.2f}"])
@@ -178,6 +214,11 @@ def print_latencies(cluster: LocalCluster, dataset: Path, directory: Path) -> No
         interfaces = Interfaces(cluster, dataset / "queries.npy", runner)
         print_table("Search", {case.name: interfaces.make_calls(case) for case in LATENCY_CASES})
         skus = list(map(format_sku, range(0, 50_000_000, 50)))
+        reads = {
+            f"{count:,}": interfaces.make_get_calls(skus[:count], directory)
+            for count in (1, 100, 1000)
+        }
+        print_table("Items read", reads)
         updates = {
             f"{count:,}": make_blocklist_calls(cluster, skus[:count], directory)
             for count in (1, len(skus))

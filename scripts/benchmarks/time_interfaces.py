@@ -9,6 +9,7 @@ Run it with PYTHONPATH=python.
 import argparse
 import asyncio
 import http.client
+import re
 import statistics
 import tempfile
 import time
@@ -41,17 +42,25 @@ class Case:
     item_id: int | str | None = None
     any_of_groups: list[list[str]] = field(default_factory=list)
     ranges: list[lockstep.Range] = field(default_factory=list)
+    values: list[lockstep.Values] = field(default_factory=list)
+    # Of one query.
+    vector_count: int = 1
     group_limit: lockstep.GroupLimit | None = None
     return_attributes: list[str] = field(default_factory=list)
 
     def make_options(self) -> dict[str, Any]:
         """Returns the keyword arguments of a search in Python."""
         tag_filter = lockstep.TagFilter(
-            any_of=self.any_of, any_of_groups=self.any_of_groups, ranges=self.ranges
+            any_of=self.any_of,
+            any_of_groups=self.any_of_groups,
+            ranges=self.ranges,
+            values=self.values,
         )
         has_integers = self.exclude_ids and isinstance(self.exclude_ids[0], int)
         return {
-            "filter": tag_filter if self.any_of or self.any_of_groups or self.ranges else None,
+            "filter": tag_filter
+            if any([self.any_of, self.any_of_groups, self.ranges, self.values])
+            else None,
             "exclude_ids": np.array(self.exclude_ids) if has_integers else self.exclude_ids or None,
             "group_limit": self.group_limit,
             "return_attributes": self.return_attributes,
@@ -98,6 +107,20 @@ def print_table(heading: str, rows: Mapping[str, Calls]) -> None:
     print()
 
 
+def format_request(message: Any) -> str:
+    """An AttributeValue is a bare value."""
+    text = json_format.MessageToJson(message, indent=None)
+    return re.sub(r'\{"stringValue": ("[^"]*")\}', r"\1", text)
+
+
+def convert_values(condition: lockstep.Values) -> dict[str, Any]:
+    lists = {"any_of": condition.any_of, "none_of": condition.none_of}
+    return {"attribute": condition.attribute} | {
+        name: [{"string_value": str(value)} for value in values or ()]
+        for name, values in lists.items()
+    }
+
+
 class Interfaces:
     """Makes the calls that send one Case through each interface."""
 
@@ -117,9 +140,10 @@ class Interfaces:
 
     def make_calls(self, case: Case) -> Calls:
         is_batch = case.query_count > 1
-        requests = [self.make_request(case, query) for query in self.queries[: case.query_count]]
+        queries = np.split(self.queries[: case.query_count * case.vector_count], case.query_count)
+        requests = [self.make_request(case, query) for query in queries]
         message = search_pb2.BatchSearchRequest(requests=requests) if is_batch else requests[0]
-        payload, body = message.SerializeToString(), json_format.MessageToJson(message, indent=None)
+        payload, body = message.SerializeToString(), format_request(message)
         method = "/lockstep.v1.SearchService/" + ("BatchSearch" if is_batch else "Search")
         call_grpc = self.channel.unary_unary(method)
         call_python = self.make_python_call(case)
@@ -132,6 +156,20 @@ class Interfaces:
             "CLI": lambda: self.cluster.run_command("search", *flags),
         }
 
+    def make_get_calls(self, ids: list[str], directory: Path) -> Calls:
+        message = search_pb2.GetItemsRequest(ids=ids, timeout_ms=1000 * TIMEOUT_S)
+        payload, body = message.SerializeToString(), format_request(message)
+        call_grpc = self.channel.unary_unary("/lockstep.v1.SearchService/GetItems")
+        path = directory / f"ids-{len(ids)}.txt"
+        path.write_text("\n".join(ids))
+        return {
+            "gRPC": lambda: call_grpc(payload),
+            "HTTP": lambda: self.post_json("/v1/get_items", body),
+            "Python": lambda: self.client.get_items(ids),
+            "asyncio": lambda: self.loop.run_until_complete(self.async_client.get_items(ids)),
+            "CLI": lambda: self.cluster.run_command("get", "--json", "--file", path),
+        }
+
     def make_request(self, case: Case, query: Any) -> search_pb2.SearchRequest:
         fields: dict[str, Any] = {
             "k": case.k,
@@ -140,6 +178,7 @@ class Interfaces:
                 "any_of": case.any_of,
                 "any_of_groups": [{"tags": tags} for tags in case.any_of_groups],
                 "ranges": list(map(asdict, case.ranges)),
+                "values": list(map(convert_values, case.values)),
             },
             "group_limit": case.group_limit and asdict(case.group_limit),
             "return_attributes": case.return_attributes,
@@ -147,7 +186,7 @@ class Interfaces:
         has_strings = any(isinstance(item_id, str) for item_id in case.exclude_ids[:1])
         fields["exclude_string_ids" if has_strings else "exclude_ids"] = case.exclude_ids
         if case.item_id is None:
-            fields["vectors"] = [{"space": SPACE, "values": query.tolist()}]
+            fields["vectors"] = [{"space": SPACE, "values": row.tolist()} for row in query]
         else:
             fields["string_item_id" if isinstance(case.item_id, str) else "item_id"] = case.item_id
         return search_pb2.SearchRequest(**fields)
@@ -164,6 +203,9 @@ class Interfaces:
         rows = self.queries[: case.query_count]
         if case.item_id is not None:
             return lambda client: client.search_similar(case.item_id, case.k, **options)
+        if case.vector_count > 1:
+            rows = self.queries[: case.vector_count]
+            return lambda client: client.search_multi(rows, case.k, space=SPACE, **options)
         if case.query_count > 1:
             return lambda client: client.search_batch(rows, case.k, space=SPACE, **options)
         return lambda client: client.search(rows[0], case.k, space=SPACE, **options)
@@ -172,10 +214,16 @@ class Interfaces:
         flags: list[object] = ["--json", f"--k={case.k}", f"--timeout={TIMEOUT_S}s"]
         if case.item_id is None:
             flags += ["--space", SPACE, "--queries", self.queries_file, "--limit", case.query_count]
+            flags += ["--vectors-per-query", case.vector_count]
         else:
             flags += ["--item-id", case.item_id]
         flags += [f"--any-of-group={','.join(tags)}" for tags in case.any_of_groups]
         flags += [f"--range={entry.attribute}={entry.min}:{entry.max}" for entry in case.ranges]
+        for entry in case.values:
+            for flag, listed in (("--any-value", entry.any_of), ("--no-value", entry.none_of)):
+                flags += (
+                    [f"{flag}={entry.attribute}={','.join(map(str, listed))}"] if listed else []
+                )
         flags += [f"--return-attributes={name}" for name in case.return_attributes]
         if case.group_limit:
             flags.append(f"--group-limit={case.group_limit.attribute}={case.group_limit.max_count}")

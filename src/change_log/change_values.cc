@@ -60,13 +60,17 @@ std::optional<std::string> ConvertValue(const v1::AttributeValue& value, index::
   }
 }
 
+std::string FormatValue(const v1::AttributeValue& value) {
+  if (value.has_string_value()) return value.string_value();
+  return value.has_integer_value() ? fmt::to_string(value.integer_value())
+                                   : fmt::to_string(value.float_value());
+}
+
 std::string DescribeUnfitValue(std::string_view attribute, std::string_view type_name,
                                const v1::AttributeValue& value) {
-  return fmt::format("attribute {} has type {}, which cannot hold {}", QuoteText(attribute),
-                     type_name,
-                     value.has_string_value()    ? QuoteText(value.string_value())
-                     : value.has_integer_value() ? fmt::to_string(value.integer_value())
-                                                 : fmt::to_string(value.float_value()));
+  return fmt::format(
+      "attribute {} has type {}, which cannot hold {}", QuoteText(attribute), type_name,
+      value.has_string_value() ? QuoteText(value.string_value()) : FormatValue(value));
 }
 
 absl::Status CheckChangeFits(const v1::Change& change, const internal::ColumnSchema& columns) {

@@ -27,6 +27,7 @@ std::optional<uint64_t> ConvertId(std::string_view id, v1::IdType id_type);
 
 // Returns the encoding of index/columns/value.h, or nothing if `type` cannot hold the value.
 std::optional<std::string> ConvertValue(const v1::AttributeValue& value, index::ValueType type);
+std::string FormatValue(const v1::AttributeValue& value);
 // Returns the message of the error for a value that ConvertValue refuses.
 std::string DescribeUnfitValue(std::string_view attribute, std::string_view type_name,
                                const v1::AttributeValue& value);

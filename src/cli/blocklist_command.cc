@@ -76,13 +76,7 @@ CommandRunner ConfigureBlocklist(CLI::App& command) {
       .add_option("ACTION", flags->action, "add or remove ids, replace the whole list, or list it")
       ->required()
       ->check(CLI::IsMember({"add", "remove", "replace", "list"}));
-  // With extra arguments allowed, CLI11 parses the id "[a,b]" as a list. Without, it takes
-  // arguments only up to the expected count, which TakeAll does not enforce.
-  command.add_option("ID", flags->id_arguments, "Item ids")
-      ->expected(cluster::kMaxBlockedIdCount)
-      ->allow_extra_args(false)
-      ->take_all()
-      ->option_text("TEXT ...");
+  AddIdArguments(command, flags->id_arguments);
   command.add_option("--file", flags->file, "A text file with one id a line; - is standard input");
   command.add_flag("--allow-unblock", flags->allows_unblocking,
                    "Let `replace` unblock the ids that its input lacks");

@@ -7,6 +7,16 @@
 
 namespace lockstep::cli {
 
+void AddIdArguments(CLI::App& command, std::vector<std::string>& ids) {
+  // With extra arguments allowed, CLI11 parses the id "[a,b]" as a list. Without, it takes
+  // arguments only up to the expected count, which TakeAll does not enforce.
+  command.add_option("ID", ids, "Item ids")
+      ->expected(cluster::kMaxBlockedIdCount)
+      ->allow_extra_args(false)
+      ->take_all()
+      ->option_text("TEXT ...");
+}
+
 IdTypes GetIdTypes(const v1::ClusterStatus& status) {
   IdTypes types;
   for (const v1::VersionStatus* version : {&status.active(), &status.previous(), &status.next()}) {

@@ -1,15 +1,20 @@
-// The ids that `blocklist` takes as arguments or in a text file.
+// The ids that `blocklist` and `get` take as arguments or in a text file.
 
 #pragma once
 
 #include <string>
 #include <string_view>
+#include <vector>
 
+#include "cli/command.h"
 #include "cluster/blocklist/blocklist.h"
 #include "common/status.h"
 #include "lockstep/v1/admin.pb.h"
 
 namespace lockstep::cli {
+
+// Adds the positional arguments.
+void AddIdArguments(CLI::App& command, std::vector<std::string>& ids);
 
 // The kinds of ids that a text may name.
 struct IdTypes {

@@ -5,10 +5,9 @@
 
 #include "builder/input/text_lines.h"
 #include "builder/input/vector_file.h"
-#include "cli/cluster_flags.h"
 #include "cli/command.h"
 #include "cli/filter_flags.h"
-#include "client/search_client.h"
+#include "cli/read_flags.h"
 #include "index/columns/string_ids.h"
 #include "index/types.h"
 #include "manifest/column_schema.h"
@@ -22,10 +21,8 @@ constexpr uint64_t kMaxBatchQueryCount = 32;
 constexpr uint64_t kMaxBatchHitCount = 32'000;
 constexpr size_t kMaxPendingBatchCount = 4;
 
-struct SearchFlags {
-  ClusterFlags cluster;
+struct SearchFlags : ReadFlags {
   std::string space;
-  std::string version;
   std::string query_file;
   std::optional<std::string> item_id;
   uint32_t k = 300;
@@ -34,10 +31,6 @@ struct SearchFlags {
   std::vector<std::string> exclude_ids;
   // Has the fields of AddFilterFlags, and after CompleteRequest all but the vectors.
   v1::SearchRequest request;
-  uint64_t min_epoch = 0;
-  uint64_t min_log_position = 0;
-  Duration max_staleness{};
-  Duration timeout = std::chrono::seconds(30);
   bool allow_partial = false;
   bool json = false;
 };
@@ -82,12 +75,7 @@ absl::Status SetIds(SearchFlags& flags, client::SearchClient& client) {
 absl::Status CompleteRequest(SearchFlags& flags, client::SearchClient& client) {
   v1::SearchRequest& request = flags.request;
   request.set_k(flags.k);
-  request.set_version(flags.version);
-  request.set_min_epoch(flags.min_epoch);
-  request.set_min_log_position(flags.min_log_position);
-  request.set_max_staleness_ms(
-      std::chrono::ceil<std::chrono::milliseconds>(flags.max_staleness).count());
-  request.set_timeout_ms(std::chrono::ceil<std::chrono::milliseconds>(flags.timeout).count());
+  flags.SetRequestFields(request);
   request.set_allow_partial(flags.allow_partial);
   return SetIds(flags, client);
 }
@@ -174,10 +162,7 @@ absl::Status SearchFile(const SearchFlags& flags, client::SearchClient& client) 
 }
 
 absl::Status RunSearch(SearchFlags& flags) {
-  client::SearchClientOptions options{.security = flags.cluster.security};
-  // A batch takes much longer than the single query that the default suits.
-  options.hedging.min_delay = std::chrono::milliseconds(250);
-  LOCKSTEP_ASSIGN_OR_RETURN(options.router_addresses, GetRouterAddresses(flags.cluster));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto options, MakeSearchClientOptions(flags));
   client::SearchClient client(options);
   LOCKSTEP_RETURN_IF_ERROR(CompleteRequest(flags, client));
   if (!flags.item_id) return SearchFile(flags, client);
@@ -193,7 +178,7 @@ absl::Status RunSearch(SearchFlags& flags) {
 
 CommandRunner ConfigureSearch(CLI::App& command) {
   const auto flags = std::make_shared<SearchFlags>();
-  AddClusterFlags(command, flags->cluster);
+  AddReadFlags(command, *flags);
   CLI::Option* space = command.add_option("--space", flags->space, "The space that must answer");
   CLI::Option* queries =
       command.add_option("--queries", flags->query_file, "A file of query vectors")->needs(space);
@@ -217,15 +202,6 @@ CommandRunner ConfigureSearch(CLI::App& command) {
     std::ranges::move(ids, std::back_inserter(flags->exclude_ids));
   };
   AddRepeatableFlag(command, "--exclude-ids", add_excluded_ids, "Omit these items");
-  command.add_option("--pin-version", flags->version,
-                     "The active, previous or staged version that must answer");
-  command.add_option("--alias", *flags->request.mutable_alias(), "The alias that must answer");
-  command.add_option("--min-epoch", flags->min_epoch, "Refuse answers from an older epoch");
-  command.add_option("--min-log-position", flags->min_log_position,
-                     "Answer with the changes up to this position");
-  AddDurationFlag(command, "--max-staleness", flags->max_staleness,
-                  "Refuse answers that may lack older changes; 0s is no limit");
-  AddDurationFlag(command, "--timeout", flags->timeout, "The timeout of each batch of queries");
   command.add_flag("--allow-partial", flags->allow_partial, "Accept answers that lack shards");
   command.add_flag("--json", flags->json, "Print one SearchResponse per line");
   command.parse_complete_callback([flags] {

@@ -11,7 +11,8 @@ constexpr Duration kDefaultTimeout = std::chrono::seconds(1);
 // Lets the router's own DEADLINE_EXCEEDED, which names the cause, arrive first.
 constexpr Duration kReplyMargin = std::chrono::milliseconds(50);
 
-Duration GetTimeout(const v1::SearchRequest& request) {
+template <typename Request>
+Duration GetTimeout(const Request& request) {
   return request.timeout_ms() == 0 ? kDefaultTimeout
                                    : std::chrono::milliseconds(request.timeout_ms());
 }
@@ -78,7 +79,8 @@ void SearchClient::StartCall(std::string_view method, const Request& request, Du
   dispatcher_->SubmitCall(std::move(call));
 }
 
-void SearchClient::RaiseMinEpoch(v1::SearchRequest& request) const {
+template <typename Request>
+void SearchClient::RaiseMinEpoch(Request& request) const {
   if (automatic_min_epoch_) {
     request.set_min_epoch(std::max<uint64_t>(request.min_epoch(), highest_epoch_));
   }
@@ -104,6 +106,13 @@ void SearchClient::StartBatchSearch(v1::BatchSearchRequest request,
   StartCall(kMethod, request, timeout, min_epoch, std::move(callback));
 }
 
+void SearchClient::StartGetItems(v1::GetItemsRequest request,
+                                 ReplyCallback<v1::GetItemsResponse> callback) {
+  constexpr std::string_view kMethod = "/lockstep.v1.SearchService/GetItems";
+  RaiseMinEpoch(request);
+  StartCall(kMethod, request, GetTimeout(request), request.min_epoch(), std::move(callback));
+}
+
 absl::StatusOr<v1::SearchResponse> SearchClient::Search(v1::SearchRequest request) {
   return WaitForResponse<v1::SearchResponse>(
       [&](auto callback) { StartSearch(std::move(request), std::move(callback)); });
@@ -112,6 +121,11 @@ absl::StatusOr<v1::SearchResponse> SearchClient::Search(v1::SearchRequest reques
 absl::StatusOr<v1::BatchSearchResponse> SearchClient::BatchSearch(v1::BatchSearchRequest request) {
   return WaitForResponse<v1::BatchSearchResponse>(
       [&](auto callback) { StartBatchSearch(std::move(request), std::move(callback)); });
+}
+
+absl::StatusOr<v1::GetItemsResponse> SearchClient::GetItems(v1::GetItemsRequest request) {
+  return WaitForResponse<v1::GetItemsResponse>(
+      [&](auto callback) { StartGetItems(std::move(request), std::move(callback)); });
 }
 
 absl::StatusOr<v1::EpochInfo> SearchClient::GetEpoch() {

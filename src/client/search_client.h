@@ -44,11 +44,13 @@ class SearchClient {
 
   absl::StatusOr<v1::SearchResponse> Search(v1::SearchRequest request);
   absl::StatusOr<v1::BatchSearchResponse> BatchSearch(v1::BatchSearchRequest request);
+  absl::StatusOr<v1::GetItemsResponse> GetItems(v1::GetItemsRequest request);
   absl::StatusOr<v1::EpochInfo> GetEpoch();
 
   void StartSearch(v1::SearchRequest request, ReplyCallback<v1::SearchResponse> callback);
   void StartBatchSearch(v1::BatchSearchRequest request,
                         ReplyCallback<v1::BatchSearchResponse> callback);
+  void StartGetItems(v1::GetItemsRequest request, ReplyCallback<v1::GetItemsResponse> callback);
 
   // Optional: keeps the time to connect out of the first calls' latency.
   void WaitForConnections(Duration timeout) { dispatcher_->WaitForConnections(timeout); }
@@ -62,7 +64,8 @@ class SearchClient {
   template <typename Request, typename Response>
   void StartCall(std::string_view method, const Request& request, Duration timeout,
                  uint64_t min_epoch, ReplyCallback<Response> callback);
-  void RaiseMinEpoch(v1::SearchRequest& request) const;
+  template <typename Request>
+  void RaiseMinEpoch(Request& request) const;
 
   const bool automatic_min_epoch_;
   // Written only by the dispatcher's thread.

@@ -14,8 +14,10 @@ namespace lockstep {
 // Returns the same JSON value as FormatJson.
 std::string FormatSearchJson(const v1::SearchResponse& response);
 std::string FormatSearchJson(const v1::BatchSearchResponse& batch);
+// The same, but an attribute's value is a bare string or number.
+std::string FormatSearchJson(const v1::GetItemsResponse& response);
 
-// Reads protobuf's JSON mapping into an empty SearchRequest or BatchSearchRequest. An id or a
+// Reads protobuf's JSON mapping into an empty request of SearchService. An id or a
 // bound that its field cannot hold goes to the field that can.
 absl::Status ParseSearchJson(std::string_view text, google::protobuf::Message& request);
 

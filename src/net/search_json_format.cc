@@ -74,6 +74,21 @@ void AppendCatalogFields(const v1::SearchResponse& response, fmt::memory_buffer&
   if (!response.attributes().empty()) output.push_back(']');
 }
 
+template <typename Response>
+void AppendVersionFields(const Response& response, fmt::memory_buffer& output) {
+  fmt::format_to(fmt::appender(output), R"(,"epoch":"{}","version":)", response.epoch());
+  AppendString(response.version(), output);
+  fmt::format_to(fmt::appender(output), R"(,"version_epoch":"{}","space":)",
+                 response.version_epoch());
+  AppendString(response.space(), output);
+}
+
+template <typename Response>
+void AppendPositionFields(const Response& response, fmt::memory_buffer& output) {
+  fmt::format_to(fmt::appender(output), R"(,"log_position":"{}","staleness_ms":{})",
+                 response.log_position(), response.staleness_ms());
+}
+
 void AppendResponse(const v1::SearchResponse& response, fmt::memory_buffer& output) {
   // JSON has no number for these.
   if (!std::ranges::all_of(response.scores(), [](float score) { return std::isfinite(score); })) {
@@ -87,19 +102,55 @@ void AppendResponse(const v1::SearchResponse& response, fmt::memory_buffer& outp
     AppendIntegers(ids, output);
   }
   const fmt::appender appender(output);
-  fmt::format_to(appender, FMT_COMPILE(R"(],"scores":[{}],"epoch":"{}","version":)"),
-                 fmt::join(response.scores(), ","), response.epoch());
-  AppendString(response.version(), output);
-  fmt::format_to(appender, R"(,"version_epoch":"{}","space":)", response.version_epoch());
-  AppendString(response.space(), output);
-  fmt::format_to(appender, R"(,"missing_shards":[{}],"log_position":"{}","staleness_ms":{})",
-                 fmt::join(response.missing_shards(), ","), response.log_position(),
-                 response.staleness_ms());
+  fmt::format_to(appender, FMT_COMPILE(R"(],"scores":[{}])"), fmt::join(response.scores(), ","));
+  AppendVersionFields(response, output);
+  fmt::format_to(appender, R"(,"missing_shards":[{}])", fmt::join(response.missing_shards(), ","));
+  AppendPositionFields(response, output);
   AppendCatalogFields(response, output);
   output.push_back('}');
 }
 
+void AppendValue(const v1::AttributeValue& value, fmt::memory_buffer& output) {
+  if (value.has_string_value()) return AppendString(value.string_value(), output);
+  AppendText(value.has_integer_value() ? fmt::to_string(value.integer_value())
+                                       : fmt::to_string(value.float_value()),
+             output);
+}
+
+void AppendItem(const v1::Item& item, fmt::memory_buffer& output) {
+  AppendText(R"({"id":)", output);
+  AppendString(item.id(), output);
+  fmt::format_to(fmt::appender(output), FMT_COMPILE(R"(,"state":"{}","vector":[{}],"tags":[)"),
+                 v1::ItemState_Name(item.state()), fmt::join(item.vector(), ","));
+  AppendStrings(item.tags(), output);
+  AppendText(R"(],"attributes":{)", output);
+  std::vector<const std::string*> names;
+  for (const auto& [name, value] : item.attributes()) names.push_back(&name);
+  std::ranges::sort(names, {}, [](const std::string* name) { return std::string_view(*name); });
+  for (const std::string* name : names) {
+    if (name != names.front()) output.push_back(',');
+    AppendString(*name, output);
+    output.push_back(':');
+    AppendValue(item.attributes().at(*name), output);
+  }
+  AppendText("}}", output);
+}
+
 }  // namespace
+
+std::string FormatSearchJson(const v1::GetItemsResponse& response) {
+  fmt::memory_buffer text;
+  AppendText(R"({"items":[)", text);
+  for (int index = 0; index < response.items_size(); ++index) {
+    if (index > 0) text.push_back(',');
+    AppendItem(response.items(index), text);
+  }
+  text.push_back(']');
+  AppendVersionFields(response, text);
+  AppendPositionFields(response, text);
+  text.push_back('}');
+  return fmt::to_string(text);
+}
 
 std::string FormatSearchJson(const v1::SearchResponse& response) {
   fmt::memory_buffer text;

@@ -9,7 +9,7 @@ import numpy as np
 from faults.answer_checks import BlocklistHistory, check_labels, check_scores, select_comparison
 from faults.catalog_fields import REQUEST_KINDS
 from faults.recall_checks import ALL_VERSIONS, RecallSample
-from faults.reference import NEVER, SPARE_ROW_COUNT, Reference
+from faults.reference import ABSENT_ROW, NEVER, SPARE_ROW_COUNT, VECTORLESS_ROW, Reference
 
 
 def find_passing_rows(catalog, fields, conditions):
@@ -27,6 +27,12 @@ def find_passing_rows(catalog, fields, conditions):
     for bounds in clauses.get("ranges", ()):
         values = fields.attributes[bounds["attribute"]]
         passes &= (bounds["min"] <= values) & (values <= bounds["max"])
+    for condition in clauses.get("values", ()):
+        values = fields.attributes[condition["attribute"]]
+        if "any_of" in condition:
+            passes &= np.isin(values, condition["any_of"])
+        if "none_of" in condition:
+            passes &= ~np.isin(values, condition["none_of"])
     return passes
 
 
@@ -49,6 +55,36 @@ def check_attributes(answer, fields, rows):
         actual = entry["strings"] if expected.dtype.kind == "U" else np.float32(entry["floats"])
         if not np.array_equal(actual, expected):
             return answer.make_violation("P1", f"{entry['attribute']} is not the items'")
+    return None
+
+
+def is_row_content(item, reference, row):
+    fields, attributes = reference.fields, item["attributes"]
+    return (
+        np.array_equal(np.float32(item["vector"]), reference.catalog.vectors[row])
+        and item["tags"] == sorted(tag for tag, mask in fields.tags.items() if mask[row])
+        and attributes == {name: values[row].item() for name, values in fields.attributes.items()}
+    )
+
+
+def check_items(answer, reference, write_count, blocked_ids, optional_ids):
+    """The last two are the results of BlocklistHistory.get_blocked_ids."""
+    if [item["id"] for item in answer.items] != answer.conditions["ids"]:
+        return answer.make_violation("P3", "the items are not those of the request, in order")
+    ids = [int(item["id"]) for item in answer.items]
+    rows = reference.find_rows(np.array(ids, np.uint64), write_count).tolist()
+    for item, item_id, row in zip(answer.items, ids, rows, strict=True):
+        state = item["state"].removeprefix("ITEM_STATE_")
+        has_content = item["vector"] or item["tags"] or item["attributes"]
+        if item_id in blocked_ids and has_content:
+            return answer.make_violation("P12", f"the blocked item {item_id} has content")
+        if state == "BLOCKED" and item_id in optional_ids and not has_content:
+            continue
+        expected_state = {ABSENT_ROW: "ABSENT", VECTORLESS_ROW: "MISSING_VECTOR"}.get(row, "LIVE")
+        if state != expected_state:
+            return answer.make_violation("P1", f"item {item_id} is {state}, not {expected_state}")
+        if state == "LIVE" and not is_row_content(item, reference, row):
+            return answer.make_violation("P1", f"item {item_id} has another content")
     return None
 
 
@@ -79,6 +115,9 @@ class CatalogChecker:
     def _compare_answer(self, answer, write_count):
         reference = self._get_reference(answer.version)
         catalog, fields, vectors = reference.catalog, reference.fields, answer.vectors
+        if answer.kind == "get_items":
+            id_sets = self._blocklist.get_blocked_ids(answer)
+            return check_items(answer, reference, write_count, *id_sets), answer.items, []
         if item_id := answer.conditions.get("item_id"):
             [row] = reference.find_rows(np.array([int(item_id)], np.uint64), write_count)
             vectors = {catalog.space: catalog.vectors[row]}

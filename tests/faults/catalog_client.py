@@ -1,4 +1,4 @@
-"""Sends filtered, grouped and item queries over HTTP until SIGINT, and logs them as `bench` does.
+"""Sends the requests of catalog_fields.py over HTTP until SIGINT, and logs them as `bench` does.
 
 It fails over, hedges, retries unavailable routers and sends min_epoch. It needs only the standard
 library.
@@ -26,11 +26,24 @@ def encode_array(type_code, values):
     return base64.b64encode(array(type_code, values)).decode()
 
 
-def post_search(address, body, timeout_s):
+def make_call(request, k):
+    """Returns the path and the body."""
+    if request["kind"] == "get_items":
+        return "/v1/get_items", request["conditions"]
+    vectors = [
+        {"space": space, "values": values[start : start + dimension]}
+        for space, values in request["vectors"].items()
+        for dimension in [len(values) // request["vector_count"]]
+        for start in range(0, len(values), dimension)
+    ]
+    return "/v1/search", request["conditions"] | {"vectors": vectors, "k": k}
+
+
+def post_call(address, call, timeout_s):
     """Returns the response or the error body, which has a code."""
     connection = http.client.HTTPConnection(address, timeout=timeout_s)
     try:
-        connection.request("POST", "/v1/search", body)
+        connection.request("POST", *call)
         return json.load(connection.getresponse())
     except (OSError, http.client.HTTPException) as error:
         return {"code": "UNAVAILABLE", "message": repr(error)}
@@ -49,42 +62,37 @@ class CatalogClient:
 
     def send_request(self, request, first_router_index):
         line = request | {"send_time": time.time(), "k": self._k, "min_epoch": self._min_epoch}
-        body = request["conditions"] | {
-            "vectors": [
-                {"space": space, "values": values} for space, values in request["vectors"].items()
-            ],
-            "k": self._k,
-            "min_epoch": line["min_epoch"],
-            "timeout_ms": int(1000 * self._timeout_s),
-        }
+        path, body = make_call(request, self._k)
+        bounds = {"min_epoch": line["min_epoch"], "timeout_ms": int(1000 * self._timeout_s)}
+        call = (path, json.dumps(body | bounds))
         routers = self._routers[first_router_index:] + self._routers[:first_router_index]
         deadline = time.monotonic() + self._timeout_s
-        router, reply = self._call_routers(routers, json.dumps(body), deadline)
+        router, reply = self._call_routers(routers, call, deadline)
         line["round_count"] = 1
         for delay_s in ROUND_DELAYS_S:
             if reply.get("code") != "UNAVAILABLE" or time.monotonic() + delay_s >= deadline:
                 break
             time.sleep(delay_s)
             line["round_count"] += 1
-            router, reply = self._call_routers(routers, json.dumps(body), deadline)
+            router, reply = self._call_routers(routers, call, deadline)
         line |= reply | {"end_time": time.time(), "router": router}
         line["vectors"] = {
             space: encode_array("f", values) for space, values in request["vectors"].items()
         }
         if "code" not in reply:
             line |= {name: int(reply[name]) for name in ("epoch", "version_epoch", "log_position")}
-            line["ids"] = encode_array("Q", map(int, reply["ids"]))
-            line["scores"] = encode_array("f", reply["scores"])
+            line["ids"] = encode_array("Q", map(int, reply.get("ids", ())))
+            line["scores"] = encode_array("f", reply.get("scores", ()))
         with self._lock:
             self._min_epoch = max(self._min_epoch, line.get("epoch", 0))
             print(json.dumps(line), file=self._log, flush=True)
 
-    def _call_routers(self, routers, body, deadline):
+    def _call_routers(self, routers, call, deadline):
         """Returns a router's name and the first answer, or else the first error."""
         replies, errors = queue.SimpleQueue(), []
 
         def call_router(name, address):
-            replies.put((name, post_search(address, body, self._timeout_s + 1)))
+            replies.put((name, post_call(address, call, self._timeout_s + 1)))
 
         for index in itertools.count():
             remaining_s = deadline - time.monotonic()

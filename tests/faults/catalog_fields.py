@@ -6,12 +6,15 @@ fields, each field is a function of its own source vector.
 """
 
 from dataclasses import dataclass, replace
+from random import Random
 
 import numpy as np
 from harness import Store
 
 REQUESTS_PER_KIND = 100
 EXCLUDED_ID_COUNT = 20
+QUERY_VECTOR_COUNT = 3
+READ_IDS_PER_POOL = 8
 SELLER_BIT_COUNT = 9
 ATTRIBUTE_NAMES = ["price", "seller"]
 # In the order of the arguments of combine_fields.
@@ -25,8 +28,20 @@ CONDITIONS_BY_KIND = {
         "filter": {"none_of": ["north"], "ranges": [{"attribute": "price", "min": 20, "max": 45.5}]}
     },
     "group_limit": {"group_limit": {"attribute": "seller", "max_count": 3}},
+    "values": {
+        "filter": {
+            "values": [
+                {"attribute": "seller", "any_of": [f"seller-{code}" for code in range(0, 512, 5)]},
+                {"attribute": "price", "none_of": list(range(100))},
+            ]
+        }
+    },
+    "several_vectors": {
+        "filter": {"all_of": ["in stock"]},
+        "group_limit": {"attribute": "seller", "max_count": 3},
+    },
 }
-REQUEST_KINDS = [*CONDITIONS_BY_KIND, "exclusions", "item"]
+REQUEST_KINDS = [*CONDITIONS_BY_KIND, "exclusions", "item", "get_items"]
 
 
 @dataclass(frozen=True)
@@ -111,12 +126,19 @@ class FieldStore(Store):
 
 
 def list_catalog_requests(dataset):
-    """Returns the input of catalog_client.py: each request's kind, vectors and conditions."""
+    """Returns the input of catalog_client.py: each request's kind, vectors and conditions.
+
+    The vectors of one space follow one another in one list.
+    """
     catalogs = list(dataset.catalogs.values())
     # Up to half of these ids have a written vector.
     item_ids = dataset.write_plan.updated_ids[: REQUESTS_PER_KIND // 2]
     item_ids += dataset.write_plan.list_unwritten_ids()
     item_ids = [item_id for item_id in item_ids if item_id not in dataset.blocklist_candidates]
+    writes = dataset.write_plan.writes.values()
+    written_ids = [change.item_id for changes in writes for change in changes]
+    id_pools = [written_ids, item_ids, dataset.blocklist_candidates]
+    random = Random(0)
     requests = []
     for index in range(REQUESTS_PER_KIND):
         vectors = {space: rows[index].tolist() for space, rows in dataset.queries.items()}
@@ -126,12 +148,24 @@ def list_catalog_requests(dataset):
             "exclusions": {"exclude_ids": list(map(str, best_ids))},
             "item": {"item_id": str(item_ids[index])},
         }
+        several_vectors = {
+            space: np.take(rows, range(index, index + QUERY_VECTOR_COUNT), 0, mode="wrap")
+            .ravel()
+            .tolist()
+            for space, rows in dataset.queries.items()
+        }
         requests += [
             {
                 "kind": kind,
-                "vectors": {} if kind == "item" else vectors,
+                "vectors": {"item": {}, "several_vectors": several_vectors}.get(kind, vectors),
+                "vector_count": QUERY_VECTOR_COUNT if kind == "several_vectors" else 1,
                 "conditions": conditions | {"return_attributes": ATTRIBUTE_NAMES},
             }
             for kind, conditions in conditions_by_kind.items()
         ]
+        ids = [
+            item_id for pool in id_pools for item_id in random.choices(pool, k=READ_IDS_PER_POOL)
+        ]
+        conditions = {"ids": list(map(str, ids))}
+        requests.append({"kind": "get_items", "vectors": {}, "conditions": conditions})
     return requests

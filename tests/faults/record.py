@@ -60,6 +60,7 @@ class Request:
     kind: str = ""
     conditions: dict = None
     attributes: list = None
+    items: list = None
 
     def make_violation(self, promise, message):
         origin = f"client {self.client}, {self.router}"

@@ -12,6 +12,7 @@ from faults.catalog_fields import FIELD_NAMES, combine_fields
 
 # A ranking keeps this many rows beyond k, to replace blocked ids.
 SPARE_ROW_COUNT = 64
+ABSENT_ROW, VECTORLESS_ROW = -1, -2
 NEVER = np.iinfo(np.int32).max
 
 
@@ -34,7 +35,7 @@ class Reference:
 
     def __init__(self, dataset, version, writes=()):
         export = self._export = dataset.catalogs[version]
-        # By id: the write counts at which its row changes, and the new rows, -1 for none.
+        # By id: the write counts at which its row changes, and the new rows.
         self._histories = defaultdict(lambda: ([], []))
         self._written_items, ids, current_items = [], [], {}
         for write_count, write in enumerate(writes, 1):
@@ -46,7 +47,10 @@ class Reference:
                 current_items[item_id] = item
                 has_row = item is not None and item["vector"] is not None
                 self._histories[item_id][0].append(write_count)
-                self._histories[item_id][1].append(len(export.ids) + len(ids) if has_row else -1)
+                no_row = ABSENT_ROW if item is None else VECTORLESS_ROW
+                self._histories[item_id][1].append(
+                    len(export.ids) + len(ids) if has_row else no_row
+                )
                 if has_row:
                     ids.append(item_id)
                     self._written_items.append(item)
@@ -69,14 +73,14 @@ class Reference:
         return combine_fields(*map(self._join_column, FIELD_NAMES))
 
     def find_rows(self, ids, write_count):
-        """Returns -1 for an absent id."""
+        """Returns ABSENT_ROW or VECTORLESS_ROW for an id without a row."""
 
         def find_row(item_id):
             if item_id in self._histories:
                 write_counts, rows = self._histories[item_id]
                 if index := bisect.bisect(write_counts, write_count):
                     return rows[index - 1]
-            return self._export.rows_by_id.get(item_id, -1)
+            return self._export.rows_by_id.get(item_id, ABSENT_ROW)
 
         return np.array(list(map(find_row, ids.tolist())), int)
 
@@ -85,11 +89,18 @@ class Reference:
         return rows[is_started & (write_count < self._end_counts[rows])]
 
     def compute_scores(self, rows, query):
-        return compute_scores(self.catalog.metric, self._vectors[rows], query)
+        """query is a vector, or several in one array, whose highest score counts."""
+        vectors = self._vectors[rows]
+        results = [
+            compute_scores(self.catalog.metric, vectors, row) for row in self._split_query(query)
+        ]
+        return np.max(results, axis=0)
 
     def sort_rows(self, rows, query, min_count=NEVER):
         """Returns the best of rows, best first: at least min_count that are always present."""
-        costs = -np.einsum("ij,j->i", self._vectors, query.astype(np.float64))
+        costs = -np.max(
+            [np.einsum("ij,j->i", self._vectors, row) for row in self._split_query(query)], axis=0
+        )
         unwritten_costs = costs[rows[self._is_unwritten[rows]]]
         if min_count < len(unwritten_costs):
             rows = rows[costs[rows] <= np.partition(unwritten_costs, min_count)[min_count]]
@@ -102,6 +113,9 @@ class Reference:
             rows = np.arange(len(self._vectors))
             self._rankings[key] = self.sort_rows(rows, query, k + SPARE_ROW_COUNT)
         return self.select_present_rows(self._rankings[key], write_count)
+
+    def _split_query(self, query):
+        return np.asarray(query, np.float64).reshape(-1, self._vectors.shape[1])
 
     def _get_exported_item(self, item_id):
         if (row := self._export.rows_by_id.get(item_id)) is None:
@@ -118,7 +132,7 @@ class Reference:
         start_counts = np.zeros(len(self._vectors), np.int32)
         end_counts = np.full(len(self._vectors), NEVER, np.int32)
         for item_id, history in self._histories.items():
-            previous_row = self._export.rows_by_id.get(item_id, -1)
+            previous_row = self._export.rows_by_id.get(item_id, ABSENT_ROW)
             for write_count, row in zip(*history, strict=True):
                 if previous_row >= 0:
                     end_counts[previous_row] = write_count

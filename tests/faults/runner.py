@@ -31,6 +31,8 @@ MAX_PART_INTERVAL_S = 3
 # From the healing of a fault to the injection of its successor.
 MAX_SUCCESSION_INTERVAL_S = 0.3
 # The clients continue this long after the last fault's writes have been reported visible.
+# The catalog client has the rate of one client for this many kinds of requests.
+KINDS_PER_CLIENT = 8
 FINAL_LOAD_DURATION_S = 0.5
 # Shorter than the default, so that a fault of LONG_DURATION_S outlasts it.
 IDLE_PERIOD = "3s"
@@ -153,8 +155,9 @@ class ScenarioRun:
         )
         if self._has_attributes:
             addresses = {router.name: router.http_address for router in self._deployment.routers}
+            qps = scenario.qps_per_client * len(REQUEST_KINDS) / KINDS_PER_CLIENT
             self._recorder.start_catalog_client(
-                self._directory, addresses, scenario.qps_per_client, scenario.k, self._seed
+                self._directory, addresses, qps, scenario.k, self._seed
             )
         self._writer.start_stream()
         try:

@@ -26,18 +26,48 @@ PASSING_ROWS = {
     "rare_tag": TAGS["rare"],
     "correlated_tag": TAGS["north"],
     "range": ~TAGS["north"] & (PRICES >= 20) & (PRICES <= 45.5),
+    "values": np.char.endswith(FIELDS.attributes["seller"], "0")
+    | np.char.endswith(FIELDS.attributes["seller"], "5"),
+    "several_vectors": TAGS["in stock"],
 }
+PASSING_ROWS["values"] &= (PRICES >= 100) | (PRICES % 1 != 0)
 KINDS = sorted({request["kind"] for request in REQUESTS})
+
+
+def make_items_answer(request, time):
+    def make_item(item_id):
+        if (row := CATALOG.rows_by_id.get(int(item_id))) is None:
+            fields = {"state": "ITEM_STATE_ABSENT", "vector": [], "tags": [], "attributes": {}}
+            return {"id": item_id, **fields}
+        return {
+            "id": item_id,
+            "state": "ITEM_STATE_LIVE",
+            "vector": CATALOG.vectors[row].tolist(),
+            "tags": sorted(tag for tag, mask in TAGS.items() if mask[row]),
+            "attributes": {name: values[row].item() for name, values in FIELDS.attributes.items()},
+        }
+
+    return replace(
+        make_request(time, epoch=1, version_epoch=1, version="a1", space="a"),
+        kind=request["kind"],
+        vectors={},
+        conditions=request["conditions"],
+        ids=np.array([], np.uint64),
+        items=list(map(make_item, request["conditions"]["ids"])),
+    )
 
 
 def make_answer(kind, index=0, ignores_conditions=False, lost_ranks=(), time=2):
     """Returns the true answer of version a1, except as the arguments say."""
     request = [request for request in REQUESTS if request["kind"] == kind][index]
+    if kind == "get_items":
+        return make_items_answer(request, time)
     conditions = request["conditions"]
     vectors = {space: np.float32(values) for space, values in request["vectors"].items()}
     excluded_ids = conditions.get("exclude_ids", [conditions.get("item_id")])
     query = vectors["a"] if vectors else CATALOG.vectors[CATALOG.rows_by_id[int(excluded_ids[0])]]
-    scores = CATALOG.vectors.astype(np.float64) @ query
+    queries = query.reshape(request["vector_count"], -1)
+    scores = (queries @ CATALOG.vectors.T.astype(np.float64)).max(axis=0)
     rows, sellers = [], FIELDS.attributes["seller"]
     for row in np.argsort(-scores):
         if len(rows) < K + len(lost_ranks) and (
@@ -45,7 +75,7 @@ def make_answer(kind, index=0, ignores_conditions=False, lost_ranks=(), time=2):
             or (
                 (kind not in PASSING_ROWS or PASSING_ROWS[kind][row])
                 and str(CATALOG.ids[row]) not in excluded_ids
-                and (kind != "group_limit" or (sellers[rows] == sellers[row]).sum() < 3)
+                and ("group_limit" not in conditions or (sellers[rows] == sellers[row]).sum() < 3)
             )
         ):
             rows.append(row)
@@ -69,9 +99,31 @@ def test_true_answer_passes(kind):
     assert list_broken_promises([make_answer(kind)]) == set()
 
 
-@pytest.mark.parametrize("kind", sorted(set(KINDS) - {"plain"}))
+@pytest.mark.parametrize("kind", sorted(set(KINDS) - {"plain", "get_items"}))
 def test_ignored_condition_is_found(kind):
     assert list_broken_promises([make_answer(kind, ignores_conditions=True)]) & {"P3", "P4"}
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"state": "ITEM_STATE_ABSENT"},
+        {"state": "ITEM_STATE_BLOCKED"},
+        {"vector": CATALOG.vectors[0].tolist()},
+        {"tags": ["unknown"]},
+        {"attributes": {}},
+    ],
+)
+def test_wrong_item_breaks_p1(fields):
+    answer = make_answer("get_items")
+    answer.items[-1] |= fields
+    assert list_broken_promises([answer]) == {"P1"}
+
+
+def test_content_of_a_blocked_item_breaks_p12():
+    answer = make_answer("get_items", time=6)
+    commands = [make_command(2, "blocklist", "add", answer.items[-1]["id"])]
+    assert list_broken_promises([answer], commands=commands) == {"P12"}
 
 
 def test_missed_hit_breaks_p4():

@@ -178,16 +178,27 @@ RowTags TagIndex::DecodeTags() const {
   return tags;
 }
 
-std::vector<std::string> TagIndex::FindRowTags(uint32_t row) const {
-  std::vector<std::string> names;
-  for (size_t tag = 0; tag < GetTagCount(); ++tag) {
-    const TaggedRows rows = GetRows(tag);
-    if (rows.bitmap.empty() ? !std::ranges::binary_search(rows.rows, row)
-                            : (rows.bitmap[row / 64] >> row % 64 & 1) == 0) {
+std::vector<std::vector<std::string>> TagIndex::FindRowTags(std::span<const uint32_t> rows) const {
+  std::vector<std::vector<std::string>> names(rows.size());
+  for (size_t tag = 0; tag < GetTagCount() && !rows.empty(); ++tag) {
+    const auto add_name = [&](size_t index) {
+      const auto alias = std::ranges::find(aliases_, tag, &Alias::tag);
+      names[index].emplace_back(alias != aliases_.end() ? alias->normalized_name : GetName(tag));
+    };
+    const TaggedRows tagged = GetRows(tag);
+    if (tagged.bitmap.empty() && tagged.row_count < rows.size()) {
+      for (const uint32_t row : tagged.rows) {
+        const auto found = std::ranges::lower_bound(rows, row);
+        if (found != rows.end() && *found == row) add_name(found - rows.begin());
+      }
       continue;
     }
-    const auto alias = std::ranges::find(aliases_, tag, &Alias::tag);
-    names.emplace_back(alias != aliases_.end() ? alias->normalized_name : GetName(tag));
+    for (size_t i = 0; i < rows.size(); ++i) {
+      if (tagged.bitmap.empty() ? std::ranges::binary_search(tagged.rows, rows[i])
+                                : HasBit(tagged.bitmap, rows[i])) {
+        add_name(i);
+      }
+    }
   }
   return names;
 }

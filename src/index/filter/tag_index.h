@@ -85,8 +85,9 @@ class TagIndex {
 
   // Returns the tags of every row, with the names that a filter finds them by.
   RowTags DecodeTags() const;
-  // The same for one row, in time proportional to the number of tags.
-  std::vector<std::string> FindRowTags(uint32_t row) const;
+  // The same for some distinct, ascending rows, in time at least proportional to the number of
+  // tags.
+  std::vector<std::vector<std::string>> FindRowTags(std::span<const uint32_t> rows) const;
 
  private:
   absl::Status ValidateEntry(size_t index) const;

@@ -19,6 +19,11 @@ void ChangeMemory::UnpinGeneration(uint64_t generation) {
   pinned_generations_.erase(pinned_generations_.find(generation));
 }
 
+uint64_t ChangeMemory::GetOldestGeneration() {
+  const absl::MutexLock lock(&mutex_);
+  return pinned_generations_.empty() ? UINT64_MAX : *pinned_generations_.begin();
+}
+
 void ChangeMemory::RetireBlock(std::unique_ptr<ValueBlock> block, uint64_t generation) {
   const absl::MutexLock lock(&mutex_);
   retired_blocks_.push_back({std::move(block), generation});

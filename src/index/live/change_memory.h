@@ -23,6 +23,8 @@ class ChangeMemory {
   // A reader pins its generation before a later one has any change.
   void PinGeneration(uint64_t generation);
   void UnpinGeneration(uint64_t generation);
+  // Returns the lowest pinned generation, or UINT64_MAX.
+  uint64_t GetOldestGeneration();
 
   // Readers of `generation` and later do not reach `block`. `generation` never decreases.
   void RetireBlock(std::unique_ptr<ValueBlock> block, uint64_t generation);

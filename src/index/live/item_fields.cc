@@ -23,7 +23,7 @@ std::vector<std::string> ReadTags(const Segment& segment, const RowTags& stored_
       tags.push_back(stored_tags.names[stored_tags.name_indexes[i]]);
     }
   } else {
-    tags = segment.GetTags().FindRowTags(row);
+    tags = std::move(segment.GetTags().FindRowTags({{static_cast<uint32_t>(row)}}).front());
   }
   return tags;
 }

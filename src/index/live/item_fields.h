@@ -23,6 +23,15 @@ struct ItemFields {
   std::vector<std::string> attributes;
 };
 
+// An item outside the segments.
+struct Item {
+  std::string string_id;
+  ItemFields fields;
+  // Empty if it is missing, since `missing_time_ms`.
+  std::vector<float> vector;
+  int64_t missing_time_ms = 0;
+};
+
 // `stored_tags` is the result of DecodeTags for the segment's tags, or is empty.
 std::vector<std::string> ReadTags(const Segment& segment, const RowTags& stored_tags, size_t row);
 std::vector<std::string> ReadAttributes(const Segment& segment, const LiveShardOptions& options,

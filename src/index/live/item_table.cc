@@ -11,14 +11,6 @@ namespace lockstep::index {
 using Operation = ItemChange::Operation;
 using VectorAction = ItemChange::VectorAction;
 
-uint64_t ItemTable::Item::GetMemoryBytes() const {
-  uint64_t size_bytes = sizeof(Item) + string_id.size();
-  for (const std::string& tag : fields.tags) size_bytes += sizeof(std::string) + tag.size();
-  for (const std::string& value : fields.attributes)
-    size_bytes += sizeof(std::string) + value.size();
-  return size_bytes;
-}
-
 ItemTable::ItemTable(std::shared_ptr<ShardContext> context, std::shared_ptr<const Segment> base)
     : context_(std::move(context)),
       base_(std::move(base)),
@@ -111,7 +103,7 @@ std::optional<ItemTable::Location> ItemTable::FindRow(uint64_t id) const {
 }
 
 bool ItemTable::HasItem(uint64_t id) const {
-  return vectorless_items_.contains(id) || FindRow(id).has_value();
+  return context_->vectorless_items.FindNewestItem(id) != nullptr || FindRow(id).has_value();
 }
 
 void ItemTable::UpdateRow(Location location, const ItemChange& change) {
@@ -133,14 +125,10 @@ void ItemTable::RemoveItem(uint64_t id) {
     buffered_rows_.erase(id);
     return;
   }
-  const auto entry = vectorless_items_.find(id);
-  const int64_t time_ms = entry->second.missing_time_ms;
-  if (--vectorless_counts_[time_ms] == 0) vectorless_counts_.erase(time_ms);
-  context_->memory.AddBytes(-static_cast<int64_t>(entry->second.GetMemoryBytes()));
-  vectorless_items_.erase(entry);
+  context_->vectorless_items.RemoveItem(id, context_->generation);
 }
 
-ItemTable::Item ItemTable::TakeItem(uint64_t id) {
+Item ItemTable::TakeItem(uint64_t id) {
   Item item;
   if (const std::optional<Location> location = FindRow(id)) {
     const Segment& segment = location->segment->GetNewestState();
@@ -151,7 +139,7 @@ ItemTable::Item ItemTable::TakeItem(uint64_t id) {
                    ReadAttributes(segment, context_->options, location->row)};
     item.vector = segment.GetVector(location->row);
   } else {
-    item = vectorless_items_.at(id);
+    item = *context_->vectorless_items.FindNewestItem(id);
   }
   RemoveItem(id);
   return item;
@@ -159,10 +147,7 @@ ItemTable::Item ItemTable::TakeItem(uint64_t id) {
 
 void ItemTable::InsertItem(uint64_t id, Item item) {
   if (item.vector.empty()) {
-    ++vectorless_counts_[item.missing_time_ms];
-    context_->memory.AddBytes(static_cast<int64_t>(item.GetMemoryBytes()));
-    vectorless_items_.emplace(id, std::move(item));
-    return;
+    return context_->vectorless_items.InsertItem(id, std::move(item), context_->generation);
   }
   if (!segments_.back()->CanAppend()) {
     segments_.push_back(std::make_shared<MutableSegment>(context_, *base_));
@@ -192,8 +177,8 @@ ItemTable::HashedIds ItemTable::FindHashedIds(const ItemChange& change) const {
     std::string_view string_id;
     if (const std::optional<Location> location = FindRow(id)) {
       string_id = location->segment->GetNewestState().GetStringIds().GetValue(location->row);
-    } else if (const auto entry = vectorless_items_.find(id); entry != vectorless_items_.end()) {
-      string_id = entry->second.string_id;
+    } else if (const Item* const item = context_->vectorless_items.FindNewestItem(id)) {
+      string_id = item->string_id;
     } else {
       break;
     }
@@ -248,24 +233,6 @@ void ItemTable::ReplaceSegments(size_t first, size_t source_count,
   const auto begin = segments_.begin() + static_cast<ptrdiff_t>(first);
   const auto next = segments_.erase(begin, begin + static_cast<ptrdiff_t>(source_count));
   if (target != nullptr) segments_.insert(next, std::move(target));
-}
-
-uint64_t ItemTable::CountMissingVectors(int64_t max_time_ms) const {
-  uint64_t count = vectorless_items_.size();
-  for (auto entry = vectorless_counts_.upper_bound(max_time_ms); entry != vectorless_counts_.end();
-       ++entry) {
-    count -= entry->second;
-  }
-  return count;
-}
-
-std::vector<MissingVector> ItemTable::ListMissingVectors(uint64_t min_id, size_t max_count) const {
-  std::vector<MissingVector> items;
-  for (auto entry = vectorless_items_.lower_bound(min_id);
-       entry != vectorless_items_.end() && items.size() < max_count; ++entry) {
-    items.push_back({entry->first, entry->second.string_id, entry->second.missing_time_ms});
-  }
-  return items;
 }
 
 }  // namespace lockstep::index

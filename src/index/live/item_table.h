@@ -8,7 +8,6 @@
 #include <string_view>
 #include <vector>
 
-#include "absl/container/btree_map.h"
 #include "absl/container/flat_hash_map.h"
 #include "common/status.h"
 #include "index/live/compaction.h"
@@ -32,25 +31,10 @@ class ItemTable {
   // Replaces `source_count` recording segments, from index `first` on, by their compaction.
   void ReplaceSegments(size_t first, size_t source_count, const CompactedSegment& compacted);
 
-  // As in LiveShard.
-  uint64_t CountMissingVectors(int64_t max_time_ms) const;
-  std::vector<MissingVector> ListMissingVectors(uint64_t min_id, size_t max_count) const;
-
  private:
   struct Location {
     MutableSegment* segment;
     uint32_t row;
-  };
-
-  // An item outside the segments.
-  struct Item {
-    uint64_t GetMemoryBytes() const;
-
-    std::string string_id;
-    ItemFields fields;
-    // Empty if it is missing, since `missing_time_ms`.
-    std::vector<float> vector;
-    int64_t missing_time_ms = 0;
   };
 
   absl::Status ValidateChange(const ItemChange& change) const;
@@ -84,9 +68,6 @@ class ItemTable {
   std::vector<std::shared_ptr<MutableSegment>> segments_;
   // The rows of the buffers that are not deleted.
   absl::flat_hash_map<uint64_t, Location> buffered_rows_;
-  absl::btree_map<uint64_t, Item> vectorless_items_;
-  // The number of those by Item::missing_time_ms.
-  absl::btree_map<int64_t, uint64_t> vectorless_counts_;
 };
 
 }  // namespace lockstep::index

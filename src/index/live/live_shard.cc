@@ -19,9 +19,9 @@ class PinnedSnapshot : public ShardSnapshot {
   // Ends the current generation.
   PinnedSnapshot(std::shared_ptr<ShardContext> context,
                  std::span<const std::shared_ptr<MutableSegment>> sources)
-      : context_(std::move(context)),
-        generation_(context_->generation),
-        sources_(sources.begin(), sources.end()) {
+      : context_(std::move(context)), sources_(sources.begin(), sources.end()) {
+    vectorless_items = &context_->vectorless_items;
+    generation = context_->generation;
     for (const std::shared_ptr<MutableSegment>& source : sources) {
       segments.push_back(states_.emplace_back(source->CaptureState()).get());
       // Snapshots share the state of an unchanged segment, which has one more owner.
@@ -29,7 +29,7 @@ class PinnedSnapshot : public ShardSnapshot {
       item_count += segments.back()->GetLiveRowCount();
       stored_row_count += segments.back()->GetRowCount();
     }
-    context_->memory.PinGeneration(generation_);
+    context_->memory.PinGeneration(generation);
     context_->memory.AddBytes(memory_bytes_);
     ++context_->generation;
   }
@@ -37,13 +37,12 @@ class PinnedSnapshot : public ShardSnapshot {
   PinnedSnapshot& operator=(const PinnedSnapshot&) = delete;
   ~PinnedSnapshot() {
     context_->memory.AddBytes(-memory_bytes_);
-    context_->memory.UnpinGeneration(generation_);
+    context_->memory.UnpinGeneration(generation);
   }
 
  private:
   int64_t memory_bytes_ = sizeof(*this);
   std::shared_ptr<ShardContext> context_;
-  uint64_t generation_;
   std::vector<std::shared_ptr<MutableSegment>> sources_;
   std::vector<std::shared_ptr<const Segment>> states_;
 };
@@ -248,6 +247,7 @@ void LiveShard::ReleaseBefore(uint64_t position) {
   }
   released.clear();
   state_->context->memory.FreeUnreachableBlocks();
+  state_->context->vectorless_items.FreeRemovedItems();
 }
 
 absl::StatusOr<bool> LiveShard::CompactShards(std::span<LiveShard* const> shards,
@@ -257,12 +257,12 @@ absl::StatusOr<bool> LiveShard::CompactShards(std::span<LiveShard* const> shards
 
 uint64_t LiveShard::CountMissingVectors(int64_t max_time_ms) const {
   const absl::MutexLock lock(&state_->writer_mutex);
-  return state_->items.CountMissingVectors(max_time_ms);
+  return state_->context->vectorless_items.CountItems(max_time_ms);
 }
 
 std::vector<MissingVector> LiveShard::ListMissingVectors(uint64_t min_id, size_t max_count) const {
   const absl::MutexLock lock(&state_->writer_mutex);
-  return state_->items.ListMissingVectors(min_id, max_count);
+  return state_->context->vectorless_items.ListItems(min_id, max_count);
 }
 
 uint64_t LiveShard::GetSizeBytes() const { return state_->context->memory.GetSizeBytes(); }

@@ -16,6 +16,7 @@
 namespace lockstep::index {
 
 class Quantizer;
+class VectorlessItems;
 
 // A shard at one log position. Immutable. It stays valid after ReleaseBefore, and after the
 // destruction of its LiveShard.
@@ -28,6 +29,9 @@ struct ShardSnapshot {
   uint64_t item_count = 0;
   // Of `segments`, with the deleted rows, which a search scans too.
   uint64_t stored_row_count = 0;
+  // The other items are those of `generation` in this. Null without changes.
+  const VectorlessItems* vectorless_items = nullptr;
+  uint64_t generation = 0;
 };
 
 struct LiveShardOptions {

@@ -16,6 +16,7 @@
 #include "index/columns/hit_record.h"
 #include "index/columns/hit_values.h"
 #include "index/columns/segment_columns.h"
+#include "index/live/item_reader.h"
 #include "index/searcher.h"
 #include "index/testing/test_ivf_version.h"
 
@@ -140,6 +141,29 @@ class LiveShardModelTest : public ::testing::TestWithParam<std::tuple<IndexType,
     EXPECT_EQ(state.snapshot->item_count, item_count);
   }
 
+  // Reads some of the ids, a few of them twice.
+  void CheckItems(const RecordedState& state, RandomItems& random) {
+    std::vector<ItemKey> keys(300);
+    for (ItemKey& key : keys) {
+      key.id = random_.GetIds()[random.DrawIndex(kItemCount)];
+      key.string_id = random_.GetStringId(key.id);
+    }
+    const LiveShardOptions options = MakeModelOptions(has_string_ids_);
+    const std::vector<FoundItem> items = ReadItems(*state.snapshot, options, keys);
+    ASSERT_EQ(items.size(), std::ranges::count_if(keys, [&](const ItemKey& key) {
+                return state.items.contains(key.id);
+              }));
+    for (const auto& [key_index, id, item] : items) {
+      ASSERT_TRUE(id == keys[key_index].id && state.items.contains(id));
+      ModelItem expected = state.items.at(id);
+      ASSERT_EQ(item.vector, expected.vector);
+      ASSERT_THAT(item.fields.tags, ::testing::ElementsAreArray(expected.tags));
+      for (size_t i = 0; i < options.attributes.size(); ++i) {
+        ASSERT_EQ(item.fields.attributes[i], expected.attributes[options.attributes[i].name]);
+      }
+    }
+  }
+
   void CheckMissingVectors() {
     std::map<uint64_t, int64_t> expected_times;
     for (const auto& [id, item] : items_) {
@@ -190,6 +214,7 @@ TEST_P(LiveShardModelTest, EachPositionHasItsState) {
       ASSERT_NO_FATAL_FAILURE(CheckSearches({{&oldest, &previous, &current}}, random_, searcher));
     }
     if (position % 10 == 0) CheckLookups(oldest);
+    ASSERT_NO_FATAL_FAILURE(CheckItems(position % 4 == 0 ? oldest : previous, random_));
     CheckMissingVectors();
   }
   EXPECT_GE(found_count_, 0.95 * expected_count_);
@@ -212,6 +237,7 @@ TEST_P(LiveShardModelTest, ReadersRunBesideTheWriterAndCompaction) {
       if (snapshot == nullptr) continue;
       const RecordedState state = {*items, snapshot};
       CheckSearches({{&state}}, random, searcher);
+      CheckItems(state, random);
     }
   };
   {

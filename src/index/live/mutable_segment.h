@@ -12,6 +12,7 @@
 #include "index/live/change_memory.h"
 #include "index/live/item_fields.h"
 #include "index/live/live_shard.h"
+#include "index/live/vectorless_items.h"
 #include "index/live/versioned_column.h"
 #include "index/segment/segment.h"
 
@@ -21,6 +22,7 @@ namespace lockstep::index {
 struct ShardContext {
   LiveShardOptions options;
   ChangeMemory memory;
+  VectorlessItems vectorless_items{memory};
   // The one that changes are written in, which has no reader. Only the writer uses it.
   uint64_t generation = 1;
 };

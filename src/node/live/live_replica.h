@@ -26,6 +26,7 @@ class LiveReplica {
   v1::IdType GetIdType() const { return id_type_; }
   uint32_t GetShard() const { return segment_->GetShard(); }
   uint32_t GetShardCount() const { return shard_count_; }
+  const index::LiveShardOptions& GetOptions() const { return options_; }
   const ExportPositions& GetExportPositions() const { return export_positions_; }
   index::LiveShard& GetLiveShard() const { return *live_shard_; }
   uint64_t GetSizeBytes() const { return live_shard_->GetSizeBytes(); }

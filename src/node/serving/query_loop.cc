@@ -240,7 +240,8 @@ void QueryLoop::AdvanceTasks(std::vector<TaskPointer> tasks, TimePoint now, Dura
   for (TaskPointer& task : tasks) {
     task->search.reset();
     task->target.reset();
-    const bool reusable = !task->query.has_filter() && task->query.exclude_ids().empty();
+    const bool reusable = !task->query.has_filter() && !task->query.has_item_query() &&
+                          task->query.exclude_ids().empty();
     if (reusable && free_tasks_.size() < kMaxFreeTaskCount) free_tasks_.push_back(std::move(task));
   }
 }

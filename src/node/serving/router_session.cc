@@ -58,6 +58,7 @@ void RouterSession::SendReplies(uint64_t request_id, std::span<const TaskPointer
     FillReply(*task, reply);
     value_count += 1 + reply.ids_size() + reply.item_vector_size() +
                    reply.hit_values().size() / sizeof(uint64_t);
+    for (const std::string& item : reply.items()) value_count += item.size() / sizeof(uint64_t);
     if (value_count <= kMaxReplyFrameValueCount) continue;
     send_frame();
     reply_frame_ = {};

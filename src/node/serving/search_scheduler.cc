@@ -26,7 +26,9 @@ void InitializeBulkThread() {
 }
 
 // The cost of an exact search is that of its shards, whatever the request.
-bool HasCostLimit(const SearchTask& task) { return !task.GetSearchTraits().scans_all_rows; }
+bool HasCostLimit(const SearchTask& task) {
+  return !task.GetSearchTraits().scans_all_rows && !task.query.has_item_query();
+}
 
 }  // namespace
 

@@ -7,6 +7,7 @@
 #include "index/columns/hit_values.h"
 #include "index/columns/segment_columns.h"
 #include "index/kernels/score.h"
+#include "node/serving/item_query.h"
 
 namespace lockstep::node {
 namespace {
@@ -59,6 +60,10 @@ internal::SubReplyCode ClassifyTask(const SearchTask& task) {
   const internal::SubQuery& query = task.query;
   if (task.target->code != internal::SUB_REPLY_CODE_OK) return task.target->code;
   if (query.has_lookup_id()) return internal::SUB_REPLY_CODE_OK;
+  if (query.has_item_query()) {
+    return IsItemQueryValid(*task.target, query.item_query()) ? internal::SUB_REPLY_CODE_UNSPECIFIED
+                                                              : internal::SUB_REPLY_CODE_INVALID;
+  }
   if (!query.fetch_ids().empty()) {
     return IsFetchValid(task) ? internal::SUB_REPLY_CODE_OK : internal::SUB_REPLY_CODE_INVALID;
   }
@@ -169,6 +174,7 @@ void FillReply(const SearchTask& task, internal::SubReply& reply) {
   reply.set_code(task.code);
   if (task.code != internal::SUB_REPLY_CODE_OK) return;
   if (task.query.has_lookup_id()) return FillItemVector(task, reply);
+  if (task.query.has_item_query()) return reply.MergeFrom(*task.item_reply);
   if (!task.query.fetch_ids().empty()) return FillFetchedValues(task, reply);
   reply.set_truncated(task.result.truncated);
   std::span<const index::Hit> hits = task.result.hits;

@@ -55,6 +55,8 @@ struct SearchTask {
   // UNSPECIFIED until the outcome is known.
   internal::SubReplyCode code = internal::SUB_REPLY_CODE_UNSPECIFIED;
   index::SearchResult result;
+  // Replaces `result` for SubQuery.item_query.
+  std::unique_ptr<internal::SubReply> item_reply;
 
   bool IsFinished() const { return code != internal::SUB_REPLY_CODE_UNSPECIFIED; }
   size_t CountVectors() const {

@@ -5,6 +5,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "cluster/query_filter.h"
 #include "index/columns/hit_record.h"
+#include "node/serving/item_query.h"
 
 namespace lockstep::node {
 namespace {
@@ -83,6 +84,12 @@ void UpdateOutcome(SearchTask& task) {
 }  // namespace
 
 void StartTaskSearch(SearchTask& task, const FaultInjector& faults, index::SearchScratch& scratch) {
+  if (task.query.has_item_query()) {
+    task.item_reply = std::make_unique<internal::SubReply>(
+        AnswerItemQuery(*task.target, task.query.item_query()));
+    task.code = internal::SUB_REPLY_CODE_OK;
+    return;
+  }
   task.slowdown = ComputeSlowdown(*task.target, faults);
   const SlowdownScope slowdown(task.slowdown);
   if (task.search == nullptr) task.search = std::make_unique<index::QuerySearch>();

@@ -11,8 +11,8 @@
 
 namespace lockstep::router {
 
-// A call whose request or response is too large to convert on an event loop. The functions run on
-// any thread.
+// A call whose request or response may be too large to convert on an event loop. The functions run
+// on any thread.
 struct BulkJob {
   Protocol protocol = Protocol::kGrpc;
   // Without on_finish.

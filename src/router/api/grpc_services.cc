@@ -5,6 +5,7 @@
 #include "net/grpc_server/encoding.h"
 #include "net/grpc_server/reflection.h"
 #include "router/core/calls/call_cost.h"
+#include "router/core/calls/item_read.h"
 
 namespace lockstep::router {
 namespace {
@@ -13,6 +14,14 @@ constexpr size_t kMaxRequestBytes = 64 << 20;
 
 const google::protobuf::ServiceDescriptor* GetSearchService() {
   return v1::SearchRequest::descriptor()->file()->service(0);
+}
+
+SearchCall MakeCall(bool is_batch, const rpc::Request& request) {
+  return {.is_batch = is_batch,
+          .arrival_time = request.arrival_time,
+          .deadline = request.deadline,
+          .traceparent = std::string(request.traceparent),
+          .is_retry = request.is_retry};
 }
 
 }  // namespace
@@ -37,6 +46,8 @@ GrpcServices::GrpcServices(Worker& worker, const RoutesSource& routes_source,
        {token, kQuery, bind_method(&GrpcServices::StartSearch, false), kMaxRequestBytes}},
       {search + "BatchSearch",
        {token, kQuery, bind_method(&GrpcServices::StartSearch, true), kMaxRequestBytes}},
+      {search + "GetItems",
+       {token, kQuery, bind_method(&GrpcServices::StartGetItems), kMaxRequestBytes}},
       {search + "GetEpoch", {token, kUnary, bind_method(&GrpcServices::AnswerGetEpoch)}},
       {search + "WatchEpoch", {token, kServerStreaming, bind_method(&GrpcServices::WatchEpoch)}},
       {"/lockstep.v1.WriteService/Write",
@@ -49,17 +60,25 @@ GrpcServices::GrpcServices(Worker& worker, const RoutesSource& routes_source,
   methods_ = std::make_shared<const rpc::MethodTable>(std::move(methods));
 }
 
+absl::Status GrpcServices::CheckReadiness() const {
+  if (is_ready_) return absl::OkStatus();
+  absl::Status readiness = routes_source_.GetEpochInfo().status();
+  if (!readiness.ok()) on_unready_search_();
+  return readiness;
+}
+
+absl::Status GrpcServices::StartGetItems(const rpc::Request& request) const {
+  LOCKSTEP_RETURN_IF_ERROR(CheckReadiness());
+  SearchCall call = MakeCall(/*is_batch=*/false, request);
+  call.item_read = std::make_shared<ItemRead>();
+  if (!request.IsLarge()) LOCKSTEP_RETURN_IF_ERROR(ParseRequest(request, AddRequestMessage(call)));
+  StartBulkSearch(std::move(call), request);
+  return absl::OkStatus();
+}
+
 absl::Status GrpcServices::StartSearch(bool is_batch, const rpc::Request& request) {
-  if (!is_ready_) {
-    const absl::Status readiness = routes_source_.GetEpochInfo().status();
-    if (!readiness.ok()) on_unready_search_();
-    LOCKSTEP_RETURN_IF_ERROR(readiness);
-  }
-  SearchCall call = {.is_batch = is_batch,
-                     .arrival_time = request.arrival_time,
-                     .deadline = request.deadline,
-                     .traceparent = std::string(request.traceparent),
-                     .is_retry = request.is_retry};
+  LOCKSTEP_RETURN_IF_ERROR(CheckReadiness());
+  SearchCall call = MakeCall(is_batch, request);
   if (!request.IsLarge()) LOCKSTEP_RETURN_IF_ERROR(ParseRequest(request, AddRequestMessage(call)));
   if (request.IsLarge() || IsBulkCall(call.batch)) {
     StartBulkSearch(std::move(call), request);
@@ -87,9 +106,14 @@ void GrpcServices::StartBulkSearch(SearchCall call, const rpc::Request& request)
     job.parse_request = std::bind_front(&rpc::DetachedMessage::ParseMessage,
                                         std::make_shared<rpc::DetachedMessage>(request));
   }
-  job.encode_response = [is_batch](const v1::BatchSearchResponse& batch) {
+  job.encode_response = [is_batch,
+                         item_read = job.call.item_read](const v1::BatchSearchResponse& batch) {
     std::string output;
-    is_batch ? rpc::AppendMessage(batch, output) : rpc::AppendMessage(batch.responses(0), output);
+    if (item_read != nullptr) {
+      rpc::AppendMessage(item_read->MakeResponse(batch.responses(0)), output);
+    } else {
+      is_batch ? rpc::AppendMessage(batch, output) : rpc::AppendMessage(batch.responses(0), output);
+    }
     return output;
   };
   job.send_response = [&context = worker_.GetContext(),

@@ -30,6 +30,8 @@ class GrpcServices {
   void StartDraining();
 
  private:
+  absl::Status CheckReadiness() const;
+  absl::Status StartGetItems(const rpc::Request& request) const;
   absl::Status StartSearch(bool is_batch, const rpc::Request& request);
   void StartBulkSearch(SearchCall call, const rpc::Request& request) const;
   absl::Status StartWrite(const rpc::Request& request) const;

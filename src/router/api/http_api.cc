@@ -7,6 +7,7 @@
 #include "net/search_json.h"
 #include "net/write_json.h"
 #include "router/core/calls/call_cost.h"
+#include "router/core/calls/item_read.h"
 
 namespace lockstep::router {
 namespace {
@@ -47,7 +48,7 @@ BulkJob MakeBulkJob(const HttpApiBackend& backend, SearchCall call, std::string 
                  .submit_call = backend.submit_call,
                  .encoded_hit_bytes = kJsonHitBytes,
                  .encode_response = std::bind_front(FormatResponse, is_batch)};
-  if (body.size() > kMaxInlineBodyBytes) {
+  if (job.call.batch.requests().empty()) {
     job.parse_request = std::bind_front(ParseLargeBody, std::move(body));
   }
   job.send_response = [respond = std::move(respond)](absl::StatusOr<std::string> response) {
@@ -77,6 +78,18 @@ void HandleSearch(const HttpApiBackend& backend, bool is_batch, std::string body
     respond({.body = FormatResponse(is_batch, batch)});
   };
   backend.submit_call(std::move(call));
+}
+
+void HandleGetItems(const HttpApiBackend& backend, std::string body, HttpResponder respond) {
+  const auto item_read = std::make_shared<ItemRead>();
+  SearchCall call{.item_read = item_read,
+                  .arrival_time = Clock::now(),
+                  .traceparent = std::move(respond.traceparent)};
+  BulkJob job = MakeBulkJob(backend, std::move(call), std::move(body), std::move(respond));
+  job.encode_response = [item_read](const v1::BatchSearchResponse& batch) {
+    return FormatSearchJson(item_read->MakeResponse(batch.responses(0)));
+  };
+  backend.bulk_runner.StartJob(std::move(job));
 }
 
 void HandleWrite(const HttpApiBackend& backend, std::string body, HttpResponder respond) {
@@ -121,6 +134,7 @@ std::vector<HttpRoute> MakeApiRoutes(const HttpApiBackend& backend, const std::s
   const auto search = std::bind_front(HandleSearch, backend);
   return {{"POST", "/v1/search", token, std::bind_front(search, false), kMaxBodyBytes},
           {"POST", "/v1/batch_search", token, std::bind_front(search, true), kMaxBodyBytes},
+          {"POST", "/v1/get_items", token, std::bind_front(HandleGetItems, backend), kMaxBodyBytes},
           {"GET", "/v1/epoch", token, get_epoch},
           {"POST", "/v1/write", backend.write_forwarder.GetToken(),
            std::bind_front(HandleWrite, backend), kMaxBodyBytes}};

@@ -4,6 +4,7 @@
 
 #include "cluster/cluster_hash.h"
 #include "router/core/calls/call_cost.h"
+#include "router/core/calls/item_read.h"
 
 namespace lockstep::router {
 namespace {
@@ -25,6 +26,8 @@ constexpr size_t kMaxSlowQueryCount = 4;
 
 // `sign` is 1 to count the response, and -1 to subtract it again.
 void CountResponseBytes(PinnedCall& pinned, int request_index, int64_t sign) {
+  if (pinned.call.item_read != nullptr)
+    pinned.response_bytes = pinned.call.item_read->GetSizeBytes();
   const v1::SearchResponse& response = pinned.responses.responses(request_index);
   const bool has_values = !response.string_ids().empty() || !response.attributes().empty();
   if (!pinned.call.is_batch || !has_values) return;
@@ -223,6 +226,7 @@ void Engine::StartNextQuery(PinnedCall& pinned, TimePoint now) {
                       .request = &call.batch.requests(index),
                       .response = is_repeated ? pinned.responses.mutable_responses(index)
                                               : pinned.responses.add_responses(),
+                      .item_read = call.item_read.get(),
                       .routes = pinned.routes.get(),
                       .version = pinned.choices[index].version,
                       .vector = pinned.choices[index].vector,
@@ -434,6 +438,7 @@ void Engine::FinishCall(PinnedCall& pinned, const absl::Status& status, TimePoin
     const VersionRoutes& version = *pinned.choices[index].version;
     if (pinned.routes->previous && &version == &*pinned.routes->previous)
       ++statistics_.fallback_count;
+    if (pinned.call.item_read != nullptr) continue;
     statistics_.observations.RecordAnswer(*version.entry, pinned.call.batch.requests(index),
                                           pinned.responses.responses(index),
                                           statistics_.latency_seconds.back());

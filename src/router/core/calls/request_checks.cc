@@ -181,6 +181,8 @@ absl::Status MakeUnservedSpaceError(const Routes& routes, const v1::SearchReques
 absl::StatusOr<VersionChoice> MakeChoice(const VersionRoutes& version,
                                          const v1::QueryVector& vector) {
   const internal::VersionEntry& entry = *version.entry;
+  // See ItemRead::MakeSearchRequest.
+  if (vector.values().empty()) return VersionChoice{&version};
   if (GetValues(vector).size() != entry.dimension()) {
     return MakeInvalid(R"(the vector in space "{}" has dimension {}; version "{}" has {})",
                        entry.space(), vector.values_size(), entry.name(), entry.dimension());
@@ -265,7 +267,7 @@ absl::StatusOr<VersionChoice> ChooseVersion(const Routes& routes,
                                               routes.table->epoch(), request.min_epoch()));
   }
   if (!request.version().empty()) return ChooseNamedVersion(routes, request);
-  if (IsItemSearch(request) && routes.active) return VersionChoice{&*routes.active};
+  if (request.vectors().empty() && routes.active) return VersionChoice{&*routes.active};
   for (const auto* version : {&routes.active, &routes.previous}) {
     if (const v1::QueryVector* vector = FindVector(request, *version)) {
       return MakeChoice(**version, *vector);

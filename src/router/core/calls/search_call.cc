@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "router/core/calls/item_read.h"
 #include "router/core/calls/request_checks.h"
 
 namespace lockstep::router {
@@ -27,7 +28,17 @@ absl::Status NameRequest(const SearchCall& call, int request_index, const absl::
   return call.is_batch ? AddContext(status, fmt::format("requests[{}]", request_index)) : status;
 }
 
+google::protobuf::Message& AddRequestMessage(SearchCall& call) {
+  if (call.item_read != nullptr) return call.item_read->GetRequest();
+  if (call.is_batch) return call.batch;
+  return *call.batch.add_requests();
+}
+
 absl::Status ValidateCall(SearchCall& call) {
+  if (call.item_read != nullptr) {
+    LOCKSTEP_ASSIGN_OR_RETURN(*call.batch.add_requests(), call.item_read->MakeSearchRequest());
+    return absl::OkStatus();
+  }
   auto& requests = *call.batch.mutable_requests();
   for (int index = 0; index < requests.size(); ++index) {
     const absl::Status status = ValidateRequest(requests[index]);

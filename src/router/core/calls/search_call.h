@@ -12,9 +12,13 @@
 
 namespace lockstep::router {
 
-// One Search or BatchSearch call. A Search call is a batch of one request.
+class ItemRead;
+
+// One Search, BatchSearch or GetItems call. A Search call is a batch of one request.
 struct SearchCall {
   v1::BatchSearchRequest batch;
+  // Null unless the call is GetItems, whose `batch` ValidateCall fills.
+  std::shared_ptr<ItemRead> item_read;
   // Error messages name the index of the failed request.
   bool is_batch = false;
   TimePoint arrival_time;
@@ -42,10 +46,7 @@ struct SearchCall {
 };
 
 // Returns the message into which the call's request is parsed.
-inline google::protobuf::Message& AddRequestMessage(SearchCall& call) {
-  if (call.is_batch) return call.batch;
-  return *call.batch.add_requests();
-}
+google::protobuf::Message& AddRequestMessage(SearchCall& call);
 
 // Checks each request and the size of the batch. Fails with INVALID_ARGUMENT. If valid requests
 // precede the first invalid one, it keeps only those, and sets `validation_error` instead.

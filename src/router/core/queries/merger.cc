@@ -102,6 +102,19 @@ bool Merger::MayHideHits(const Query& query, const Attempt& attempt) const {
   return !is_full || hits.empty() || query.GetRankOrder()(hits.back(), hits_.back());
 }
 
+void WriteLabels(const Query& query) {
+  const QueryTask& task = query.task;
+  v1::SearchResponse& response = *task.response;
+  const internal::VersionEntry& version = *task.version->entry;
+  response.set_epoch(task.routes->table->epoch());
+  response.set_version(version.name());
+  response.set_version_epoch(version.activation_epoch());
+  response.set_space(version.space());
+  response.set_log_position(query.log_position);
+  response.set_staleness_ms(query.staleness_ms);
+  response.set_id_type(version.columns().id_type());
+}
+
 void Merger::WriteResponse(const Query& query) const {
   const QueryTask& task = query.task;
   HitSelector* const selector = query.selector.get();
@@ -118,15 +131,8 @@ void Merger::WriteResponse(const Query& query) const {
     std::ranges::transform(hits, response.mutable_scores()->AddNAlreadyReserved(hits.size()),
                            &Hit::score);
   }
-  const internal::VersionEntry& version = *task.version->entry;
-  response.set_epoch(task.routes->table->epoch());
-  response.set_version(version.name());
-  response.set_version_epoch(version.activation_epoch());
-  response.set_space(version.space());
-  response.set_log_position(query.log_position);
-  response.set_staleness_ms(query.staleness_ms);
+  WriteLabels(query);
   response.mutable_missing_shards()->Add(missing_shards.begin(), missing_shards.end());
-  response.set_id_type(version.columns().id_type());
   if (selector == nullptr) return;
   selector->WriteValues(response);
   response.set_applied_catalog_fields(HasCatalogFields(*task.request));

@@ -8,6 +8,9 @@
 
 namespace lockstep::router {
 
+// Sets the fields of the response that name the version and the log position.
+void WriteLabels(const Query& query);
+
 // Combines the replies of a query whose attempt tree is settled. The results are valid until the
 // next MergeReplies. Not thread-safe.
 class Merger {

@@ -16,6 +16,7 @@
 
 namespace lockstep::router {
 
+class ItemRead;
 struct PinnedCall;
 
 // One request, pinned to one version. The pointers must stay valid while the query runs.
@@ -25,6 +26,8 @@ struct QueryTask {
   int request_index = 0;
   const v1::SearchRequest* request = nullptr;
   v1::SearchResponse* response = nullptr;
+  // If not null, the query is a lookup of these items.
+  ItemRead* item_read = nullptr;
   const Routes* routes = nullptr;
   const VersionRoutes* version = nullptr;
   // Empty for a search by item_id.
@@ -45,7 +48,7 @@ struct QueryTask {
 struct Query {
   QueryTask task;
   bool is_running = false;
-  // The sub-queries look up the vector of item_id.
+  // The sub-queries look up the vector of item_id, or the items of `item_read`.
   bool is_lookup = false;
   // Set once a lookup has missed a shard, so that the item's absence is unproven.
   absl::Status lookup_error;

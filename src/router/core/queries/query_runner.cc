@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "router/core/calls/item_read.h"
 #include "router/core/calls/request_checks.h"
 #include "router/core/calls/search_call.h"
 #include "router/core/queries/query_errors.h"
@@ -24,6 +25,13 @@ bool WasForwarded(const Query& query, const NodeMonitor& monitor) {
   const NodeIndex local_node = monitor.GetLocalNode().value_or(kNoNode);
   if (local_node >= version.nodes.size() || version.nodes[local_node].shards.empty()) return true;
   return version.max_shard_count == version.replicas.size() && !version.IsWholeOn(local_node);
+}
+
+absl::Status StartItemRead(Query& query) {
+  const internal::VersionEntry& version = *query.task.version->entry;
+  query.is_lookup = true;
+  return AddContext(query.task.item_read->StartLookup(version.columns().id_type()),
+                    fmt::format("version \"{}\"", version.name()));
 }
 
 }  // namespace
@@ -69,7 +77,7 @@ void QueryRunner::StartPinnedQuery(Query& query, absl::Status status, TimePoint 
         blocklist_ != nullptr && blocklist_->GetPosition() > query.log_position;
     query.blocklist = is_list_newer ? blocklist_ : nullptr;
     query.excluded_replicas.clear();
-    status = ApplyRequest(query);
+    status = query.task.item_read != nullptr ? StartItemRead(query) : ApplyRequest(query);
   }
   if (!status.ok()) {
     if (query.plan_time == TimePoint::max()) query.stages.wait = now - query.task.start_time;
@@ -133,6 +141,7 @@ void QueryRunner::ConcludeRound(Query& query, absl::Status status, TimePoint now
     return pinner_.PinQuery(query, now);
   }
   if (!status.ok()) return FinishQuery(query, std::move(status), now);
+  if (query.task.item_read != nullptr) return FinishQuery(query, ConcludeItemRead(query), now);
   if (query.is_lookup) return ConcludeLookup(query, now);
   if (query.IsFetch()) return ConcludeFetch(query, now);
   merger_.MergeReplies(query);
@@ -217,6 +226,18 @@ void QueryRunner::ConcludeLookup(Query& query, TimePoint now) {
   if (PrepareStringLookup(query)) return ReplanQuery(query, now);
   if (!query.lookup_error.ok()) return FinishQuery(query, query.lookup_error, now);
   FinishQuery(query, MakeNotFoundError(query), now);
+}
+
+absl::Status QueryRunner::ConcludeItemRead(Query& query) {
+  ItemRead& item_read = *query.task.item_read;
+  LOCKSTEP_RETURN_IF_ERROR(item_read.FinishLookup(blocklist_.get(), query.log_position));
+  if (!item_read.HasAllItems()) {
+    merger_.MergeReplies(query);
+    const std::span<const uint32_t> missing_shards = merger_.GetMissingShards();
+    if (!missing_shards.empty()) return MakeUnreachableError(query, missing_shards);
+  }
+  WriteLabels(query);
+  return absl::OkStatus();
 }
 
 void QueryRunner::FinishQuery(Query& query, absl::Status status, TimePoint now) {

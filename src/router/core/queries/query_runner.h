@@ -69,6 +69,7 @@ class QueryRunner {
   void ReplanQuery(Query& query, TimePoint now);
   void ConcludeRound(Query& query, absl::Status status, TimePoint now);
   void ConcludeLookup(Query& query, TimePoint now);
+  absl::Status ConcludeItemRead(Query& query);
   // Finishes the query if its response has all values.
   void FetchNextPart(Query& query, TimePoint now);
   void ConcludeFetch(Query& query, TimePoint now);

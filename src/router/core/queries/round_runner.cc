@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "router/core/calls/item_read.h"
 #include "router/core/queries/query_errors.h"
 #include "router/core/queries/sub_query.h"
 
@@ -62,6 +63,9 @@ void RoundRunner::AcceptReply(const AttemptReference& answered, const internal::
     query.selector->StoreFetch(query.attempts.GetShards(index), reply);
   } else if (!query.is_lookup) {
     statistics_.blocked_hit_count += StoreHits(query, index, reply);
+  } else if (query.task.item_read != nullptr) {
+    query.task.item_read->StoreReply(reply);
+    if (query.task.item_read->HasAllItems()) return on_round_end_(query, absl::OkStatus(), now);
   } else if (!reply.item_vector().empty()) {
     query.item_vector.assign(reply.item_vector().begin(), reply.item_vector().end());
     query.item_id = reply.item_id();

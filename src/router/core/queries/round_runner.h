@@ -13,7 +13,7 @@ namespace lockstep::router {
 // hedge delays and deadlines. Not thread-safe.
 class RoundRunner {
  public:
-  // With OK, the tree is settled or a lookup has set `item_vector`. ABORTED means that the query
+  // With OK, the tree is settled or a lookup has found its items. ABORTED means that the query
   // must start again, because no replica of some shard has its log position.
   using RoundHandler = std::function<void(Query&, absl::Status, TimePoint)>;
 

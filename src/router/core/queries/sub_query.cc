@@ -5,6 +5,7 @@
 
 #include "cluster/blocklist/blocklist.h"
 #include "cluster/query_vectors.h"
+#include "router/core/calls/item_read.h"
 #include "router/core/calls/request_checks.h"
 
 namespace lockstep::router {
@@ -63,6 +64,10 @@ void WriteSubQuery(const Query& query, AttemptIndex leaf, TimePoint now,
   message.Clear();
   message.set_timeout_microseconds(
       std::max<int64_t>(1, (task.deadline - now) / std::chrono::microseconds(1)));
+  if (task.item_read != nullptr) {
+    *message.mutable_item_query() = task.item_read->GetItemQuery();
+    return;
+  }
   if (query.is_lookup) {
     message.set_lookup_id(query.item_id);
     if (!query.item_string_id.empty())
@@ -104,6 +109,7 @@ bool IsValidReply(const Query& query, AttemptIndex index, const internal::ReplyF
       !std::ranges::is_permutation(frame.shards(), query.attempts.GetShards(index))) {
     return false;
   }
+  if (query.task.item_read != nullptr) return query.task.item_read->IsValidReply(reply);
   if (query.is_lookup) {
     return reply.item_vector().empty() ||
            static_cast<uint32_t>(reply.item_vector_size()) == version.dimension();
