@@ -111,12 +111,12 @@ TEST(CapacityTest, WholeCatalogNodesWithoutSpareMemoryKeepHalfOfEachVersion) {
     EXPECT_THAT(CountNodesByShardCount(cluster, version), ElementsAre(Pair(24, 6)));
 }
 
-TEST(CapacityTest, SplitCopiesStayBesideInEqualGroups) {
+TEST(CapacityTest, SplitCopiesStayBesideWithSomeNodesWhole) {
   TestCluster cluster = StartCluster(12, 6, 0.3);
   ASSERT_OK(cluster.BeginRollout(MakeVersion(2), MakeHoldOptions()));
   cluster.RunUntilStable();
   EXPECT_THAT(CountNodesByShardCount(cluster, cluster.GetTable().next()),
-              ElementsAre(Pair(16, 12)));
+              ElementsAre(Pair(8, 4), Pair(16, 4), Pair(24, 4)));
   EXPECT_EQ(CountFewestReplicas(cluster, cluster.GetTable().active()), 4);
 }
 
@@ -125,17 +125,17 @@ TEST(CapacityTest, DryRunPredictsTheCapacityOfEachWave) {
       StartCluster(12, 6, 0.3, 1.02).PredictWaves(MakeVersion(2));
   ASSERT_OK(plan);
   EXPECT_NEAR(plan->peak_qps() * kQuerySeconds, 12 * 0.3, 0.01);
-  // In busy threads: more than the copies without a failed node, and less than the live nodes.
-  EXPECT_NEAR(plan->capacity_qps() * kQuerySeconds, 10.5, 0.5);
+  // In busy threads: those of the copies without a failed node.
+  EXPECT_NEAR(plan->capacity_qps() * kQuerySeconds, 10, 0.1);
   // The canary unloads two replicas, and the main wave half of the copies.
   EXPECT_GT(plan->waves(0).capacity_qps() * kQuerySeconds, 8);
-  EXPECT_NEAR(plan->waves(1).capacity_qps() * kQuerySeconds, 4.5, 0.5);
+  EXPECT_NEAR(plan->waves(1).capacity_qps() * kQuerySeconds, 4, 0.1);
 }
 
 TEST(CapacityTest, RefusesWhatCannotCarryThePeakUnlessForcedOrThePeakHasPassed) {
   TestCluster cluster = StartCluster(12, 6, 0.49, 1.02);
   EXPECT_THAT(cluster.BeginRollout(MakeVersion(2)),
-              HasError(StatusCode::kResourceExhausted, "add 4 cores to the 12 search threads"));
+              HasError(StatusCode::kResourceExhausted, "add 6 cores to the 12 search threads"));
   EXPECT_EQ(cluster.write_count, 0);
 
   v1::RolloutOptions force;
@@ -183,7 +183,7 @@ TEST(CapacityTest, OldCopiesAreReleasedAsTheirTrafficFalls) {
   const double peak_qps = cluster.routers.at("router-0").query_qps;
   SetFallbackQps(cluster, peak_qps);
   ASSERT_OK(cluster.BeginRollout(MakeVersion(2)));
-  for (const auto& [share, copy_count] : {std::pair(1.0, 6), {0.25, 4}, {0.01, 2}}) {
+  for (const auto& [share, copy_count] : {std::pair(1.0, 6), {0.25, 5}, {0.01, 2}}) {
     SetFallbackQps(cluster, share * peak_qps);
     cluster.AdvanceTime(1h);
     EXPECT_EQ(CountFewestReplicas(cluster, cluster.GetTable().previous()), copy_count) << share;
@@ -216,7 +216,7 @@ TEST(CapacityTest, ActivationDoesNotWaitForANodeThatReturnedEmpty) {
 }
 
 TEST(CapacityTest, ActivationWaitsForANodeThatThePeakNeeds) {
-  TestCluster cluster = StartCluster(12, 6, 0.37, 1.02);
+  TestCluster cluster = StartCluster(12, 6, 0.32, 1.02);
   cluster.GetNode(0).stalled = true;
   ASSERT_OK(cluster.BeginRollout(MakeVersion(2)));
   for (int wave = 0; wave < 4; ++wave) cluster.AdvanceTime(10s);

@@ -31,9 +31,9 @@ struct QueryLoad {
 struct PlacementPolicy {
   uint32_t replicas = 3;
   uint32_t min_replicas = 2;
-  // A node's shards form groups that stay whole through a rollout (ShardGroups), where the cluster
-  // allows it. Otherwise, given one zone per replica, they are spread over all nodes of the other
-  // zones, which share the load of a failed node.
+  // All copies cut the catalog alike (ShardGroups), where the cluster allows it. Otherwise, given
+  // one zone per replica, a node's shards are spread over all nodes of the other zones, which share
+  // the load of a failed node.
   bool is_grouped = true;
   QueryLoad load;
 
@@ -174,7 +174,7 @@ class Placement {
   // The most replicas that one zone may have when a segment has `replica_count` of them.
   uint32_t GetZoneCap(uint32_t replica_count) const;
   // Returns whether nodes should share few segments rather than many.
-  bool SpreadsReplicas() const { return zone_count_ == policy_.replicas; }
+  bool SpreadsReplicas() const { return !policy_.is_grouped && zone_count_ == policy_.replicas; }
 
   // Returns how many replicas of `segment` have a claim of `priority` or higher.
   uint32_t GetProtectedCount(SegmentIndex segment, Priority priority) const;

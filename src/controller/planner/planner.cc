@@ -198,13 +198,32 @@ bool IsCanaryWarm(const Placement& placement) {
           }).empty();
 }
 
+// Returns the nodes that keep all their replicas while a mirror keeps only some. They divide their
+// merged lists when the mirror is trimmed, which needs the memory that is free until then.
+std::vector<NodeIndex> ListDividingNodes(const Placement& placement, const Placement& target) {
+  const auto is_trimmed = [&](NodeIndex node) {
+    return std::ranges::any_of(placement.GetNodeSegments(node), [&](SegmentIndex segment) {
+      return target.FindReplica(segment, node) == nullptr;
+    });
+  };
+  std::vector<NodeIndex> nodes = placement.ListNodesByZone();
+  std::erase_if(nodes, [&](NodeIndex node) {
+    return is_trimmed(node) ||
+           std::ranges::none_of(placement.GetNodeSegments(node), [&](SegmentIndex segment) {
+             return target.CountHeld(segment) < placement.CountHeld(segment);
+           });
+  });
+  return nodes;
+}
+
 // Old replicas are trimmed as late as possible: the canary and the free memory come first.
 bool StartStagingWave(Placement& placement, const Placement& target) {
+  const std::vector<NodeIndex> dividing_nodes = ListDividingNodes(placement, target);
   for (const WaveScope scope : {WaveScope::kCanary, WaveScope::kFreeMemory}) {
     if (scope == WaveScope::kCanary && IsCanaryWarm(placement)) continue;
     Placement after = placement;
     // The next wave is solved anew, so a partial wave must leave a problem that the solver solves.
-    if (StartWave(after, target, Priority::kStagedMinimum, scope) > 0 &&
+    if (StartWave(after, target, Priority::kStagedMinimum, scope, dividing_nodes) > 0 &&
         SolveStaging(after).placement) {
       placement = std::move(after);
       return true;

@@ -208,7 +208,7 @@ TEST(PlannerTest, DryRunPredictsTheLoadsAndThePeaks) {
   std::vector<uint32_t> loaded_counts;
   for (const v1::PlannedWave& wave : plan->waves())
     loaded_counts.push_back(wave.loaded_replica_count());
-  EXPECT_THAT(loaded_counts, testing::ElementsAre(2, 46, 48, 48));
+  EXPECT_THAT(loaded_counts, testing::ElementsAre(2, 30, 64, 48));
   ASSERT_OK(cluster.CompleteRollout(version));
   for (const v1::PlannedNode& node : plan->nodes()) {
     EXPECT_EQ(node.peak_index_bytes(), cluster.nodes[node.name()].peak_bytes);

@@ -1,6 +1,8 @@
 #include "controller/planner/shard_groups.h"
 
 #include <algorithm>
+#include <map>
+#include <ranges>
 #include <tuple>
 
 #include "manifest/shard_order.h"
@@ -10,10 +12,9 @@ namespace {
 
 // Groups have equal shard counts, so they need shards of similar sizes.
 constexpr double kMaxSizeOverMean = 1.25;
-constexpr uint64_t kMinGroupShardCount = 2;
-constexpr double kMinConformingShare = 0.75;
+constexpr uint64_t kMinNodeShardCount = 2;
 
-bool HasEvenShards(const Placement& placement, size_t node_count, uint64_t grouped_count) {
+bool HasEvenShards(const Placement& placement, uint64_t set_size) {
   uint64_t shard_count = 0;
   uint64_t total_bytes = 0;
   uint64_t max_bytes = 0;
@@ -23,31 +24,74 @@ bool HasEvenShards(const Placement& placement, size_t node_count, uint64_t group
     total_bytes += placement.GetSize(segment);
     max_bytes = std::max(max_bytes, placement.GetSize(segment));
   }
-  return shard_count * grouped_count >= kMinGroupShardCount * node_count &&
+  return shard_count >= kMinNodeShardCount * set_size &&
          max_bytes * shard_count <= kMaxSizeOverMean * total_bytes;
 }
 
-// `nodes` is ordered by zone.
-std::vector<NodeIndex> ListPreferredNodes(const PlacementSegment& segment,
-                                          const std::vector<NodeIndex>& nodes, uint64_t replicas,
-                                          uint64_t grouped_count) {
-  // A copy of the catalog is `length` long, and `point` is the middle of the shard in it.
-  const uint64_t length = 2 * replicas * segment.shard_count;
-  const uint64_t point =
-      ((2 * manifest::GetShardPosition(segment.shard, segment.shard_count)) + 1) * replicas;
-  std::vector<NodeIndex> preferred;
-  preferred.reserve(replicas);
-  for (uint64_t copy = 0; copy < grouped_count; ++copy) {
-    preferred.push_back(nodes[((copy * length) + point) * nodes.size() / (grouped_count * length)]);
+// One of the consecutive ranges of shard positions into which a set cuts the catalog.
+struct ShardRange {
+  uint64_t index = 0;
+  uint64_t shard_count = 0;
+  // Of one shard in the range.
+  uint64_t shard_offset = 0;
+};
+
+ShardRange FindRange(const PlacementSegment& segment, uint64_t set_size) {
+  const uint64_t position = manifest::GetShardPosition(segment.shard, segment.shard_count);
+  const uint64_t index = position * set_size / segment.shard_count;
+  const auto get_first_position = [&](uint64_t range) {
+    return ((range * segment.shard_count) + set_size - 1) / set_size;
+  };
+  return {index, get_first_position(index + 1) - get_first_position(index),
+          position - get_first_position(index)};
+}
+
+// Orders the nodes of one set by their range. Each takes the range of which it has most replicas,
+// so that a node which joins or replaces another moves no other node's shards.
+void AssignRanges(const Placement& placement, std::span<NodeIndex> set) {
+  // By index in `set`, and range.
+  std::map<std::pair<size_t, size_t>, uint32_t> replica_counts;
+  for (size_t index = 0; index < set.size(); ++index) {
+    for (const SegmentIndex segment : placement.GetNodeSegments(set[index])) {
+      const PlacementSegment& entry = placement.GetSegments()[segment];
+      if (entry.shard_count > 0) ++replica_counts[{index, FindRange(entry, set.size()).index}];
+    }
   }
-  // Each set divides the part of the catalog that its groups lack.
+  std::vector<std::pair<size_t, size_t>> matches;
+  std::ranges::copy(replica_counts | std::views::keys, std::back_inserter(matches));
+  std::ranges::stable_sort(matches, std::greater(),
+                           [&](const auto& match) { return replica_counts.at(match); });
+  std::vector<std::optional<NodeIndex>> unmatched_nodes(set.begin(), set.end());
+  std::vector<std::optional<NodeIndex>> range_nodes(set.size());
+  for (const auto& [index, range] : matches) {
+    if (!range_nodes[range]) std::swap(range_nodes[range], unmatched_nodes[index]);
+  }
+  std::erase(unmatched_nodes, std::nullopt);
+  for (size_t range = 0, index = 0; range < set.size(); ++range)
+    set[range] = range_nodes[range] ? *range_nodes[range] : *unmatched_nodes[index++];
+}
+
+// `nodes` is ordered by set and range. The first `grouped_count` results are the group.
+std::vector<NodeIndex> ListPreferredNodes(const Placement& placement, SegmentIndex segment,
+                                          const std::vector<NodeIndex>& nodes,
+                                          uint64_t grouped_count) {
+  const uint64_t replicas = placement.GetPolicy().replicas;
   const uint64_t set_size = nodes.size() / replicas;
-  const uint64_t grouped_length = grouped_count * length / replicas;
+  const ShardRange range = FindRange(placement.GetSegments()[segment], set_size);
+  // The grouped copies of the range form one sequence, which the mirrors divide equally. If there
+  // are fewer mirrors than copies of both versions, those of the two versions alternate in it.
+  const uint64_t stride = 2 * grouped_count > replicas ? 2 : 1;
+  const uint64_t copy_count = stride * grouped_count;
+  std::vector<NodeIndex> preferred;
+  for (uint64_t copy = placement.IsGoal(segment) ? stride - 1 : 0; copy < copy_count;
+       copy += stride) {
+    const uint64_t midpoint = (2 * ((copy * range.shard_count) + range.shard_offset)) + 1;
+    const uint64_t set = midpoint * replicas / (2 * copy_count * range.shard_count);
+    preferred.push_back(nodes[(set * set_size) + range.index]);
+  }
   for (uint64_t set = 0; set < replicas; ++set) {
-    const uint64_t offset = (point + length - (set * grouped_length % length)) % length;
-    if (offset < grouped_length) continue;
-    preferred.push_back(nodes[(set * set_size) +
-                              ((offset - grouped_length) * set_size / (length - grouped_length))]);
+    const NodeIndex node = nodes[(set * set_size) + range.index];
+    if (std::ranges::count(preferred, node) == 0) preferred.push_back(node);
   }
   return preferred;
 }
@@ -64,38 +108,32 @@ bool ObeysZoneRule(const Placement& placement, std::span<const NodeIndex> nodes)
 
 ShardGroups::ShardGroups(const Placement& placement, RolloutOrder order) {
   const PlacementPolicy& policy = placement.GetPolicy();
-  const std::vector<NodeIndex> nodes = placement.ListNodesByZone();
+  std::vector<NodeIndex> nodes = placement.ListNodesByZone();
+  const size_t set_size = nodes.size() / policy.replicas;
   const bool holds_whole_copies = nodes.size() == policy.replicas;
   // Half of a whole copy needs as few nodes per query as two thirds.
   const uint32_t grouped_count =
       std::max(policy.min_replicas,
                holds_whole_copies ? (policy.replicas + 1) / 2 : 2 * policy.replicas / 3);
   if (!policy.is_grouped || nodes.empty() || nodes.size() % policy.replicas != 0 ||
-      (!holds_whole_copies && !HasEvenShards(placement, nodes.size(), grouped_count)) ||
+      (!holds_whole_copies && !HasEvenShards(placement, set_size)) ||
       (order == RolloutOrder::kReplace && policy.replicas < 2 * policy.min_replicas)) {
     return;
   }
 
+  for (size_t first = 0; first < nodes.size(); first += set_size)
+    AssignRanges(placement, std::span(nodes).subspan(first, set_size));
   std::vector<SegmentNodes> segments(placement.GetSegments().size());
-  size_t resident_count = 0;
-  size_t conforming_count = 0;
   for (SegmentIndex segment = 0; segment < segments.size(); ++segment) {
-    const PlacementSegment& entry = placement.GetSegments()[segment];
-    if (entry.shard_count == 0) continue;
-    segments[segment] = {ListPreferredNodes(entry, nodes, policy.replicas, grouped_count),
+    if (placement.GetSegments()[segment].shard_count == 0) continue;
+    segments[segment] = {ListPreferredNodes(placement, segment, nodes, grouped_count),
                          grouped_count};
     const std::span<const NodeIndex> preferred = segments[segment].preferred;
     if (!ObeysZoneRule(placement, preferred) ||
         (!holds_whole_copies && !ObeysZoneRule(placement, preferred.first(grouped_count)))) {
       return;
     }
-    if (!placement.IsGoal(segment) || !entry.in_active) continue;
-    for (const Replica& replica : placement.GetReplicas(segment)) {
-      ++resident_count;
-      conforming_count += std::ranges::count(preferred, replica.node);
-    }
   }
-  if (conforming_count < kMinConformingShare * resident_count) return;
   segments_ = std::move(segments);
   if (order == RolloutOrder::kReplace) ReplaceCopies(placement, nodes);
 }

@@ -10,7 +10,7 @@ namespace lockstep::controller {
 
 // How the nodes share two versions at the activation. See journal/planner.md.
 enum class RolloutOrder : uint8_t {
-  // Every node holds an equal part of both, and a query needs about 1.5 times as many nodes.
+  // Each version has up to two thirds of the copies, and most nodes hold parts of both.
   kBeside,
   // Half of the copies are replaced whole, so that a query can stay as cheap as before. A node with
   // a whole version also holds an aligned slice of the other.
@@ -18,20 +18,24 @@ enum class RolloutOrder : uint8_t {
 };
 
 // The nodes that each shard prefers. The nodes form `replicas` sets, each of which holds one copy
-// of the catalog; they are the zones if there is one per replica. A segment's *group* is the nodes
-// that hold it at the activation of a rollout without memory for two whole versions.
+// of the catalog; they are the zones if there is one per replica. All sets cut the catalog alike,
+// so each node has *mirrors* with the same shards. A segment's *group* is those of its preferred
+// nodes that hold it at the activation of a rollout without memory for two whole versions.
 //
-// For kBeside, up to two thirds of the copies are cut into one piece per node, which the node
-// shares whole with nodes of other zones. With 6 nodes and 3 replicas, three nodes then cover all
-// shards, also after a failure. The other copies complete each set, and are the ones to evict. See
+// With kBeside and three replicas, the mirrors of six shards then hold:
+//
+//   old version   1 2 3 4 5 6   1 2 3 4       5 6
+//   new version   1 2           3 4 5 6       1 2 3 4 5 6
+//
+// So one node still answers for all six, and two do after any failure. No replica moves. See
 // journal/replica-layout.md.
 //
 // Immutable.
 class ShardGroups {
  public:
-  // Prefers no nodes unless PlacementPolicy::is_grouped, if the shards are few or differ widely in
-  // size, if the groups would break the zone rule, if the goal version is in use in another
-  // arrangement, or if `order` would leave fewer than min_replicas copies.
+  // Prefers no nodes unless PlacementPolicy::is_grouped, if the node count is no multiple of
+  // `replicas`, if the shards are few or differ widely in size, if the groups would break the zone
+  // rule, or if `order` would leave fewer than min_replicas copies.
   explicit ShardGroups(const Placement& placement, RolloutOrder order = RolloutOrder::kBeside);
 
   bool IsEnabled() const { return !segments_.empty(); }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <climits>
+#include <map>
 #include <set>
 
 #include "common/testing/assertions.h"
@@ -13,6 +14,8 @@ namespace {
 
 using namespace std::chrono_literals;
 using ::testing::Each;
+using ::testing::ElementsAre;
+using ::testing::Pair;
 using ::testing::SizeIs;
 
 Candidate MakeVersion(uint64_t number) {
@@ -106,7 +109,83 @@ TEST_P(ShardGroupsTest, GroupsAreWholeAgainAfterANodeReturnsDuringStaging) {
 INSTANTIATE_TEST_SUITE_P(Shapes, ShardGroupsTest,
                          testing::Values(Shape{3, 3, 3, 1, 2}, Shape{4, 4, 4, 1, 2},
                                          Shape{6, 3, 6, 1, 3}, Shape{6, 3, 3, 2, 3},
-                                         Shape{6, 1, 3, 2, 3}, Shape{12, 3, 3, 4, 6}));
+                                         Shape{6, 1, 3, 2, 3}, Shape{12, 3, 3, 4, 5}));
+
+// The main layout: 48 shards on 24 nodes in three zones, with 1.4 times the steady memory.
+class MirrorTest : public testing::Test {
+ protected:
+  MirrorTest() {
+    EXPECT_OK(cluster_.CompleteRollout(MakeVersion(1)));
+    cluster_.RationMemory(1.4);
+  }
+
+  // A part is the shards that have the same holders. Returns the number of parts of each size.
+  std::map<int, int> CountPartsBySize(const internal::VersionEntry& version) const {
+    std::map<std::vector<std::string>, int> part_sizes;
+    for (const auto& holders : cluster_.ListHolders(version)) ++part_sizes[holders];
+    std::map<int, int> part_counts;
+    for (const auto& [holders, size] : part_sizes) ++part_counts[size];
+    return part_counts;
+  }
+
+  void ExpectEqualCuts(int node_shard_count = 6) const {
+    EXPECT_THAT(CountPartsBySize(cluster_.GetTable().active()),
+                ElementsAre(Pair(node_shard_count, 48 / node_shard_count)));
+    EXPECT_THAT(cluster_.ListHolders(cluster_.GetTable().active()), Each(SizeIs(3)));
+  }
+
+  TestCluster cluster_{24};
+};
+
+TEST_F(MirrorTest, RefreshAndRolloutLoadEachReplicaOnce) {
+  ExpectEqualCuts();
+  ASSERT_OK(cluster_.CompleteRollout(MakeRefresh("r1", MakeVersion(1), {0, 1, 2, 3, 4, 5})));
+  ExpectEqualCuts();
+  ASSERT_OK(cluster_.BeginRollout(MakeVersion(2), MakeHoldOptions()));
+  cluster_.RunUntilStable();
+  for (const auto& version : {cluster_.GetTable().active(), cluster_.GetTable().next()})
+    EXPECT_THAT(CountPartsBySize(version), ElementsAre(Pair(2, 8), Pair(4, 8)));
+  ASSERT_OK(cluster_.ApplyCommand(MakeActivateCommand("v2")));
+  cluster_.AdvanceTime(1h);
+  ExpectEqualCuts();
+  EXPECT_EQ(cluster_.CountLoads(), 3 * (6 + 48));
+}
+
+TEST_F(MirrorTest, CutsAreEqualAgainAfterANodeReturnsEmptyInAnyPhase) {
+  const TestCluster steady = cluster_;
+  for (uint32_t step_count = 0; step_count < 12; ++step_count) {
+    SCOPED_TRACE(step_count);
+    cluster_ = steady;
+    if (step_count > 0) ASSERT_OK(cluster_.BeginRollout(MakeVersion(2)));
+    for (uint32_t step = 0; step < step_count; ++step) cluster_.RunStep();
+    KillNode(cluster_, step_count);
+    cluster_.AdvanceTime(1min);
+    cluster_.GetNode(step_count).live = true;
+    cluster_.AdvanceTime(1h);
+    EXPECT_EQ(cluster_.GetTable().epoch(), step_count > 0 ? 2 : 1);
+    ExpectEqualCuts();
+  }
+}
+
+TEST_F(MirrorTest, ReplacementOfADrainedNodeTakesOnlyItsShards) {
+  ASSERT_OK(cluster_.ApplyCommand(
+      [](TableUpdate& update) { return SetNodeDraining(update, "node-0", true); }));
+  cluster_.RunUntilStable();
+  cluster_.AddNode(0, cluster_.GetNode(0).limit_bytes);
+  cluster_.RunUntilStable();
+  ExpectEqualCuts();
+  EXPECT_EQ(cluster_.GetNode(24).load_count, 6);
+  EXPECT_EQ(cluster_.CountLoads(), 2 * 6);
+}
+
+TEST_F(MirrorTest, NodesThatJoinOneByOneEndWithEqualCuts) {
+  for (uint32_t index = 24; index < 36; ++index) {
+    cluster_.AddNode(index % 3, cluster_.GetNode(0).limit_bytes);
+    cluster_.RunUntilStable();
+  }
+  ExpectEqualCuts(4);
+  EXPECT_EQ(cluster_.fewest_active_replicas, 3);
+}
 
 TEST(ReturningNodeTest, LoadsOnlyTheOldReplicasThatTheRolloutKeeps) {
   TestCluster cluster(6);

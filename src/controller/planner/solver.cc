@@ -185,7 +185,31 @@ void Solver::RestoreEvictedReplicas() {
   }
 }
 
+bool Solver::MoveToPreferredNodes() {
+  if (!groups_.IsEnabled() || !target_.AreAllNodesLive()) return false;
+  Placement moved = target_;
+  for (SegmentIndex segment = 0; segment < moved.GetSegments().size(); ++segment) {
+    const std::span<const NodeIndex> preferred = groups_.GetPreferredNodes(segment);
+    for (const NodeIndex node : preferred) {
+      const std::vector<Replica>& replicas = moved.GetReplicas(segment);
+      const auto source = std::ranges::find_if(replicas, [&](const Replica& replica) {
+        return moved.IsHeld(replica) && std::ranges::count(preferred, replica.node) == 0;
+      });
+      if (source == replicas.end() || moved.FindReplica(segment, node) != nullptr) continue;
+      moved.RemoveReplica(segment, source->node);
+      moved.AddReplica(segment, {.node = node});
+    }
+  }
+  if (!std::ranges::all_of(moved.ListNodesByZone(),
+                           [&](NodeIndex node) { return moved.HasFreeBytes(node, 0); })) {
+    return false;
+  }
+  target_ = std::move(moved);
+  return true;
+}
+
 void Solver::BalanceNodes() {
+  if (MoveToPreferredNodes()) return;
   std::vector<NodeIndex> nodes;
   uint64_t total_bytes = 0;
   for (NodeIndex node = 0; node < target_.GetNodes().size(); ++node) {
@@ -279,7 +303,7 @@ bool Solver::Displaced::CanMoveTo(NodeIndex node, const Replica* resident) const
 }
 
 void Solver::AddSharedCounts(NodeIndex node, bool of_goal, std::vector<int32_t>& counts) const {
-  const int32_t cost = target_.SpreadsReplicas() && !groups_.IsEnabled() ? 1 : -1;
+  const int32_t cost = target_.SpreadsReplicas() ? 1 : -1;
   for (const SegmentIndex segment : target_.GetNodeSegments(node)) {
     if (target_.IsGoal(segment) != of_goal) continue;
     for (const Replica& replica : target_.GetReplicas(segment)) counts[replica.node] += cost;

@@ -40,7 +40,8 @@ class Solver {
   // Reverts the evictions that later choices made unnecessary.
   void RestoreEvictedReplicas();
 
-  // Moves replicas of the goal version from the fullest nodes to the emptiest.
+  // Moves replicas of the goal version to their preferred nodes if those are all live and can hold
+  // them, and otherwise from the fullest nodes to the emptiest.
   void BalanceNodes();
 
  private:
@@ -75,6 +76,8 @@ class Solver {
   bool AddWithEvictions(SegmentIndex segment, NodeIndex node);
   bool AddWithDisplacements(SegmentIndex segment, NodeIndex node);
   bool EvictUntilFits(NodeIndex node, SegmentIndex added_segment);
+  // Changes nothing if it returns false.
+  bool MoveToPreferredNodes();
   bool MoveOneReplica(NodeIndex source, const std::vector<NodeIndex>& nodes_by_load,
                       uint64_t tolerance_bytes);
 

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <string_view>
 
+#include "absl/container/flat_hash_map.h"
 #include "cluster/table.h"
 #include "manifest/shard_order.h"
 
@@ -15,6 +16,44 @@ namespace {
 constexpr uint64_t kMaxGroupRowCount = 16'000'000;
 // The limit of index::MergedLists.
 constexpr uint64_t kMaxGroupSegmentCount = 256;
+// A node that holds less than one in this many of another's shards does not divide its groups.
+constexpr size_t kMaxDivisionCount = 4;
+
+// By segment digest.
+using ShardMap = absl::flat_hash_map<std::string_view, uint32_t>;
+
+// Returns the shards that are assigned to `node` and are not draining, in ascending order.
+std::vector<uint32_t> ListHeldShards(const internal::NodeEntry& node, const ShardMap& shard_map) {
+  std::vector<uint32_t> shards;
+  for (const internal::Assignment& assignment : node.assignments()) {
+    const auto shard = shard_map.find(assignment.segment_digest());
+    if (shard != shard_map.end() && !assignment.draining()) shards.push_back(shard->second);
+  }
+  std::ranges::sort(shards);
+  return shards;
+}
+
+// Divides the shards of `version` that `node` holds by the nodes which hold a subset of them.
+std::vector<std::vector<uint32_t>> DivideShards(const internal::RoutingTable& table,
+                                                const internal::VersionEntry& version,
+                                                const internal::NodeEntry& node) {
+  ShardMap shard_map;
+  for (int shard = 0; shard < version.segments_size(); ++shard)
+    shard_map.emplace(version.segments(shard).digest(), shard);
+  const std::vector<uint32_t> shards = ListHeldShards(node, shard_map);
+  std::map<uint32_t, std::vector<std::string_view>> subset_holders;
+  for (const internal::NodeEntry& other : table.nodes()) {
+    const std::vector<uint32_t> subset = ListHeldShards(other, shard_map);
+    if (kMaxDivisionCount * subset.size() < shards.size() || !std::ranges::includes(shards, subset))
+      continue;
+    for (const uint32_t shard : subset) subset_holders[shard].push_back(other.name());
+  }
+  std::map<std::vector<std::string_view>, std::vector<uint32_t>> divisions;
+  for (const auto& [shard, holders] : subset_holders) divisions[holders].push_back(shard);
+  std::vector<std::vector<uint32_t>> result;
+  for (auto& [holders, division] : divisions) result.push_back(std::move(division));
+  return result;
+}
 
 // Joins consecutive parts up to `max_size` segments.
 void AppendGroups(std::vector<MergeGroup> parts, size_t max_size, std::vector<MergeGroup>& groups) {
@@ -37,7 +76,24 @@ void EraseUnlessWarm(const Reconciler& reconciler, MergeGroup& group) {
   });
 }
 
-// Returns whether only the next version lists the segment, so that no query searches it yet.
+// A group waits for its loads, unless they would delay the only replica of another of its shards.
+bool WaitsForLoads(const MergeGroup& group, const internal::RoutingTable& table,
+                   const std::string& node_name, const Reconciler& reconciler) {
+  const auto is_loading = [&](const std::string& digest) {
+    return reconciler.IsExpectedWarm(digest) ||
+           reconciler.GetState(digest) == internal::REPLICA_STATE_UNSPECIFIED;
+  };
+  const auto digests = group | std::views::keys;
+  if (std::ranges::none_of(digests, is_loading)) return false;
+  std::vector<std::string> sole_digests;
+  std::ranges::copy_if(digests, std::back_inserter(sole_digests), [&](const std::string& digest) {
+    return IsSoleReplica(table, node_name, digest);
+  });
+  return sole_digests.empty() || std::ranges::any_of(sole_digests, is_loading);
+}
+
+}  // namespace
+
 bool IsStaged(const internal::RoutingTable& table, const std::string& digest) {
   for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
     if (std::ranges::count(version->segments(), digest, &internal::SegmentEntry::digest) > 0)
@@ -46,36 +102,27 @@ bool IsStaged(const internal::RoutingTable& table, const std::string& digest) {
   return false;
 }
 
-bool HasDrainingReplica(const internal::RoutingTable& table, const std::string& node_name) {
-  const internal::NodeEntry* node = cluster::FindNode(table, node_name);
-  return node != nullptr &&
-         std::ranges::any_of(node->assignments(), &internal::Assignment::draining);
-}
-
-}  // namespace
-
 std::vector<MergeGroup> ListMergeGroups(const internal::RoutingTable& table,
                                         const std::string& node_name) {
   const internal::NodeEntry* node = cluster::FindNode(table, node_name);
   if (node == nullptr) return {};
-  const AssignmentMap assignments = IndexAssignments(*node);
   std::set<std::string_view> listed_digests;
   std::vector<MergeGroup> groups;
   for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
     const uint64_t shard_count = version->segments_size();
     const uint64_t max_size = std::clamp<uint64_t>(
         kMaxGroupRowCount * shard_count / (version->item_count() + 1), 1, kMaxGroupSegmentCount);
-    std::vector<MergeGroup> parts((shard_count + max_size - 1) / max_size);
-    for (uint64_t shard = 0; shard < shard_count; ++shard) {
-      const internal::SegmentEntry& segment = version->segments(static_cast<int>(shard));
-      if (segment.merged_size_bytes() == 0 || !assignments.contains(segment.digest()) ||
-          !listed_digests.insert(segment.digest()).second) {
-        continue;
+    for (const std::vector<uint32_t>& shards : DivideShards(table, *version, *node)) {
+      std::vector<MergeGroup> parts((shard_count + max_size - 1) / max_size);
+      for (const uint32_t shard : shards) {
+        const internal::SegmentEntry& segment = version->segments(static_cast<int>(shard));
+        if (segment.merged_size_bytes() == 0 || !listed_digests.insert(segment.digest()).second)
+          continue;
+        parts[manifest::GetShardPosition(shard, shard_count) * parts.size() / shard_count].emplace(
+            segment.digest(), segment.merged_size_bytes());
       }
-      parts[manifest::GetShardPosition(shard, shard_count) * parts.size() / shard_count].emplace(
-          segment.digest(), segment.merged_size_bytes());
+      AppendGroups(std::move(parts), max_size, groups);
     }
-    AppendGroups(std::move(parts), max_size, groups);
   }
   std::erase_if(groups, [](const MergeGroup& group) { return group.empty(); });
   return groups;
@@ -84,62 +131,61 @@ std::vector<MergeGroup> ListMergeGroups(const internal::RoutingTable& table,
 MergePlanner::Actions MergePlanner::PlanMerges(const internal::RoutingTable& table,
                                                const std::string& node_name, Reconciler& reconciler,
                                                TimePoint now) {
-  for (Lists& lists : lists_) {
-    EraseUnlessWarm(reconciler, lists.live_segments);
-    lists.matches_group = false;
-  }
-  if (running_merge_) EraseUnlessWarm(reconciler, running_merge_->live_segments);
-
-  std::vector<MergeGroup> pending_groups;
-  awaiting_digests_.clear();
-  for (MergeGroup& group : ListMergeGroups(table, node_name)) {
-    const bool is_loading = std::ranges::any_of(
-        group, [&](const auto& segment) { return reconciler.IsExpectedWarm(segment.first); });
-    EraseUnlessWarm(reconciler, group);
-    const auto match = std::ranges::find_if(lists_, [&](const Lists& lists) {
-      return lists.segment_count == group.size() && lists.live_segments == group;
-    });
-    if (match != lists_.end()) {
-      match->matches_group = true;
-    } else if (!group.empty()) {
-      for (const auto& [digest, size_bytes] : group) awaiting_digests_.insert(digest);
-      if (!is_loading) pending_groups.push_back(std::move(group));
-    }
-  }
-
+  const std::vector<MergeGroup> groups = ListMergeGroups(table, node_name);
+  std::vector<PendingGroup> pending_groups = MatchGroups(groups, table, node_name, reconciler);
   Actions actions;
   DropSupersededLists(actions);
   if (now < retry_time_) {
     awaiting_digests_.clear();
     pending_groups.clear();
   }
-  // A load would take the memory that replaces lists in use, and those would have to go first.
-  const auto defer_loads = [&] {
-    for (const MergeGroup& group : pending_groups) {
-      if (FreesMemory(group) && !(running_merge_ && running_merge_->live_segments == group)) {
-        reconciler.DeferMerge(SumBytes(group));
-      }
-    }
-    return actions;
+  CountRequiredBytes(pending_groups);
+
+  MergeGroup held_segments;
+  for (MergeGroup group : groups) held_segments.merge(group);
+  // The memory of a draining replica may make room for the merge.
+  const bool is_draining = std::ranges::any_of(lists_, [&](const Lists& lists) {
+    return !std::ranges::includes(held_segments, lists.live_segments);
+  });
+  const bool is_waiting = running_merge_ || IsReleasingMemory(reconciler);
+  // The next version cannot be activated while this node lacks one of its segments.
+  const bool is_staging = std::ranges::any_of(held_segments, [&](const auto& segment) {
+    return reconciler.GetState(segment.first) != internal::REPLICA_STATE_WARM &&
+           IsStaged(table, segment.first);
+  });
+  const auto get_staged_bytes = [&](const Lists& lists) {
+    return lists.is_staged && (is_staging || !lists.matches_group) ? lists.size_bytes : 0;
   };
-  if (running_merge_ || StartMerge(pending_groups, reconciler, actions) ||
-      IsReleasingMemory(reconciler)) {
-    return defer_loads();
+  uint64_t staged_bytes = 0;
+  for (const Lists& lists : lists_) staged_bytes += get_staged_bytes(lists);
+
+  // A load or a staged merge would take the memory that replaces lists in use.
+  bool is_replacing = false;
+  for (const PendingGroup& group : pending_groups) {
+    const uint64_t size_bytes = group.required_bytes - std::min(group.required_bytes, staged_bytes);
+    if (group.frees_memory && (is_waiting || is_draining ||
+                               reconciler.HasRoomForMerge(size_bytes, /*frees_memory=*/true))) {
+      reconciler.DeferMerge(group.required_bytes);
+      is_replacing = true;
+    }
   }
+  if (is_replacing) std::erase_if(pending_groups, std::mem_fn(&PendingGroup::is_staged));
+  if (running_merge_ || StartMerge(pending_groups, reconciler, actions) || is_waiting)
+    return actions;
+
   const auto lacks_memory = [&] {
     return !pending_groups.empty() || reconciler.IsBlockedByMergedLists();
   };
-  const auto get_staged_bytes = [&](const Lists& lists) {
-    return IsStaged(table, lists.live_segments.begin()->first) ? lists.size_bytes : 0;
+  const auto get_yielded_bytes = [&](const Lists& lists) {
+    return (is_replacing && !is_draining) || !lists.matches_group ? get_staged_bytes(lists) : 0;
   };
-  if (!lacks_memory() || DropLargestLists(get_staged_bytes, actions)) return defer_loads();
-
-  const bool is_draining = HasDrainingReplica(table, node_name);
-  if (is_draining) defer_loads();
-  for (MergeGroup& group : pending_groups) {
-    std::erase_if(group, [&](const auto& segment) { return !IsAwaitingMerge(segment.first); });
+  if (!lacks_memory() || DropLargestLists(get_yielded_bytes, actions)) return actions;
+  for (PendingGroup& group : pending_groups) {
+    std::erase_if(group.segments,
+                  [&](const auto& segment) { return !IsAwaitingMerge(segment.first); });
   }
-  std::erase(pending_groups, MergeGroup());
+  std::erase_if(pending_groups, [](const PendingGroup& group) { return group.segments.empty(); });
+  CountRequiredBytes(pending_groups);
   if (lacks_memory() && !StartMerge(pending_groups, reconciler, actions) && !is_draining) {
     DropLargestLists(
         [](const Lists& lists) { return lists.size_bytes - SumBytes(lists.live_segments); },
@@ -148,32 +194,87 @@ MergePlanner::Actions MergePlanner::PlanMerges(const internal::RoutingTable& tab
   return actions;
 }
 
+std::vector<MergePlanner::PendingGroup> MergePlanner::MatchGroups(
+    const std::vector<MergeGroup>& groups, const internal::RoutingTable& table,
+    const std::string& node_name, const Reconciler& reconciler) {
+  for (Lists& lists : lists_) {
+    EraseUnlessWarm(reconciler, lists.live_segments);
+    lists.matches_group = false;
+    lists.is_staged = std::ranges::all_of(
+        lists.live_segments, [&](const auto& segment) { return IsStaged(table, segment.first); });
+  }
+  if (running_merge_) EraseUnlessWarm(reconciler, running_merge_->live_segments);
+  awaiting_digests_.clear();
+  std::vector<PendingGroup> pending_groups;
+  for (const MergeGroup& group : groups) {
+    MergeGroup warm_segments = group;
+    EraseUnlessWarm(reconciler, warm_segments);
+    const auto matches = [&](const Lists& lists) {
+      return lists.segment_count == warm_segments.size() && lists.live_segments == warm_segments;
+    };
+    if (const auto match = std::ranges::find_if(lists_, matches); match != lists_.end()) {
+      match->matches_group = true;
+    } else if (!warm_segments.empty()) {
+      for (const auto& [digest, size_bytes] : warm_segments) awaiting_digests_.insert(digest);
+      if ((running_merge_ && matches(*running_merge_)) ||
+          WaitsForLoads(group, table, node_name, reconciler)) {
+        continue;
+      }
+      pending_groups.push_back({std::move(warm_segments), IsStaged(table, group.begin()->first)});
+    }
+  }
+  return pending_groups;
+}
+
 void MergePlanner::DropSupersededLists(Actions& actions) {
-  for (Lists& lists : lists_ | std::views::reverse) {
-    if (lists.matches_group) continue;
-    std::erase_if(lists.live_segments,
-                  [&](const auto& segment) { return awaiting_digests_.erase(segment.first) == 0; });
-    if (lists.live_segments.empty()) actions.dropped_ids.push_back(lists.id);
+  std::set<std::string> served_digests;
+  for (const bool matches_group : {true, false}) {
+    for (Lists& lists : lists_ | std::views::reverse) {
+      if (lists.matches_group != matches_group) continue;
+      std::erase_if(lists.live_segments, [&](const auto& segment) {
+        awaiting_digests_.erase(segment.first);
+        return !served_digests.insert(segment.first).second;
+      });
+      if (lists.live_segments.empty()) actions.dropped_ids.push_back(lists.id);
+    }
   }
   std::erase_if(lists_, [](const Lists& lists) { return lists.live_segments.empty(); });
 }
 
-bool MergePlanner::StartMerge(const std::vector<MergeGroup>& groups, Reconciler& reconciler,
+void MergePlanner::CountRequiredBytes(std::vector<PendingGroup>& groups) const {
+  const auto replaces = [](const PendingGroup& group, const Lists& lists) {
+    return std::ranges::any_of(group.segments, [&](const auto& segment) {
+      return lists.live_segments.contains(segment.first);
+    });
+  };
+  for (PendingGroup& group : groups) {
+    group.required_bytes = SumBytes(group.segments);
+    uint64_t freed_bytes = 0;
+    for (const Lists& lists : lists_) {
+      if (!replaces(group, lists)) continue;
+      freed_bytes += lists.is_staged ? 0 : lists.size_bytes;
+      for (const PendingGroup& other : groups) {
+        if (&other != &group && replaces(other, lists))
+          group.required_bytes += SumBytes(other.segments);
+      }
+    }
+    group.frees_memory = freed_bytes >= group.required_bytes;
+  }
+}
+
+bool MergePlanner::StartMerge(const std::vector<PendingGroup>& groups, Reconciler& reconciler,
                               Actions& actions) {
-  for (const MergeGroup& group : groups) {
-    const uint64_t size_bytes = SumBytes(group);
-    if (!reconciler.ReserveMergedBytes(size_bytes, FreesMemory(group))) continue;
-    actions.merge = {++merge_count_, group, size_bytes};
-    running_merge_ = {merge_count_, group.size(), size_bytes, group};
+  for (const PendingGroup& group : groups) {
+    const uint64_t size_bytes = SumBytes(group.segments);
+    if (!reconciler.HasRoomForMerge(group.required_bytes, group.frees_memory) ||
+        !reconciler.ReserveMergedBytes(size_bytes, group.frees_memory)) {
+      continue;
+    }
+    actions.merge = {++merge_count_, group.segments, size_bytes};
+    running_merge_ = {merge_count_, group.segments.size(), size_bytes, group.segments};
     return true;
   }
   return false;
-}
-
-bool MergePlanner::FreesMemory(const MergeGroup& group) const {
-  return std::ranges::any_of(lists_, [&](const Lists& lists) {
-    return lists.size_bytes > SumBytes(group) && std::ranges::includes(group, lists.live_segments);
-  });
 }
 
 bool MergePlanner::IsReleasingMemory(const Reconciler& reconciler) const {
@@ -184,11 +285,9 @@ bool MergePlanner::IsReleasingMemory(const Reconciler& reconciler) const {
 
 bool MergePlanner::DropLargestLists(absl::FunctionRef<uint64_t(const Lists&)> get_bytes,
                                     Actions& actions) {
-  const auto get_rank = [&](const Lists& lists) {
-    return lists.matches_group ? 0 : get_bytes(lists);
-  };
-  const auto dropped = std::ranges::max_element(lists_, {}, get_rank);
-  if (dropped == lists_.end() || get_rank(*dropped) == 0) return false;
+  const auto dropped = std::ranges::max_element(lists_, {}, get_bytes);
+  if (dropped == lists_.end() || get_bytes(*dropped) == 0) return false;
+  for (const auto& [digest, size_bytes] : dropped->live_segments) awaiting_digests_.insert(digest);
   actions.dropped_ids.push_back(dropped->id);
   lists_.erase(dropped);
   return true;

@@ -17,21 +17,26 @@ namespace lockstep::node {
 // The segments of one index::MergedLists: by digest, the bytes that each adds.
 using MergeGroup = std::map<std::string, uint64_t>;
 
-// Divides the segments that are assigned to the node into groups. Each
-// belongs to the first version that lists it, in the order of ListVersions. A group has about 16
-// million rows at most, and ends where the controller's shard groups do, so that a rollout evicts
-// whole groups.
+// Returns whether only the next version lists the segment, so that no query searches it yet.
+bool IsStaged(const internal::RoutingTable& table, const std::string& digest);
+
+// Divides the segments that are assigned to the node, and are not draining, into groups. Each
+// belongs to the first version that lists it, in the order of ListVersions. A search scans a whole
+// group, so a group ends where sub-queries do: if another node holds only some of these shards of
+// a version, and no others, they are a group of their own. A group has about 16 million rows at
+// most.
 std::vector<MergeGroup> ListMergeGroups(const internal::RoutingTable& table,
                                         const std::string& node_name);
 
 // Decides which merged lists a node builds and drops. A group is merged once none of its segments
 // is still loading, one group at a time. The lists that it replaces stay in use meanwhile, because
-// a segment without lists costs about 16 times as much. If the memory limit has no room for both,
-// and no memory is being released, the planner takes the first possible step of these:
-//  1. Drop outdated lists of the next version, which no query searches.
+// a segment without lists costs about 16 times as much. A replacement that needs no more memory
+// than the old lists goes before loads and before the lists of the next version, which no query
+// searches. If the memory limit has no room for a merge, and no memory is being released, the
+// planner takes the first possible step of these:
+//  1. Drop lists of the next version that are outdated, or whose memory such a replacement needs.
 //  2. Merge only the segments without lists. The whole group is merged once there is room.
-//  3. Drop the lists with the most bytes of segments that they no longer serve, unless a
-//     replica is draining, whose memory may make room for the merge.
+//  3. Drop the lists with the most bytes of segments that they no longer serve.
 //
 // No I/O, no clock. Not thread-safe.
 class MergePlanner {
@@ -50,7 +55,7 @@ class MergePlanner {
     std::vector<uint64_t> dropped_ids;
   };
 
-  // Call after every reconciliation.
+  // Call before every reconciliation, whose loads then leave room for the merges, and after it.
   Actions PlanMerges(const internal::RoutingTable& table, const std::string& node_name,
                      Reconciler& reconciler, TimePoint now);
   void FinishMerge(bool succeeded, TimePoint now);
@@ -70,19 +75,34 @@ class MergePlanner {
     MergeGroup live_segments;
     // Whether the lists hold exactly the warm segments of a group.
     bool matches_group = false;
+    // Whether only the next version lists their segments.
+    bool is_staged = false;
+  };
+  // A group that has no matching lists, and is ready to be merged.
+  struct PendingGroup {
+    MergeGroup segments;
+    bool is_staged = false;
+    // Of all pending groups that must be merged before the lists that this one replaces can be
+    // dropped, itself included.
+    uint64_t required_bytes = 0;
+    // Whether those lists are in use, and have at least `required_bytes`.
+    bool frees_memory = false;
   };
 
-  // Leaves each of `awaiting_digests_` to the newest lists that have it, and removes it from that
-  // set. Drops the lists that then serve no segment.
+  // Sets `awaiting_digests_` to the warm segments of the groups that match no lists.
+  std::vector<PendingGroup> MatchGroups(const std::vector<MergeGroup>& groups,
+                                        const internal::RoutingTable& table,
+                                        const std::string& node_name, const Reconciler& reconciler);
+  // Leaves each segment to the matching lists or else the newest that have it, and removes it from
+  // `awaiting_digests_`. Drops the lists that then serve no segment.
   void DropSupersededLists(Actions& actions);
+  void CountRequiredBytes(std::vector<PendingGroup>& groups) const;
   // Starts the first of `groups` that fits under the limit. Returns false if none does.
-  bool StartMerge(const std::vector<MergeGroup>& groups, Reconciler& reconciler, Actions& actions);
-  // Returns whether the lists of `group` would replace larger ones.
-  bool FreesMemory(const MergeGroup& group) const;
+  bool StartMerge(const std::vector<PendingGroup>& groups, Reconciler& reconciler,
+                  Actions& actions);
   // Requires that no merge is running.
   bool IsReleasingMemory(const Reconciler& reconciler) const;
-  // Of the lists that match no group, drops that with the highest `get_bytes`. Returns false if
-  // that is 0 for all.
+  // Drops the lists with the highest `get_bytes`. Returns false if that is 0 for all.
   bool DropLargestLists(absl::FunctionRef<uint64_t(const Lists&)> get_bytes, Actions& actions);
 
   // Oldest first.

@@ -1,7 +1,5 @@
 #include "node/core/merge_planner.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "common/testing/assertions.h"
 #include "manifest/shard_order.h"
 #include "node/testing/test_table.h"
@@ -54,6 +52,17 @@ TEST(MergeGroupsTest, ARefreshAddsAGroupOfItsOwnSegments) {
   AssignSegments(table, {"a0", "a1", "a2", "r0", "r1"});
   EXPECT_THAT(ListMergeGroups(table, kTestNodeName),
               ElementsAre(SizeIs(3), ElementsAre(Key("r0"), Key("r1"))));
+}
+
+TEST(MergeGroupsTest, ARepairedReplicaOfOtherMirrorsIsAGroupOfItsOwnAndDividesNoneOfTheirs) {
+  internal::RoutingTable table;
+  *table.mutable_active() = MakeMergeableVersion("a", 6);
+  AssignSegments(table, {"a0", "a1", "a2", "a3"});
+  AssignSegments(table, {"a0", "a1", "a2"}, "mirror");
+  AssignSegments(table, {"a3", "a4", "a5"}, "other");
+  EXPECT_THAT(ListMergeGroups(table, kTestNodeName),
+              testing::UnorderedElementsAre(SizeIs(3), ElementsAre(Key("a3"))));
+  EXPECT_THAT(ListMergeGroups(table, "other"), ElementsAre(SizeIs(3)));
 }
 
 class MergePlannerTest : public testing::Test {
@@ -109,6 +118,14 @@ TEST_F(MergePlannerTest, MergesOnceWhenNoSegmentIsStillLoading) {
   planner_.FinishMerge(true, now_);
   EXPECT_FALSE(RunStep().merge);
   EXPECT_FALSE(planner_.IsAwaitingMerge("a0"));
+}
+
+TEST_F(MergePlannerTest, TheOnlyReplicaOfAShardDoesNotWaitForTheLoadsOfOthers) {
+  AssignSegments(table_, {"a0", "a1"});
+  AssignSegments(table_, {"a1", "a2"}, "other").mutable_assignments(0)->set_routable(true);
+  RunStep();
+  SetWarm({"a0"});
+  EXPECT_THAT(RunStep().merge.value().segments, ElementsAre(Key("a0")));
 }
 
 TEST_F(MergePlannerTest, KeepsTheOldListsUntilTheNewOnesExist) {
@@ -235,22 +252,34 @@ class MergePlannerRolloutTest : public testing::Test {
         lists_, [&](const auto& entry) { return entry.second.segments.contains(digest); });
   }
 
+  void PlanMerges() {
+    const MergePlanner::Actions merges =
+        planner_.PlanMerges(table_, kTestNodeName, reconciler_, {});
+    for (const uint64_t id : merges.dropped_ids) {
+      reconciler_.ReleaseMergedBytes(lists_.extract(id).mapped().size_bytes);
+    }
+    if (merges.merge) running_merge_ = merges.merge;
+  }
+
+  std::vector<size_t> ListGroupSizes() const {
+    std::vector<size_t> sizes;
+    sizes.reserve(lists_.size());
+    for (const auto& [id, merge] : lists_) sizes.push_back(merge.segments.size());
+    return sizes;
+  }
+
   // Each step releases one replica, and a merge takes four steps. Returns those of
   // `serving_digests` that had no lists in some step.
   std::set<std::string> RunSteps(const std::vector<std::string>& serving_digests) {
     std::set<std::string> unmerged_digests;
     for (int step = 1; step <= 40; ++step) {
+      PlanMerges();
       const ReconcileActions actions = reconciler_.ReconcileReplicas(table_, {});
       std::ranges::copy(actions.unloaded_digests, std::back_inserter(unloading_digests_));
-      const MergePlanner::Actions merges =
-          planner_.PlanMerges(table_, kTestNodeName, reconciler_, {});
-      for (const uint64_t id : merges.dropped_ids) {
-        reconciler_.ReleaseMergedBytes(lists_.extract(id).mapped().size_bytes);
-      }
+      PlanMerges();
       for (const std::string& digest : serving_digests) {
         if (!HasLists(digest)) unmerged_digests.insert(digest);
       }
-      if (merges.merge) running_merge_ = merges.merge;
       if (running_merge_ && step % 4 == 0) {
         planner_.FinishMerge(true, {});
         lists_[running_merge_->id] = *running_merge_;
@@ -274,16 +303,38 @@ class MergePlannerRolloutTest : public testing::Test {
   std::vector<std::string> unloading_digests_;
 };
 
-// An expected failure; see docs/known-issues.md.
 TEST_F(MergePlannerRolloutTest, ActiveSegmentsKeepTheirListsWhenOneShardIsEvicted) {
   const std::vector<std::string> serving_digests = {"a0", "a1", "a2", "a3", "a4"};
   // The eviction then leaves 308 MiB free. The load of b2 needs 334 MiB, and the new lists 430 MiB.
   reconciler_.SetLiveUsage({.size_bytes = 80 * kMiB}, {});
   ASSERT_THAT(RunSteps(serving_digests), IsEmpty());
   AssignSegments(table_, {"a0", "a1", "a2", "a3", "a4", "b0", "b1", "b2"});
-  const std::set<std::string> unmerged_digests = RunSteps(serving_digests);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(unmerged_digests, IsEmpty()), "unmerged_digests");
+  EXPECT_THAT(RunSteps(serving_digests), IsEmpty());
   EXPECT_THAT(RunSteps({"a0", "a1", "a2", "a3", "a4", "b0", "b1", "b2"}), IsEmpty());
+}
+
+TEST_F(MergePlannerRolloutTest, WholeNodeDividesItsListsLikeItsTrimmedMirrorsBeforeItLoads) {
+  const std::vector<std::string> serving_digests = {"a0", "a1", "a2", "a3", "a4", "a5"};
+  reconciler_.SetLiveUsage({.size_bytes = 80 * kMiB}, {});
+  AssignSegments(table_, serving_digests);
+  ASSERT_THAT(RunSteps(serving_digests), IsEmpty());
+  AssignSegments(table_, {"a0", "a1", "a2", "a3"}, "second");
+  AssignSegments(table_, {"a4", "a5"}, "third");
+  AssignSegments(table_, {"a0", "a1", "a2", "a3", "a4", "a5", "b0", "b1"});
+  EXPECT_THAT(RunSteps(serving_digests), IsEmpty());
+  EXPECT_THAT(ListGroupSizes(), testing::UnorderedElementsAre(4, 2, 2));
+
+  AssignSegments(table_, serving_digests, "second");
+  AssignSegments(table_, serving_digests, "third");
+  AssignSegments(table_, serving_digests);
+  EXPECT_THAT(RunSteps(serving_digests), IsEmpty());
+  EXPECT_THAT(ListGroupSizes(), ElementsAre(6));
+}
+
+TEST_F(MergePlannerRolloutTest, FullNodeKeepsTheListsThatItCannotDivide) {
+  AssignSegments(table_, {"a0", "a1", "a2", "a3"}, "second");
+  EXPECT_THAT(RunSteps({"a0", "a1", "a2", "a3", "a4", "a5", "b0", "b1"}), IsEmpty());
+  EXPECT_THAT(ListGroupSizes(), ElementsAre(6, 2));
 }
 
 // By the bytes of changes, and by whether the two evicted replicas leave in one table.

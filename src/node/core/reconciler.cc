@@ -222,17 +222,18 @@ uint64_t Reconciler::CountIndexBytes(uint64_t added_bytes, uint64_t added_share_
          share_bytes;
 }
 
-bool Reconciler::ReserveMergedBytes(uint64_t size_bytes, bool frees_memory) {
+bool Reconciler::HasRoomForMerge(uint64_t size_bytes, bool frees_memory) const {
   // Lists beyond the shares leave room for the changes: to double, unless the lists free memory.
   const uint64_t room_bytes =
       frees_memory
           ? std::min(CountChangeRoom(), live_.size_bytes + GetWriteRoomBytes(live_.size_bytes))
           : CountChangeRoom();
   const uint64_t usable_bytes = limit_bytes_ - std::min(limit_bytes_, room_bytes);
-  if (CountIndexBytes(0, 0, size_bytes) > std::max(usable_bytes, reserved_bytes_)) {
-    if (IsUnloading()) DeferMerge(size_bytes);
-    return false;
-  }
+  return CountIndexBytes(0, 0, size_bytes) <= std::max(usable_bytes, reserved_bytes_);
+}
+
+bool Reconciler::ReserveMergedBytes(uint64_t size_bytes, bool frees_memory) {
+  if (!HasRoomForMerge(size_bytes, frees_memory)) return false;
   merged_bytes_ += size_bytes;
   peak_index_bytes_ = std::max(peak_index_bytes_, CountIndexBytes() + live_.size_bytes);
   return true;

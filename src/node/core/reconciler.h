@@ -57,9 +57,9 @@ class Reconciler {
   void SetMemoryHeadroom(uint64_t headroom_bytes, TimePoint now);
 
   // Merged lists use the shares that the replicas have reserved, and beyond those any free bytes.
-  // Returns false if neither suffices. If replicas are unloading, the loads of the next
-  // reconciliation then leave `size_bytes` free for another attempt.
-  // `frees_memory`: the lists replace larger ones.
+  // `frees_memory`: the lists replace others of at least their size.
+  bool HasRoomForMerge(uint64_t size_bytes, bool frees_memory) const;
+  // Returns false, and reserves nothing, unless HasRoomForMerge.
   bool ReserveMergedBytes(uint64_t size_bytes, bool frees_memory = false);
   // The loads of the next reconciliation leave `size_bytes` free.
   void DeferMerge(uint64_t size_bytes) {

@@ -67,7 +67,12 @@ void ListMerger::RunStep(const internal::RoutingTable& table, const ReplicaMap& 
   const std::string& node_name = environment_.node_name;
   MergePlanner::Actions actions =
       planner_.PlanMerges(table, node_name, environment_.reconciler, now);
-  for (const uint64_t id : actions.dropped_ids) lists_.erase(id);
+  for (const uint64_t id : actions.dropped_ids) {
+    const auto dropped = lists_.extract(id);
+    for (const auto& [digest, size_bytes] : dropped.mapped().segments) {
+      if (IsStaged(table, digest)) HoldReplica(digest, now);
+    }
+  }
   if (actions.merge) {
     std::vector<std::shared_ptr<const Replica>> replicas;
     for (const auto& [digest, size_bytes] : actions.merge->segments) {
@@ -78,8 +83,7 @@ void ListMerger::RunStep(const internal::RoutingTable& table, const ReplicaMap& 
                                                *std::move(actions.merge), std::move(replicas)));
   }
   std::erase_if(hold_deadlines_, [&](const auto& hold) {
-    return (now >= hold.second && !planner_.IsMerging()) || !planner_.IsAwaitingMerge(hold.first) ||
-           IsSoleReplica(table, node_name, hold.first);
+    return (now >= hold.second && !planner_.IsMerging()) || !planner_.IsAwaitingMerge(hold.first);
   });
 }
 
@@ -116,15 +120,19 @@ std::shared_ptr<const index::MergedLists> ListMerger::ShareLists(
           }};
 }
 
+// A search takes each segment from the first lists that have it. Those with the fewest segments
+// that the version does not serve come first, and among them the largest.
 void ListMerger::AttachLists(ServedVersion& version) const {
-  for (const auto& [id, lists] : lists_) {
-    const auto is_merged = [&](const auto& reference) {
-      return lists.segments.contains(reference.blob().digest());
-    };
-    if (std::ranges::any_of(version.loaded->manifest.segments(), is_merged)) {
-      version.merged_lists.push_back(lists.lists);
-    }
+  std::multimap<std::pair<size_t, int64_t>, std::shared_ptr<const index::MergedLists>> ranked_lists;
+  for (const auto& [id, entry] : lists_) {
+    const int64_t served_count = std::ranges::count_if(version.replicas, [&](const auto& replica) {
+      return replica != nullptr && entry.lists->FindSegment(*replica->segment).has_value();
+    });
+    if (served_count == 0) continue;
+    ranked_lists.emplace(std::pair(entry.segments.size() - served_count, -served_count),
+                         entry.lists);
   }
+  for (const auto& [rank, lists] : ranked_lists) version.merged_lists.push_back(lists);
 }
 
 void ListMerger::AmendReport(internal::NodeReport& report) const {

@@ -37,7 +37,7 @@ class ListMerger {
 
   // Call when the replica has passed the warm gate.
   void HoldReplica(const std::string& digest, TimePoint now);
-  // Call after every reconciliation.
+  // Call before and after every reconciliation.
   void RunStep(const internal::RoutingTable& table, const ReplicaMap& warm_replicas, TimePoint now);
 
   void AttachLists(ServedVersion& version) const;

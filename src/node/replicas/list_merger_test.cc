@@ -1,7 +1,5 @@
 #include "node/replicas/list_merger.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "common/testing/assertions.h"
 #include "node/testing/test_table.h"
 
@@ -42,15 +40,12 @@ class ListMergerTest : public testing::Test {
 };
 
 TEST_F(ListMergerTest, ReplicaWithAServingPeerIsNotWarmBeforeItsMerge) {
-  AssignSegments(table_, {"a0"}, "other").mutable_assignments(0)->set_routable(true);
+  AssignSegments(table_, {"a0", "a1"}, "other").mutable_assignments(0)->set_routable(true);
   EXPECT_EQ(RunStep(), internal::REPLICA_STATE_WARMING);
 }
 
-// An expected failure; see docs/known-issues.md.
 TEST_F(ListMergerTest, SoleReplicaIsNotWarmBeforeItsMerge) {
-  const internal::ReplicaState reported_state = RunStep();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(reported_state, internal::REPLICA_STATE_WARM),
-                          "reported_state");
+  EXPECT_EQ(RunStep(), internal::REPLICA_STATE_WARMING);
 }
 
 }  // namespace

@@ -182,6 +182,7 @@ ReplicaManager::Step ReplicaManager::ReconcileReplicas(const LiveUsage& live_usa
   if (reconciler_.NeedsMemoryHeadroom(now)) {
     reconciler_.SetMemoryHeadroom(MeasureMemoryHeadroom(), now);
   }
+  list_merger_.RunStep(*table_, warm_replicas_, now);
   ReconcileActions actions = reconciler_.ReconcileReplicas(*table_, now);
   for (const std::string& digest : actions.unloaded_digests) {
     warm_replicas_.erase(digest);
