@@ -113,7 +113,8 @@ void Rescorer::AddScoredRows(std::span<const RowReference> rows, SortKey min_key
         ++rejected_count_;
         continue;
       }
-      hits_.push_back(hit);
+      // A copy of the whole hit would wait for the stores of its members.
+      hits_.emplace_back(hit.id, hit.score, hit.location);
     }
     if (hits_.size() >= 2 * required_count_ + kIdBatchSize) SelectBestHits();
   }

@@ -26,8 +26,10 @@ class BlockPrefetcher {
  public:
   using Bytes = std::span<const uint8_t>;
 
-  // The scan reads `runs` in order. They outlive the following calls.
-  [[gnu::always_inline]] void StartRuns(std::span<const Bytes> runs) {
+  // The scan reads `runs` in order. They outlive the following calls, and so do `cached_lines`,
+  // which the scan keeps in the L1 cache.
+  [[gnu::always_inline]] void StartRuns(std::span<const Bytes> runs, const uint8_t* cached_lines) {
+    cached_lines_ = cached_lines;
     runs_ = runs;
     next_ = end_ = nullptr;
     lead_ = 0;
@@ -58,9 +60,6 @@ class BlockPrefetcher {
     constexpr size_t kStep = 8;
     for (lead_ -= size; lead_ < kMinLeadBytes;) PrefetchBytes(TakeLines(kStep), kStep * kLineBytes);
   }
-
-  // The following lines are in the L1 cache.
-  void SetCachedLines(const uint8_t* lines) { cached_lines_ = lines; }
 
  private:
   static constexpr ptrdiff_t kMinLeadBytes = 8 << 10;

@@ -12,6 +12,7 @@
 #include "index/ivf/codes/codeword_search.h"
 #include "index/ivf/codes/row_refiner.h"
 #include "index/ivf/codes/scan_kernels.h"
+#include "index/ivf/codes/scan_schedule.h"
 
 namespace lockstep::index {
 namespace {
@@ -19,78 +20,8 @@ namespace {
 constexpr size_t kMaxKernelRangeCount = 4;
 // The loops are also compiled for this constant layout, that of the most common dimension.
 constexpr CodeLayout kCommonLayout = {.dimension = 128, .group_count = 32};
-// A range whose masks leave at most this many slots per block is refined without a coarse scan,
-// which would take longer.
-constexpr size_t kMaxSparseSlotCount = 3;
-
-// In lists.
-constexpr size_t kCenterPrefetchDistance = 4;
-// In ranges.
-constexpr size_t kVectorPrefetchDistance = 12;
-
-struct AddedList {
-  CodeList codes;
-  float inverse_center_norm = 0;
-  // Its ranges for the coarse scan in the scanner's `order`, until they have tiles.
-  uint32_t first_range = 0;
-  uint32_t range_count = 0;
-};
-
-// Up to kTileRangeCount ranges that start at one block, by descending end.
-struct Tile {
-  // Into the scanner's `order`.
-  uint32_t first_range;
-  uint32_t range_count;
-  uint32_t begin_block;
-  uint32_t end_block;
-};
-
-// What the tests of the blocks need of one range, or of one per lane.
-template <typename Value>
-struct TestTerms {
-  Value alpha;
-  Value center_product;
-  Value coarse_unit;
-  Value inverse_unit;
-  // Of the code's error of norm 1, in units.
-  Value coarse_error;
-  Value coarse_margin;
-  Value threshold;
-};
-
-bool ShareArrays(const CodeList& left, const CodeList& right) {
-  return left.blocks == right.blocks && left.fine_codes == right.fine_codes &&
-         left.layout == right.layout;
-}
-
-uint32_t GetBeginBlock(const ScanRange& range) { return range.begin_slot / kBlockSlotCount; }
-uint32_t GetEndBlock(const ScanRange& range) { return (range.end_slot - 1) / kBlockSlotCount + 1; }
-
-// Returns the slots of `range` in one of its blocks.
-[[gnu::always_inline]] inline uint64_t GetSlotMask(const ScanRange& range, uint32_t block) {
-  const uint32_t first_slot = block * kBlockSlotCount;
-  const uint64_t mask =
-      ~uint64_t{0} << (std::max(range.begin_slot, first_slot) - first_slot) &
-      ~uint64_t{0} >> (std::max(range.end_slot, first_slot + kBlockSlotCount) - range.end_slot);
-  return range.slot_masks == nullptr ? mask : mask & range.slot_masks[block - GetBeginBlock(range)];
-}
-
-// Returns the first block of which `range` may omit a slot, or UINT32_MAX.
-uint32_t FindFirstMaskedBlock(const ScanRange& range) {
-  if (range.slot_masks != nullptr || range.begin_slot % kBlockSlotCount != 0)
-    return GetBeginBlock(range);
-  return range.end_slot % kBlockSlotCount != 0 ? range.end_slot / kBlockSlotCount : UINT32_MAX;
-}
-
-[[gnu::always_inline]] inline bool HasSparseMasks(const ScanRange& range) {
-  if (range.slot_masks == nullptr) return false;
-  const std::span masks(range.slot_masks, GetEndBlock(range) - GetBeginBlock(range));
-  size_t slot_count = 0;
-  for (const uint64_t mask : masks) {
-    if ((slot_count += std::popcount(mask)) > kMaxSparseSlotCount * masks.size()) return false;
-  }
-  return true;
-}
+// In ranges after the current tile. The ranges themselves are prefetched twice as far ahead.
+constexpr size_t kTablePrefetchDistance = 8;
 
 // Adding this to a small float rounds it, and leaves that integer in the lowest bits.
 constexpr float kRoundingOffset = 3 << 22;
@@ -187,127 +118,41 @@ struct BlockMeans {
 
 struct ListScanner::State {
   template <typename Kernel>
-  size_t ScanLists() {
-    Kernel::CallFunction([&] { PrepareRanges(); });
+  size_t ScanTables() {
     size_t refined_count = 0;
-    // The prefetches continue across all lists that share their arrays.
-    for (const AddedList& list : lists) {
-      if (list.codes.blocks == nullptr) continue;
-      const CodeList arrays = list.codes;
-      Kernel::CallFunction([&] { MakeTiles(arrays); });
-      refined_count += arrays.layout == kCommonLayout
-                           ? ScanArrays<Kernel>(arrays, [] { return kCommonLayout; })
-                           : ScanArrays<Kernel>(arrays, [&] { return arrays.layout; });
-      for (AddedList& other : lists) {
-        if (ShareArrays(other.codes, arrays)) other.codes.blocks = nullptr;
-      }
+    for (const ScanSchedule::Table& table : schedule.GetTables()) {
+      const CodeLayout layout = table.codes.layout;
+      refined_count += layout == kCommonLayout
+                           ? ScanTable<Kernel>(table, [] { return kCommonLayout; })
+                           : ScanTable<Kernel>(table, [layout] { return layout; });
     }
     return refined_count;
   }
 
-  // In the order in which they were added, so that the vector of a query is loaded once.
-  [[gnu::always_inline]] void PrepareRanges() {
-    const QueryTables* last_tables = nullptr;
-    for (uint32_t i = 0; i < ranges.size(); ++i) {
-      const ScanRange& range = ranges[i];
-      if (range.begin_slot >= range.end_slot) continue;
-      const bool is_sparse = HasSparseMasks(range);
-      (is_sparse ? sparse_ranges : dense_ranges).push_back(i);
-      lists[range.list].range_count += is_sparse ? 0 : 1;
-      if (std::exchange(last_tables, range.tables) != range.tables) PrefetchLine(range.tables);
-    }
-    uint32_t range_count = 0;
-    for (size_t i = 0; i < lists.size(); ++i) {
-      const auto center =
-          lists[std::min(i + kCenterPrefetchDistance, lists.size() - 1)].codes.center;
-      PrefetchBytes(center.data(), center.size_bytes());
-      lists[i].inverse_center_norm = ComputeInverseNorm(lists[i].codes.center);
-      lists[i].first_range = range_count += lists[i].range_count;
-    }
-    order.resize(range_count);
-    for (const uint32_t index : dense_ranges)
-      order[--lists[ranges[index].list].first_range] = index;
-    test_terms.resize(std::max(test_terms.size(), ranges.size()));
-    refined_ranges.resize(test_terms.size());
-    for (size_t i = 0; i < ranges.size(); ++i) {
-      const ScanRange& range = ranges[i];
-      const QueryTables& tables = *range.tables;
-      const AddedList& list = lists[range.list];
-      const std::span<const float> center = list.codes.center;
-      const QueryTables* const later =
-          ranges[std::min(i + kVectorPrefetchDistance, ranges.size() - 1)].tables;
-      if (std::exchange(last_tables, later) != later)
-        PrefetchBytes(later->GetVector(), center.size_bytes());
-      const float center_product =
-          list.inverse_center_norm *
-          ComputeLaneProduct(tables.GetVector(), center.data(), center.size());
-      const float cosine = center_product * tables.inverse_norm;
-      const float squared_sine = std::max(1 - cosine * cosine, 0.0F);
-      test_terms[i] = {
-          .alpha = tables.alpha,
-          .center_product = center_product,
-          .coarse_unit = tables.coarse_unit,
-          .inverse_unit = tables.inverse_coarse_unit,
-          .coarse_error = tables.coarse_error * __builtin_elementwise_sqrt(squared_sine),
-          .coarse_margin = range.coarse_margin,
-          .threshold = range.threshold};
-      refined_ranges[i].PrepareRange(range, center_product, squared_sine);
-    }
-  }
-
-  // Sorts by ascending begin and then descending end. Counting the lower keys has no unpredictable
-  // branches.
-  [[gnu::always_inline]] void SortRanges(std::span<uint32_t> indexes) {
-    if (indexes.size() < 2) return;
-    unsorted_indexes.assign(indexes.begin(), indexes.end());
-    tie_counts.assign(indexes.size(), 0);
-    sort_keys.resize(indexes.size());
-    std::ranges::transform(indexes, sort_keys.begin(), [&](uint32_t index) {
-      return (int64_t{GetBeginBlock(ranges[index])} << 32) - GetEndBlock(ranges[index]);
-    });
-    for (size_t i = 0; i < indexes.size(); ++i) {
-      size_t rank = 0;
-#pragma clang loop vectorize_width(4) interleave_count(1)
-      for (const int64_t key : sort_keys) rank += key < sort_keys[i] ? 1 : 0;
-      indexes[rank + tie_counts[rank]++] = unsorted_indexes[i];
-    }
-  }
-
-  [[gnu::always_inline]] void MakeTiles(const CodeList& arrays) {
-    tiles.clear();
-    runs.clear();
-    const size_t block_size = arrays.layout.GetBlockSizeBytes();
-    for (const AddedList& list : lists) {
-      if (!ShareArrays(list.codes, arrays)) continue;
-      SortRanges(std::span(order).subspan(list.first_range, list.range_count));
-      for (uint32_t i = list.first_range; i < list.first_range + list.range_count; ++i) {
-        const ScanRange& range = ranges[order[i]];
-        if (i == list.first_range || tiles.back().range_count == kTileRangeCount ||
-            tiles.back().begin_block != GetBeginBlock(range)) {
-          tiles.emplace_back(uint32_t{i}, 0U, GetBeginBlock(range), GetEndBlock(range));
-          runs.emplace_back(arrays.blocks + GetBeginBlock(range) * block_size,
-                            arrays.blocks + GetEndBlock(range) * block_size);
-        }
-        ++tiles.back().range_count;
-      }
-    }
-  }
-
   // Returns the number of refined rows.
   template <typename Kernel>
-  size_t ScanArrays(const CodeList& arrays, const auto& get_layout) {
-    refiner.StartRefining(arrays, refined_ranges.data(), prefetcher);
+  size_t ScanTable(const ScanSchedule::Table& table, const auto& get_layout) {
+    if (table.tiles.empty()) return 0;
+    const std::span<const ScheduledRange> scheduled = schedule.GetRanges();
+    refiner.StartRefining(table.codes, scheduled.data(), prefetcher);
     const auto refine_matches = [&] { refiner.RefineMatches<Kernel>(get_layout()); };
     Kernel::CallFunction([&] {
-      prefetcher.SetCachedLines(reinterpret_cast<const uint8_t*>(&tests));
-      prefetcher.StartRuns(runs);
-      for (size_t i = 0; i < tiles.size(); ++i) {
-        if (i + 1 < tiles.size()) PrefetchTables(get_layout(), tiles[i + 1]);
-        ScanTile<Kernel>(get_layout, arrays.blocks, tiles[i], refine_matches);
-      }
-      for (const uint32_t index : sparse_ranges) {
-        if (ShareArrays(lists[ranges[index].list].codes, arrays)) {
-          MatchMaskedSlots<Kernel>(arrays, index, refine_matches);
+      const size_t table_bytes =
+          size_t{get_layout().group_count} * kCodewordCount + get_layout().dimension;
+      prefetcher.StartRuns(table.runs, reinterpret_cast<const uint8_t*>(&tests));
+      size_t next = table.tiles.front().first_range;
+      for (const auto [first, count] : table.tiles) {
+        for (; next < std::min(first + count + kTablePrefetchDistance, scheduled.size()); ++next) {
+          PrefetchBytes(&scheduled[std::min(next + kTablePrefetchDistance, scheduled.size() - 1)],
+                        sizeof(ScheduledRange));
+          PrefetchBytes(scheduled[next].coarse_entries, table_bytes);
+        }
+        tests.first_range_index = first;
+        if (scheduled[first].is_sparse) {
+          MatchMaskedSlots<Kernel>(table.codes, scheduled[first], refine_matches);
+        } else {
+          ScanTile<Kernel>(get_layout, table.codes.blocks, scheduled.subspan(first, count),
+                           refine_matches);
         }
       }
     });
@@ -317,29 +162,17 @@ struct ListScanner::State {
     return refined_count;
   }
 
-  [[gnu::always_inline]] const int8_t* GetCoarseEntries(CodeLayout layout, uint32_t index) const {
-    return refined_ranges[index].fine_weights - size_t{layout.group_count} * kCodewordCount;
-  }
-
-  [[gnu::always_inline]] void PrefetchTables(CodeLayout layout, const Tile& tile) const {
-    for (const uint32_t index : std::span(order).subspan(tile.first_range, tile.range_count)) {
-      PrefetchBytes(GetCoarseEntries(layout, index),
-                    size_t{layout.group_count} * kCodewordCount + layout.dimension);
-    }
-  }
-
   template <typename Kernel>
-  [[gnu::always_inline]] void MatchMaskedSlots(const CodeList& arrays, uint32_t index,
+  [[gnu::always_inline]] void MatchMaskedSlots(const CodeList& codes, const ScheduledRange& range,
                                                const auto& refine_matches) {
-    const ScanRange range = ranges[index];
-    for (uint32_t block = GetBeginBlock(range); block < GetEndBlock(range); ++block) {
-      const uint64_t slots = GetSlotMask(range, block);
+    for (uint32_t block = range.GetBeginBlock(); block < range.GetEndBlock(); ++block) {
+      const uint64_t slots = range.GetSlotMask(block);
       if (slots == 0) continue;
-      PrefetchBytes(arrays.blocks + block * arrays.layout.GetBlockSizeBytes(),
-                    sizeof(BlockFactors));
-      BlockMatch* const match = refiner.GetFreeMatches();
-      *match = {slots, block, index};
-      if (refiner.AcceptMatches(match + 1)) Kernel::CallFunction(refine_matches);
+      PrefetchBytes(codes.blocks + block * codes.layout.GetBlockSizeBytes(), sizeof(BlockFactors));
+      if (refiner.AcceptMatches(
+              AppendMatch(slots, block, tests.first_range_index, refiner.GetFreeMatches()))) {
+        Kernel::CallFunction(refine_matches);
+      }
     }
   }
 
@@ -354,26 +187,23 @@ struct ListScanner::State {
   }
 
   template <typename Kernel>
-  [[gnu::always_inline]] void ScanTile(const auto& get_layout, const uint8_t* blocks, Tile tile,
+  [[gnu::always_inline]] void ScanTile(const auto& get_layout, const uint8_t* blocks,
+                                       std::span<const ScheduledRange> tile,
                                        const auto& refine_matches) {
     const CodeLayout layout = get_layout();
-    const uint32_t* const indexes = &order[tile.first_range];
-    uint32_t end_blocks[kTileRangeCount];
-    uint32_t first_masked_block = tile.end_block;
-    size_t count = tile.range_count;
+    uint32_t first_masked_block = UINT32_MAX;
+    size_t count = tile.size();
     for (size_t lane = 0; lane < count; ++lane) {
-      const ScanRange& range = ranges[indexes[lane]];
-      end_blocks[lane] = GetEndBlock(range);
-      first_masked_block = std::min(first_masked_block, FindFirstMaskedBlock(range));
-      tests.entries[lane] = GetCoarseEntries(layout, indexes[lane]);
-      tests.range_indexes[lane] = indexes[lane];
-      FillLane(lane, test_terms[indexes[lane]]);
+      first_masked_block = std::min(first_masked_block, tile[lane].FindFirstMaskedBlock());
+      tests.entries[lane] = tile[lane].coarse_entries;
+      FillLane(lane, tile[lane].test_terms);
     }
     const float rounding_variance = static_cast<float>(layout.group_count) / 12;
     // No block has a scale step of 0.
     LaneIntegers tested_header = 0;
-    for (uint32_t block = tile.begin_block; block < tile.end_block; ++block) {
-      while (end_blocks[count - 1] <= block) --count;
+    const uint32_t end_block = tile.front().GetEndBlock();
+    for (uint32_t block = tile.front().GetBeginBlock(); block < end_block; ++block) {
+      while (tile[count - 1].end_slot <= block * kBlockSlotCount) --count;
       const uint8_t* const bytes = blocks + block * layout.GetBlockSizeBytes();
       const auto& factors = *reinterpret_cast<const BlockFactors*>(bytes);
       const LaneIntegers header = *reinterpret_cast<const LaneIntegers*>(bytes);
@@ -404,7 +234,8 @@ struct ListScanner::State {
       if (block >= first_masked_block) {
         for (const BlockMatch unmasked :
              std::span(first_match, std::exchange(match, first_match))) {
-          const uint64_t mask = GetSlotMask(ranges[unmasked.range_index], block);
+          const uint64_t mask =
+              tile[unmasked.range_index - tests.first_range_index].GetSlotMask(block);
           match = AppendMatch(unmasked.slots & mask, block, unmasked.range_index, match);
         }
       }
@@ -418,23 +249,9 @@ struct ListScanner::State {
   RowRefiner refiner;
   BlockPrefetcher prefetcher;
   InstructionSet instruction_set = InstructionSet::kPortable;
-  // The blocks of a list become null once it has been scanned.
-  std::vector<AddedList> lists;
+  std::vector<CodeList> lists;
   std::vector<ScanRange> ranges;
-  // These two have at least one element per range.
-  std::vector<TestTerms<float>> test_terms;
-  std::vector<RefinedRange> refined_ranges;
-  // Indexes of `ranges`. `order` has the dense ones by list.
-  std::vector<uint32_t> dense_ranges;
-  std::vector<uint32_t> sparse_ranges;
-  std::vector<uint32_t> order;
-  std::vector<Tile> tiles;
-  // By tile.
-  std::vector<BlockPrefetcher::Bytes> runs;
-  // For SortRanges.
-  std::vector<uint32_t> unsorted_indexes;
-  std::vector<uint32_t> tie_counts;
-  std::vector<int64_t> sort_keys;
+  ScanSchedule schedule;
 };
 
 ListScanner::ListScanner(InstructionSet instruction_set) : state_(std::make_unique<State>()) {
@@ -446,7 +263,7 @@ ListScanner::ListScanner(InstructionSet instruction_set) : state_(std::make_uniq
 ListScanner::~ListScanner() = default;
 
 uint32_t ListScanner::AddList(const CodeList& list) {
-  state_->lists.emplace_back().codes = list;
+  state_->lists.push_back(list);
   return state_->lists.size() - 1;
 }
 
@@ -456,15 +273,13 @@ ScanRange& ListScanner::AddRange(const ScanRange& range) {
 
 size_t ListScanner::ScanLists() {
   State& state = *state_;
-  const auto scan_lists =
-      SelectKernel(state.instruction_set, &State::ScanLists<PortableScanKernel>,
-                   &State::ScanLists<Avx2ScanKernel>, &State::ScanLists<Avx512ScanKernel>);
-  const size_t refined_count = (state.*scan_lists)();
+  if (state.lists.empty()) return 0;
+  state.schedule.ScheduleRanges(state.instruction_set, state.lists, state.ranges);
   state.lists.clear();
   state.ranges.clear();
-  state.dense_ranges.clear();
-  state.sparse_ranges.clear();
-  return refined_count;
+  return (state.*SelectKernel(state.instruction_set, &State::ScanTables<PortableScanKernel>,
+                              &State::ScanTables<Avx2ScanKernel>,
+                              &State::ScanTables<Avx512ScanKernel>))();
 }
 
 }  // namespace lockstep::index

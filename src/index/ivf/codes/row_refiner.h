@@ -15,44 +15,6 @@
 
 namespace lockstep::index {
 
-// What refining needs of a range.
-struct alignas(64) RefinedRange {
-  // The lanes are those of BlockFactors' first four floats, and of RowRefiner::Match::terms.
-  using Quad = float __attribute__((ext_vector_type(4)));
-
-  // The rounding of the query's weights, and what the encoder leaves of a fine code's error along
-  // the center, as a fraction of the variance for a query that is orthogonal to the center.
-  static constexpr float kCenterErrorVariance = 0.04F;
-  // The standard deviation of a bias or a weight, in steps.
-  static constexpr float kTermError = 0.29F;
-
-  // `center_product` and `squared_sine` relate the range's query to the unit center of its list.
-  [[gnu::always_inline]] void PrepareRange(const ScanRange& range, float center_product,
-                                           float squared_sine) {
-    const QueryTables& tables = *range.tables;
-    const float term_margin = kTermError * range.fine_margin;
-    weights = {tables.fine_unit, tables.alpha, center_product, tables.alpha};
-    margin_weights = {0, term_margin * std::abs(tables.alpha),
-                      term_margin * std::abs(center_product), tables.alpha};
-    fine_weights = tables.GetFineWeights();
-    estimates = range.estimates;
-    error = tables.fine_error * std::sqrt(squared_sine + kCenterErrorVariance);
-    sum_offset = tables.fine_offset;
-    sum_margin = range.fine_margin * error;
-    min_score = range.min_score;
-  }
-
-  Quad weights;
-  Quad margin_weights;
-  const int8_t* fine_weights;
-  std::vector<FineEstimate>* estimates;
-  // In units of the sum of the weighted codes; `error` and `sum_margin` per norm of a code's error.
-  float error;
-  float sum_offset;
-  float sum_margin;
-  float min_score;
-};
-
 // The second stage of a ListScanner: scores the rows that the coarse codes matched by their fine
 // codes. Matches are buffered across blocks and lists, so that the fine codes can be prefetched and
 // the loops have few unpredictable branches. The buffer is short, because no block is prefetched
@@ -61,7 +23,7 @@ struct alignas(64) RefinedRange {
 class RowRefiner {
  public:
   // Until FinishRefining, all matches are in the arrays of `list` and for one of `ranges`.
-  void StartRefining(const CodeList& list, const RefinedRange* ranges,
+  void StartRefining(const CodeList& list, const ScheduledRange* ranges,
                      BlockPrefetcher& prefetcher) {
     prefetcher_ = &prefetcher;
     blocks_ = list.blocks;
@@ -98,11 +60,12 @@ class RowRefiner {
     }
     while (end_ > begin_) RefineCandidates<Kernel>(layout, std::min<size_t>(end_ - begin_, 64));
     begin_ = end_ = 0;
+    FlushEstimates();
     return std::exchange(refined_count_, 0);
   }
 
  private:
-  using Quad = RefinedRange::Quad;
+  using Quad = ScheduledRange::Quad;
 
   static constexpr size_t kMaxBlockMatchCount = 16;
   // In candidates.
@@ -126,7 +89,7 @@ class RowRefiner {
     Quad terms;
     const BlockFactors* factors;
     const int8_t* fine_weights;
-    const RefinedRange* range;
+    const ScheduledRange* range;
     float sum_offset;
   };
 
@@ -146,7 +109,7 @@ class RowRefiner {
     size_t match_index = next_match_index_;
     for (auto [slots, block, range_index] :
          std::span(block_matches_).first(std::exchange(block_match_count_, 0))) {
-      const RefinedRange& range = ranges_[range_index];
+      const ScheduledRange& range = ranges_[range_index];
       const auto* const factors =
           reinterpret_cast<const BlockFactors*>(blocks_ + block * layout.GetBlockSizeBytes());
       Quad steps;
@@ -242,25 +205,35 @@ class RowRefiner {
       const size_t i = std::countr_zero(kept_lanes);
       AppendEstimate(GetCandidate(begin + i), reinterpret_cast<const int32_t*>(all_sums)[i]);
     }
+    if (estimate_count_ + 64 > estimates_.size()) FlushEstimates();
     begin_ += count;
     refined_count_ += count;
   }
 
-  [[gnu::always_inline]] void AppendEstimate(Candidate candidate, int32_t sum) const {
+  [[gnu::always_inline]] void AppendEstimate(Candidate candidate, int32_t sum) {
     const Match& match = GetMatch(candidate);
-    const RefinedRange& range = *match.range;
+    const ScheduledRange& range = *match.range;
     const BlockFactors& factors = *match.factors;
     const uint32_t slot = candidate.slot % kBlockSlotCount;
     const auto [bias, weight] = factors.terms[GetTermIndex(slot)];
     const float scale = match.terms[0] * factors.scales[slot];
-    // A copy of a whole estimate would wait for the stores of its members.
-    range.estimates->emplace_back(
-        uint32_t{candidate.slot},
-        range.weights[1] * factors.min_bias + range.weights[2] * factors.min_weight +
-            (match.terms[1] * bias + match.terms[2] * weight +
-             scale * (static_cast<float>(sum) + range.sum_offset)),
-        scale * range.error * factors.fine_error +
-            RefinedRange::kTermError * (std::abs(match.terms[1]) + std::abs(match.terms[2])));
+    estimates_[estimate_count_++] = {
+        range.estimates,
+        {.slot = candidate.slot,
+         .score = range.weights[1] * factors.min_bias + range.weights[2] * factors.min_weight +
+                  (match.terms[1] * bias + match.terms[2] * weight +
+                   scale * (static_cast<float>(sum) + range.sum_offset)),
+         .error =
+             scale * range.error * factors.fine_error +
+             ScheduledRange::kTermError * (std::abs(match.terms[1]) + std::abs(match.terms[2]))}};
+  }
+
+  // The scan evicts the outputs from the caches, so they are written together.
+  [[gnu::noinline]] void FlushEstimates() {
+    for (const auto& [output, estimate] :
+         std::span(estimates_).first(std::exchange(estimate_count_, 0))) {
+      output->push_back(estimate);
+    }
   }
 
   static constexpr size_t kCandidateCount =
@@ -269,7 +242,7 @@ class RowRefiner {
 
   const uint8_t* blocks_ = nullptr;
   const uint8_t* fine_codes_ = nullptr;
-  const RefinedRange* ranges_ = nullptr;
+  const ScheduledRange* ranges_ = nullptr;
   BlockPrefetcher* prefetcher_ = nullptr;
   size_t block_match_count_ = 0;
   size_t next_match_index_ = 0;
@@ -281,6 +254,8 @@ class RowRefiner {
   std::array<Match, kMatchCount> matches_ = {};
   // Each has the bits of a Candidate.
   std::array<uint64_t, kCandidateCount> candidates_ = {};
+  size_t estimate_count_ = 0;
+  std::array<std::pair<std::vector<FineEstimate>*, FineEstimate>, 2048> estimates_ = {};
 };
 
 }  // namespace lockstep::index

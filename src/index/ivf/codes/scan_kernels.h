@@ -15,6 +15,7 @@
 #include "index/ivf/codes/block_prefetcher.h"
 #include "index/ivf/codes/code_layout.h"
 #include "index/ivf/codes/query_tables.h"
+#include "index/ivf/codes/scan_schedule.h"
 #include "index/kernels/instruction_set.h"
 
 // Processors with AVX-512 but without these byte instructions use Avx2ScanKernel.
@@ -25,8 +26,6 @@
 
 namespace lockstep::index {
 
-// The ranges that are scanned together. Their tables fit in the L1 cache.
-inline constexpr size_t kTileRangeCount = 32;
 // The fine codes that are refined together.
 inline constexpr size_t kRefineLaneCount = 8;
 // A higher sum may have saturated, so its row matches whatever its factors are.
@@ -55,8 +54,8 @@ struct alignas(64) BlockTests {
   // 16 bits.
   int32_t limits[kTileRangeCount];
   const int8_t* entries[kTileRangeCount];
-  // For the matches.
-  uint32_t range_indexes[kTileRangeCount];
+  // The index of the first of them in the schedule.
+  uint32_t first_range_index;
 };
 
 // ExpandSlots may write this many values beyond its result.
@@ -118,7 +117,7 @@ struct PortableScanKernel {
           slots |= uint64_t{1} << slot;
         }
       }
-      output = AppendMatch(slots, index, tests.range_indexes[range], output);
+      output = AppendMatch(slots, index, tests.first_range_index + range, output);
     }
     return output;
   }
@@ -240,7 +239,7 @@ struct Avx2ScanKernel : PortableScanKernel {
       output =
           AppendMatch(TestSums(sums[i][0], factors, 0, tests, first_range + i) |
                           uint64_t{TestSums(sums[i][1], factors, 1, tests, first_range + i)} << 32,
-                      index, tests.range_indexes[first_range + i], output);
+                      index, tests.first_range_index + first_range + i, output);
     }
     return output;
   }
@@ -360,7 +359,7 @@ struct Avx512ScanKernel {
       results[i] = TestSums(sums[i], factors, tests, first_range + i);
 #pragma unroll
     for (size_t i = 0; i < kCount; ++i) {
-      output = AppendMatch(results[i], index, tests.range_indexes[first_range + i], output);
+      output = AppendMatch(results[i], index, tests.first_range_index + first_range + i, output);
     }
     return output;
   }

@@ -36,6 +36,14 @@ void SearchPass::SelectRanges(std::span<const CellSelection> cells, float extra_
   ranges_.clear();
   partition_mask_ = slot_count_ = 0;
   const std::span<const RowSet::Table> tables = rows_->GetTables();
+  for (const RowSet::Table& table : tables) {
+    if (table.merged == nullptr || table.merged->GetListSizes().empty()) continue;
+    for (const CellSelection& cell : cells) {
+      const MergedLists::List& list = table.merged->GetLists()[cell.cell];
+      __builtin_prefetch(&list.first_block, 0, 2);
+      __builtin_prefetch(&list.band_ends.back(), 0, 2);
+    }
+  }
   for (const CellSelection& cell : cells) {
     for (; !whole_cells.empty() && whole_cells.front() <= cell.cell;
          whole_cells = whole_cells.subspan(1))
@@ -140,9 +148,10 @@ void SearchPass::AddExtraRanges(float threshold) {
   }
 }
 
-void SearchPass::AddRange(const Range& range) {
+[[gnu::always_inline]] inline void SearchPass::AddRange(Range range) {
   if (range.begin_slot >= range.end_slot) return;
-  ranges_.push_back(range);
+  // A copy of the whole range would wait for the stores of its members.
+  ranges_.emplace_back(range.table, range.list, range.begin_slot, range.end_slot);
   slot_count_ += range.end_slot - range.begin_slot;
 }
 

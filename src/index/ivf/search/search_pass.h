@@ -51,7 +51,7 @@ class SearchPass {
   void AddWrittenRanges(uint32_t cell, uint16_t bands);
   void AddExtraRanges(float threshold);
   void AssignPartitions();
-  void AddRange(const Range& range);
+  void AddRange(Range range);
 
   const RowSet* rows_ = nullptr;
   const QueryTerms* terms_ = nullptr;
