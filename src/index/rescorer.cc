@@ -11,8 +11,8 @@
 namespace lockstep::index {
 namespace {
 
-constexpr size_t kPrefetchDistance = 16;
-constexpr size_t kMaxEarlyRowCount = 4096;
+// Nearly every row needs a page walk, and a tight loop of prefetches overlaps the most of them.
+constexpr size_t kPrefetchDistance = 128;
 // After this many rejected rows per hit, the groups may be too few to fill the limit. The search
 // then returns their further hits, and the router excludes those groups with a filter.
 constexpr size_t kMaxGroupRejectionsPerHit = 8;
@@ -72,15 +72,11 @@ void Rescorer::StartQuery(const SearchQuery& query, Metric metric, InstructionSe
 void Rescorer::ComputeScores(std::span<const RowReference> rows) {
   const std::span<const float> vector = query_->vector;
   score_keys_.resize(rows.size());
-  // Nearly every row needs a page walk, and a tight loop overlaps the most of them.
-  for (const RowReference& row : rows.first(std::min(rows.size(), kMaxEarlyRowCount))) {
-    __builtin_prefetch(row.GetVectorBytes().data(), 0, 2);
-  }
+  for (size_t i = 0; i < std::min(kPrefetchDistance, rows.size()); ++i) rows[i].PrefetchVector();
   // Most of so few rows become hits, which need their ids.
   if (hits_.size() + rows.size() <= required_count_ + required_count_ / 4) {
     for (const RowReference& row : rows) __builtin_prefetch(&row.GetId(), 0, 2);
   }
-  for (size_t i = 0; i < std::min(kPrefetchDistance, rows.size()); ++i) rows[i].PrefetchVector();
   for (size_t i = 0; i < rows.size(); ++i) {
     if (i + kPrefetchDistance < rows.size()) rows[i + kPrefetchDistance].PrefetchVector();
     const ScoreFunction compute_score =

@@ -74,8 +74,8 @@ class Segment {
     // The hardware prefetcher takes over for the rest of a longer vector.
     const size_t size_bytes = std::min<size_t>(vector_size_bytes_, 1024);
     const std::byte* const bytes = GetVectorBytes(row).data();
-    for (size_t i = 0; i < size_bytes; i += 64) __builtin_prefetch(bytes + i, 0, 0);
-    if (size_bytes % 64 != 0) __builtin_prefetch(bytes + size_bytes - 1, 0, 0);
+    for (size_t i = 0; i < size_bytes; i += 64) __builtin_prefetch(bytes + i, 0, 2);
+    if (size_bytes % 64 != 0) __builtin_prefetch(bytes + size_bytes - 1, 0, 2);
   }
   std::optional<size_t> FindRow(uint64_t id) const;
   // All rows, in ascending order of id. Empty for a segment of ViewRows.
