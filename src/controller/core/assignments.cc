@@ -90,14 +90,17 @@ std::vector<PlacementNode> ReadNodes(const TableUpdate& update, uint64_t min_res
   return nodes;
 }
 
-// A group's node takes the whole load of its partner when that fails during a rollout. That is
-// worth the lower fan-out while scans cost little more than the planning and the messages of a
-// sub-query, and where a zone has too few nodes to spread the load much.
+// Mirrors take the whole load of a failed node. That is worth the lower fan-out while scans cost
+// little more than the planning and the messages of a sub-query, and where a zone has too few nodes
+// to spread the load much. Merged lists always need it, because a search for some of a node's
+// shards scans them all.
 PlacementPolicy ChoosePolicy(const TableUpdate& update) {
   constexpr double kMaxGroupedQuerySeconds = 5e-3;
   constexpr uint32_t kSmallZoneNodeCount = 2;
   PlacementPolicy policy = update.options.placement;
   policy.is_grouped &=
+      std::ranges::any_of(update.table.active().segments(),
+                          &internal::SegmentEntry::merged_size_bytes) ||
       std::cmp_less_equal(update.table.nodes_size(), kSmallZoneNodeCount * policy.replicas) ||
       EstimateCpuSecondsPerQuery(update.reports, update.table.active()) <= kMaxGroupedQuerySeconds;
   policy.load = EstimateQueryLoad(update);

@@ -14,8 +14,9 @@ namespace {
 constexpr double kRecordingStep = 1.1;
 // Of the peak over the highest rate whose CPU time was recorded; above the recording steps' error.
 constexpr double kMaxUnmeasuredRatio = 1.25;
-// The CPU time of a sub-query outside the index: two frames, and its part of the merge.
-constexpr double kMessageSeconds = 40e-6;
+// The CPU time of a sub-query outside the index: its part of two frames and of the merge, as
+// measured in the peak hour.
+constexpr double kMessageSeconds = 20e-6;
 // The previous version's rate is rounded to this share of the peak, so that noise causes no
 // planning.
 constexpr double kPreviousRateStep = 1.0 / 16;

@@ -162,6 +162,13 @@ TEST(CapacityTest, RefusesWhatCannotCarryAPeakThatCameWhileANodeWasDown) {
               HasError(StatusCode::kResourceExhausted, "cannot carry the 24-hour peak"));
 }
 
+// The failure of a whole node leaves two thirds of its shards to one mirror.
+TEST(CapacityTest, ThreeMirrorsCarryTwoFifthsOfTheirCapacityThroughARollout) {
+  EXPECT_OK(StartCluster(24, 3, 0.38).BeginRollout(MakeVersion(2)));
+  EXPECT_THAT(StartCluster(24, 3, 0.42).BeginRollout(MakeVersion(2)),
+              HasError(StatusCode::kResourceExhausted, "cannot carry the 24-hour peak"));
+}
+
 TEST(CapacityTest, AcceptsAnyPeakIfTheRolloutTakesNoCapacity) {
   EXPECT_OK(StartCluster(6, 3, 0.9, 2.1).CompleteRollout(MakeVersion(2)));
   TestCluster cluster = StartCluster(12, 12, 0.9);

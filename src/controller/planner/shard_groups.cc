@@ -109,6 +109,13 @@ bool ObeysZoneRule(const Placement& placement, std::span<const NodeIndex> nodes)
 ShardGroups::ShardGroups(const Placement& placement, RolloutOrder order) {
   const PlacementPolicy& policy = placement.GetPolicy();
   std::vector<NodeIndex> nodes = placement.ListNodesByZone();
+  // A lost node without replicas has been replaced, unless the sets lack a node without it.
+  if (nodes.size() % policy.replicas != 0) {
+    std::erase_if(nodes, [&](NodeIndex node) {
+      return placement.GetNodes()[node].health == NodeHealth::kLost &&
+             placement.GetNodeSegments(node).empty();
+    });
+  }
   const size_t set_size = nodes.size() / policy.replicas;
   const bool holds_whole_copies = nodes.size() == policy.replicas;
   // Half of a whole copy needs as few nodes per query as two thirds.

@@ -178,6 +178,17 @@ TEST_F(MirrorTest, ReplacementOfADrainedNodeTakesOnlyItsShards) {
   EXPECT_EQ(cluster_.CountLoads(), 2 * 6);
 }
 
+TEST_F(MirrorTest, ReplacementOfALostNodeTakesItsShardsAndItsRoleInRollouts) {
+  KillNode(cluster_, 0);
+  cluster_.AdvanceTime(1min);
+  cluster_.AddNode(0, cluster_.GetNode(0).limit_bytes);
+  cluster_.AdvanceTime(1min);
+  ExpectEqualCuts();
+  ASSERT_OK(cluster_.BeginRollout(MakeVersion(2), MakeHoldOptions()));
+  cluster_.RunUntilStable();
+  EXPECT_THAT(CountPartsBySize(cluster_.GetTable().next()), ElementsAre(Pair(2, 8), Pair(4, 8)));
+}
+
 TEST_F(MirrorTest, NodesThatJoinOneByOneEndWithEqualCuts) {
   for (uint32_t index = 24; index < 36; ++index) {
     cluster_.AddNode(index % 3, cluster_.GetNode(0).limit_bytes);

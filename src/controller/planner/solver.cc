@@ -186,11 +186,12 @@ void Solver::RestoreEvictedReplicas() {
 }
 
 bool Solver::MoveToPreferredNodes() {
-  if (!groups_.IsEnabled() || !target_.AreAllNodesLive()) return false;
+  if (!groups_.IsEnabled()) return false;
   Placement moved = target_;
   for (SegmentIndex segment = 0; segment < moved.GetSegments().size(); ++segment) {
     const std::span<const NodeIndex> preferred = groups_.GetPreferredNodes(segment);
     for (const NodeIndex node : preferred) {
+      if (!moved.IsEligible(node)) return false;
       const std::vector<Replica>& replicas = moved.GetReplicas(segment);
       const auto source = std::ranges::find_if(replicas, [&](const Replica& replica) {
         return moved.IsHeld(replica) && std::ranges::count(preferred, replica.node) == 0;

@@ -169,7 +169,9 @@ MergePlanner::Actions MergePlanner::PlanMerges(const internal::RoutingTable& tab
       is_replacing = true;
     }
   }
-  if (is_replacing) std::erase_if(pending_groups, std::mem_fn(&PendingGroup::is_staged));
+  // A load that waits for the memory of lists may also belong to the staged group.
+  if (is_replacing || reconciler.IsBlockedByMergedLists())
+    std::erase_if(pending_groups, std::mem_fn(&PendingGroup::is_staged));
   if (running_merge_ || StartMerge(pending_groups, reconciler, actions) || is_waiting)
     return actions;
 

@@ -8,7 +8,6 @@
 #include "absl/random/random.h"
 #include "common/process.h"
 #include "manifest/manifest.h"
-#include "manifest/shard_order.h"
 #include "node/replicas/search_timer.h"
 
 namespace lockstep::node {
@@ -45,6 +44,7 @@ struct Part {
   // The batch and the sample are this many times smaller than those of a saturated node.
   size_t batch_divisor = 1;
   size_t sample_divisor = 1;
+  uint32_t k = LoadedVersion::kWarmUpK;
   // The results of TimeParts.
   size_t batch_size = 0;
   SearchCost cost;
@@ -91,7 +91,7 @@ absl::Status TimeParts(const std::shared_ptr<const Catalog>& catalog, std::span<
       const std::span<const float> vector = queries.GetRow((first_row + i) % queries.GetRowCount());
       internal::SubQuery query;
       query.mutable_vector()->Add(vector.begin(), vector.end());
-      query.set_limit(LoadedVersion::kWarmUpK);
+      query.set_limit(part.k);
       AddSubQuery(catalog, part.version, part.shards, std::move(query), sample);
     }
   }
@@ -131,18 +131,10 @@ absl::Status MeasureCosts(const std::shared_ptr<const Catalog>& catalog,
     return active == nullptr ||
            (shard < active->replicas.size() && active->replicas[shard] == version.replicas[shard]);
   });
-  // A search for a part of a merged group scans all of it, so this is the first group if there are
-  // several.
-  Shards first_group = shards;
-  std::ranges::sort(first_group, {}, [&](uint32_t shard) {
-    return manifest::GetShardPosition(shard, version.replicas.size());
-  });
-  first_group.resize(1 + (shards.size() - 1) / std::max<size_t>(2, version.merged_lists.size()));
-  std::ranges::sort(first_group);
   // The candidate and the reference come last.
   std::vector<Part> parts = {
       {version, shards},
-      {version, first_group},
+      {.version = version, .shards = shards, .k = 1},
       {version, shards, /*batch_divisor=*/8, /*sample_divisor=*/2},
       {version, shards, /*batch_divisor=*/kMaxBatchSize, /*sample_divisor=*/8}};
   if (!changed.empty()) {
@@ -162,10 +154,8 @@ absl::Status MeasureCosts(const std::shared_ptr<const Catalog>& catalog,
   const double weight = parts[0].GetWeight();
   costs.set_measured_shard_count(weight);
   costs.set_cpu_seconds_per_shard_query(seconds / weight);
-  if (shards.size() > 1) {
-    // The intercept of the line through the times of all shards and of the first group.
-    const double slope = (seconds - parts[1].cost.cpu_seconds) / (weight - parts[1].GetWeight());
-    costs.set_cpu_seconds_per_sub_query(std::clamp(seconds - slope * weight, 0.0, seconds));
+  if (!parts[0].IsScanned()) {
+    costs.set_cpu_seconds_per_sub_query(EstimateFixedSeconds(parts[0].cost, parts[1].cost));
   }
   if (active != nullptr) costs.set_cost_ratio(1);
   if (!changed.empty() && parts.back().cost.cpu_seconds > 0) {

@@ -62,6 +62,14 @@ TargetPointer MakeBaseTarget(const std::shared_ptr<const Catalog>& catalog,
 
 }  // namespace
 
+double EstimateFixedSeconds(const SearchCost& large, const SearchCost& small) {
+  const double row_count = large.scanned_row_count - small.scanned_row_count;
+  const double row_seconds =
+      row_count > 0 ? (large.cpu_seconds - small.cpu_seconds) / row_count : 0;
+  return std::clamp(large.cpu_seconds - (row_seconds * large.scanned_row_count), 0.0,
+                    large.cpu_seconds);
+}
+
 void AddSubQuery(const std::shared_ptr<const Catalog>& catalog, const ServedVersion& version,
                  std::span<const uint32_t> shards, internal::SubQuery query, SearchSample& sample) {
   ++sample.query_count;

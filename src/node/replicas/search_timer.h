@@ -27,6 +27,10 @@ struct SearchCost {
   double scanned_row_count = 0;
 };
 
+// Returns the CPU time of `large` that does not depend on the scanned rows: the intercept of the
+// line through both costs. It is the whole time if `small` scans no fewer rows.
+double EstimateFixedSeconds(const SearchCost& large, const SearchCost& small);
+
 // Adds the sub-query that a router would send for `shards` of `query`, whose limit is the k of the
 // whole query.
 void AddSubQuery(const std::shared_ptr<const Catalog>& catalog, const ServedVersion& version,
