@@ -15,6 +15,7 @@ describes the code of its time; [the manual](../README.md#documentation) describ
 - [Peak hour on separate machines](peak-hour.md)
 - [The peak hour with the batched search](peak-hour-batched.md)
 - [Where the time goes in the peak hour](where-the-time-goes.md)
+- [200M items](large-catalog.md)
 - [Comparing with Faiss and Redis](peer-comparison.md)
 - [Fault audit](fault-audit.md)
 - [The cluster simulation](simulation.md)
