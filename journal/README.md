@@ -26,6 +26,7 @@ describes the code of its time; [the manual](../README.md#documentation) describ
 
 - [The change log](change-log.md)
 - [One authority: the store's log](one-authority.md)
+- [Aliases](aliases.md)
 - [Applying the log in a node](applying-the-log.md)
 - [Written rows in the index](live-rows.md)
 - [Pinning a query to one log position](log-pinning.md)

@@ -128,6 +128,11 @@ def test_python_page_runs_on_an_install_from_a_git_url(
     )
 
 
+def test_aliases_page_runs(tmp_path, client_source):
+    search_path = [BINARY.parent, install_client(tmp_path / "venv", client_source)]
+    run_examples("docs/aliases.md", tmp_path, search_path)
+
+
 def test_security_page_runs(tmp_path):
     run_examples("docs/security.md", tmp_path, [BINARY.parent, Path(find_tool("grpcurl")).parent])
 

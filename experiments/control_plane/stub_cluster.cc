@@ -12,6 +12,7 @@
 #include "cluster/etcd/etcd_client.h"
 #include "cluster/etcd/keys.h"
 #include "cluster/membership/member.h"
+#include "cluster/testing/default_alias.h"
 #include "common/digest.h"
 #include "common/process.h"
 #include "controller/leader/leader.h"
@@ -216,7 +217,7 @@ void MeasureActivations(Flags flags) {
     const TimePoint start_time = Clock::now();
     RunCommand(leader, [&](controller::TableUpdate& update) {
       start_times.push_back(Clock::now() - start_time);
-      return controller::StartRollbackFrom(update, {}, std::string(update.table.active().name()),
+      return controller::StartRollbackFrom(update, {}, std::string(GetActive(update.table).name()),
                                            {});
     });
     command_times.push_back(Clock::now() - start_time);

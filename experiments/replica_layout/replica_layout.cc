@@ -67,7 +67,8 @@ Measurement SendQueries(const TestCluster& cluster, double qps) {
       monitor.RecordLatency(node, latency, time);
     }
     Duration query_latency{};
-    for (const auto& group : chooser.ChooseReplicas(*routes->active, shards, {}, now).groups) {
+    for (const auto& group :
+         chooser.ChooseReplicas(routes->versions.front(), shards, {}, now).groups) {
       const Duration work = kSubQueryTime + (group.shard_count * kShardTime);
       busy_times[group.node] += work;
       idle_times[group.node] = std::max(idle_times[group.node], now) + work;

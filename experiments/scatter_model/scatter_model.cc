@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "cluster/testing/default_alias.h"
 #include "router/testing/fake_cluster.h"
 
 namespace lockstep::router {
@@ -149,7 +150,7 @@ class Model {
         // With unequal cuts, a node shares two thirds of its shards with one node of the next zone.
         const uint32_t shift = !scenario_.has_equal_cuts && shard / group_count % 3 == 0 ? zone : 0;
         if ((shard + shift) % group_count != node % group_count) continue;
-        assignments.Add()->set_segment_digest(cluster.table.active().segments(shard).digest());
+        assignments.Add()->set_segment_digest(GetActive(cluster.table).segments(shard).digest());
         assignments.rbegin()->set_routable(true);
       }
       const double slowness = std::pow(scenario_.speed_ratio, node * 7 % 11 / 10.0 - 0.5);

@@ -20,6 +20,7 @@ from lockstep.errors import (
     WriteError,
 )
 from lockstep.types import (
+    AliasInfo,
     Answer,
     EpochInfo,
     GroupLimit,
@@ -37,6 +38,7 @@ from lockstep.write_client import AsyncWriteClient, WriteClient
 __all__ = [
     "AddVector",
     "AdminClient",
+    "AliasInfo",
     "Answer",
     "AsyncAdminClient",
     "AsyncClient",

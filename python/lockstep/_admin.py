@@ -153,8 +153,12 @@ class AdminSession(Connection):
         decimal_ids = [int(text) % 2**64 for text in strings if _is_integer_id(text)]
         if decimal_ids or (id_type and not removes):
             status = yield from get_status(self, omit_replicas=True)
-            versions = (status.active, status.previous, status.next)
-            id_types = {entry.id_type for entry in versions if entry.version}
+            id_types = {
+                entry.id_type
+                for alias in status.aliases
+                for entry in (alias.active, alias.previous, alias.next)
+                if entry.version
+            }
             if id_type and not removes and id_types and id_type not in id_types:
                 raise ValueError(f"ids holds {id_type} ids, which no version of the cluster has")
             # As the command does, so that either can remove what the other has added.
@@ -204,12 +208,13 @@ def plan_rollout(
     session: AdminSession,
     version: str,
     *,
+    alias: str = "default",
     force: bool = False,
     accept_content_change: bool = False,
 ) -> Operation[RolloutPlan]:
     """Returns the waves, peak memory and content checks, or raises the refusal. Changes nothing."""
     options = admin_pb2.RolloutOptions(force=force, accept_content_change=accept_content_change)
-    request = admin_pb2.StartRolloutRequest(version=version, options=options)
+    request = admin_pb2.StartRolloutRequest(version=version, options=options, alias=alias)
     return (yield from session._call_leader("PlanRollout", request, RolloutPlan))
 
 
@@ -218,6 +223,7 @@ def roll_out(
     session: AdminSession,
     version: str,
     *,
+    alias: str = "default",
     wait_for: Phase = "active",
     hold: bool = False,
     force: bool = False,
@@ -241,7 +247,9 @@ def roll_out(
         ),
     )
     header = yield from session._make_header_at_current_epoch()
-    request = admin_pb2.StartRolloutRequest(header=header, version=version, options=options)
+    request = admin_pb2.StartRolloutRequest(
+        header=header, version=version, options=options, alias=alias
+    )
     response = yield from session._call_leader("StartRollout", request, CommandResponse)
     return (yield from wait_for_rollout(session, response.rollout_id, phase, on_progress))
 
@@ -312,15 +320,27 @@ def roll_back(
     return (yield from wait_for_rollout(session, response.rollout_id))
 
 
-def retire_previous_version(session: AdminSession) -> Operation[None]:
-    """Frees the previous version now, and waits up to 10 s for complete."""
+def retire_previous_version(session: AdminSession, *, alias: str = "default") -> Operation[None]:
+    """Frees the alias's previous version now, and waits up to 10 s for complete."""
     header = yield from session._make_header_at_current_epoch()
-    response = yield from session._call_leader("Retire", header, CommandResponse)
+    command = admin_pb2.AliasRequest(header=header, alias=alias)
+    response = yield from session._call_leader("RetirePreviousVersion", command, CommandResponse)
     if rollout_id := response.rollout_id:
         request = admin_pb2.WaitForRolloutRequest(
             rollout_id=rollout_id, phase=PHASES["complete"], timeout_ms=RETIRE_WAIT_MS
         )
         yield from session._call_leader("WaitForRollout", request, admin_pb2.WaitForRolloutResponse)
+
+
+def list_aliases(session: AdminSession) -> Operation[list[admin_pb2.AliasStatus]]:
+    """Returns each alias with its versions and its latest rollout. "default" comes first."""
+    return list((yield from get_status(session, omit_replicas=True)).aliases)
+
+
+def delete_alias(session: AdminSession, alias: str) -> Operation[None]:
+    """Acts like `lockstep alias delete`."""
+    request = admin_pb2.AliasRequest(header=_make_header(), alias=alias)
+    yield from session._call_leader("DeleteAlias", request, CommandResponse)
 
 
 def block_ids(session: AdminSession, ids: Ids) -> Operation[int]:

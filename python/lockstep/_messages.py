@@ -13,6 +13,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from lockstep._arrays import Ids, convert_ids, convert_scalar, list_values
 from lockstep.types import (
+    AliasInfo,
     Answer,
     EpochInfo,
     Item,
@@ -251,10 +252,20 @@ def parse_items(ids: Sequence[int | str], payload: bytes) -> ItemsAnswer:
     )
 
 
-def parse_epoch_info(payload: bytes) -> EpochInfo:
-    message = search_pb2.EpochInfo.FromString(payload)
+def _convert_versions(message: search_pb2.EpochInfo | search_pb2.AliasInfo) -> AliasInfo:
     active, upcoming, previous = (
         VersionInfo(entry.version, entry.space, entry.dimension) if entry.version else None
         for entry in (message.active, message.next, message.previous)
     )
-    return EpochInfo(message.epoch, active, upcoming, previous)
+    return AliasInfo(active, upcoming, previous)
+
+
+def parse_epoch_info(payload: bytes) -> EpochInfo:
+    message = search_pb2.EpochInfo.FromString(payload)
+    default = _convert_versions(message)
+    aliases = {
+        entry.alias: _convert_versions(entry)
+        for entry in message.aliases
+        if entry.alias != "default"
+    }
+    return EpochInfo(message.epoch, default.active, default.next, default.previous, aliases)

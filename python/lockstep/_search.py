@@ -23,7 +23,7 @@ from lockstep._hedging import SILENCE_FRACTION, ReplyFilter, RouterPool, get_out
 from lockstep._messages import Vectors
 from lockstep._operation import Call, Invoke, Operation, Reply, Wait
 from lockstep.errors import LockstepError, make_error
-from lockstep.types import Answer, EpochInfo, GroupLimit, ItemsAnswer, TagFilter
+from lockstep.types import AliasInfo, Answer, EpochInfo, GroupLimit, ItemsAnswer, TagFilter
 
 SERVICE = "/lockstep.v1.SearchService/"
 # A router refuses a vector with these codes if its space is retired, or staged again.
@@ -75,7 +75,10 @@ class SearchSession(Connection):
         return epoch_info
 
     def _fetch_epoch_info(
-        self, timeout_s: float, encoders: Mapping[str, object] | None = None
+        self,
+        timeout_s: float,
+        encoders: Mapping[str, object] | None = None,
+        alias: str | None = None,
     ) -> Operation[EpochInfo]:
         """Skips the routers that are behind min_epoch, or serve none of the encoders' spaces."""
         min_epoch = self._min_epoch
@@ -90,11 +93,12 @@ class SearchSession(Connection):
                     f"the router is at epoch {epoch_info.epoch}, behind min_epoch {min_epoch} "
                     f"(from {reply.call.address})",
                 )
-            spaces = _list_served_spaces(epoch_info)
+            spaces = list(_map_served_spaces(epoch_info, alias))
             if encoders is not None and not any(space in encoders for space in spaces):
+                owner = f"alias {alias!r}" if alias else "the cluster"
                 return make_error(
                     "FAILED_PRECONDITION",
-                    f"encoders has the spaces {list(encoders)}, but the cluster serves {spaces}",
+                    f"encoders has the spaces {list(encoders)}, but {owner} serves {spaces}",
                 )
             return reply.outcome
 
@@ -377,12 +381,26 @@ def get_epoch(session: SearchSession) -> Operation[EpochInfo]:
     return (yield from session._fetch_epoch_info(session._timeout_s))
 
 
-def _list_served_spaces(epoch_info: EpochInfo) -> list[str]:
-    return [entry.space for entry in (epoch_info.active, epoch_info.previous) if entry]
+def _map_served_spaces(epoch_info: EpochInfo, alias: str | None) -> dict[str, str]:
+    """Returns the alias of each space of alias, or of all, in the order of a router's choice."""
+    aliases: dict[str, EpochInfo | AliasInfo] = {"default": epoch_info, **epoch_info.aliases}
+    return {
+        entry.space: name
+        for name, versions in aliases.items()
+        for entry in (versions.active, versions.previous)
+        if entry and (not alias or alias == name)
+    }
 
 
-def _choose_space(epoch_info: EpochInfo, encoders: Mapping[str, object]) -> str | None:
-    return next((space for space in _list_served_spaces(epoch_info) if space in encoders), None)
+def _choose_space(
+    epoch_info: EpochInfo, encoders: Mapping[str, object], alias: str | None
+) -> str | None:
+    served_spaces = _map_served_spaces(epoch_info, alias)
+    aliases = {name for space, name in served_spaces.items() if space in encoders}
+    if len(aliases) > 1 and "default" not in aliases:
+        message = f"encoders has spaces of the aliases {sorted(aliases)}; set alias"
+        raise make_error("INVALID_ARGUMENT", message)
+    return next((space for space in served_spaces if space in encoders), None)
 
 
 class _RefusedSearchError(Exception):
@@ -404,6 +422,7 @@ def encode_and_search(
     exclude_ids: Ids | None = None,
     group_limit: GroupLimit | None = None,
     return_attributes: Sequence[str] = (),
+    alias: str | None = None,
     allow_partial: bool = False,
     min_log_position: int = 0,
     max_staleness_ms: int | None = None,
@@ -413,7 +432,7 @@ def encode_and_search(
 
     encoders maps each space to a function from a query to a vector; AsyncClient also accepts
     coroutine functions. The client follows an activation as soon as one answer has shown it,
-    or an encoder has failed.
+    or an encoder has failed. alias decides if encoders has the spaces of several aliases.
     timeout_s covers all calls to routers, and not the time in the encoder.
     """
     if not isinstance(encoders, Mapping):
@@ -425,7 +444,7 @@ def encode_and_search(
         group_limit,
         return_attributes,
         None,
-        None,
+        alias,
         allow_partial,
         min_log_position,
         max_staleness_ms,
@@ -449,10 +468,10 @@ def encode_and_search(
         min_epoch, epoch_info = session.min_epoch, session._epoch_info
         space = None
         if epoch_info is not None and epoch_info.epoch >= min_epoch:
-            space = _choose_space(epoch_info, encoders)
+            space = _choose_space(epoch_info, encoders, alias)
         if space is None:
-            epoch_info = yield from session._fetch_epoch_info(get_remaining_s(), encoders)
-            space = cast(str, _choose_space(epoch_info, encoders))
+            epoch_info = yield from session._fetch_epoch_info(get_remaining_s(), encoders, alias)
+            space = cast(str, _choose_space(epoch_info, encoders, alias))
         if space != encoded_space:
             start_time = time.monotonic()
             try:

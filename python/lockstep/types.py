@@ -158,7 +158,18 @@ class VersionInfo:
 
 
 @dataclass(frozen=True, slots=True)
+class AliasInfo:
+    """The versions of one alias, as in EpochInfo."""
+
+    active: VersionInfo | None
+    next: VersionInfo | None
+    previous: VersionInfo | None
+
+
+@dataclass(frozen=True, slots=True)
 class EpochInfo:
+    """active, next and previous are the versions of the alias "default"."""
+
     # 0 until the first activation.
     epoch: int
     active: VersionInfo | None
@@ -166,6 +177,8 @@ class EpochInfo:
     next: VersionInfo | None
     # Set while the version that was active before is resident.
     previous: VersionInfo | None
+    # The other aliases, by name.
+    aliases: Mapping[str, AliasInfo] = field(default_factory=dict, hash=False)
 
 
 @dataclass(frozen=True, slots=True)

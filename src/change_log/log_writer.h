@@ -33,11 +33,13 @@ struct LogWriterOptions {
 
 // What the leader validates writes against, besides the log's spaces and attributes.
 struct WriteSchema {
-  // The active, staged and previous versions, with the active one first. Empty before the first
-  // activation.
+  // The active, previous and staged versions of all aliases, in that order. Empty while no version
+  // is active.
   std::vector<internal::VersionEntry> versions;
   // Unless OK, writes fail with this, as while a node's memory is full. Commands are unaffected.
   absl::Status refusal;
+  // The number of active versions.
+  int active_count = 1;
 };
 
 // The only writer of a cluster's log, for one term. It commits what arrived during the previous

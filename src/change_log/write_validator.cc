@@ -36,6 +36,10 @@ absl::Status NormalizeTag(std::string& tag) {
   return manifest::ValidateText("the tag", tag, index::kMaxValueBytes);
 }
 
+bool IsPreviousVersion(const internal::VersionEntry& version, const WriteSchema& schema) {
+  return &version - schema.versions.data() >= schema.active_count && version.activation_epoch() > 0;
+}
+
 // Validates the changes of one request.
 class ChangeValidator {
  public:
@@ -51,7 +55,7 @@ class ChangeValidator {
                                   version.derived_tag_fields().end());
       tag_fields_.insert(version.tag_fields().begin(), version.tag_fields().end());
       // The previous version ignores what it cannot hold.
-      if (&version != schema.versions.data() && version.activation_epoch() > 0) continue;
+      if (IsPreviousVersion(version, schema)) continue;
       id_types_.insert(version.columns().id_type());
       derived_fields_.insert(version.derived_tag_fields().begin(),
                              version.derived_tag_fields().end());
@@ -290,7 +294,7 @@ v1::CatalogSchema DescribeSchema(const WriteSchema& schema, const internal::LogS
   description.set_id_type(schema.versions.front().columns().id_type());
   // The first version that has an attribute gives its type.
   for (const internal::VersionEntry& version : schema.versions) {
-    if (&version != schema.versions.data() && version.activation_epoch() > 0) continue;
+    if (IsPreviousVersion(version, schema)) continue;
     for (const internal::AttributeSchema& attribute : version.columns().attributes()) {
       if (description.mutable_attributes()->insert({attribute.name(), attribute.type()}).second &&
           attribute.has_default_type()) {

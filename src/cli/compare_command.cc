@@ -28,16 +28,32 @@ struct CompareFlags {
   bool json = false;
 };
 
-absl::StatusOr<v1::VersionStatus> FindCandidate(const v1::ClusterStatus& status,
-                                                const std::string& name) {
-  if (!status.has_active()) return absl::FailedPreconditionError("no version is active");
-  if (name.empty() && status.has_next()) return status.next();
+// The candidate is compared with the active version of its alias. If it is that version, or if
+// there is none, it is compared with that of `default`.
+absl::Status FindVersions(const v1::ClusterStatus& status, std::string name,
+                          ComparedVersion& active, ComparedVersion& candidate) {
+  const auto& aliases = status.aliases();
+  if (std::ranges::none_of(aliases, &v1::AliasStatus::has_active))
+    return absl::FailedPreconditionError("no version is active");
   if (name.empty()) {
-    return absl::FailedPreconditionError(
-        "no version is staged; run `rollout VERSION --hold` first");
+    const auto staging = std::ranges::find_if(aliases, &v1::AliasStatus::has_next);
+    if (staging == aliases.end()) {
+      return absl::FailedPreconditionError(
+          "no version is staged; run `rollout VERSION --hold` first");
+    }
+    if (std::ranges::count_if(aliases, &v1::AliasStatus::has_next) > 1)
+      return absl::FailedPreconditionError("several aliases have a staged version; name one");
+    name = staging->next().version();
   }
-  for (const auto* version : {&status.next(), &status.previous(), &status.active()}) {
-    if (version->version() == name) return *version;
+  for (const v1::AliasStatus& alias : aliases) {
+    for (const auto* version : {&alias.next(), &alias.previous(), &alias.active()}) {
+      if (version->version() != name) continue;
+      candidate.status = *version;
+      active.status = alias.has_active() && version != &alias.active()
+                          ? alias.active()
+                          : std::ranges::find_if(aliases, &v1::AliasStatus::has_active)->active();
+      return absl::OkStatus();
+    }
   }
   return absl::FailedPreconditionError(fmt::format("version {:?} is not resident", name));
 }
@@ -144,9 +160,9 @@ absl::Status CheckMinimum(const char* name, const ordered_json& value,
 absl::Status RunCompare(client::AdminClient& admin, const CompareFlags& flags) {
   LOCKSTEP_ASSIGN_OR_RETURN(const v1::ClusterStatus status,
                             admin.GetStatus(/*omit_replicas=*/true));
-  ComparedVersion active{status.active()};
+  ComparedVersion active;
   ComparedVersion candidate;
-  LOCKSTEP_ASSIGN_OR_RETURN(candidate.status, FindCandidate(status, flags.version));
+  LOCKSTEP_RETURN_IF_ERROR(FindVersions(status, flags.version, active, candidate));
   LOCKSTEP_RETURN_IF_ERROR(LoadRequests(admin, flags, active, candidate));
   client::SearchClientOptions options{.security = flags.cluster.security};
   LOCKSTEP_ASSIGN_OR_RETURN(options.router_addresses, GetRouterAddresses(flags.cluster));

@@ -32,10 +32,12 @@ std::string DescribeStall(const v1::ClusterStatus& status) {
     if (std::ranges::any_of(node.replicas(), IsMoving)) return "";
   }
   std::string text = "no replica is moving; if the other nodes lack index memory, add a node";
-  if (status.has_previous())
-    text += fmt::format(", or retire the previous version {}", status.previous().version());
-  if (status.has_next())
-    text += fmt::format(", or abort the rollout of version {}", status.next().version());
+  for (const v1::AliasStatus& alias : status.aliases()) {
+    if (alias.has_previous())
+      text += fmt::format(", or retire the previous version {}", alias.previous().version());
+    if (alias.has_next())
+      text += fmt::format(", or abort the rollout of version {}", alias.next().version());
+  }
   return text;
 }
 

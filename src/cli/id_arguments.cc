@@ -19,14 +19,16 @@ void AddIdArguments(CLI::App& command, std::vector<std::string>& ids) {
 
 IdTypes GetIdTypes(const v1::ClusterStatus& status) {
   IdTypes types;
-  for (const v1::VersionStatus* version : {&status.active(), &status.previous(), &status.next()}) {
-    if (version->version().empty()) continue;
-    if (version->id_type() == manifest::GetIdTypeName(v1::ID_TYPE_STRING)) {
-      types.has_strings = true;
-    } else if (version->id_type() == manifest::GetIdTypeName(v1::ID_TYPE_SIGNED)) {
-      types.has_signed = true;
-    } else {
-      types.has_unsigned = true;
+  for (const v1::AliasStatus& alias : status.aliases()) {
+    for (const v1::VersionStatus* version : {&alias.active(), &alias.previous(), &alias.next()}) {
+      if (version->version().empty()) continue;
+      if (version->id_type() == manifest::GetIdTypeName(v1::ID_TYPE_STRING)) {
+        types.has_strings = true;
+      } else if (version->id_type() == manifest::GetIdTypeName(v1::ID_TYPE_SIGNED)) {
+        types.has_signed = true;
+      } else {
+        types.has_unsigned = true;
+      }
     }
   }
   return types.has_unsigned || types.has_signed || types.has_strings ? types : kAllIdTypes;

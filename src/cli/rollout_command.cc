@@ -8,6 +8,7 @@
 #include "cli/admin_runner.h"
 #include "cli/removed_flags.h"
 #include "cli/status_format.h"
+#include "manifest/names.h"
 
 namespace lockstep::cli {
 namespace {
@@ -77,6 +78,15 @@ CLI::Option* AddMaxMissingVectorsFlag(CLI::App& command, uint64_t& max_count) {
       "Activate although this many written items lack a vector in the version's space");
 }
 
+void AddAliasFlag(CLI::App& command, std::string& alias, const std::string& description) {
+  alias = "default";
+  command.add_option("--alias", alias, description)
+      ->capture_default_str()
+      ->check([](const std::string& name) {
+        return std::string(manifest::ValidateName("alias", name).message());
+      });
+}
+
 // Returns "VERSION" if no rollout is pending, or if no controller answers.
 std::string GetPendingVersionName(AdminClient& admin) {
   const absl::StatusOr<v1::ClusterStatus> status = admin.GetStatus(/*omit_replicas=*/true);
@@ -97,6 +107,7 @@ std::string GetActiveVersionName(AdminClient& admin) {
 
 struct RolloutFlags {
   std::string version;
+  std::string alias;
   std::string wait_for = "active";
   bool hold = false;
   bool force = false;
@@ -133,14 +144,15 @@ v1::RolloutPhase GetAwaitedPhase(const RolloutFlags& flags) {
 absl::Status RunRollout(AdminClient& admin, const RolloutFlags& flags) {
   v1::RolloutOptions options = MakeRolloutOptions(flags);
   if (!flags.dry_run) {
-    return FollowRollout(admin, admin.StartRollout(flags.version, options), GetAwaitedPhase(flags));
+    return FollowRollout(admin, admin.StartRollout(flags.version, options, flags.alias),
+                         GetAwaitedPhase(flags));
   }
-  absl::StatusOr<v1::RolloutPlan> plan = admin.PlanRollout(flags.version, options);
+  absl::StatusOr<v1::RolloutPlan> plan = admin.PlanRollout(flags.version, options, flags.alias);
   absl::Status status = plan.status();
   // The whole comparison is printed also for a version that the content gate refuses.
   if (absl::IsFailedPrecondition(status) && !flags.accept_content_change) {
     options.set_accept_content_change(true);
-    plan = admin.PlanRollout(flags.version, options);
+    plan = admin.PlanRollout(flags.version, options, flags.alias);
   }
   if (plan.ok()) {
     fmt::print("{}", flags.json ? ConvertToJson(*plan).dump() + "\n" : FormatRolloutPlan(*plan));
@@ -151,6 +163,7 @@ absl::Status RunRollout(AdminClient& admin, const RolloutFlags& flags) {
 CommandRunner ConfigureRollout(CLI::App& command) {
   auto flags = std::make_shared<RolloutFlags>();
   command.add_option("VERSION", flags->version, "A version in the cluster's store")->required();
+  AddAliasFlag(command, flags->alias, "The line of versions; its first rollout creates it");
   command
       .add_option("--wait-for", flags->wait_for,
                   "The phase at which the command returns; the rollout goes on without it")
@@ -228,8 +241,10 @@ CommandRunner ConfigureRollback(CLI::App& command) {
 }
 
 CommandRunner ConfigureRetire(CLI::App& command) {
-  return MakeAdminRunner(command, [](AdminClient& admin) {
-    const absl::StatusOr<uint64_t> rollout_id = admin.RetirePreviousVersion();
+  auto alias = std::make_shared<std::string>();
+  AddAliasFlag(command, *alias, "The alias whose previous version to free");
+  return MakeAdminRunner(command, [alias](AdminClient& admin) {
+    const absl::StatusOr<uint64_t> rollout_id = admin.RetirePreviousVersion(*alias);
     if (rollout_id.ok() && *rollout_id == 0) {
       fmt::print("no previous version is resident\n");
       return absl::OkStatus();

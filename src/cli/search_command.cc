@@ -37,10 +37,14 @@ struct SearchFlags : ReadFlags {
 
 // Returns the version that would answer, or null if `epoch` does not list it.
 const v1::VersionInfo* FindAnsweringVersion(const SearchFlags& flags, const v1::EpochInfo& epoch) {
-  for (const v1::VersionInfo* version : {&epoch.active(), &epoch.previous(), &epoch.next()}) {
-    if (flags.version.empty() ? flags.item_id || version->space() == flags.space
-                              : version->version() == flags.version) {
-      return version;
+  const std::string& named_alias = flags.request.alias();
+  for (const v1::AliasInfo& alias : epoch.aliases()) {
+    const bool is_chosen = alias.alias() == (named_alias.empty() ? "default" : named_alias);
+    for (const v1::VersionInfo* version : {&alias.active(), &alias.previous(), &alias.next()}) {
+      if (flags.version.empty() ? (flags.item_id ? is_chosen : version->space() == flags.space)
+                                : version->version() == flags.version) {
+        return version;
+      }
     }
   }
   return nullptr;

@@ -97,12 +97,24 @@ std::string FormatSpace(const v1::SpaceStatus& space) {
   return fmt::format("{} (dimension {}, {})", space.name(), space.dimension(), check);
 }
 
+void AddAliasRows(const v1::AliasStatus& alias, Table& rows) {
+  rows.push_back({"active", alias.has_active() ? FormatVersion(alias.active()) : "none"});
+  if (alias.has_previous()) rows.push_back({"previous", FormatVersion(alias.previous())});
+  if (alias.has_next()) rows.push_back({"next", FormatVersion(alias.next())});
+  if (alias.has_rollout()) rows.push_back({"rollout", FormatRollout(alias.rollout())});
+  for (const v1::LiveRecall& recall : alias.live_recall()) {
+    rows.push_back(
+        {"live recall", fmt::format("{:.3f} +- {:.3f} on {} {} queries", recall.mean(),
+                                    recall.standard_error(), recall.query_count(), recall.kind())});
+  }
+}
+
 Table ListSummaryRows(const v1::ClusterStatus& status) {
-  Table rows = {{"epoch", fmt::format("{} (controller {})", status.epoch(), status.leader())},
-                {"active", status.has_active() ? FormatVersion(status.active()) : "none"}};
-  if (status.has_previous()) rows.push_back({"previous", FormatVersion(status.previous())});
-  if (status.has_next()) rows.push_back({"next", FormatVersion(status.next())});
-  if (status.has_rollout()) rows.push_back({"rollout", FormatRollout(status.rollout())});
+  Table rows = {{"epoch", fmt::format("{} (controller {})", status.epoch(), status.leader())}};
+  for (const v1::AliasStatus& alias : status.aliases()) {
+    if (status.aliases_size() > 1) rows.push_back({"alias", alias.alias()});
+    AddAliasRows(alias, rows);
+  }
   for (const v1::RefusedRollout& refusal : status.refused_rollouts()) {
     rows.push_back({"refused", fmt::format("{} at {}: {}", refusal.version(),
                                            FormatTime(refusal.time_ms()), refusal.reason())});
@@ -111,11 +123,6 @@ Table ListSummaryRows(const v1::ClusterStatus& status) {
   for (const v1::SpaceStatus& space : status.spaces())
     rows.push_back({"space", FormatSpace(space)});
   rows.push_back({"load", FormatLoad(status)});
-  for (const v1::LiveRecall& recall : status.live_recall()) {
-    rows.push_back(
-        {"live recall", fmt::format("{:.3f} +- {:.3f} on {} {} queries", recall.mean(),
-                                    recall.standard_error(), recall.query_count(), recall.kind())});
-  }
   rows.push_back({"blocklist", fmt::format("{} ids", status.blocked_id_count())});
   for (const v1::Problem& problem : status.problems()) {
     rows.push_back({problem.critical() ? "critical" : "warning", problem.message()});
@@ -210,12 +217,27 @@ std::string FormatClusterStatus(const v1::ClusterStatus& status) {
                      FormatTable(ListRouterRows(status)), FormatTable(ListNodeRows(status)));
 }
 
+std::string FormatAliases(const v1::ClusterStatus& status) {
+  const auto format_version = [](const v1::VersionStatus& version) {
+    return version.version().empty()
+               ? "-"
+               : fmt::format("{} (space {})", version.version(), version.space());
+  };
+  Table rows = {{"ALIAS", "ACTIVE", "PREVIOUS", "NEXT", "ROLLOUT"}};
+  for (const v1::AliasStatus& alias : status.aliases()) {
+    rows.push_back({alias.alias(), format_version(alias.active()), format_version(alias.previous()),
+                    format_version(alias.next()),
+                    alias.has_rollout() ? FormatRollout(alias.rollout()) : "-"});
+  }
+  return FormatTable(rows);
+}
+
 std::string FormatHistory(const v1::ClusterStatus& status) {
-  Table rows = {{"EPOCH", "TIME", "CAUSE", "VERSION", "SPACE"}};
+  Table rows = {{"EPOCH", "TIME", "CAUSE", "VERSION", "SPACE", "ALIAS"}};
   for (const v1::Activation& activation : status.history()) {
     rows.push_back({std::to_string(activation.epoch()), FormatTime(activation.time_ms()),
                     activation.rollback() ? "rollback" : "rollout", activation.version(),
-                    activation.space()});
+                    activation.space(), activation.alias()});
   }
   return FormatTable(rows);
 }

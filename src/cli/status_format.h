@@ -23,6 +23,7 @@ nlohmann::ordered_json ConvertToJson(const google::protobuf::Message& message);
 std::string FormatRollout(const v1::Rollout& rollout);
 
 std::string FormatClusterStatus(const v1::ClusterStatus& status);
+std::string FormatAliases(const v1::ClusterStatus& status);
 std::string FormatHistory(const v1::ClusterStatus& status);
 std::string FormatRolloutPlan(const v1::RolloutPlan& plan);
 

@@ -149,19 +149,23 @@ absl::StatusOr<v1::CommandHeader> AdminClient::MakeHeaderAtCurrentEpoch() {
 }
 
 absl::StatusOr<v1::RolloutPlan> AdminClient::PlanRollout(const std::string& version,
-                                                         const v1::RolloutOptions& options) {
+                                                         const v1::RolloutOptions& options,
+                                                         const std::string& alias) {
   v1::StartRolloutRequest request;
   request.set_version(version);
   *request.mutable_options() = options;
+  request.set_alias(alias);
   return SendCommand(&Stub::PlanRollout, request, kValidationTimeout);
 }
 
 absl::StatusOr<uint64_t> AdminClient::StartRollout(const std::string& version,
-                                                   const v1::RolloutOptions& options) {
+                                                   const v1::RolloutOptions& options,
+                                                   const std::string& alias) {
   v1::StartRolloutRequest request;
   LOCKSTEP_ASSIGN_OR_RETURN(*request.mutable_header(), MakeHeaderAtCurrentEpoch());
   request.set_version(version);
   *request.mutable_options() = options;
+  request.set_alias(alias);
   LOCKSTEP_ASSIGN_OR_RETURN(const auto response,
                             SendCommand(&Stub::StartRollout, request, kValidationTimeout));
   return response.rollout_id();
@@ -181,10 +185,20 @@ absl::StatusOr<uint64_t> AdminClient::AbortRollout(const std::string& version) {
   return response.rollout_id();
 }
 
-absl::StatusOr<uint64_t> AdminClient::RetirePreviousVersion() {
-  LOCKSTEP_ASSIGN_OR_RETURN(const v1::CommandHeader header, MakeHeaderAtCurrentEpoch());
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto response, SendCommand(&Stub::Retire, header));
+absl::StatusOr<uint64_t> AdminClient::RetirePreviousVersion(const std::string& alias) {
+  v1::AliasRequest request;
+  LOCKSTEP_ASSIGN_OR_RETURN(*request.mutable_header(), MakeHeaderAtCurrentEpoch());
+  request.set_alias(alias);
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto response,
+                            SendCommand(&Stub::RetirePreviousVersion, request));
   return response.rollout_id();
+}
+
+absl::Status AdminClient::DeleteAlias(const std::string& alias) {
+  v1::AliasRequest request;
+  *request.mutable_header() = MakeHeader();
+  request.set_alias(alias);
+  return SendCommand(&Stub::DeleteAlias, request).status();
 }
 
 absl::StatusOr<v1::CommandResponse> AdminClient::StartRollbackFrom(const std::string& version) {

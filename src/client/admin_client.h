@@ -24,7 +24,8 @@ struct AdminClientOptions {
 };
 
 // A client of AdminService that follows the elected controller. It retries a command under one
-// request id, so the command acts once. ABORTED means busy. Not thread-safe.
+// request id, so the command acts once. ABORTED means busy. An empty `alias` means `default`.
+// Not thread-safe.
 class AdminClient {
  public:
   using ProgressCallback = std::function<void(const v1::Rollout&)>;
@@ -33,15 +34,20 @@ class AdminClient {
 
   absl::StatusOr<v1::ClusterStatus> GetStatus(bool omit_replicas = false);
   absl::StatusOr<v1::RolloutPlan> PlanRollout(const std::string& version,
-                                              const v1::RolloutOptions& options = {});
+                                              const v1::RolloutOptions& options = {},
+                                              const std::string& alias = "");
 
   // These return the id of the rollout that they started or changed, or 0 for none.
   absl::StatusOr<uint64_t> StartRollout(const std::string& version,
-                                        const v1::RolloutOptions& options = {});
+                                        const v1::RolloutOptions& options = {},
+                                        const std::string& alias = "");
   absl::StatusOr<uint64_t> ActivateRollout(const std::string& version,
                                            std::optional<uint64_t> max_missing_vectors = {});
   absl::StatusOr<uint64_t> AbortRollout(const std::string& version);
-  absl::StatusOr<uint64_t> RetirePreviousVersion();
+  absl::StatusOr<uint64_t> RetirePreviousVersion(const std::string& alias = "");
+
+  // GetStatus lists the aliases.
+  absl::Status DeleteAlias(const std::string& alias);
 
   // If the response has no rollout id, the command activates nothing, and its message says why.
   absl::StatusOr<v1::CommandResponse> StartRollbackFrom(const std::string& version);

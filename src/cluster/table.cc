@@ -22,11 +22,32 @@ bool SupersedesTable(const internal::RoutingTable& candidate,
 }
 
 std::vector<const internal::VersionEntry*> ListVersions(const internal::RoutingTable& table) {
-  std::vector<const internal::VersionEntry*> versions;
-  if (table.has_active()) versions.push_back(&table.active());
-  if (table.has_previous()) versions.push_back(&table.previous());
-  if (table.has_next()) versions.push_back(&table.next());
+  std::vector<const internal::VersionEntry*> versions = ListVersionsInUse(table);
+  for (const internal::VersionEntry& version : table.next_versions()) versions.push_back(&version);
   return versions;
+}
+
+std::vector<const internal::VersionEntry*> ListVersionsInUse(const internal::RoutingTable& table) {
+  std::vector<const internal::VersionEntry*> versions;
+  for (const auto* entries : {&table.active_versions(), &table.previous_versions()}) {
+    for (const internal::VersionEntry& version : *entries) versions.push_back(&version);
+  }
+  return versions;
+}
+
+std::vector<const internal::VersionEntry*> ListRetainedVersions(
+    const internal::RoutingTable& table) {
+  std::vector<const internal::VersionEntry*> versions = ListVersions(table);
+  for (const internal::CachedVersion& target : table.controller().rollback_targets())
+    versions.push_back(&target.version());
+  return versions;
+}
+
+bool ContainsManifest(const google::protobuf::RepeatedPtrField<internal::VersionEntry>& versions,
+                      const std::string& manifest_digest) {
+  return std::ranges::any_of(versions, [&](const internal::VersionEntry& version) {
+    return version.manifest().digest() == manifest_digest;
+  });
 }
 
 Duration GetSpreadPeriod(const internal::RoutingTable& table) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/alias.h"
 #include "common/status.h"
 #include "common/time.h"
 #include "lockstep/internal/table.pb.h"
@@ -23,8 +24,16 @@ absl::Status CheckClusterName(const internal::RoutingTable& table, const std::st
 bool SupersedesTable(const internal::RoutingTable& candidate,
                      const internal::RoutingTable& current);
 
-// Returns those of active, previous and next that are set, in that order.
+// Returns the active, the previous and the next versions of all aliases, in that order.
 std::vector<const internal::VersionEntry*> ListVersions(const internal::RoutingTable& table);
+// Returns the active and the previous versions.
+std::vector<const internal::VersionEntry*> ListVersionsInUse(const internal::RoutingTable& table);
+// Returns those of ListVersions, and then the rollback targets, which may repeat them.
+std::vector<const internal::VersionEntry*> ListRetainedVersions(
+    const internal::RoutingTable& table);
+
+bool ContainsManifest(const google::protobuf::RepeatedPtrField<internal::VersionEntry>& versions,
+                      const std::string& manifest_digest);
 
 // Returns the period over which the processes of a cluster spread the work that one event causes in
 // all of them and that nothing waits for. It is zero for a small cluster.

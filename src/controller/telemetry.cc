@@ -62,28 +62,28 @@ void ExportProblems(const v1::ClusterStatus& status) {
 void ExportVersions(const v1::ClusterStatus& status) {
   std::map<prometheus::Labels, double> item_counts;
   std::map<prometheus::Labels, double> missing_counts;
-  for (const auto& [role, version] :
-       {std::pair("active", &status.active()), std::pair("previous", &status.previous()),
-        std::pair("next", &status.next())}) {
-    if (version->version().empty()) continue;
-    const prometheus::Labels labels = {{"role", role},
-                                       {"version", version->version()},
-                                       {"space", version->space()},
-                                       {"index", version->index_type()}};
-    item_counts[labels] = static_cast<double>(version->item_count());
-    missing_counts[{{"role", role}, {"space", version->space()}}] =
-        static_cast<double>(version->missing_vector_count());
+  std::map<prometheus::Labels, double> recalls;
+  for (const v1::AliasStatus& alias : status.aliases()) {
+    for (const auto& [role, version] :
+         {std::pair("active", &alias.active()), std::pair("previous", &alias.previous()),
+          std::pair("next", &alias.next())}) {
+      if (version->version().empty()) continue;
+      const prometheus::Labels labels = {{"role", role},
+                                         {"version", version->version()},
+                                         {"space", version->space()},
+                                         {"index", version->index_type()}};
+      item_counts[labels] = static_cast<double>(version->item_count());
+      missing_counts[{{"role", role}, {"space", version->space()}}] =
+          static_cast<double>(version->missing_vector_count());
+    }
+    for (const v1::LiveRecall& recall : alias.live_recall())
+      recalls[{{"kind", recall.kind()}, {"space", alias.active().space()}}] = recall.mean();
   }
   ReplaceGauges("lockstep_controller_version_items", "Items of each resident version.",
                 item_counts);
   ReplaceGauges("lockstep_controller_missing_vectors",
                 "Items that a resident version omits because they have no vector in its space.",
                 missing_counts);
-  std::map<prometheus::Labels, double> recalls;
-  for (const v1::LiveRecall& recall : status.live_recall()) {
-    const prometheus::Labels labels = {{"kind", recall.kind()}, {"space", status.active().space()}};
-    recalls[labels] = recall.mean();
-  }
   ReplaceGauges("lockstep_controller_live_recall", "Mean recall of recent real queries.", recalls);
 }
 
@@ -118,8 +118,10 @@ void RecordTableChange(const internal::RoutingTable& before, const internal::Rou
     spdlog::info("node {:?} is {}", node.name(), node.suspect() ? "missing" : "live");
   }
   RecordAssignmentChanges(after);
-  if (after.epoch() != before.epoch()) {
-    spdlog::info("epoch {} activates version {:?}", after.epoch(), after.active().name());
+  for (const internal::VersionEntry& active : after.active_versions()) {
+    if (active.activation_epoch() <= before.epoch()) continue;
+    spdlog::info("epoch {} activates version {:?} of alias {}", active.activation_epoch(),
+                 active.name(), cluster::GetAliasName(active));
   }
   RecordRolloutChanges(before.controller(), after.controller());
 }
@@ -132,8 +134,12 @@ void ExportStatus(const v1::ClusterStatus& status) {
   SetGauge("nodes", "Known nodes.", status.nodes_size() - live_count, {{"state", "missing"}});
   SetGauge("routers", "Routers that hold a lease.", status.routers_size());
   SetGauge("min_replicas", "The value of --min-replicas.", status.min_replicas());
+  std::vector<uint32_t> replica_counts;
+  for (const v1::AliasStatus& alias : status.aliases()) {
+    if (alias.has_active()) replica_counts.push_back(alias.active().min_serving_replica_count());
+  }
   SetGauge("min_serving_replicas", "Serving replicas of the active shard that has the fewest.",
-           status.active().min_serving_replica_count());
+           replica_counts.empty() ? 0 : std::ranges::min(replica_counts));
   SetGauge("fallback_qps", "Queries answered by the previous version.", status.fallback_qps());
   SetGauge("peak_qps", "The highest query rate of the last 24 hours.", status.peak_qps());
   SetGauge("blocked_ids", "The size of the blocklist.", status.blocked_id_count());
@@ -143,8 +149,11 @@ void ExportStatus(const v1::ClusterStatus& status) {
   SetGauge("warnings", "Warnings in the cluster status.", status.warnings_size());
   for (int number = v1::ROLLOUT_PHASE_VALIDATING; number <= v1::RolloutPhase_MAX; ++number) {
     const auto phase = static_cast<v1::RolloutPhase>(number);
-    SetGauge("rollout_phase", "1 for the phase of the latest rollout.",
-             status.rollout().phase() == phase ? 1 : 0,
+    const auto is_in_phase = [&](const v1::AliasStatus& alias) {
+      return alias.rollout().phase() == phase;
+    };
+    SetGauge("rollout_phase", "1 for the phase of the latest rollout of each alias.",
+             std::ranges::any_of(status.aliases(), is_in_phase) ? 1 : 0,
              {{"kind", "full"}, {"phase", GetEnumName(phase)}});
     // An alert on an increase needs the series to exist beforehand.
     GetPhaseCounter(phase);

@@ -9,6 +9,7 @@
 
 #include "change_log/history.h"
 #include "change_log/log_writer.h"
+#include "cluster/alias.h"
 #include "common/digest.h"
 #include "controller/core/versions.h"
 #include "lockstep/internal/table.pb.h"
@@ -111,24 +112,24 @@ absl::Status AddTable(VersionConverter& converter, const std::string& log_cluste
   internal::RoutingTable table;
   table.set_number(source.number());
   table.set_epoch(source.epoch());
-  LOCKSTEP_ASSIGN_OR_RETURN(*table.mutable_active(),
+  LOCKSTEP_ASSIGN_OR_RETURN(*table.add_active_versions(),
                             ConvertEntry(converter, log_cluster_id, source.active(), commands));
   const legacy::ControllerState& source_state = source.controller();
   internal::ControllerState& state = *table.mutable_controller();
   if (source.has_previous()) {
-    LOCKSTEP_ASSIGN_OR_RETURN(*table.mutable_previous(),
+    LOCKSTEP_ASSIGN_OR_RETURN(*table.add_previous_versions(),
                               ConvertEntry(converter, log_cluster_id, source.previous(), commands));
     const legacy::Retention& retention = source_state.retention();
+    internal::Retention& converted = *state.add_retentions();
     if (retention.has_earliest_time_ms())
-      state.mutable_retention()->set_earliest_time_ms(retention.earliest_time_ms());
-    if (retention.has_latest_time_ms())
-      state.mutable_retention()->set_latest_time_ms(retention.latest_time_ms());
+      converted.set_earliest_time_ms(retention.earliest_time_ms());
+    if (retention.has_latest_time_ms()) converted.set_latest_time_ms(retention.latest_time_ms());
   }
   const legacy::CachedVersion& target = source_state.has_rollback_target()
                                             ? source_state.rollback_target()
                                             : source_state.upsert_rollback_target();
   if (target.has_version()) {
-    LOCKSTEP_ASSIGN_OR_RETURN(*state.mutable_rollback_target()->mutable_version(),
+    LOCKSTEP_ASSIGN_OR_RETURN(*state.add_rollback_targets()->mutable_version(),
                               ConvertEntry(converter, log_cluster_id, target.version(), commands));
   }
   for (const legacy::Activation& source_activation : source_state.history()) {
@@ -194,7 +195,8 @@ absl::Status CheckChangesAreRepeated(const LegacyCluster& cluster,
   const auto is_repetition = [&](const v1::Activation& activation) {
     return activation.epoch() > record.epoch() && activation.version() == name;
   };
-  if (cluster.table.epoch() != record.epoch() && table.active().name() != name &&
+  if (cluster.table.epoch() != record.epoch() &&
+      lockstep::cluster::GetDefaultAlias(table).GetActive().name() != name &&
       std::ranges::none_of(table.controller().history(), is_repetition)) {
     steps.push_back(
         fmt::format("it activated version \"{0}\", which is now converted: run "

@@ -124,17 +124,17 @@ class NodeRole final : public Node {
     if (!runtime_.GetMember().IsInitialized())
       return absl::UnavailableError("the node has not reached etcd");
     const cluster::TablePointer table = manager_.GetTable();
-    if (table->has_active() && !catalog_.GetCatalog()->log.can_answer) {
+    if (!table->active_versions().empty() && !catalog_.GetCatalog()->log.can_answer) {
       return absl::UnavailableError(
           runtime_.GetLogFollower().GetStatus()->is_diverged
               ? "the node holds entries that the store's change log lacks: run `lockstep restore`"
               : "the node has not caught up with the change log");
     }
-    if (table->has_active() && !manager_.HasCaughtUp()) {
+    if (!table->active_versions().empty() && !manager_.HasCaughtUp()) {
       return absl::UnavailableError("the node is loading its replicas of the versions in use");
     }
     const internal::NodeEntry* entry = cluster::FindNode(*table, server_.name);
-    if (table->has_active() && (entry == nullptr || entry->is_joining())) {
+    if (!table->active_versions().empty() && (entry == nullptr || entry->is_joining())) {
       return absl::UnavailableError(
           "the node is new, and waits for a controller to finish moving and repairing replicas");
     }

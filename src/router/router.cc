@@ -131,7 +131,7 @@ absl::Status Router::CheckReadiness() const {
   // With one node, it can answer requests that have allow_partial. If all nodes are down, no other
   // router can do better, and routers may start before the nodes.
   const cluster::TablePointer table = routes_source_.GetSnapshot().routes->table;
-  if (table->has_active() && !reporter_.HasReachableNode() &&
+  if (!table->active_versions().empty() && !reporter_.HasReachableNode() &&
       !std::ranges::all_of(table->nodes(), &internal::NodeEntry::suspect)) {
     return absl::UnavailableError("the router has no connection to any node");
   }

@@ -20,6 +20,15 @@ absl::Status MakeLoadingError(const VersionRoutes& version) {
       fmt::format("the router has not loaded version {:?}", version.entry->name()));
 }
 
+// Fails while an active version is not loaded.
+absl::Status CheckActiveVersions(const Routes& routes) {
+  for (const VersionRoutes& version : routes.versions) {
+    if (version.role == VersionRole::kActive && version.prepared == nullptr)
+      return MakeLoadingError(version);
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 RoutesSource::RoutesSource(cluster::BlobCache& cache, bool trims_cache,
@@ -56,21 +65,23 @@ absl::StatusOr<v1::EpochInfo> RoutesSource::GetEpochInfo() const {
   if (routes == nullptr) return absl::UnavailableError("the router has no routing table yet");
   LOCKSTEP_RETURN_IF_ERROR(cluster::CheckClusterConflict(*routes->table));
   LOCKSTEP_RETURN_IF_ERROR(snapshot.log_health);
-  if (routes->active && !snapshot.has_started) return MakeLoadingError(*routes->active);
+  if (!snapshot.has_started) LOCKSTEP_RETURN_IF_ERROR(CheckActiveVersions(*routes));
   return DescribeEpoch(*routes->table);
 }
 
 absl::Status RoutesSource::CheckReadiness() const {
   LOCKSTEP_RETURN_IF_ERROR(GetEpochInfo().status());
   const RoutesPointer routes = GetSnapshot().routes;
-  const auto& [active, previous] = std::tie(routes->active, routes->previous);
-  if (active && active->prepared == nullptr) return MakeLoadingError(*active);
+  LOCKSTEP_RETURN_IF_ERROR(CheckActiveVersions(*routes));
   // The previous version may be lost. It counts only if it alone answers the queries of its space,
   // and other routers can answer from it.
-  if (previous && previous->prepared == nullptr &&
-      previous->entry->space() != routes->table->active().space() &&
-      std::ranges::none_of(previous->replicas, std::ranges::empty)) {
-    return MakeLoadingError(*previous);
+  for (const VersionRoutes& version : routes->versions) {
+    const cluster::Alias alias(*routes->table, cluster::GetAliasName(*version.entry));
+    if (version.role == VersionRole::kPrevious && version.prepared == nullptr &&
+        version.entry->space() != alias.GetActive().space() &&
+        std::ranges::none_of(version.replicas, std::ranges::empty)) {
+      return MakeLoadingError(version);
+    }
   }
   return absl::OkStatus();
 }
@@ -84,8 +95,7 @@ void RoutesSource::UpdateRoutes(const std::function<void()>& change) {
         snapshot_.log_health.ok() && cluster::CheckClusterConflict(*table_).ok();
     snapshot_.routes = BuildRoutes(table_, prepared_versions_, can_answer ? blocklist_ : nullptr,
                                    snapshot_.routes.get(), Clock::now());
-    const std::optional<VersionRoutes>& active = snapshot_.routes->active;
-    snapshot_.has_started |= can_answer && (!active || active->prepared != nullptr);
+    snapshot_.has_started |= can_answer && CheckActiveVersions(*snapshot_.routes).ok();
     revision_.fetch_add(1, std::memory_order_release);
   }
   on_change_();

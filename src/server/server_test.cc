@@ -7,6 +7,7 @@
 
 #include "client/search_client.h"
 #include "cluster/membership/table_file.h"
+#include "cluster/testing/default_alias.h"
 #include "common/testing/assertions.h"
 #include "common/testing/temporary_directory.h"
 #include "node/testing/test_version.h"
@@ -32,9 +33,9 @@ class ServerTest : public testing::Test {
     }
     const auto store = store::OpenStore(GetStoreUri()).value();
     EXPECT_OK(store->CreateIfAbsent());
-    *table_.mutable_active() = version_.PublishTo(*store);
-    table_.mutable_active()->set_space("a");
-    table_.mutable_active()->set_dimension(version_.manifest.dimension());
+    EditActive(table_) = version_.PublishTo(*store);
+    EditActive(table_).set_space("a");
+    EditActive(table_).set_dimension(version_.manifest.dimension());
     table_.set_cluster_name(ServerOptions().cluster_name);
     table_.set_number(1);
     table_.set_epoch(1);
@@ -54,7 +55,7 @@ class ServerTest : public testing::Test {
       node.set_grpc_address(GetAddress(index, kPeerPortOffset));
       for (uint32_t offset = 0; offset < shard_count; ++offset) {
         internal::Assignment& assignment = *node.add_assignments();
-        assignment.set_segment_digest(table_.active().segments((index + offset) % 3).digest());
+        assignment.set_segment_digest(GetActive(table_).segments((index + offset) % 3).digest());
         assignment.set_routable(true);
       }
     }

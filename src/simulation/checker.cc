@@ -7,6 +7,8 @@
 namespace lockstep::simulation {
 namespace {
 
+using Versions = google::protobuf::RepeatedPtrField<internal::VersionEntry>;
+
 const internal::Assignment* FindAssignment(const internal::RoutingTable& table,
                                            const std::string& node_name,
                                            const std::string& digest) {
@@ -49,8 +51,16 @@ uint32_t FindFewest(std::map<std::string, uint32_t> counts, const internal::Vers
   return fewest;
 }
 
-bool ListsSegment(const internal::VersionEntry& version, const std::string& digest) {
-  return std::ranges::count(version.segments(), digest, &internal::SegmentEntry::digest) > 0;
+uint32_t FindFewest(const std::map<std::string, uint32_t>& counts, const Versions& versions) {
+  uint32_t fewest = UINT32_MAX;
+  for (const auto& version : versions) fewest = std::min(fewest, FindFewest(counts, version));
+  return fewest;
+}
+
+bool ListsSegment(const Versions& versions, const std::string& digest) {
+  return std::ranges::any_of(versions, [&](const internal::VersionEntry& version) {
+    return std::ranges::count(version.segments(), digest, &internal::SegmentEntry::digest) > 0;
+  });
 }
 
 bool HasMissingNodesInTwoZones(const internal::RoutingTable& table) {
@@ -74,14 +84,19 @@ void Checker::CheckCommit(const internal::RoutingTable& before,
   if (after.number() <= before.number() || after.epoch() < before.epoch()) {
     RecordViolation("P5: the table number or the epoch decreased");
   }
-  if (after.has_previous() && after.has_next()) RecordViolation("P7: three versions are resident");
-  const bool is_new_epoch = !versions_by_epoch_.contains(after.epoch());
+  CheckAliases(after);
+  const bool is_new_epoch = after.epoch() > highest_epoch_;
+  const uint64_t known_epoch = highest_epoch_;
   CheckEpoch(after);
   // A recovered table was checked when it was first committed.
   if (after.number() != before.number() + 1 && !is_new_epoch) return;
-  // A restore starts an epoch without an activation.
-  if (is_new_epoch && after.epoch() > 0 && after.active().activation_epoch() == after.epoch())
-    CheckActivation(before, after);
+  for (const cluster::Alias& alias : cluster::ListAliases(after)) {
+    // A restore starts an epoch without an activation, and may follow one that etcd never had.
+    const bool is_restore = std::ranges::count(after.active_versions(), after.epoch(),
+                                               &internal::VersionEntry::activation_epoch) == 0;
+    if (!is_restore && alias.GetActive().activation_epoch() > known_epoch)
+      CheckActivation({before, alias.GetName()}, alias);
+  }
   CheckAssignments(before, after);
   for (const v1::Rollout& rollout : after.controller().rollouts()) {
     const auto& earlier_rollouts = before.controller().rollouts();
@@ -123,6 +138,8 @@ void Checker::CheckAnswer(const v1::SearchRequest& request, const QueryStart& st
     RecordViolation(
         fmt::format("P2: version {} answered a request in another space", version.name()));
   }
+  if (!request.alias().empty() && request.alias() != cluster::GetAliasName(version))
+    RecordViolation(fmt::format("version {} answered alias {}", version.name(), request.alias()));
   if (response.epoch() < request.min_epoch() ||
       versions_by_epoch_[response.version_epoch()] != response.version()) {
     RecordViolation(fmt::format("P5: version {} answered at epoch {} with min_epoch {}",
@@ -175,24 +192,47 @@ uint32_t Checker::CountAnsweringReplicas(const internal::RoutingTable& table,
   return FindFewest(CountRoutable(table, answers), version);
 }
 
-void Checker::CheckEpoch(const internal::RoutingTable& table) {
-  // A restored table can follow an activation that reached the log and not etcd.
-  for (const uint64_t epoch : {table.active().activation_epoch(), table.epoch()}) {
-    const auto [entry, added] = versions_by_epoch_.try_emplace(epoch, table.active().name());
-    if (entry->second != table.active().name() ||
-        (added && epoch != versions_by_epoch_.rbegin()->first)) {
-      RecordViolation(fmt::format("P5: epoch {} repeats", epoch));
-    }
+void Checker::CheckAliases(const internal::RoutingTable& table) {
+  for (const cluster::Alias& alias : cluster::ListAliases(table)) {
+    if (alias.HasPrevious() && alias.HasNext())
+      RecordViolation("P7: three versions of an alias are resident");
+  }
+  std::map<std::string_view, std::string_view> aliases_by_space;
+  for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
+    const std::string_view alias = cluster::GetAliasName(*version);
+    if (aliases_by_space.try_emplace(version->space(), alias).first->second != alias)
+      RecordViolation(fmt::format("P2: space {} belongs to two aliases", version->space()));
   }
 }
 
-void Checker::CheckActivation(const internal::RoutingTable& before,
-                              const internal::RoutingTable& after) {
+void Checker::CheckEpoch(const internal::RoutingTable& table) {
+  // A restored table can follow an activation that reached the log and not etcd.
+  std::vector<std::string> names;
+  for (const internal::VersionEntry& active : table.active_versions()) {
+    const uint64_t epoch = active.activation_epoch();
+    const auto [entry, added] = versions_by_epoch_.try_emplace(epoch, active.name());
+    if (entry->second != active.name() || (added && epoch <= highest_epoch_))
+      RecordViolation(fmt::format("P5: epoch {} repeats", epoch));
+    names.push_back(active.name());
+  }
+  // Only the deletion of an alias changes the active versions within an epoch.
+  std::ranges::sort(names);
+  if (table.epoch() < highest_epoch_ ||
+      (table.epoch() == highest_epoch_ && !std::ranges::includes(active_names_, names))) {
+    RecordViolation(fmt::format("P5: epoch {} repeats", table.epoch()));
+  }
+  highest_epoch_ = table.epoch();
+  active_names_ = std::move(names);
+}
+
+void Checker::CheckActivation(const cluster::Alias& earlier, const cluster::Alias& alias) {
+  const internal::RoutingTable& before = earlier.GetTable();
+  const internal::RoutingTable& after = alias.GetTable();
   auto counts = CountLiveRoutable(after);
   // A return to the resident version may not be worse than the version that it replaces.
-  const bool was_resident = after.active().name() == before.previous().name();
+  const bool was_resident = alias.GetActive().name() == earlier.GetPrevious().name();
   const uint32_t required_count =
-      was_resident ? std::clamp(FindFewest(counts, after.previous()), 1U, policy_.min_replicas)
+      was_resident ? std::clamp(FindFewest(counts, alias.GetPrevious()), 1U, policy_.min_replicas)
                    : policy_.min_replicas;
   // Nor does it wait for a replica that has no assignment, whose memory only its activation frees.
   const auto lacks_replicas = [&](const internal::SegmentEntry& segment) {
@@ -206,12 +246,12 @@ void Checker::CheckActivation(const internal::RoutingTable& before,
     return counts[segment.digest()] <
            (was_resident ? std::clamp(assigned_count, 1U, required_count) : required_count);
   };
-  if (std::ranges::any_of(after.active().segments(), lacks_replicas)) {
-    RecordViolation(
-        fmt::format("P7: version {} became active with too few replicas", after.active().name()));
+  if (std::ranges::any_of(alias.GetActive().segments(), lacks_replicas)) {
+    RecordViolation(fmt::format("P7: version {} became active with too few replicas",
+                                alias.GetActive().name()));
   }
   if (HasMissingNodesInTwoZones(after)) RecordViolation("P8: activation with two zones missing");
-  for (const internal::SegmentEntry& segment : after.active().segments()) {
+  for (const internal::SegmentEntry& segment : alias.GetActive().segments()) {
     if (store_.IsCorrupt(segment.digest())) RecordViolation("P10: a corrupt version became active");
   }
 }
@@ -244,14 +284,14 @@ void Checker::CheckAssignments(const internal::RoutingTable& before,
 
 void Checker::CheckDrain(const internal::RoutingTable& after, const std::string& digest) {
   if (HasMissingNodesInTwoZones(after)) RecordViolation("P8: a drain began with two zones missing");
-  const bool is_active = ListsSegment(after.active(), digest);
-  if (!is_active && !ListsSegment(after.previous(), digest)) return;
+  const bool is_active = ListsSegment(after.active_versions(), digest);
+  if (!is_active && !ListsSegment(after.previous_versions(), digest)) return;
   auto counts = CountLiveRoutable(after);
   const uint32_t remaining_count = std::exchange(counts[digest], policy_.replicas);
   // Repair may evict to restore a shard's only replica, or min_replicas of the active version.
-  const uint32_t fewest_active = FindFewest(counts, after.active());
+  const uint32_t fewest_active = FindFewest(counts, after.active_versions());
   const bool has_urgent_repair =
-      std::min(fewest_active, FindFewest(counts, after.previous())) == 0 ||
+      std::min(fewest_active, FindFewest(counts, after.previous_versions())) == 0 ||
       (!is_active && fewest_active < policy_.min_replicas);
   if (remaining_count < (has_urgent_repair ? 1 : policy_.min_replicas)) {
     RecordViolation(fmt::format("P7: a drain left {} with {} replicas", digest, remaining_count));

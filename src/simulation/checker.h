@@ -67,7 +67,8 @@ class Checker {
   void CheckFreshness(const v1::SearchRequest& request, const QueryStart& start,
                       const v1::SearchResponse& response);
   void CheckEpoch(const internal::RoutingTable& table);
-  void CheckActivation(const internal::RoutingTable& before, const internal::RoutingTable& after);
+  void CheckAliases(const internal::RoutingTable& table);
+  void CheckActivation(const cluster::Alias& earlier, const cluster::Alias& alias);
   void CheckAssignments(const internal::RoutingTable& before, const internal::RoutingTable& after);
   void CheckDrain(const internal::RoutingTable& after, const std::string& digest);
 
@@ -80,6 +81,9 @@ class Checker {
 
   absl::Status violation_;
   std::map<uint64_t, std::string> versions_by_epoch_;
+  uint64_t highest_epoch_ = 0;
+  // In that epoch, sorted.
+  std::vector<std::string> active_names_;
   // The highest epoch of a rollout that has been reported as active.
   uint64_t confirmed_epoch_ = 0;
   Takedowns takedowns_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "change_log/log_keys.h"
+#include "cluster/testing/default_alias.h"
 
 namespace lockstep::simulation {
 namespace {
@@ -183,16 +184,16 @@ void FaultInjector::SendRestore(uint64_t restore_number) {
 
 bool FaultInjector::HasRecovered() const {
   const internal::RoutingTable& table = cluster_.GetTable();
-  const auto has_min_replicas = [&](const internal::VersionEntry& version) {
-    return cluster_.checker.CountAnsweringReplicas(table, version) >=
+  const auto has_min_replicas = [&](const internal::VersionEntry* version) {
+    return cluster_.checker.CountAnsweringReplicas(table, *version) >=
            cluster_.shape.core.placement.min_replicas;
   };
   const auto is_warm = [&](const internal::NodeEntry& node) {
     return !node.suspect() &&
            std::ranges::none_of(node.assignments(), &internal::Assignment::repair);
   };
-  return cluster_.scheduler.GetTime() >= recovery_time_ && table.has_active() &&
-         has_min_replicas(table.active()) && has_min_replicas(table.previous()) &&
+  return cluster_.scheduler.GetTime() >= recovery_time_ && HasActive(table) &&
+         std::ranges::all_of(cluster::ListVersionsInUse(table), has_min_replicas) &&
          std::ranges::all_of(table.nodes(), is_warm);
 }
 

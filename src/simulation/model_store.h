@@ -14,8 +14,6 @@
 
 namespace lockstep::simulation {
 
-inline constexpr std::array kSpaces = {"model-a", "model-b", "model-c"};
-
 // The puts and deletions of each item. A vector has one value, which is the item's score.
 class ItemHistory {
  public:

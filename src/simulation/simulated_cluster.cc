@@ -13,10 +13,13 @@ namespace {
 std::string DescribeTable(const internal::RoutingTable& table) {
   const auto& rollouts = table.controller().rollouts();
   std::string text =
-      fmt::format("table {}: active {:?}, previous {:?}, next {:?}, entry {}, {}", table.number(),
-                  table.active().name(), table.previous().name(), table.next().name(),
-                  table.log_point().position(),
+      fmt::format("table {}: entry {}, {}", table.number(), table.log_point().position(),
                   rollouts.empty() ? "" : v1::RolloutPhase_Name(rollouts.rbegin()->phase()));
+  for (const cluster::Alias& alias : cluster::ListAliases(table)) {
+    text +=
+        fmt::format("; {}: active {:?}, previous {:?}, next {:?}", alias.GetName(),
+                    alias.GetActive().name(), alias.GetPrevious().name(), alias.GetNext().name());
+  }
   for (const internal::NodeEntry& node : table.nodes()) {
     text += fmt::format("\n          {} {}{}{}:", node.name(), node.zone(),
                         node.suspect() ? " suspect" : "", node.draining() ? " draining" : "");
@@ -30,6 +33,18 @@ std::string DescribeTable(const internal::RoutingTable& table) {
 }
 
 }  // namespace
+
+std::vector<std::string> ClusterShape::ListAliases() const {
+  std::vector<std::string> aliases = {std::string(cluster::kDefaultAlias)};
+  if (has_second_alias) aliases.emplace_back(kSecondAlias);
+  return aliases;
+}
+
+std::vector<std::string> ClusterShape::ListSpaces() const {
+  std::vector<std::string> spaces = {"model-a", "model-b", "model-c"};
+  if (has_second_alias) spaces.insert(spaces.end(), {"model-d", "model-e", "model-f"});
+  return spaces;
+}
 
 SimulatedCluster::SimulatedCluster(const ClusterShape& cluster_shape, uint64_t seed, bool traces)
     : shape(cluster_shape),
@@ -46,13 +61,14 @@ SimulatedCluster::SimulatedCluster(const ClusterShape& cluster_shape, uint64_t s
   const double steady_bytes = std::max<double>(
       std::ranges::max(sizes), std::reduce(sizes.begin(), sizes.end(), 0.0) *
                                    shape.core.placement.replicas / shape.node_count);
+  const size_t alias_count = shape.ListAliases().size();
   for (uint32_t index = 0; index < shape.node_count; ++index) {
     const SimulatedNode::Options options{
         .name = fmt::format("node-{}", index),
         .zone = fmt::format("zone-{}", index % shape.zone_count),
-        .limit_bytes =
-            static_cast<uint64_t>((steady_bytes * shape.memory_factor) +
-                                  ((std::ranges::max(sizes) - std::ranges::min(sizes)) / 2.0)),
+        .limit_bytes = static_cast<uint64_t>(
+            (steady_bytes * shape.memory_factor * alias_count) +
+            ((std::ranges::max(sizes) - std::ranges::min(sizes)) * alias_count / 2.0)),
         .on_unload = [this](const auto& node,
                             const auto& digest) { checker.CheckUnload(node, digest); },
         .on_crash =

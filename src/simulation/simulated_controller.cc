@@ -27,7 +27,11 @@ absl::StatusOr<std::shared_ptr<change_log::LogSource>> SimulatedController::GetL
 std::string SimulatedController::DescribeProgress() const {
   if (instance_ == nullptr) return "down";
   const absl::StatusOr<controller::LeaderStatePointer> state = instance_->leader.GetState();
-  return state.ok() ? (*state)->progress.waiting_for : state.status().ToString();
+  if (!state.ok()) return state.status().ToString();
+  std::string text;
+  for (const auto& [alias, rollout] : (*state)->progress.rollouts)
+    text += fmt::format("[{}: {}]", alias, rollout.waiting_for);
+  return text;
 }
 
 void SimulatedController::RunMainTask(Incarnation& incarnation, const std::stop_token& stop_token) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "cluster/testing/default_alias.h"
 #include "controller/core/versions.h"
 #include "controller/testing/test_versions.h"
 #include "simulation/takedown_client.h"
@@ -36,17 +37,27 @@ bool IsSteady(const SimulatedCluster& cluster) {
   size_t assignment_count = 0;
   for (const internal::NodeEntry& node : table.nodes()) assignment_count += node.assignments_size();
   const uint32_t replicas = cluster.shape.core.placement.replicas;
-  return table.has_active() &&
+  const auto has_all_replicas = [&](const internal::VersionEntry& version) {
+    return cluster.checker.CountAnsweringReplicas(table, version) == replicas;
+  };
+  return HasActive(table) &&
          std::ranges::all_of(table.controller().rollouts(), controller::HasEnded) &&
-         assignment_count == size_t{replicas} * cluster.shape.shard_count &&
-         cluster.checker.CountAnsweringReplicas(table, table.active()) == replicas;
+         assignment_count ==
+             size_t{replicas} * cluster.shape.shard_count * table.active_versions_size() &&
+         std::ranges::all_of(table.active_versions(), has_all_replicas);
 }
 
-absl::Status CompleteRollout(SimulatedCluster& cluster, Operator& user) {
-  const uint64_t epoch = cluster.GetTable().epoch();
-  LOCKSTEP_RETURN_IF_ERROR(user.RollOutNewVersion().status());
-  return RequireProgress(cluster, "a rollout",
-                         [&] { return cluster.GetTable().epoch() > epoch && IsSteady(cluster); });
+absl::Status CompleteRollouts(SimulatedCluster& cluster, Operator& user) {
+  for (const std::string& alias : cluster.shape.ListAliases()) {
+    // The random commands may have given its space to `default`.
+    if (alias == kSecondAlias && cluster.may_lack_second_alias) continue;
+    const uint64_t epoch = cluster.GetTable().epoch();
+    LOCKSTEP_RETURN_IF_ERROR(user.RollOutNewVersion(alias).status());
+    LOCKSTEP_RETURN_IF_ERROR(RequireProgress(cluster, "a rollout", [&] {
+      return cluster.GetTable().epoch() > epoch && IsSteady(cluster);
+    }));
+  }
+  return absl::OkStatus();
 }
 
 // Undoes what the random commands left pending. The rollout in progress must resume by itself.
@@ -58,14 +69,17 @@ absl::Status ReturnToSteadyState(SimulatedCluster& cluster, Operator& user) {
     };
     LOCKSTEP_RETURN_IF_ERROR(user.RunCommand("undrain " + name, undrain).status());
   }
-  const std::string held = controller::GetTargetVersion(cluster.GetTable()).name();
-  user.RunCommand("activate " + held, controller::MakeActivateCommand(held)).IgnoreError();
+  for (const std::string& alias : cluster.shape.ListAliases()) {
+    const std::string held = controller::GetTargetVersion({cluster.GetTable(), alias}).name();
+    user.RunCommand("activate " + held, controller::MakeActivateCommand(held)).IgnoreError();
+  }
   LOCKSTEP_RETURN_IF_ERROR(RequireProgress(cluster, "the interrupted rollout", [&] {
     return std::ranges::all_of(
         cluster.GetTable().controller().rollouts(),
         [](const v1::Rollout& rollout) { return rollout.phase() >= v1::ROLLOUT_PHASE_ACTIVE; });
   }));
-  LOCKSTEP_RETURN_IF_ERROR(user.RunCommand("retire", controller::RetireNow).status());
+  for (const std::string& alias : cluster.shape.ListAliases())
+    LOCKSTEP_RETURN_IF_ERROR(user.RetirePreviousVersion(alias).status());
   return RequireProgress(cluster, "the replica count", [&] { return IsSteady(cluster); });
 }
 
@@ -114,7 +128,7 @@ absl::StatusOr<Outcome> RunSimulation(const Scenario& scenario) {
     return cluster.GetTable().nodes_size() == std::ssize(cluster.nodes);
   }));
   LOCKSTEP_RETURN_IF_ERROR(user.CreateSpaces());
-  LOCKSTEP_RETURN_IF_ERROR(CompleteRollout(cluster, user));
+  LOCKSTEP_RETURN_IF_ERROR(CompleteRollouts(cluster, user));
 
   WriteClient writes(cluster);
   const SearchClient client(cluster, scenario.fault_mode != FaultMode::kOverlapping);
@@ -139,7 +153,7 @@ absl::StatusOr<Outcome> RunSimulation(const Scenario& scenario) {
   LOCKSTEP_RETURN_IF_ERROR(RequireProgress(cluster, "an answer with the last write", [&] {
     return client.GetHighestPosition() >= cluster.writes.GetAcknowledgedPosition();
   }));
-  LOCKSTEP_RETURN_IF_ERROR(CompleteRollout(cluster, user));
+  LOCKSTEP_RETURN_IF_ERROR(CompleteRollouts(cluster, user));
   LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t collected_blob_count, user.CollectGarbage());
   LOCKSTEP_RETURN_IF_ERROR(cluster.checker.GetViolation());
   return Outcome{cluster.GetTable().epoch(), client.GetAnswerCount(),

@@ -60,6 +60,15 @@ TEST(SimulationTest, KeepsThePromisesWhileItReplacesWholeCopies) {
   }
 }
 
+TEST(SimulationTest, KeepsThePromisesWithTwoAliases) {
+  for (uint64_t index = 0; index < flags.seed_count / 2 + 1; ++index) {
+    Scenario scenario = DrawScenario(flags.first_seed + index);
+    scenario.shape.has_second_alias = true;
+    scenario.traces = flags.traces;
+    EXPECT_OK(RunSimulation(scenario)) << "seed " << scenario.seed;
+  }
+}
+
 TEST(SimulationTest, EqualSeedsGiveEqualRuns) {
   const absl::StatusOr<Outcome> first = RunSimulation(DrawScenario(1));
   const absl::StatusOr<Outcome> second = RunSimulation(DrawScenario(1));

@@ -1,5 +1,6 @@
 #include "simulation/takedown_client.h"
 
+#include "cluster/testing/default_alias.h"
 #include "controller/admin/blocklist_confirmation.h"
 
 namespace lockstep::simulation {
@@ -16,7 +17,7 @@ void TakedownClient::ScheduleChange() {
   Scheduler& scheduler = cluster_.scheduler;
   scheduler.ScheduleEvent(scheduler.DrawDuration(10ms, 10s), [this, &scheduler] {
     if (is_stopped_) return;
-    if (!cluster_.GetTable().has_active()) return ScheduleChange();
+    if (!HasActive(cluster_.GetTable())) return ScheduleChange();
     v1::UpdateBlocklistRequest request;
     request.mutable_header()->set_request_id(fmt::format("takedown-{}", change_count_));
     if (!blocked_ids_.empty() && scheduler.DrawChance(0.4)) {
@@ -29,7 +30,7 @@ void TakedownClient::ScheduleChange() {
       const std::vector shards = {
           static_cast<uint32_t>(scheduler.DrawIndex(cluster_.shape.shard_count))};
       const uint64_t id =
-          cluster_.store.SearchShards(cluster_.GetTable().active().name(), shards).front().id;
+          cluster_.store.SearchShards(GetActive(cluster_.GetTable()).name(), shards).front().id;
       request.add_added_ids(id);
       blocked_ids_.insert(id);
       cluster_.checker.RecordTakedownStart(id);

@@ -19,6 +19,11 @@ controller::CommandResult KeepTable(controller::TableUpdate& /*update*/) {
   return v1::CommandResponse();
 }
 
+std::string DrawAlias(SimulatedCluster& cluster) {
+  const bool is_second = cluster.shape.has_second_alias && cluster.scheduler.DrawChance(0.5);
+  return is_second ? kSecondAlias : std::string(cluster::kDefaultAlias);
+}
+
 }  // namespace
 
 SearchClient::SearchClient(SimulatedCluster& cluster, bool must_succeed)
@@ -31,13 +36,15 @@ void SearchClient::StartQuery() {
   const auto query = std::make_shared<Query>();
   // A client of one space is rare enough for the previous version to become idle.
   query->has_all_spaces = scheduler.DrawChance(0.98);
-  const size_t only_space = scheduler.DrawIndex(kSpaces.size());
-  for (size_t space = 0; space < kSpaces.size(); ++space) {
+  const std::vector<std::string> spaces = cluster_.shape.ListSpaces();
+  const size_t only_space = scheduler.DrawIndex(spaces.size());
+  for (size_t space = 0; space < spaces.size(); ++space) {
     if (!query->has_all_spaces && space != only_space) continue;
     v1::QueryVector& vector = *query->request.add_vectors();
-    vector.set_space(kSpaces[space]);
+    vector.set_space(spaces[space]);
     vector.add_values(1);
   }
+  if (query->has_all_spaces) query->request.set_alias(DrawAlias(cluster_));
   query->request.set_k(
       1 + scheduler.DrawIndex(cluster_.shape.shard_count * (ModelStore::kRowsPerSegment + 1)));
   if (scheduler.DrawChance(0.5)) query->request.set_min_epoch(highest_epoch_);
@@ -52,6 +59,7 @@ void SearchClient::StartQuery() {
   scheduler.ScheduleEvent(kClientTimeout, [this, query] {
     // A fault may delay a write by longer than a query waits for it.
     if (must_succeed_ && query->has_all_spaces && query->request.min_log_position() == 0 &&
+        !(cluster_.may_lack_second_alias && query->request.alias() == kSecondAlias) &&
         !query->answered) {
       cluster_.checker.RecordViolation("P8: a query failed on both routers" + query->errors);
     }
@@ -91,8 +99,9 @@ absl::StatusOr<uint64_t> Operator::RunCommand(const std::string& label,
 }
 
 absl::Status Operator::CreateSpaces() {
-  const auto add_spaces = [](const auto&, const auto&, internal::LogCommands& commands) {
-    for (const char* name : kSpaces) {
+  const auto add_spaces = [spaces = cluster_.shape.ListSpaces()](const auto&, const auto&,
+                                                                 internal::LogCommands& commands) {
+    for (const std::string& name : spaces) {
       internal::Space& space = *commands.add_spaces();
       space.set_name(name);
       space.set_dimension(1);
@@ -127,19 +136,42 @@ absl::StatusOr<uint64_t> Operator::CallLeader(const std::string& label,
   return result;
 }
 
-absl::StatusOr<uint64_t> Operator::RollOutNewVersion() {
+absl::StatusOr<uint64_t> Operator::RollOutNewVersion(const std::string& alias) {
+  // The other alias may hold any space but that of this one's active version.
+  const std::vector<std::string> spaces = cluster_.shape.ListSpaces();
+  std::string space = alias == kSecondAlias ? spaces.back() : spaces.front();
+  if (const cluster::Alias current(cluster_.GetTable(), alias);
+      cluster_.shape.has_second_alias && current.HasActive()) {
+    space = current.GetActive().space();
+  }
   const controller::Candidate candidate = controller::MakeCandidate(
-      fmt::format("v{}", ++version_count_), kSpaces[0], cluster_.DrawSegmentSizes());
+      fmt::format("v{}", ++version_count_), space, cluster_.DrawSegmentSizes());
   v1::RolloutOptions options;
   options.set_max_retain_ms(0);
-  return RollOutVersion(candidate, options);
+  return RollOutVersion(candidate, alias, options);
+}
+
+absl::StatusOr<uint64_t> Operator::RetirePreviousVersion(const std::string& alias) {
+  return RunCommand("retire --alias " + alias, [alias](controller::TableUpdate& update) {
+    update.alias_name = alias;
+    return controller::RetireNow(update);
+  });
 }
 
 void Operator::RunRandomCommand() {
   Scheduler& scheduler = cluster_.scheduler;
+  const cluster::Alias alias(cluster_.GetTable(), DrawAlias(cluster_));
+  if (alias.GetName() == kSecondAlias && scheduler.DrawChance(0.05)) {
+    cluster_.may_lack_second_alias = true;
+    return RunCommand("alias delete",
+                      [](controller::TableUpdate& update) {
+                        return controller::DeleteAlias(update, kSecondAlias);
+                      })
+        .IgnoreError();
+  }
   const std::string node = fmt::format("node-{}", scheduler.DrawIndex(cluster_.shape.node_count));
-  const std::string active = cluster_.GetTable().active().name();
-  const std::string pending = controller::GetTargetVersion(cluster_.GetTable()).name();
+  const std::string active = alias.GetActive().name();
+  const std::string pending = controller::GetTargetVersion(alias).name();
   const std::string recent = fmt::format(
       "v{}", version_count_ - scheduler.DrawIndex(std::min<uint64_t>(version_count_, 4)));
   v1::RolloutOptions options;
@@ -153,14 +185,14 @@ void Operator::RunRandomCommand() {
                       });
   };
   const std::vector<std::pair<double, std::function<absl::StatusOr<uint64_t>()>>> commands = {
-      {0.45, [&] { return RollOutVersion(DrawVersion(), options); }},
+      {0.45, [&] { return RollOutVersion(DrawVersion(alias), alias.GetName(), options); }},
       {0.15, [&] { return RunRollback(controller::RollbackDirection::kFrom, recent); }},
       {0.15, [&] { return RunRollback(controller::RollbackDirection::kFrom, active); }},
       {0.10, [&] { return RunRollback(controller::RollbackDirection::kTo, recent); }},
       {0.15, [&] { return CollectGarbage(); }},
       {0.30,
        [&] { return RunCommand("activate " + pending, controller::MakeActivateCommand(pending)); }},
-      {0.30, [&] { return RunCommand("retire", controller::RetireNow); }},
+      {0.30, [&] { return RetirePreviousVersion(alias.GetName()); }},
       {0.25, [&] { return RunCommand("abort " + pending, controller::MakeAbortCommand(pending)); }},
       {0.15, [&] { return set_draining(true); }},
       {1.00, [&] { return set_draining(false); }}};
@@ -203,21 +235,24 @@ absl::StatusOr<uint64_t> Operator::CollectGarbage() {
   return RunCollector(cluster_, get_references);
 }
 
-controller::Candidate Operator::DrawVersion() {
+controller::Candidate Operator::DrawVersion(const cluster::Alias& alias) {
+  const std::vector<std::string> spaces = cluster_.shape.ListSpaces();
   Scheduler& scheduler = cluster_.scheduler;
   const std::string name = fmt::format("v{}", ++version_count_);
   const auto shard = static_cast<uint32_t>(scheduler.DrawIndex(cluster_.shape.shard_count));
   if (scheduler.DrawChance(0.15)) cluster_.store.CorruptSegment(fmt::format("{}/{}", name, shard));
-  if (cluster_.GetTable().has_active() && scheduler.DrawChance(0.4)) {
-    return controller::MakeRefresh(
-        name, cluster_.store.GetVersion(cluster_.GetTable().active().name()), {0, shard});
+  if (alias.HasActive() && scheduler.DrawChance(0.4)) {
+    return controller::MakeRefresh(name, cluster_.store.GetVersion(alias.GetActive().name()),
+                                   {0, shard});
   }
-  return controller::MakeCandidate(name, kSpaces[scheduler.DrawIndex(kSpaces.size())],
+  return controller::MakeCandidate(name, spaces[scheduler.DrawIndex(spaces.size())],
                                    cluster_.DrawSegmentSizes());
 }
 
-absl::StatusOr<uint64_t> Operator::RollOutVersion(const controller::Candidate& candidate,
+absl::StatusOr<uint64_t> Operator::RollOutVersion(controller::Candidate candidate,
+                                                  const std::string& alias,
                                                   const v1::RolloutOptions& options) {
+  candidate.version.set_alias(alias);
   cluster_.store.PublishVersion(candidate);
   PublishManifest(cluster_, candidate.version);
   return RunCommand("rollout " + candidate.version.name(), [=](controller::TableUpdate& update) {

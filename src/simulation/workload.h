@@ -49,7 +49,8 @@ class Operator {
   absl::StatusOr<uint64_t> CallLeader(const std::string& label,
                                       const SimulatedController::Handler& handler);
   absl::Status CreateSpaces();
-  absl::StatusOr<uint64_t> RollOutNewVersion();
+  absl::StatusOr<uint64_t> RollOutNewVersion(const std::string& alias);
+  absl::StatusOr<uint64_t> RetirePreviousVersion(const std::string& alias);
   // Returns the number of deleted blobs.
   absl::StatusOr<uint64_t> CollectGarbage();
   void RunRandomCommand();
@@ -59,8 +60,8 @@ class Operator {
  private:
   absl::StatusOr<uint64_t> RunRollback(controller::RollbackDirection direction,
                                        const std::string& name);
-  controller::Candidate DrawVersion();
-  absl::StatusOr<uint64_t> RollOutVersion(const controller::Candidate& candidate,
+  controller::Candidate DrawVersion(const cluster::Alias& alias);
+  absl::StatusOr<uint64_t> RollOutVersion(controller::Candidate candidate, const std::string& alias,
                                           const v1::RolloutOptions& options);
 
   SimulatedCluster& cluster_;

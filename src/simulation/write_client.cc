@@ -37,7 +37,7 @@ v1::Change WriteClient::DrawChange() {
   } else {
     change.mutable_put()->set_id(std::to_string(id));
     const auto score = static_cast<float>(1 + scheduler.DrawIndex(12));
-    for (const char* space : kSpaces) {
+    for (const std::string& space : cluster_.shape.ListSpaces()) {
       v1::ItemVector& vector = *change.mutable_put()->add_vectors();
       vector.set_space(space);
       vector.add_values(score);

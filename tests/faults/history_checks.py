@@ -17,6 +17,7 @@ from faults.record import (
     get_action,
     is_overload,
     list_targets,
+    list_versions,
 )
 from faults.residency import has_resident_space, map_resident_intervals
 from faults.workload import PADDING_IDS, SHORTFALL_MESSAGE
@@ -108,17 +109,32 @@ def check_epoch_versions(record):
         command = activations[epoch - 1]
         return command["activated_version"] == version and start_times[epoch - 1] <= time
 
+    def list_epochs(alias, last_epoch):
+        """Omits the epochs of other aliases. alias is None for the default one."""
+        return [
+            epoch
+            for epoch in range(1, last_epoch + 1)
+            if epoch > len(activations) or activations[epoch - 1].get("alias") == alias
+        ]
+
+    def is_chosen_version(answer):
+        if len(answer.vectors) != 1:
+            return answer.version_epoch in list_epochs(None, answer.epoch)[-1:]
+        alias = activations[answer.version_epoch - 1].get("alias")
+        return answer.version_epoch in list_epochs(alias, answer.epoch)[-2:]
+
     for answer in record.list_answers():
         if not is_activated(answer.version, answer.version_epoch, answer.end_time):
             message = f"no command had activated the version as epoch {answer.version_epoch}"
             yield answer.make_violation("P5", message)
-        elif not 0 <= answer.epoch - answer.version_epoch <= (len(answer.vectors) == 1):
+        elif not is_chosen_version(answer):
             message = f"version_epoch {answer.version_epoch} is not the version to choose"
             yield answer.make_violation("P2", message)
     for status in record.statuses:
         active = status["active"]
-        if active and not is_activated(active["version"], status["epoch"], status["end_time"]):
-            message = f"no command had activated {active['version']} as epoch {status['epoch']}"
+        epoch = max(list_epochs(None, status["epoch"]), default=0)
+        if active and not is_activated(active["version"], epoch, status["end_time"]):
+            message = f"no command had activated {active['version']} as epoch {epoch}"
             yield Violation("P5", status["start_time"], message)
 
 
@@ -218,7 +234,7 @@ def check_min_replicas(record):
         zones = {node["name"]: node["zone"] for node in status["nodes"]}
         serving = {(zones[node], *replica) for node, *replica in list_replicas(status, "serving")}
         counts = Counter((version, shard) for _, version, shard in serving)
-        for version in filter(None, [status["active"], status["previous"]]):
+        for version in list_versions(status, "active", "previous"):
             count, shard = min(
                 (counts[version["version"], shard], shard)
                 for shard in range(version["shard_count"])

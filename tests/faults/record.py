@@ -135,6 +135,12 @@ class Record:
         ]
 
 
+def list_versions(status, *roles):
+    """Returns the versions of all aliases that have one of roles, such as "active"."""
+    aliases = status.get("aliases", [status])
+    return [alias[role] for alias in aliases for role in roles if alias[role]]
+
+
 def get_action(fault):
     """An overload beside another fault does not count; see is_overload."""
     text = fault["fault"].removeprefix("overload routers + ")

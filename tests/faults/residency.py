@@ -5,14 +5,15 @@ import math
 
 def list_resident_intervals(record, space):
     """Returns when the commands guarantee that a version in space is active or retained."""
-    intervals, active_space = [], None
+    # By alias, which is None for the default one.
+    intervals, active_spaces = [], {}
     for command in record.commands:
         is_open = bool(intervals) and intervals[-1][1] == math.inf
         if "activated_version" in command and command["exit_status"] == 0:
-            active_space = command["activated_version"][0]
-            if active_space == space and not is_open:
+            active_spaces[command.get("alias")] = command["activated_version"][0]
+            if space in active_spaces.values() and not is_open:
                 intervals.append([command["end_time"], math.inf])
-        elif command["arguments"] == ["retire"] and is_open and active_space != space:
+        elif command["arguments"] == ["retire"] and is_open and space not in active_spaces.values():
             intervals[-1][1] = command["start_time"]
     return intervals
 

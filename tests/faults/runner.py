@@ -18,6 +18,7 @@ from faults.dataset import Dataset, DatasetOptions
 from faults.deployment import Deployment
 from faults.injection import ACTIONS, TARGETS, back_up_disks
 from faults.recall_checks import MIN_ANSWER_COUNT
+from faults.record import list_versions
 from faults.recorder import Recorder
 from faults.workload import CommandError, Operator
 from faults.writer import Writer
@@ -51,6 +52,7 @@ def run_scenario(scenario, seed, directory, every_phase=False):
     episodes = scenario.draw_episodes(Random(f"{scenario.name} {seed}"), every_phase)
     segment_size_bytes = dataset.write_files(directory, {episode.change for episode in episodes})
     replicas_per_node = math.ceil(scenario.replicas * options.shard_count / scenario.node_count)
+    replicas_per_node *= 2 if scenario.has_two_aliases else 1
     segment_bytes = replicas_per_node * segment_size_bytes
     change_bytes = replicas_per_node * dataset.write_plan.estimate_shard_bytes()
     try:
@@ -107,10 +109,13 @@ def list_cluster_warnings(status):
 
 
 def has_exact_replica_count(status):
+    versions = list_versions(status, "active")
+    replica_counts = {version["min_serving_replica_count"] for version in versions}
+    segment_bytes = sum(node["index_bytes"] - node["live_bytes"] for node in status["nodes"])
+    version_bytes = sum(version["index_bytes"] for version in versions)
     return (
-        status["active"]["min_serving_replica_count"] == status["replicas"]
-        and sum(node["index_bytes"] - node["live_bytes"] for node in status["nodes"])
-        == status["replicas"] * status["active"]["index_bytes"]
+        replica_counts == {status["replicas"]}
+        and segment_bytes == status["replicas"] * version_bytes
     )
 
 
@@ -147,6 +152,8 @@ class ScenarioRun:
         self._wait_for_status(self._has_every_member, "every node and router")
         self._operator.create_spaces(self._directory, self._dimension)
         self._operator.activate_first_version()
+        if scenario.has_two_aliases:
+            self._operator.activate_second_alias()
         self._wait_for_status(self._is_steady, "the steady state")
         if any("old_disk" in fault for fault in scenario.faults):
             back_up_disks(self._deployment)
@@ -272,6 +279,6 @@ class ScenarioRun:
     def _is_steady(self, status):
         return (
             self._has_every_member(status)
-            and not (status["previous"] or status["next"])
+            and not list_versions(status, "previous", "next")
             and has_exact_replica_count(status)
         )

@@ -42,6 +42,8 @@ class Scenario:
     replicas: int = 3
     # Runs node_count servers in place of the nodes and the routers.
     uses_servers: bool = False
+    # The second space has an alias of its own. Every fault must be "of two_aliases".
+    has_two_aliases: bool = False
     router_thread_count: int = 2
     store: str = "directory"
     repair_grace_period: str = "2s"

@@ -9,6 +9,7 @@ import re
 import time
 
 SPACES = ["a", "b"]
+SECOND_ALIAS = "trial"
 CATALOG_REQUESTS_FILE = "catalog-requests.json"
 CORRUPT_VERSION = "corrupt"
 MISLABELLED_VERSION = "mislabelled"
@@ -82,6 +83,10 @@ class Operator:
         if self._random.random() < 0.5:
             self._run_command("blocklist", "replace", *map(str, PADDING_IDS))
 
+    def activate_second_alias(self):
+        flags = [f"--alias={SECOND_ALIAS}", "--wait-for=complete"]
+        self._run_command("rollout", "b1", *flags, activated_version="b1", alias=SECOND_ALIAS)
+
     def apply_change(self, change, fault_phase):
         self._fault_phase = fault_phase
         yield from getattr(self, f"_apply_{change}")()
@@ -126,6 +131,25 @@ class Operator:
         for phase in self._apply_new_space():
             yield phase
             self._write_files(next(names))
+
+    def _apply_two_aliases(self):
+        """Refreshes each alias beside a hold of the other, and returns to the first versions."""
+        alias_flag = f"--alias={SECOND_ALIAS}"
+        yield "staging"
+        self._run_rollout("b2", alias_flag, "--hold", "--retain=1h")
+        self._run_rollout("a2", "--hold", "--retain=1h")
+        yield "staged"
+        self._toggle_blocked_ids()
+        yield "activating"
+        self._activate("a2", "activate", "a2")
+        self._run_command("activate", "b2", activated_version="b2", alias=SECOND_ALIAS)
+        yield "retained"
+        self._activate("a1", "rollback", "--from", "a2")
+        yield "retiring"
+        self._run_command("retire", alias_flag)
+        self._run_command("rollback", "--from", "b2", activated_version="b1", alias=SECOND_ALIAS)
+        self._run_command("retire")
+        self._run_command("retire", alias_flag)
 
     def _write_beside_steps(self, steps):
         """Writes rows before the rollout, and at the start of the fault's phase."""

@@ -101,7 +101,7 @@ class CommandHeader(google.protobuf.message.Message):
 
     expected_epoch: builtins.int
     """If set, the command fails with ABORTED in another epoch. A rollout of the active version
-    tolerates any earlier epoch.
+    tolerates any earlier epoch, and a rollout or a retirement the activations of other aliases.
     """
 
     def __init__(self,
@@ -114,7 +114,24 @@ class CommandHeader(google.protobuf.message.Message):
     def WhichOneof(self, oneof_group: typing_extensions.Literal["_expected_epoch",b"_expected_epoch"]) -> typing.Optional[typing_extensions.Literal["expected_epoch"]]: ...
 global___CommandHeader = CommandHeader
 
+class AliasRequest(google.protobuf.message.Message):
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    HEADER_FIELD_NUMBER: builtins.int
+    ALIAS_FIELD_NUMBER: builtins.int
+    @property
+    def header(self) -> global___CommandHeader: ...
+    alias: typing.Text
+    def __init__(self,
+        *,
+        header: typing.Optional[global___CommandHeader] = ...,
+        alias: typing.Text = ...,
+        ) -> None: ...
+    def HasField(self, field_name: typing_extensions.Literal["header",b"header"]) -> builtins.bool: ...
+    def ClearField(self, field_name: typing_extensions.Literal["alias",b"alias","header",b"header"]) -> None: ...
+global___AliasRequest = AliasRequest
+
 class VersionRequest(google.protobuf.message.Message):
+    """The command acts on the alias that has the version, or that had it last."""
     DESCRIPTOR: google.protobuf.descriptor.Descriptor
     HEADER_FIELD_NUMBER: builtins.int
     VERSION_FIELD_NUMBER: builtins.int
@@ -206,6 +223,7 @@ class StartRolloutRequest(google.protobuf.message.Message):
     HEADER_FIELD_NUMBER: builtins.int
     VERSION_FIELD_NUMBER: builtins.int
     OPTIONS_FIELD_NUMBER: builtins.int
+    ALIAS_FIELD_NUMBER: builtins.int
     @property
     def header(self) -> global___CommandHeader:
         """PlanRollout ignores it."""
@@ -213,14 +231,18 @@ class StartRolloutRequest(google.protobuf.message.Message):
     version: typing.Text
     @property
     def options(self) -> global___RolloutOptions: ...
+    alias: typing.Text
+    """Empty means `default`. The first rollout of an alias creates it."""
+
     def __init__(self,
         *,
         header: typing.Optional[global___CommandHeader] = ...,
         version: typing.Text = ...,
         options: typing.Optional[global___RolloutOptions] = ...,
+        alias: typing.Text = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["header",b"header","options",b"options"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["header",b"header","options",b"options","version",b"version"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["alias",b"alias","header",b"header","options",b"options","version",b"version"]) -> None: ...
 global___StartRolloutRequest = StartRolloutRequest
 
 class PlannedWave(google.protobuf.message.Message):
@@ -361,6 +383,8 @@ class Rollout(google.protobuf.message.Message):
     START_TIME_MS_FIELD_NUMBER: builtins.int
     WARM_REPLICA_COUNT_FIELD_NUMBER: builtins.int
     PLANNED_REPLICA_COUNT_FIELD_NUMBER: builtins.int
+    ALIAS_FIELD_NUMBER: builtins.int
+    RELEASE_LOG_POSITION_FIELD_NUMBER: builtins.int
     id: builtins.int
     version: typing.Text
     phase: global___RolloutPhase.ValueType
@@ -381,6 +405,10 @@ class Rollout(google.protobuf.message.Message):
     """Progress towards STAGED before activation, and towards COMPLETE after it."""
 
     planned_replica_count: builtins.int
+    alias: typing.Text
+    release_log_position: builtins.int
+    """Set while ActivateVersion has released the hold: the last change of an item before that call."""
+
     def __init__(self,
         *,
         id: builtins.int = ...,
@@ -394,9 +422,12 @@ class Rollout(google.protobuf.message.Message):
         start_time_ms: builtins.int = ...,
         warm_replica_count: builtins.int = ...,
         planned_replica_count: builtins.int = ...,
+        alias: typing.Text = ...,
+        release_log_position: typing.Optional[builtins.int] = ...,
         ) -> None: ...
-    def HasField(self, field_name: typing_extensions.Literal["options",b"options"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["epoch",b"epoch","id",b"id","options",b"options","phase",b"phase","planned_replica_count",b"planned_replica_count","reason",b"reason","rollback",b"rollback","start_time_ms",b"start_time_ms","version",b"version","waiting_for",b"waiting_for","warm_replica_count",b"warm_replica_count"]) -> None: ...
+    def HasField(self, field_name: typing_extensions.Literal["_release_log_position",b"_release_log_position","options",b"options","release_log_position",b"release_log_position"]) -> builtins.bool: ...
+    def ClearField(self, field_name: typing_extensions.Literal["_release_log_position",b"_release_log_position","alias",b"alias","epoch",b"epoch","id",b"id","options",b"options","phase",b"phase","planned_replica_count",b"planned_replica_count","reason",b"reason","release_log_position",b"release_log_position","rollback",b"rollback","start_time_ms",b"start_time_ms","version",b"version","waiting_for",b"waiting_for","warm_replica_count",b"warm_replica_count"]) -> None: ...
+    def WhichOneof(self, oneof_group: typing_extensions.Literal["_release_log_position",b"_release_log_position"]) -> typing.Optional[typing_extensions.Literal["release_log_position"]]: ...
 global___Rollout = Rollout
 
 class WaitForRolloutRequest(google.protobuf.message.Message):
@@ -554,7 +585,9 @@ class ListReferencesResponse(google.protobuf.message.Message):
     VALIDATING_VERSIONS_FIELD_NUMBER: builtins.int
     @property
     def versions(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]:
-        """The active, previous and staged versions and the rollback target, with all of their blobs."""
+        """The active, previous and staged versions and the rollback target of every alias, with all of
+        their blobs.
+        """
         pass
     @property
     def blob_digests(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]:
@@ -771,6 +804,7 @@ class NodeStatus(google.protobuf.message.Message):
     LOG_LAG_FIELD_NUMBER: builtins.int
     LIVE_BYTES_FIELD_NUMBER: builtins.int
     LOG_DISK_BYTES_FIELD_NUMBER: builtins.int
+    DISK_FULL_FIELD_NUMBER: builtins.int
     name: typing.Text
     zone: typing.Text
     live: builtins.bool
@@ -796,6 +830,9 @@ class NodeStatus(google.protobuf.message.Message):
     """The part of `index_bytes` that holds changes, and the size of its copy of the log on disk."""
 
     log_disk_bytes: builtins.int
+    disk_full: builtins.bool
+    """The disk of its data directory is too full to cache segments."""
+
     def __init__(self,
         *,
         name: typing.Text = ...,
@@ -812,8 +849,9 @@ class NodeStatus(google.protobuf.message.Message):
         log_lag: builtins.int = ...,
         live_bytes: builtins.int = ...,
         log_disk_bytes: builtins.int = ...,
+        disk_full: builtins.bool = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["draining",b"draining","fetched_segment_count",b"fetched_segment_count","index_bytes",b"index_bytes","index_memory_limit_bytes",b"index_memory_limit_bytes","live",b"live","live_bytes",b"live_bytes","log_disk_bytes",b"log_disk_bytes","log_lag",b"log_lag","log_position",b"log_position","name",b"name","peak_index_bytes",b"peak_index_bytes","replicas",b"replicas","resident_set_bytes",b"resident_set_bytes","zone",b"zone"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["disk_full",b"disk_full","draining",b"draining","fetched_segment_count",b"fetched_segment_count","index_bytes",b"index_bytes","index_memory_limit_bytes",b"index_memory_limit_bytes","live",b"live","live_bytes",b"live_bytes","log_disk_bytes",b"log_disk_bytes","log_lag",b"log_lag","log_position",b"log_position","name",b"name","peak_index_bytes",b"peak_index_bytes","replicas",b"replicas","resident_set_bytes",b"resident_set_bytes","zone",b"zone"]) -> None: ...
 global___NodeStatus = NodeStatus
 
 class RouterStatus(google.protobuf.message.Message):
@@ -868,6 +906,7 @@ class Activation(google.protobuf.message.Message):
     SPACE_FIELD_NUMBER: builtins.int
     TIME_MS_FIELD_NUMBER: builtins.int
     ROLLBACK_FIELD_NUMBER: builtins.int
+    ALIAS_FIELD_NUMBER: builtins.int
     epoch: builtins.int
     version: typing.Text
     space: typing.Text
@@ -875,6 +914,7 @@ class Activation(google.protobuf.message.Message):
     """Since the Unix epoch, like every time in this file."""
 
     rollback: builtins.bool
+    alias: typing.Text
     def __init__(self,
         *,
         epoch: builtins.int = ...,
@@ -882,8 +922,9 @@ class Activation(google.protobuf.message.Message):
         space: typing.Text = ...,
         time_ms: builtins.int = ...,
         rollback: builtins.bool = ...,
+        alias: typing.Text = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["epoch",b"epoch","rollback",b"rollback","space",b"space","time_ms",b"time_ms","version",b"version"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["alias",b"alias","epoch",b"epoch","rollback",b"rollback","space",b"space","time_ms",b"time_ms","version",b"version"]) -> None: ...
 global___Activation = Activation
 
 class Problem(google.protobuf.message.Message):
@@ -939,16 +980,21 @@ class RefusedRollout(google.protobuf.message.Message):
     VERSION_FIELD_NUMBER: builtins.int
     TIME_MS_FIELD_NUMBER: builtins.int
     REASON_FIELD_NUMBER: builtins.int
+    COMMAND_FIELD_NUMBER: builtins.int
     version: typing.Text
     time_ms: builtins.int
     reason: typing.Text
+    command: typing.Text
+    """"rollout", "activate" or "rollback"."""
+
     def __init__(self,
         *,
         version: typing.Text = ...,
         time_ms: builtins.int = ...,
         reason: typing.Text = ...,
+        command: typing.Text = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["reason",b"reason","time_ms",b"time_ms","version",b"version"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["command",b"command","reason",b"reason","time_ms",b"time_ms","version",b"version"]) -> None: ...
 global___RefusedRollout = RefusedRollout
 
 class ControllerPage(google.protobuf.message.Message):
@@ -966,6 +1012,43 @@ class ControllerPage(google.protobuf.message.Message):
         ) -> None: ...
     def ClearField(self, field_name: typing_extensions.Literal["name",b"name","url",b"url"]) -> None: ...
 global___ControllerPage = ControllerPage
+
+class AliasStatus(google.protobuf.message.Message):
+    """An independent line of versions over the cluster's items and change log."""
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    ALIAS_FIELD_NUMBER: builtins.int
+    ACTIVE_FIELD_NUMBER: builtins.int
+    PREVIOUS_FIELD_NUMBER: builtins.int
+    NEXT_FIELD_NUMBER: builtins.int
+    ROLLOUT_FIELD_NUMBER: builtins.int
+    LIVE_RECALL_FIELD_NUMBER: builtins.int
+    alias: typing.Text
+    @property
+    def active(self) -> global___VersionStatus: ...
+    @property
+    def previous(self) -> global___VersionStatus: ...
+    @property
+    def next(self) -> global___VersionStatus: ...
+    @property
+    def rollout(self) -> global___Rollout:
+        """Its latest rollout among the cluster's last 32, also after it has ended."""
+        pass
+    @property
+    def live_recall(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___LiveRecall]:
+        """Empty for an exact index."""
+        pass
+    def __init__(self,
+        *,
+        alias: typing.Text = ...,
+        active: typing.Optional[global___VersionStatus] = ...,
+        previous: typing.Optional[global___VersionStatus] = ...,
+        next: typing.Optional[global___VersionStatus] = ...,
+        rollout: typing.Optional[global___Rollout] = ...,
+        live_recall: typing.Optional[typing.Iterable[global___LiveRecall]] = ...,
+        ) -> None: ...
+    def HasField(self, field_name: typing_extensions.Literal["active",b"active","next",b"next","previous",b"previous","rollout",b"rollout"]) -> builtins.bool: ...
+    def ClearField(self, field_name: typing_extensions.Literal["active",b"active","alias",b"alias","live_recall",b"live_recall","next",b"next","previous",b"previous","rollout",b"rollout"]) -> None: ...
+global___AliasStatus = AliasStatus
 
 class ClusterStatus(google.protobuf.message.Message):
     DESCRIPTOR: google.protobuf.descriptor.Descriptor
@@ -999,19 +1082,21 @@ class ClusterStatus(google.protobuf.message.Message):
     CLUSTER_NAME_FIELD_NUMBER: builtins.int
     LOG_POSITION_FIELD_NUMBER: builtins.int
     SPACES_FIELD_NUMBER: builtins.int
+    ALIASES_FIELD_NUMBER: builtins.int
+    MISSING_CONTROLLERS_FIELD_NUMBER: builtins.int
     epoch: builtins.int
-    """0 until the first activation."""
+    """0 until the first activation. An activation in any alias increases it."""
 
     @property
-    def active(self) -> global___VersionStatus: ...
+    def active(self) -> global___VersionStatus:
+        """These four and `live_recall` repeat the fields of the alias `default`."""
+        pass
     @property
     def previous(self) -> global___VersionStatus: ...
     @property
     def next(self) -> global___VersionStatus: ...
     @property
-    def rollout(self) -> global___Rollout:
-        """The latest rollout, also after it has ended. Unset before the first."""
-        pass
+    def rollout(self) -> global___Rollout: ...
     @property
     def nodes(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___NodeStatus]: ...
     @property
@@ -1052,9 +1137,7 @@ class ClusterStatus(google.protobuf.message.Message):
     wrong_space_qps: builtins.float
     rejected_qps: builtins.float
     @property
-    def live_recall(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___LiveRecall]:
-        """Empty for an exact index."""
-        pass
+    def live_recall(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___LiveRecall]: ...
     @property
     def refused_rollouts(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___RefusedRollout]:
         """The last 8 that this controller refused since it last accepted one, oldest first."""
@@ -1079,6 +1162,14 @@ class ClusterStatus(google.protobuf.message.Message):
 
     @property
     def spaces(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___SpaceStatus]: ...
+    @property
+    def aliases(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___AliasStatus]:
+        """`default`, and then the others by name."""
+        pass
+    @property
+    def missing_controllers(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___ControllerPage]:
+        """The controllers that were running beside this one, and have disappeared without stopping."""
+        pass
     def __init__(self,
         *,
         epoch: builtins.int = ...,
@@ -1111,9 +1202,11 @@ class ClusterStatus(google.protobuf.message.Message):
         cluster_name: typing.Text = ...,
         log_position: builtins.int = ...,
         spaces: typing.Optional[typing.Iterable[global___SpaceStatus]] = ...,
+        aliases: typing.Optional[typing.Iterable[global___AliasStatus]] = ...,
+        missing_controllers: typing.Optional[typing.Iterable[global___ControllerPage]] = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["active",b"active","full_rollout",b"full_rollout","next",b"next","previous",b"previous","rollout",b"rollout"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["active",b"active","blocked_id_count",b"blocked_id_count","cluster_id",b"cluster_id","cluster_name",b"cluster_name","controllers",b"controllers","epoch",b"epoch","failed_qps",b"failed_qps","fallback_qps",b"fallback_qps","full_rollout",b"full_rollout","history",b"history","leader",b"leader","live_recall",b"live_recall","log_position",b"log_position","min_replicas",b"min_replicas","missing_routers",b"missing_routers","next",b"next","nodes",b"nodes","peak_qps",b"peak_qps","previous",b"previous","problems",b"problems","query_qps",b"query_qps","refused_rollouts",b"refused_rollouts","rejected_qps",b"rejected_qps","replicas",b"replicas","rollout",b"rollout","routers",b"routers","spaces",b"spaces","table_number",b"table_number","warnings",b"warnings","wrong_space_qps",b"wrong_space_qps"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["active",b"active","aliases",b"aliases","blocked_id_count",b"blocked_id_count","cluster_id",b"cluster_id","cluster_name",b"cluster_name","controllers",b"controllers","epoch",b"epoch","failed_qps",b"failed_qps","fallback_qps",b"fallback_qps","full_rollout",b"full_rollout","history",b"history","leader",b"leader","live_recall",b"live_recall","log_position",b"log_position","min_replicas",b"min_replicas","missing_controllers",b"missing_controllers","missing_routers",b"missing_routers","next",b"next","nodes",b"nodes","peak_qps",b"peak_qps","previous",b"previous","problems",b"problems","query_qps",b"query_qps","refused_rollouts",b"refused_rollouts","rejected_qps",b"rejected_qps","replicas",b"replicas","rollout",b"rollout","routers",b"routers","spaces",b"spaces","table_number",b"table_number","warnings",b"warnings","wrong_space_qps",b"wrong_space_qps"]) -> None: ...
 global___ClusterStatus = ClusterStatus
 
 class SpaceStatus(google.protobuf.message.Message):

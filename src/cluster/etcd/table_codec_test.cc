@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "cluster/testing/default_alias.h"
 #include "common/digest.h"
 
 namespace lockstep::cluster {
@@ -12,11 +13,11 @@ internal::RoutingTable MakeTable(int shard_count) {
   internal::RoutingTable table;
   table.set_number(7);
   for (int shard = 0; shard < shard_count; ++shard) {
-    table.mutable_active()->add_segments()->set_digest(ComputeDigest(fmt::to_string(shard)));
+    EditActive(table).add_segments()->set_digest(ComputeDigest(fmt::to_string(shard)));
   }
   for (int replica = 0; replica < 5; ++replica) {
     internal::NodeEntry& node = *table.add_nodes();
-    for (const internal::SegmentEntry& segment : table.active().segments()) {
+    for (const internal::SegmentEntry& segment : GetActive(table).segments()) {
       node.add_assignments()->set_segment_digest(segment.digest());
     }
   }
@@ -39,7 +40,7 @@ TEST(TableCodecTest, EveryEncodingFitsInOneRequest) {
     const EncodedTable encoded = EncodeTable(table);
     EXPECT_LE(encoded.value.size() + encoded.copy.size(), kMaxEncodedTableBytes);
     EXPECT_EQ(encoded.copy.empty(), shard_count != 8000);
-    EXPECT_EQ(DecodeTable(encoded.value)->active().segments_size(), shard_count);
+    EXPECT_EQ(GetActive(*DecodeTable(encoded.value)).segments_size(), shard_count);
   }
 }
 

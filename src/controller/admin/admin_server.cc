@@ -25,6 +25,8 @@ absl::StatusOr<std::unique_ptr<rpc::BlockingServer>> StartAdminServer(const Serv
   add_method("RollbackFromVersion", &AdminService::RollbackFromVersion);
   add_method("RollbackPastUpserts", &AdminService::RollbackPastUpserts);
   add_method("Retire", &AdminService::Retire);
+  add_method("RetirePreviousVersion", &AdminService::RetirePreviousVersion);
+  add_method("DeleteAlias", &AdminService::DeleteAlias);
   add_method("DrainNode", &AdminService::DrainNode);
   add_method("UndrainNode", &AdminService::UndrainNode);
   add_method("RemoveNode", &AdminService::RemoveNode);

@@ -9,6 +9,7 @@
 #include "controller/core/problems.h"
 #include "controller/core/status.h"
 #include "controller/core/versions.h"
+#include "manifest/names.h"
 #include "store/store_lock.h"
 
 namespace lockstep::controller {
@@ -38,6 +39,22 @@ CommandResult RecordDrain(TableUpdate& update, const std::string& name, bool is_
   return response;
 }
 
+// A validation is the alias's latest rollout, unless another is pending.
+void AddValidation(const v1::StartRolloutRequest& request, v1::ClusterStatus& status) {
+  const std::string name(cluster::GetAliasName(request));
+  if (!manifest::ValidateName("alias", name).ok()) return;
+  v1::AliasStatus* alias = cluster::FindByAlias(*status.mutable_aliases(), name);
+  if (alias == nullptr) alias = status.add_aliases();
+  alias->set_alias(name);
+  if (alias->has_rollout() && alias->rollout().phase() < v1::ROLLOUT_PHASE_ACTIVE) return;
+  v1::Rollout& rollout = *alias->mutable_rollout() = {};
+  rollout.set_alias(name);
+  rollout.set_version(request.version());
+  rollout.set_phase(v1::ROLLOUT_PHASE_VALIDATING);
+  rollout.set_waiting_for(alias->has_previous() ? "validation, and the previous version to be idle"
+                                                : "validation");
+}
+
 }  // namespace
 
 absl::StatusOr<v1::ClusterStatus> AdminService::DescribeStatus(bool omit_replicas) const {
@@ -57,20 +74,11 @@ absl::StatusOr<v1::ClusterStatus> AdminService::DescribeStatus(bool omit_replica
     AddProblem(status, "store_error", Severity::kWarning,
                fmt::format("writes and commands fail, because {}", health));
   }
-  monitor_.AddToStatus(*state->snapshot.table, status);
-  std::vector<Validation> validations = ListValidations();
-  std::erase_if(validations, [&](const Validation& validation) {
-    return IsDecided(*state->snapshot.table, validation);
-  });
-  const bool is_pending =
-      status.has_rollout() && status.rollout().phase() < v1::ROLLOUT_PHASE_ACTIVE;
-  if (!validations.empty() && !is_pending) {
-    v1::Rollout& rollout = *status.mutable_rollout() = {};
-    rollout.set_version(validations.front().request.version());
-    rollout.set_phase(v1::ROLLOUT_PHASE_VALIDATING);
-    rollout.set_waiting_for(
-        status.has_previous() ? "validation, and the previous version to be idle" : "validation");
+  monitor_.AddToStatus(status);
+  for (const Validation& validation : ListValidations()) {
+    if (!IsDecided(*state->snapshot.table, validation)) AddValidation(validation.request, status);
   }
+  CopyDefaultAlias(status);
   return status;
 }
 
@@ -105,7 +113,7 @@ absl::Status AdminService::StartRollout(const rpc::BlockingCall& call,
 absl::Status AdminService::PlanRollout(const rpc::BlockingCall& call,
                                        const v1::StartRolloutRequest& request,
                                        v1::RolloutPlan& response) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const ValidatedVersion version, ReadCandidate(request.version()));
+  LOCKSTEP_ASSIGN_OR_RETURN(const ValidatedVersion version, ReadCandidate(request));
   const Candidate& candidate = version.candidate;
   LOCKSTEP_RETURN_IF_ERROR(WaitForIdle(call, request, candidate));
   LOCKSTEP_RETURN_IF_ERROR(leader_.InspectUpdate([&](TableUpdate& update) -> absl::Status {
@@ -197,9 +205,34 @@ absl::Status AdminService::AbortVersion(const rpc::BlockingCall&, const v1::Vers
   return WaitForAbort();
 }
 
-absl::Status AdminService::Retire(const rpc::BlockingCall&, const v1::CommandHeader& request,
+absl::Status AdminService::Retire(const rpc::BlockingCall& call, const v1::CommandHeader& request,
                                   v1::CommandResponse& response) {
-  return RunCommand(request, RetireNow, response);
+  v1::AliasRequest alias_request;
+  *alias_request.mutable_header() = request;
+  return RetirePreviousVersion(call, alias_request, response);
+}
+
+absl::Status AdminService::RetirePreviousVersion(const rpc::BlockingCall&,
+                                                 const v1::AliasRequest& request,
+                                                 v1::CommandResponse& response) {
+  const auto command = [&](TableUpdate& update) -> CommandResult {
+    LOCKSTEP_RETURN_IF_ERROR(SelectAlias(update, cluster::GetAliasName(request)));
+    if (!IsUnchangedSince(update.GetAlias(), request.header().expected_epoch()))
+      LOCKSTEP_RETURN_IF_ERROR(CheckCommandHeader(update.table, request.header()));
+    return RetireNow(update);
+  };
+  v1::CommandHeader header = request.header();
+  header.clear_expected_epoch();
+  return RunCommand(header, command, response);
+}
+
+absl::Status AdminService::DeleteAlias(const rpc::BlockingCall&, const v1::AliasRequest& request,
+                                       v1::CommandResponse& response) {
+  const auto command = [&](TableUpdate& update) {
+    return controller::DeleteAlias(update, request.alias());
+  };
+  LOCKSTEP_RETURN_IF_ERROR(RunCommand(request.header(), command, response));
+  return WaitForAbort();
 }
 
 absl::Status AdminService::DrainNode(const rpc::BlockingCall&, const v1::NodeRequest& request,
@@ -316,7 +349,7 @@ absl::Status AdminService::AdmitRollout(const rpc::BlockingCall& call,
     const auto fail = [](TableUpdate&) { return absl::UnavailableError("the leader has changed"); };
     return RunCommand(request.header(), fail, response);
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const ValidatedVersion version, ReadCandidate(request.version()));
+  LOCKSTEP_ASSIGN_OR_RETURN(const ValidatedVersion version, ReadCandidate(request));
   const Candidate& candidate = version.candidate;
   LOCKSTEP_RETURN_IF_ERROR(WaitForIdle(call, request, candidate));
   LOCKSTEP_RETURN_IF_ERROR(
@@ -326,9 +359,11 @@ absl::Status AdminService::AdmitRollout(const rpc::BlockingCall& call,
   LOCKSTEP_RETURN_IF_ERROR(leader_.InspectUpdate([&](TableUpdate& update) {
     const uint64_t epoch = header.expected_epoch();
     // An earlier command for this version may have activated it since the client read the epoch.
+    const cluster::Alias alias(update.table, candidate.version.alias());
     const bool is_repetition =
-        IsSameVersion(candidate.version, update.table.active()) && epoch < update.table.epoch();
-    if (is_repetition || epoch == candidate.checked_epoch) header.clear_expected_epoch();
+        IsSameVersion(candidate.version, alias.GetActive()) && epoch < update.table.epoch();
+    if (is_repetition || epoch == candidate.checked_epoch || IsUnchangedSince(alias, epoch))
+      header.clear_expected_epoch();
     return absl::OkStatus();
   }));
   const auto command = [&](TableUpdate& update) -> absl::StatusOr<v1::CommandResponse> {
@@ -339,20 +374,24 @@ absl::Status AdminService::AdmitRollout(const rpc::BlockingCall& call,
   // A rejected version must not define its space.
   const auto admit_version = [&](const internal::LogState& log, const internal::RoutingTable& table,
                                  internal::LogCommands& commands) {
-    const bool is_admitted = IsSameVersion(candidate.version, table.next()) ||
-                             IsSameVersion(candidate.version, table.active());
+    const std::string& digest = candidate.version.manifest().digest();
+    const bool is_admitted = cluster::ContainsManifest(table.next_versions(), digest) ||
+                             cluster::ContainsManifest(table.active_versions(), digest);
     return is_admitted ? AdmitVersion(version.stored.manifest, version.source_digest, log, commands)
                        : absl::OkStatus();
   };
   return RunCommand(header, command, response, admit_version);
 }
 
-absl::StatusOr<ValidatedVersion> AdminService::ReadCandidate(const std::string& version) {
+absl::StatusOr<ValidatedVersion> AdminService::ReadCandidate(
+    const v1::StartRolloutRequest& request) {
+  const std::string_view alias_name = cluster::GetAliasName(request);
+  LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateName("alias", alias_name));
   LOCKSTEP_ASSIGN_OR_RETURN(const auto writer, leader_.WaitForWriter());
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
   // Each call has its own thread, so the next validation may use another arena than this one.
   const absl::Cleanup release_buffers = [] { ReleaseFreeMemory(); };
-  return ValidateVersion(store_, *writer, *state->snapshot.table, version);
+  return ValidateVersion(store_, *writer, {*state->snapshot.table, alias_name}, request.version());
 }
 
 // Succeeds after the timeout too; the command then reports that the version is in use.

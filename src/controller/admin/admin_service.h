@@ -63,6 +63,10 @@ class AdminService final {
                             v1::CommandResponse& response);
   absl::Status Retire(const rpc::BlockingCall& call, const v1::CommandHeader& request,
                       v1::CommandResponse& response);
+  absl::Status RetirePreviousVersion(const rpc::BlockingCall& call, const v1::AliasRequest& request,
+                                     v1::CommandResponse& response);
+  absl::Status DeleteAlias(const rpc::BlockingCall& call, const v1::AliasRequest& request,
+                           v1::CommandResponse& response);
   absl::Status DrainNode(const rpc::BlockingCall& call, const v1::NodeRequest& request,
                          v1::CommandResponse& response);
   absl::Status UndrainNode(const rpc::BlockingCall& call, const v1::NodeRequest& request,
@@ -113,11 +117,11 @@ class AdminService final {
   absl::Status RefuseUnnamedCommand(const std::string& command) const;
   absl::Status RunRollback(const v1::VersionRequest& request, RollbackDirection direction,
                            v1::CommandResponse& response);
-  // Waits until every router with a lease has dropped the last aborted version.
+  // Waits until every router with a lease has dropped the last aborted version or deleted alias.
   absl::Status WaitForAbort();
   absl::Status AdmitRollout(const rpc::BlockingCall& call, const v1::StartRolloutRequest& request,
                             v1::CommandResponse& response);
-  absl::StatusOr<ValidatedVersion> ReadCandidate(const std::string& version);
+  absl::StatusOr<ValidatedVersion> ReadCandidate(const v1::StartRolloutRequest& request);
   absl::Status WaitForIdle(const rpc::BlockingCall& call, const v1::StartRolloutRequest& request,
                            const Candidate& candidate);
 

@@ -148,7 +148,9 @@ absl::Status AddAttribute(const v1::CreateAttributeRequest& request, const inter
     return absl::InvalidArgumentError(fmt::format(
         "type is {:?}, expected string, int64, float16, float32 or float64", request.type()));
   }
-  for (const internal::VersionEntry* version : {&table.active(), &table.next()}) {
+  for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
+    if (cluster::ContainsManifest(table.previous_versions(), version->manifest().digest()))
+      continue;
     for (const internal::AttributeSchema& attribute : version->columns().attributes()) {
       if (attribute.name() != request.name() || attribute.type() == request.type()) continue;
       return absl::FailedPreconditionError(fmt::format("attribute {:?} has type {} in version {}",
@@ -169,9 +171,7 @@ absl::Status AddAttribute(const v1::CreateAttributeRequest& request, const inter
 
 absl::Status AddTruncation(uint64_t position, const internal::LogState& log,
                            const internal::RoutingTable& table, internal::LogCommands& commands) {
-  std::vector<const internal::VersionEntry*> versions = cluster::ListVersions(table);
-  const internal::VersionEntry& target = table.controller().rollback_target().version();
-  if (target.has_manifest()) versions.push_back(&target);
+  const std::vector<const internal::VersionEntry*> versions = cluster::ListRetainedVersions(table);
   position = std::min(position, log.history().end().position());
   for (const internal::VersionEntry* version : versions) {
     position = std::min(position, version->export_log_position());

@@ -40,7 +40,12 @@ absl::Status CompareSpaces(store::Store& store, const internal::RoutingTable& ta
                            const internal::Manifest& candidate,
                            const validation::LogReplayer& replay_log, absl::Status& uncompared) {
   absl::Status first_loss;
-  for (const auto* earlier : {&table.active(), &table.controller().rollback_target().version()}) {
+  std::vector<const internal::VersionEntry*> earlier_versions;
+  for (const cluster::Alias& alias : cluster::ListAliases(table)) {
+    earlier_versions.insert(earlier_versions.begin(), &alias.GetActive());
+    earlier_versions.push_back(&alias.GetRollbackTarget().version());
+  }
+  for (const internal::VersionEntry* earlier : earlier_versions) {
     if (earlier->space() != candidate.space()) continue;
     const auto reference = manifest::ReadManifestBlob(store, earlier->manifest());
     absl::Status status = reference.ok()
@@ -68,9 +73,9 @@ absl::Status CompareSpaces(store::Store& store, const internal::RoutingTable& ta
   return absl::OkStatus();
 }
 
-absl::Status VerifyChangedSegments(store::Store& store, const internal::RoutingTable& table,
+absl::Status VerifyChangedSegments(store::Store& store, const cluster::Alias& alias,
                                    const internal::Manifest& candidate) {
-  const ShardsByDigest active = IndexShards(table.active());
+  const ShardsByDigest active = IndexShards(alias.GetActive());
   const auto verify_shard = [&](size_t shard) {
     const internal::SegmentReference& segment = candidate.segments(static_cast<int>(shard));
     if (active.contains(segment.blob().digest())) return absl::OkStatus();
@@ -79,14 +84,14 @@ absl::Status VerifyChangedSegments(store::Store& store, const internal::RoutingT
   return RunInParallel(candidate.segments_size(), verify_shard, kMaxConcurrentReadCount);
 }
 
-absl::Status RunContentGate(store::Store& store, const internal::RoutingTable& table,
+absl::Status RunContentGate(store::Store& store, const cluster::Alias& alias,
                             const internal::Manifest& manifest,
                             const validation::LogReplayer& replay_log, Candidate& candidate) {
-  if (!table.has_active() || IsSameVersion(table.active(), candidate.version)) {
+  if (!alias.HasActive() || IsSameVersion(alias.GetActive(), candidate.version)) {
     return absl::OkStatus();
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest active,
-                            manifest::ReadManifestBlob(store, table.active().manifest()));
+                            manifest::ReadManifestBlob(store, alias.GetActive().manifest()));
   LOCKSTEP_ASSIGN_OR_RETURN(candidate.content_checks,
                             validation::CompareContent(store, active, manifest, replay_log));
   return validation::CheckContentLimits(candidate.content_checks);
@@ -102,10 +107,8 @@ absl::Status GetTransientError(const absl::Status& status) {
 
 absl::Status CheckSegmentsExist(store::Store& store, const internal::RoutingTable& table,
                                 const internal::VersionEntry& version) {
-  std::vector<const internal::VersionEntry*> known_versions = cluster::ListVersions(table);
-  known_versions.push_back(&table.controller().rollback_target().version());
   std::set<std::string> known_digests;
-  for (const internal::VersionEntry* known : known_versions) {
+  for (const internal::VersionEntry* known : cluster::ListRetainedVersions(table)) {
     for (const auto& segment : known->segments()) known_digests.insert(segment.digest());
   }
   const auto check_shard = [&](size_t shard) -> absl::Status {
@@ -135,8 +138,9 @@ absl::StatusOr<uint64_t> CheckChangesFit(change_log::LogWriter& writer,
 }
 
 absl::StatusOr<ValidatedVersion> ValidateVersion(store::Store& store, change_log::LogWriter& writer,
-                                                 const internal::RoutingTable& table,
+                                                 const cluster::Alias& alias,
                                                  const std::string& name) {
+  const internal::RoutingTable& table = alias.GetTable();
   absl::StatusOr<manifest::StoredManifest> stored = manifest::ReadManifest(store, name);
   LOCKSTEP_RETURN_IF_ERROR(MapStoreError(stored.status()));
   const internal::Manifest& manifest = stored->manifest;
@@ -152,7 +156,7 @@ absl::StatusOr<ValidatedVersion> ValidateVersion(store::Store& store, change_log
       CheckChangesFit(writer, manifest, manifest::GetExportPosition(manifest)));
   const validation::LogReplayer replay_log =
       std::bind_front(&change_log::LogWriter::ReplayChanges, &writer);
-  absl::Status content_check = VerifyChangedSegments(store, table, manifest);
+  absl::Status content_check = VerifyChangedSegments(store, alias, manifest);
   absl::Status uncompared_space;
   if (content_check.ok()) {
     content_check = CompareSpaces(store, table, manifest, replay_log, uncompared_space);
@@ -163,17 +167,19 @@ absl::StatusOr<ValidatedVersion> ValidateVersion(store::Store& store, change_log
                       .base_manifest_digest = manifest.base_manifest_digest(),
                       .content_check = content_check,
                       .checked_epoch = table.epoch()};
+  candidate.version.set_alias(alias.GetName());
   if (content_check.ok()) {
-    candidate.content_gate = RunContentGate(store, table, manifest, replay_log, candidate);
+    candidate.content_gate = RunContentGate(store, alias, manifest, replay_log, candidate);
     LOCKSTEP_RETURN_IF_ERROR(GetTransientError(candidate.content_gate));
     if (absl::IsDataLoss(candidate.content_gate)) {
-      candidate.content_gate = MakeUncomparedError(table.active().name(), candidate.content_gate);
+      candidate.content_gate =
+          MakeUncomparedError(alias.GetActive().name(), candidate.content_gate);
     }
     candidate.content_gate.Update(uncompared_space);
   }
-  if (content_check.ok() && table.has_active()) {
-    candidate.source_check = manifest::CheckRebuildOfActive(store, manifest, table.active().name(),
-                                                            table.active().manifest());
+  if (content_check.ok() && alias.HasActive()) {
+    candidate.source_check = manifest::CheckRebuildOfActive(
+        store, manifest, alias.GetActive().name(), alias.GetActive().manifest());
     LOCKSTEP_RETURN_IF_ERROR(GetTransientError(candidate.source_check));
   }
   return ValidatedVersion{std::move(candidate), *std::move(stored), source_digest,

@@ -17,11 +17,11 @@ struct ValidatedVersion {
   uint64_t checked_position = 0;
 };
 
-// Reads the version `name`, and compares it with the log and with the versions that `table` knows.
+// Reads the version `name`, and compares it with the log and with the versions that `alias` knows.
 // Blocks. Fails with NOT_FOUND if it was never published, with FAILED_PRECONDITION if the log
 // cannot complete it, and with ABORTED while the store is unavailable.
 absl::StatusOr<ValidatedVersion> ValidateVersion(store::Store& store, change_log::LogWriter& writer,
-                                                 const internal::RoutingTable& table,
+                                                 const cluster::Alias& alias,
                                                  const std::string& name);
 
 // Fails with FAILED_PRECONDITION if a change after `position` does not fit the types of `manifest`.

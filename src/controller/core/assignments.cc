@@ -10,6 +10,7 @@
 #include "controller/core/query_load.h"
 #include "controller/core/status.h"
 #include "controller/core/versions.h"
+#include "controller/planner/planner.h"
 
 namespace lockstep::controller {
 namespace {
@@ -19,6 +20,24 @@ constexpr double kMinGradualTrimQps = 1000;
 // Twice the share of its limit that a node needs free to accept writes.
 constexpr uint64_t kLiveReserveDivisor = 50;
 
+using DigestSet = absl::flat_hash_set<std::string_view>;
+
+// Returns the segments that other aliases plan. A segment that several aliases share belongs to the
+// first version that lists it, which has the highest claim.
+DigestSet ListSegmentsOfOtherAliases(const TableUpdate& update) {
+  DigestSet own_digests;
+  DigestSet other_digests;
+  for (const internal::VersionEntry* version : cluster::ListVersions(update.table)) {
+    DigestSet& digests =
+        cluster::GetAliasName(*version) == update.alias_name ? own_digests : other_digests;
+    for (const internal::SegmentEntry& segment : version->segments()) {
+      if (!own_digests.contains(segment.digest()) && !other_digests.contains(segment.digest()))
+        digests.insert(segment.digest());
+    }
+  }
+  return other_digests;
+}
+
 // Numbers the segments in the order of their first use.
 struct SegmentList {
   SegmentIndex FindOrAddSegment(const std::string& digest, uint64_t size_bytes) {
@@ -27,16 +46,17 @@ struct SegmentList {
     return position->second;
   }
 
-  void AddVersion(const internal::VersionEntry& version, bool PlacementSegment::* role) {
-    uint32_t shard = 0;
-    for (const internal::SegmentEntry& entry : version.segments()) {
+  void AddVersion(const internal::VersionEntry& version, bool PlacementSegment::* role,
+                  const DigestSet& skipped_digests) {
+    for (int shard = 0; shard < version.segments_size(); ++shard) {
+      const internal::SegmentEntry& entry = version.segments(shard);
+      if (skipped_digests.contains(entry.digest())) continue;
       const SegmentIndex segment = FindOrAddSegment(entry.digest(), cluster::GetIndexBytes(entry));
       segments[segment].*role = true;
       if (segments[segment].shard_count == 0) {
         segments[segment].shard = shard;
         segments[segment].shard_count = version.segments_size();
       }
-      ++shard;
     }
   }
 
@@ -51,18 +71,24 @@ bool IsLost(const TableUpdate& update, const internal::NodeEntry& node) {
                             HasJoiningNode(update.table));
 }
 
+double GetMemoryShare(const cluster::Alias& alias) {
+  return (alias.HasNext() ? alias.GetNext() : alias.GetActive()).memory_share();
+}
+
 // Waves fill the nodes only while two versions are resident, and repairs have priority over writes.
-bool KeepsLiveReserve(const TableUpdate& update) {
+bool KeepsReserves(const TableUpdate& update) {
   const auto needs_replacement = [&](const internal::NodeEntry& node) {
     return node.draining() || IsLost(update, node);
   };
-  return update.GetState().has_live_reserve_bytes() &&
-         (update.table.has_next() || update.table.has_previous()) &&
+  const cluster::Alias alias = update.GetAlias();
+  return (update.GetState().has_live_reserve_bytes() || GetMemoryShare(alias) > 0) &&
+         (alias.HasNext() || alias.HasPrevious()) &&
          std::ranges::none_of(update.table.nodes(), needs_replacement);
 }
 
+// Each node's limit excludes only the memory that it has reported to need for changes, and at least
+// `min_reserve_bytes`.
 std::vector<PlacementNode> ReadNodes(const TableUpdate& update, uint64_t min_reserve_bytes) {
-  const bool keeps_reserve = KeepsLiveReserve(update);
   std::map<std::string, uint32_t> zones;
   const std::vector<FailureDomain> domains =
       ListFailureDomains(update.table, update.options.placement.min_replicas);
@@ -73,14 +99,10 @@ std::vector<PlacementNode> ReadNodes(const TableUpdate& update, uint64_t min_res
         IsLost(update, node) ? NodeHealth::kLost : NodeHealth::kSuspect;
     const bool is_superseded = node.suspect() && HasJoiningNode(update.table);
     const internal::NodeReport* report = FindLiveReport(update.reports, node.name());
-    uint64_t reserve_bytes =
+    const uint64_t reserve_bytes =
         std::max(min_reserve_bytes, report != nullptr ? report->required_live_bytes() : 0);
-    uint64_t limit_bytes = node.index_memory_limit_bytes();
-    if (keeps_reserve) {
-      reserve_bytes = std::max(reserve_bytes, (limit_bytes / kLiveReserveDivisor) +
-                                                  update.GetState().live_reserve_bytes());
-    }
-    limit_bytes -= std::min(limit_bytes, reserve_bytes);
+    const uint64_t limit_bytes =
+        std::max(node.index_memory_limit_bytes(), reserve_bytes) - reserve_bytes;
     nodes.push_back({.name = node.name(),
                      .zone = zones.try_emplace(domain.name, zones.size()).first->second,
                      .limit_bytes = limit_bytes,
@@ -88,6 +110,25 @@ std::vector<PlacementNode> ReadNodes(const TableUpdate& update, uint64_t min_res
                      .draining = node.draining() || domain.is_excluded || is_superseded});
   }
   return nodes;
+}
+
+// Lowers the limits of `nodes` to what the update's alias may use.
+void LimitToAlias(const TableUpdate& update, std::vector<PlacementNode>& nodes) {
+  const bool keeps_reserves = KeepsReserves(update);
+  const double share = keeps_reserves ? GetMemoryShare(update.GetAlias()) : 0;
+  const std::vector<uint64_t> other_bytes = CountBytesOfOtherAliases(update);
+  for (int index = 0; index < update.table.nodes_size(); ++index) {
+    uint64_t limit_bytes = nodes[index].limit_bytes;
+    if (keeps_reserves && update.GetState().has_live_reserve_bytes()) {
+      const uint64_t whole_bytes = update.table.nodes(index).index_memory_limit_bytes();
+      const uint64_t reserve_bytes =
+          (whole_bytes / kLiveReserveDivisor) + update.GetState().live_reserve_bytes();
+      limit_bytes = std::min(limit_bytes, whole_bytes - std::min(whole_bytes, reserve_bytes));
+    }
+    const uint64_t free_bytes = limit_bytes - std::min(limit_bytes, other_bytes[index]);
+    nodes[index].limit_bytes =
+        share > 0 ? std::min(free_bytes, static_cast<uint64_t>(share * limit_bytes)) : free_bytes;
+  }
 }
 
 // Mirrors take the whole load of a failed node. That is worth the lower fan-out while scans cost
@@ -99,10 +140,11 @@ PlacementPolicy ChoosePolicy(const TableUpdate& update) {
   constexpr uint32_t kSmallZoneNodeCount = 2;
   PlacementPolicy policy = update.options.placement;
   policy.is_grouped &=
-      std::ranges::any_of(update.table.active().segments(),
+      std::ranges::any_of(update.GetAlias().GetActive().segments(),
                           &internal::SegmentEntry::merged_size_bytes) ||
       std::cmp_less_equal(update.table.nodes_size(), kSmallZoneNodeCount * policy.replicas) ||
-      EstimateCpuSecondsPerQuery(update.reports, update.table.active()) <= kMaxGroupedQuerySeconds;
+      EstimateCpuSecondsPerQuery(update.reports, update.GetAlias().GetActive()) <=
+          kMaxGroupedQuerySeconds;
   policy.load = EstimateQueryLoad(update);
   return policy;
 }
@@ -151,7 +193,7 @@ Placement MarkLostSegments(Placement placement, const Observations& observations
 }
 
 void WriteNode(const Placement& placement, NodeIndex node, uint64_t table_number,
-               internal::NodeEntry& entry) {
+               const DigestSet& skipped_digests, internal::NodeEntry& entry) {
   std::vector<SegmentIndex> unassigned = placement.GetNodeSegments(node);
   const auto get_digest = [&](SegmentIndex segment) -> const std::string& {
     return placement.GetSegments()[segment].digest;
@@ -160,6 +202,7 @@ void WriteNode(const Placement& placement, NodeIndex node, uint64_t table_number
   const bool is_gradual =
       placement.HasNextVersion() && placement.GetPolicy().load.peak_qps >= kMinGradualTrimQps;
   for (internal::Assignment& assignment : *entry.mutable_assignments()) {
+    if (skipped_digests.contains(assignment.segment_digest())) continue;
     const auto segment = std::ranges::find(unassigned, assignment.segment_digest(), get_digest);
     const bool kept = segment != unassigned.end();
     if (assignment.draining() == kept) {
@@ -180,35 +223,70 @@ void WriteNode(const Placement& placement, NodeIndex node, uint64_t table_number
   }
 }
 
-}  // namespace
+void WriteNodes(const Placement& placement, const DigestSet& skipped_digests,
+                internal::RoutingTable& table) {
+  for (int node = 0; node < table.nodes_size(); ++node)
+    WriteNode(placement, node, table.number(), skipped_digests, *table.mutable_nodes(node));
+}
 
-Placement ReadPlacement(const TableUpdate& update, uint64_t min_reserve_bytes) {
+Placement MakePlacement(const TableUpdate& update, const std::vector<cluster::Alias>& aliases,
+                        const DigestSet& skipped_digests, std::vector<PlacementNode> nodes) {
   const internal::RoutingTable& table = update.table;
   SegmentList list;
-  list.AddVersion(table.active(), &PlacementSegment::in_active);
-  list.AddVersion(table.previous(), &PlacementSegment::in_previous);
-  list.AddVersion(table.next(), &PlacementSegment::in_next);
-  AddCacheHints(table, table.controller().rollback_target(), list);
+  for (const cluster::Alias& alias : aliases) {
+    list.AddVersion(alias.GetActive(), &PlacementSegment::in_active, skipped_digests);
+    list.AddVersion(alias.GetPrevious(), &PlacementSegment::in_previous, skipped_digests);
+    list.AddVersion(alias.GetNext(), &PlacementSegment::in_next, skipped_digests);
+    AddCacheHints(table, alias.GetRollbackTarget(), list);
+  }
 
   std::vector<std::pair<SegmentIndex, Replica>> replicas;
   for (int node = 0; node < table.nodes_size(); ++node) {
     const internal::NodeReport* report = FindLiveReport(update.reports, table.nodes(node).name());
     for (const internal::Assignment& assignment : table.nodes(node).assignments()) {
-      if (assignment.draining()) continue;
+      if (assignment.draining() || skipped_digests.contains(assignment.segment_digest())) continue;
       replicas.emplace_back(
           list.FindOrAddSegment(assignment.segment_digest(), assignment.size_bytes()),
           Replica{static_cast<NodeIndex>(node), GetStatus(report, assignment),
                   assignment.leaving()});
     }
   }
-  Placement placement(ChoosePolicy(update), ReadNodes(update, min_reserve_bytes),
-                      std::move(list.segments));
+  Placement placement(ChoosePolicy(update), std::move(nodes), std::move(list.segments));
   for (const auto& [segment, replica] : replicas) placement.AddReplica(segment, replica);
   return MarkLostSegments(std::move(placement), update.observations);
 }
 
+}  // namespace
+
+Placement ReadPlacement(const TableUpdate& update, uint64_t min_reserve_bytes) {
+  std::vector<PlacementNode> nodes = ReadNodes(update, min_reserve_bytes);
+  LimitToAlias(update, nodes);
+  return MakePlacement(update, {update.GetAlias()}, ListSegmentsOfOtherAliases(update),
+                       std::move(nodes));
+}
+
+std::vector<uint64_t> CountBytesOfOtherAliases(const TableUpdate& update) {
+  const DigestSet digests = ListSegmentsOfOtherAliases(update);
+  std::vector<uint64_t> sizes;
+  for (const internal::NodeEntry& node : update.table.nodes()) {
+    uint64_t& size_bytes = sizes.emplace_back();
+    for (const internal::Assignment& assignment : node.assignments()) {
+      if (!assignment.draining() && digests.contains(assignment.segment_digest()))
+        size_bytes += assignment.size_bytes();
+    }
+  }
+  return sizes;
+}
+
+void RepairAcrossAliases(TableUpdate& update) {
+  Placement placement =
+      MakePlacement(update, cluster::ListAliases(update.table), {}, ReadNodes(update, 0));
+  RepairReplicas(placement, IsFrozen(update.table));
+  WriteNodes(placement, {}, update.table);
+}
+
 void EvictForLiveReserve(const TableUpdate& update, Placement& placement) {
-  if (!KeepsLiveReserve(update) || !placement.AreAllNodesLive()) return;
+  if (!KeepsReserves(update) || !placement.AreAllNodesLive()) return;
   for (NodeIndex node = 0; node < placement.GetNodes().size(); ++node) {
     std::vector<SegmentIndex> segments = placement.GetNodeSegments(node);
     std::ranges::stable_partition(segments,
@@ -222,9 +300,7 @@ void EvictForLiveReserve(const TableUpdate& update, Placement& placement) {
 }
 
 void WritePlacement(const Placement& placement, TableUpdate& update) {
-  for (int node = 0; node < update.table.nodes_size(); ++node) {
-    WriteNode(placement, node, update.table.number(), *update.table.mutable_nodes(node));
-  }
+  WriteNodes(placement, ListSegmentsOfOtherAliases(update), update.table);
 }
 
 }  // namespace lockstep::controller

@@ -7,14 +7,21 @@
 
 namespace lockstep::controller {
 
-// Node i of the placement is node i of the table.
-// A node's limit excludes the memory that it keeps for changes, and at least `min_reserve_bytes`.
+// The placement has the segments of the update's alias, and its node i is node i of the table.
+// A node's limit excludes the memory of the other aliases, and the memory that it keeps for
+// changes, which is at least `min_reserve_bytes`.
 Placement ReadPlacement(const TableUpdate& update, uint64_t min_reserve_bytes = 0);
 
-// Removes the replicas above --min-replicas that are in the memory for changes, as after a repair.
+// By node: the bytes of the assignments that ReadPlacement leaves to the other aliases.
+std::vector<uint64_t> CountBytesOfOtherAliases(const TableUpdate& update);
+
+// Restores --min-replicas of every version in use, with the memory of any alias's lower claims.
+void RepairAcrossAliases(TableUpdate& update);
+
+// Removes the replicas above --min-replicas that are in reserved memory, as after a repair.
 void EvictForLiveReserve(const TableUpdate& update, Placement& placement);
 
-// Assigns the replicas of `placement`, and starts to drain the assignments that it lacks.
+// Assigns the replicas of `placement`, and starts to drain the alias's assignments that it lacks.
 void WritePlacement(const Placement& placement, TableUpdate& update);
 
 }  // namespace lockstep::controller

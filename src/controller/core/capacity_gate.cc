@@ -34,7 +34,7 @@ std::optional<QueryCost> FindQueryCost(const internal::NodeReport& report,
 // A node's speed and load cancel in its own ratio, so only a node without the active version is
 // compared with the others.
 std::vector<double> ListCostRatios(const TableUpdate& update, const internal::VersionEntry& next) {
-  const internal::VersionEntry& active = update.table.active();
+  const internal::VersionEntry& active = cluster::GetCostBaseline(update.table, next);
   const std::optional<QueryCost> median_active_cost = EstimateQueryCost(update.reports, active);
   std::vector<double> ratios;
   for (const auto& [name, report] : update.reports.nodes) {

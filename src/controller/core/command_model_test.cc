@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "cluster/testing/default_alias.h"
 #include "common/testing/assertions.h"
 #include "controller/core/versions.h"
 #include "controller/testing/test_cluster.h"
@@ -99,7 +100,7 @@ class CommandModel {
   bool ApplyCommand(const std::string& label, const CommandFunction& command,
                     const std::function<void(const v1::Rollout&)>& on_success) {
     const absl::StatusOr<uint64_t> id = cluster_.ApplyCommand(command);
-    trace_ += fmt::format("[{}] {}: {}\n", table_.active().name(), label, id.status().ToString());
+    trace_ += fmt::format("[{}] {}: {}\n", GetActive(table_).name(), label, id.status().ToString());
     for (const v1::Rollout& rollout : cluster_.GetTable().controller().rollouts()) {
       if (id.ok() && rollout.id() == *id) on_success(rollout);
     }
@@ -129,7 +130,8 @@ class CommandModel {
   }
 
   void RunActivate() {
-    const std::string name = DrawChance(0.7) ? GetTargetVersion(table_).name() : DrawVersion();
+    const std::string name =
+        DrawChance(0.7) ? GetTargetVersion(cluster::GetDefaultAlias(table_)).name() : DrawVersion();
     ApplyCommand("activate " + name, MakeActivateCommand(name), [&](const v1::Rollout& rollout) {
       EXPECT_EQ(rollout.version(), name);
       permissions_[rollout.id()].is_held = false;
@@ -137,7 +139,8 @@ class CommandModel {
   }
 
   void RunAbort() {
-    const std::string name = DrawChance(0.7) ? GetTargetVersion(table_).name() : DrawVersion();
+    const std::string name =
+        DrawChance(0.7) ? GetTargetVersion(cluster::GetDefaultAlias(table_)).name() : DrawVersion();
     ApplyCommand("abort " + name, MakeAbortCommand(name), [&](const v1::Rollout& rollout) {
       EXPECT_EQ(rollout.version(), name);
       permissions_.erase(rollout.id());
@@ -146,7 +149,7 @@ class CommandModel {
 
   void RunRollbackFrom() {
     const std::string name = DrawVersion();
-    const std::string active = table_.active().name();
+    const std::string active = GetActive(table_).name();
     const uint64_t epoch = table_.epoch();
     const bool reverses_last_activation = name == active && !IsDerivedFrom(last_replaced_, name);
     const std::string target = reverses_last_activation ? last_replaced_ : replaced_[name];
@@ -163,7 +166,7 @@ class CommandModel {
     if (!ApplyCommand("rollback --from " + name, MakeRollbackFromCommand(name, stored), on_success))
       return;
     EXPECT_EQ(has_started, IsDerivedFrom(active, name) && !target.empty());
-    EXPECT_NE(table_.next().name(), name);
+    EXPECT_NE(GetNext(table_).name(), name);
   }
 
   void RunRollbackTo() {
@@ -218,7 +221,7 @@ class CommandModel {
     trace_ += fmt::format("  activated {}\n", activation.version());
     ASSERT_TRUE(rollout != rollouts.end() && permissions_.contains(rollout->id()));
     const Permission& permission = permissions_.at(rollout->id());
-    last_replaced_ = table_.active().name();
+    last_replaced_ = GetActive(table_).name();
     EXPECT_EQ(activation.version(), permission.version);
     EXPECT_NE(activation.version(), last_replaced_);
     EXPECT_FALSE(permission.is_held);

@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "cluster/table.h"
+#include "controller/core/lineage.h"
 #include "controller/core/rollout.h"
 #include "controller/core/versions.h"
+#include "manifest/names.h"
 
 namespace lockstep::controller {
 namespace {
@@ -31,18 +33,27 @@ bool RemoveMissingRouter(TableUpdate& update, const std::string& name) {
 absl::Status MakeUnnamedCommandError(const internal::RoutingTable& table,
                                      std::string_view command) {
   const bool is_rollback = command == "rollback";
-  const std::string& version = is_rollback ? table.active().name() : table.next().name();
+  const cluster::Alias alias = cluster::GetDefaultAlias(table);
+  const std::string& version = is_rollback ? alias.GetActive().name() : alias.GetNext().name();
   return absl::InvalidArgumentError(fmt::format("name the version: {}{} {}", command,
                                                 is_rollback ? " --from" : "",
                                                 version.empty() ? "VERSION" : version));
 }
 
+absl::Status SelectAlias(TableUpdate& update, std::string_view name) {
+  LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateName("alias", name));
+  update.alias_name = name;
+  if (name == cluster::kDefaultAlias || update.GetAlias().HasVersions()) return absl::OkStatus();
+  return absl::NotFoundError(fmt::format("no alias is named {:?}", name));
+}
+
 CommandResult ReleaseHold(TableUpdate& update, const v1::VersionRequest& request) {
   const std::string& version = request.version();
+  update.alias_name = FindAliasOfVersion(update.table, version).GetName();
   // A repeated command returns the rollout that has activated the version.
   for (const v1::Rollout& earlier : update.GetState().rollouts()) {
     if (earlier.version() == version && earlier.epoch() != 0 &&
-        earlier.epoch() == update.table.active().activation_epoch()) {
+        earlier.epoch() == update.GetAlias().GetActive().activation_epoch()) {
       return MakeResponse(earlier.id());
     }
   }
@@ -57,8 +68,7 @@ CommandResult ReleaseHold(TableUpdate& update, const v1::VersionRequest& request
   if (request.has_max_missing_vectors())
     options.set_max_missing_vectors(request.max_missing_vectors());
   // A rollout that had no hold gets none from missing vectors: its own command is waiting for it.
-  if (options.hold())
-    update.GetMutableState().set_release_log_position(update.log.change_position());
+  if (options.hold()) rollout->set_release_log_position(update.log.change_position());
   options.set_hold(false);
   rollout->clear_reason();
   return MakeResponse(rollout->id());
@@ -66,9 +76,10 @@ CommandResult ReleaseHold(TableUpdate& update, const v1::VersionRequest& request
 
 CommandResult AbortRollout(TableUpdate& update, std::span<const Validation> validations,
                            const std::string& version) {
+  update.alias_name = FindAliasOfVersion(update.table, version).GetName();
   if (const uint64_t id = AbortIfStaging(update, validations, version, "abort"); id != 0)
     return MakeResponse(id);
-  if (update.table.has_active() && version == update.table.active().name()) {
+  if (update.GetAlias().HasActive() && version == update.GetAlias().GetActive().name()) {
     return absl::FailedPreconditionError(
         fmt::format("version {0} is already active; use `rollback --from {0}`", version));
   }
@@ -77,10 +88,26 @@ CommandResult AbortRollout(TableUpdate& update, std::span<const Validation> vali
 }
 
 CommandResult RetireNow(TableUpdate& update) {
-  if (update.table.has_previous()) LOCKSTEP_RETURN_IF_ERROR(CheckNoPendingRollout(update));
+  if (update.GetAlias().HasPrevious()) LOCKSTEP_RETURN_IF_ERROR(CheckNoPendingRollout(update));
   RetirePreviousVersion(update);
   const v1::Rollout* rollout = FindOpenRollout(update);
   return MakeResponse(rollout != nullptr && rollout->epoch() != 0 ? rollout->id() : 0);
+}
+
+CommandResult DeleteAlias(TableUpdate& update, const std::string& name) {
+  LOCKSTEP_RETURN_IF_ERROR(SelectAlias(update, name));
+  if (name == cluster::kDefaultAlias)
+    return absl::FailedPreconditionError("the alias default cannot be deleted");
+  AbortIfStaging(update, {}, GetPendingVersion(update).name(), "alias delete");
+  if (v1::Rollout* rollout = FindOpenRollout(update))
+    rollout->set_phase(v1::ROLLOUT_PHASE_COMPLETE);
+  RetirePreviousVersion(update);
+  internal::ControllerState& state = update.GetMutableState();
+  cluster::EraseByAlias(*update.table.mutable_active_versions(), name);
+  cluster::EraseByAlias(*state.mutable_rollback_targets(), name);
+  cluster::EraseByAlias(*state.mutable_activated_versions(), name);
+  state.set_abort_table_number(update.table.number());
+  return MakeResponse(0);
 }
 
 CommandResult SetNodeDraining(TableUpdate& update, const std::string& name, bool draining) {

@@ -18,11 +18,15 @@ namespace lockstep::controller {
 // Returns the answer to `command`, which is "activate", "abort" or "rollback", without a version.
 absl::Status MakeUnnamedCommandError(const internal::RoutingTable& table, std::string_view command);
 
+// Makes `name` the alias of `update`, or fails with NOT_FOUND.
+absl::Status SelectAlias(TableUpdate& update, std::string_view name);
+
 CommandResult ReleaseHold(TableUpdate& update, const v1::VersionRequest& request);
 // Also ends the `validations` of `version`.
 CommandResult AbortRollout(TableUpdate& update, std::span<const Validation> validations,
                            const std::string& version);
 CommandResult RetireNow(TableUpdate& update);
+CommandResult DeleteAlias(TableUpdate& update, const std::string& name);
 
 CommandResult SetNodeDraining(TableUpdate& update, const std::string& name, bool draining);
 CommandResult RemoveNode(TableUpdate& update, const std::string& name);

@@ -1,5 +1,6 @@
 #include "controller/core/commands.h"
 
+#include "cluster/testing/default_alias.h"
 #include "common/testing/assertions.h"
 #include "controller/testing/rollout_fixture.h"
 
@@ -26,8 +27,8 @@ class CommandsTest : public TwoVersionFixture {
 TEST_F(CommandsTest, StagedRollbackTargetHasNoEpoch) {
   cluster_.routers.at("router-0").prepares_versions = false;
   RunCommand(MakeRollbackFromCommand("v2"));
-  ASSERT_EQ(GetTable().next().name(), first_.version.name());
-  EXPECT_EQ(GetTable().next().activation_epoch(), 0);
+  ASSERT_EQ(GetNext(GetTable()).name(), first_.version.name());
+  EXPECT_EQ(GetNext(GetTable()).activation_epoch(), 0);
 }
 
 TEST_F(CommandsTest, RemovalOfARouterWithALeaseNamesTheCause) {
@@ -56,7 +57,7 @@ TEST_F(CommandsTest, FailedReplicasOfThePreviousVersionRejectOnlyIfTheyFailAgain
     if (!fails_again) cluster_.corrupt_digests.clear();
     cluster_.RunUntilStable();
     EXPECT_EQ(GetActiveName(), fails_again ? "v3" : "v2");
-    EXPECT_FALSE(GetTable().has_next());
+    EXPECT_FALSE(HasNext(GetTable()));
   }
 }
 
@@ -100,7 +101,7 @@ TEST_F(CommandsTest, ActivateAndAbortRefuseTheSuccessorOfTheNamedVersion) {
               HasError(StatusCode::kFailedPrecondition, "the held version is v4"));
   EXPECT_THAT(cluster_.ApplyCommand(MakeAbortCommand("v3")),
               HasError(StatusCode::kFailedPrecondition, "no rollout of version"));
-  EXPECT_EQ(GetTable().next().name(), "v4");
+  EXPECT_EQ(GetNext(GetTable()).name(), "v4");
 }
 
 TEST_F(CommandsTest, RepeatedActivationSucceeds) {
@@ -113,15 +114,15 @@ TEST_F(CommandsTest, RepeatedActivationSucceeds) {
 TEST_F(CommandsTest, DropsARolloutOrAStagedVersionThatLacksTheOther) {
   RunRollout(third_, MakeHoldOptions());
   RunCommand([](TableUpdate& update) {
-    update.table.clear_next();
+    update.table.clear_next_versions();
     return MakeResponse(0);
   });
   EXPECT_EQ(cluster_.GetRollout().phase(), v1::ROLLOUT_PHASE_REJECTED);
   RunCommand([&](TableUpdate& update) {
-    *update.table.mutable_next() = third_.version;
+    EditNext(update.table) = third_.version;
     return MakeResponse(0);
   });
-  EXPECT_FALSE(GetTable().has_next());
+  EXPECT_FALSE(HasNext(GetTable()));
 }
 
 TEST_F(CommandsTest, RepeatedRolloutJoinsItsUnconfirmedActivation) {

@@ -63,7 +63,7 @@ TableUpdate Core::BeginUpdate(const Snapshot& snapshot) {
 }
 
 Decision Core::FinishUpdate(const Snapshot& snapshot, TableUpdate update) {
-  Decision decision{.progress = AdvanceRollout(update, planner_)};
+  Decision decision{.progress = AdvanceRollouts(update, planners_)};
   decision.progress.stale_nodes = observations_.ListStaleNodes(snapshot.now);
   const internal::RoutingTable& current = *snapshot.table;
   RecordRetiredVersions(current, update);
@@ -100,6 +100,15 @@ absl::Status CheckCommandHeader(const internal::RoutingTable& table,
                                           header.expected_epoch(), table.epoch()));
   }
   return absl::OkStatus();
+}
+
+bool IsUnchangedSince(const cluster::Alias& alias, uint64_t epoch) {
+  const auto is_of_other_alias = [&](const v1::Activation& activation) {
+    return activation.epoch() > epoch && cluster::GetAliasName(activation) != alias.GetName();
+  };
+  const internal::RoutingTable& table = alias.GetTable();
+  return epoch + std::ranges::count_if(table.controller().history(), is_of_other_alias) ==
+         table.epoch();
 }
 
 void RecordAppliedCommand(TableUpdate& update, const std::string& request_id,

@@ -49,11 +49,14 @@ class Core {
 
   CoreOptions options_;
   Observations observations_;
-  CachingPlanner planner_;
+  AliasPlanners planners_;
 };
 
 absl::Status CheckCommandHeader(const internal::RoutingTable& table,
                                 const v1::CommandHeader& header);
+
+// Returns whether each epoch after `epoch` has activated a version of another alias.
+bool IsUnchangedSince(const cluster::Alias& alias, uint64_t epoch);
 
 // A command with `request_id` then changes nothing, and returns `response`.
 void RecordAppliedCommand(TableUpdate& update, const std::string& request_id,

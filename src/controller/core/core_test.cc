@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "cluster/etcd/table_codec.h"
+#include "cluster/testing/default_alias.h"
 #include "common/digest.h"
 #include "common/testing/assertions.h"
 #include "controller/core/membership.h"
@@ -51,8 +52,8 @@ TEST_F(CoreTest, HoldStopsAtStagedUntilActivate) {
   EXPECT_THAT(cluster_.BeginRollout(MakeVersion("v3", "c")), HasError(StatusCode::kAborted, "v2"));
   RunCommand(MakeActivateCommand("v2"));
   EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_ACTIVE);
-  EXPECT_EQ(GetTable().active().activation_epoch(), 2);
-  EXPECT_EQ(GetTable().previous().activation_epoch(), 1);
+  EXPECT_EQ(GetActive(GetTable()).activation_epoch(), 2);
+  EXPECT_EQ(GetPrevious(GetTable()).activation_epoch(), 1);
   EXPECT_THAT(cluster_.ApplyCommand(MakeAbortCommand("v2")),
               HasError(StatusCode::kFailedPrecondition, "rollback"));
 }
@@ -127,10 +128,10 @@ TEST_F(CoreTest, DrainTimeoutPassesWhileTheTableKeepsChanging) {
 TEST_F(CoreTest, RetiresAfterTheRetentionAndOnlyWhenIdle) {
   RunRollout(second_);
   cluster_.AdvanceTime(119s);
-  EXPECT_TRUE(GetTable().has_previous());
+  EXPECT_TRUE(HasPrevious(GetTable()));
   GetRouter().fallback_idle_seconds = 9;
   cluster_.AdvanceTime(24h);
-  EXPECT_TRUE(GetTable().has_previous());
+  EXPECT_TRUE(HasPrevious(GetTable()));
   EXPECT_THAT(cluster_.BeginRollout(MakeVersion("v3", "c")),
               HasError(StatusCode::kAborted, "in use"));
   GetRouter().fallback_idle_seconds = 10;
@@ -143,10 +144,10 @@ TEST_F(CoreTest, KeepsAVersionThatOnlyRoutersWithoutALeaseUse) {
   cluster_.routers.clear();
   cluster_.GetNode(3).idle_seconds = 0;
   cluster_.AdvanceTime(1h);
-  EXPECT_TRUE(GetTable().has_previous());
+  EXPECT_TRUE(HasPrevious(GetTable()));
   cluster_.GetNode(3).idle_seconds = 10;
   cluster_.RunUntilStable();
-  EXPECT_FALSE(GetTable().has_previous());
+  EXPECT_FALSE(HasPrevious(GetTable()));
 }
 
 TEST_F(CoreTest, ActivationThatNoProcessHasReceivedIsNotReported) {
@@ -186,7 +187,7 @@ TEST_F(CoreTest, MaxRetainRetiresAVersionInUse) {
 TEST_F(CoreTest, NewRolloutEndsTheRetentionAndNeverHoldsThreeVersions) {
   RunRollout(MakeVersion("v2", "a"));
   RunRollout(MakeVersion("v3", "a"));
-  EXPECT_EQ(GetTable().previous().name(), "v2");
+  EXPECT_EQ(GetPrevious(GetTable()).name(), "v2");
   EXPECT_EQ(GetTable().controller().rollouts(1).phase(), v1::ROLLOUT_PHASE_COMPLETE);
   EXPECT_LT(cluster_.GetNode(0).peak_bytes, 13 * kTestSegmentBytes);
 }
@@ -197,9 +198,9 @@ TEST_F(CoreTest, RollbackOfAResidentVersionIsOneWriteAndKeepsTheWithdrawnSpace) 
   ASSERT_OK(cluster_.ApplyCommand(MakeRollbackFromCommand("v2")));
   EXPECT_EQ(cluster_.write_count, 1);
   EXPECT_EQ(GetTable().epoch(), 3);
-  EXPECT_EQ(GetTable().active().name(), "v1");
+  EXPECT_EQ(GetActive(GetTable()).name(), "v1");
   cluster_.AdvanceTime(24h);
-  EXPECT_EQ(GetTable().previous().name(), "v2");
+  EXPECT_EQ(GetPrevious(GetTable()).name(), "v2");
   EXPECT_TRUE(cluster_.GetStatus().history(2).rollback());
 }
 
@@ -207,7 +208,7 @@ TEST_F(CoreTest, RollbackOfARetiredVersionReturnsToTheSameNodes) {
   const auto holders = cluster_.ListHolders(first_.version);
   ASSERT_OK(cluster_.CompleteRollout(MakeCandidate("v2", "b", MakeSkewedSizes(12, 1.3, 7))));
   RunCommand(MakeRollbackFromCommand("v2"));
-  EXPECT_EQ(GetTable().active().name(), "v1");
+  EXPECT_EQ(GetActive(GetTable()).name(), "v1");
   EXPECT_EQ(cluster_.ListHolders(first_.version), holders);
 }
 
@@ -332,7 +333,7 @@ TEST_F(CoreTest, ExpiryOfEveryLeaseUnloadsNothing) {
   cluster_.routers.clear();
   for (auto& [name, node] : cluster_.nodes) node.live = false;
   cluster_.AdvanceTime(1h);
-  EXPECT_TRUE(GetTable().has_previous());
+  EXPECT_TRUE(HasPrevious(GetTable()));
   for (const internal::NodeEntry& node : GetTable().nodes()) {
     EXPECT_TRUE(node.suspect());
     EXPECT_EQ(std::ranges::count_if(node.assignments(), &internal::Assignment::routable), 12);
@@ -386,11 +387,11 @@ TEST(TableSizeTest, TheMostShardsFitOnTheDocumentedNodeCount) {
     }
     ASSERT_OK(cluster.BeginRollout(candidate));
     cluster.RunUntilStable();
-    ASSERT_EQ(cluster.GetTable().active().name(), name);
+    ASSERT_EQ(GetActive(cluster.GetTable()).name(), name);
   }
   // Both versions have all their replicas, and one of them is the rollback target too.
   const internal::RoutingTable& table = cluster.GetTable();
-  EXPECT_LT(cluster::EncodeTable(table).value.size() + table.active().ByteSizeLong(),
+  EXPECT_LT(cluster::EncodeTable(table).value.size() + GetActive(table).ByteSizeLong(),
             cluster::kMaxEncodedTableBytes);
 }
 
@@ -413,7 +414,7 @@ TEST(JoinTest, NewNodeIsReadyOnlyOnceAnotherMayStop) {
           ASSERT_LT(step, 1000);
           cluster.RunStep();
         }
-        EXPECT_THAT(cluster.ListHolders(cluster.GetTable().active()), Each(SizeIs(3)));
+        EXPECT_THAT(cluster.ListHolders(GetActive(cluster.GetTable())), Each(SizeIs(3)));
         cluster.GetNode(index).live = false;
         cluster.RunStep();
         EXPECT_FALSE(IsFrozen(cluster.GetTable()));
@@ -456,10 +457,10 @@ TEST_F(CoreTest, RefreshDoesNotWaitForOneLaggingNodeOrItsRouter) {
   cluster_.routers["node-1"].prepares_versions = false;
   RunRollout(MakeRefresh("r1", first_, {0}));
   cluster_.AdvanceTime(1min);
-  EXPECT_EQ(GetTable().active().name(), "v1");
+  EXPECT_EQ(GetActive(GetTable()).name(), "v1");
   cluster_.routers["node-1"].prepares_versions = true;
   cluster_.RunUntilStable();
-  EXPECT_EQ(GetTable().active().name(), "r1");
+  EXPECT_EQ(GetActive(GetTable()).name(), "r1");
 }
 
 }  // namespace

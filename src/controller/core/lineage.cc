@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cluster/table.h"
+
 namespace lockstep::controller {
 namespace {
 
@@ -25,6 +27,14 @@ const std::string& GetDigest(const ActivatedVersion& record) {
 }
 
 bool IsRefresh(const ActivatedVersion& record) { return !record.base_manifest_digest().empty(); }
+
+Records CopyRecords(const cluster::Alias& alias) {
+  Records records;
+  for (const ActivatedVersion& record : alias.GetTable().controller().activated_versions()) {
+    if (cluster::GetAliasName(record) == alias.GetName()) *records.Add() = record;
+  }
+  return records;
+}
 
 const ActivatedVersion* FindRecord(const Records& records, const std::string& digest) {
   const auto record = std::ranges::find(records, digest, GetDigest);
@@ -62,12 +72,13 @@ bool IsDerivedFrom(const Records& records, const internal::VersionEntry& version
          });
 }
 
-const ActivatedVersion* FindInActiveLineage(const internal::RoutingTable& table,
-                                            const std::string& name) {
-  for (const auto* record : ListLineage(table.controller().activated_versions(), table.active())) {
-    if (record->version().name() == name) return record;
+std::optional<ActivatedVersion> FindInActiveLineage(const cluster::Alias& alias,
+                                                    const std::string& name) {
+  const Records records = CopyRecords(alias);
+  for (const auto* record : ListLineage(records, alias.GetActive())) {
+    if (record->version().name() == name) return *record;
   }
-  return nullptr;
+  return std::nullopt;
 }
 
 // Makes the record of `version` the last one, and creates it if there is none.
@@ -97,19 +108,18 @@ void DropOldestRecords(Records& records, const internal::VersionEntry& active) {
 
 }  // namespace
 
-void RecordActivatedVersion(internal::RoutingTable& table, const internal::VersionEntry& version,
-                            bool is_rollback) {
-  const internal::VersionEntry& active = table.active();
-  const internal::ControllerState& state = table.controller();
-  Records& records = *table.mutable_controller()->mutable_activated_versions();
+void RecordActivatedVersion(const cluster::Alias& alias, const internal::VersionEntry& version,
+                            bool is_rollback, internal::ControllerState& state) {
+  const internal::VersionEntry& active = alias.GetActive();
+  Records records = CopyRecords(alias);
   // The table that `migrate` writes has no records.
-  if (table.has_active() && FindRecord(records, active.manifest().digest()) == nullptr) {
+  if (alias.HasActive() && FindRecord(records, active.manifest().digest()) == nullptr) {
     ActivatedVersion& record = MoveRecordToEnd(records, active);
-    if (state.has_rollback_target())
-      *record.mutable_replaced() = MakeReference(state.rollback_target().version());
+    if (alias.GetRollbackTarget().has_version())
+      *record.mutable_replaced() = MakeReference(alias.GetRollbackTarget().version());
   }
   // A refresh of a build that has not been active activates that build too.
-  if (!version.base_manifest_digest().empty() && !is_rollback && table.has_active() &&
+  if (!version.base_manifest_digest().empty() && !is_rollback && alias.HasActive() &&
       active.build_id() != version.build_id() && ListLineage(records, version).empty()) {
     ActivatedVersion& base = *records.Add();
     base.mutable_version()->set_name(version.base_name());
@@ -119,50 +129,72 @@ void RecordActivatedVersion(internal::RoutingTable& table, const internal::Versi
   }
   const bool is_return = is_rollback || IsDerivedFrom(records, active, version.manifest().digest());
   ActivatedVersion& record = MoveRecordToEnd(records, version);
-  if (table.has_active() && !is_return) *record.mutable_replaced() = MakeReference(active);
+  if (alias.HasActive() && !is_return) *record.mutable_replaced() = MakeReference(active);
   DropOldestRecords(records, version);
+  for (ActivatedVersion& kept : records) kept.set_alias(alias.GetName());
+  cluster::EraseByAlias(*state.mutable_activated_versions(), alias.GetName());
+  state.mutable_activated_versions()->MergeFrom(records);
 }
 
-bool IsInActiveLineage(const internal::RoutingTable& table, const std::string& name) {
-  return table.has_active() &&
-         (name == table.active().name() || FindInActiveLineage(table, name) != nullptr);
+cluster::Alias FindAliasOfVersion(const internal::RoutingTable& table, const std::string& name) {
+  for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
+    if (version->name() == name) return {table, cluster::GetAliasName(*version)};
+  }
+  for (const v1::Activation& activation : std::views::reverse(table.controller().history())) {
+    const cluster::Alias alias(table, cluster::GetAliasName(activation));
+    if (activation.version() == name && alias.HasActive()) return alias;
+  }
+  for (const cluster::Alias& alias : cluster::ListAliases(table)) {
+    if (FindEarlierVersion(alias, name)) return alias;
+  }
+  return cluster::GetDefaultAlias(table);
 }
 
-std::optional<internal::VersionReference> FindReplacedVersion(const internal::RoutingTable& table,
+bool IsInActiveLineage(const cluster::Alias& alias, const std::string& name) {
+  return alias.HasActive() &&
+         (name == alias.GetActive().name() || FindInActiveLineage(alias, name).has_value());
+}
+
+std::optional<internal::VersionReference> FindReplacedVersion(const cluster::Alias& alias,
                                                               const std::string& name) {
-  const internal::ControllerState& state = table.controller();
+  const Records records = CopyRecords(alias);
   // If a rollback has activated `name`, that rollback is reversed.
-  if (const internal::VersionEntry& last = state.rollback_target().version();
-      name == table.active().name() && last.has_manifest() &&
-      !IsDerivedFrom(state.activated_versions(), last, table.active().manifest().digest())) {
+  if (const internal::VersionEntry& last = alias.GetRollbackTarget().version();
+      name == alias.GetActive().name() && last.has_manifest() &&
+      !IsDerivedFrom(records, last, alias.GetActive().manifest().digest())) {
     return MakeReference(last);
   }
-  const ActivatedVersion* record = FindInActiveLineage(table, name);
-  if (record == nullptr || !record->has_replaced()) return std::nullopt;
+  const std::optional<ActivatedVersion> record = FindInActiveLineage(alias, name);
+  if (!record || !record->has_replaced()) return std::nullopt;
   return record->replaced();
 }
 
-std::optional<internal::VersionReference> FindEarlierVersion(const internal::RoutingTable& table,
+std::optional<internal::VersionReference> FindEarlierVersion(const cluster::Alias& alias,
                                                              const std::string& name) {
-  const internal::ControllerState& state = table.controller();
-  if (state.has_rollback_target() && state.rollback_target().version().name() == name)
-    return MakeReference(state.rollback_target().version());
+  const Records records = CopyRecords(alias);
+  if (alias.GetRollbackTarget().has_version() && alias.GetRollbackTarget().version().name() == name)
+    return MakeReference(alias.GetRollbackTarget().version());
   // A name can be reused after garbage collection, so the last record counts.
-  for (const ActivatedVersion& record : std::views::reverse(state.activated_versions())) {
+  for (const ActivatedVersion& record : std::views::reverse(records)) {
     if (record.version().name() == name) return record.version();
     if (record.has_replaced() && record.replaced().name() == name) return record.replaced();
   }
-  if (std::ranges::count(state.history(), name, &v1::Activation::version) == 0) return std::nullopt;
+  const auto has_version = [&](const v1::Activation& activation) {
+    return activation.version() == name && cluster::GetAliasName(activation) == alias.GetName();
+  };
+  if (std::ranges::none_of(alias.GetTable().controller().history(), has_version))
+    return std::nullopt;
   internal::VersionReference reference;
   reference.set_name(name);
   return reference;
 }
 
-std::vector<std::string> ListRollbackTargets(const internal::RoutingTable& table) {
-  const internal::ControllerState& state = table.controller();
+std::vector<std::string> ListRollbackTargets(const cluster::Alias& alias) {
+  const Records records = CopyRecords(alias);
   std::vector<std::string> names;
-  if (state.has_rollback_target()) names.push_back(state.rollback_target().version().name());
-  for (const ActivatedVersion* record : ListLineage(state.activated_versions(), table.active())) {
+  if (alias.GetRollbackTarget().has_version())
+    names.push_back(alias.GetRollbackTarget().version().name());
+  for (const ActivatedVersion* record : ListLineage(records, alias.GetActive())) {
     if (record->has_replaced()) names.push_back(record->replaced().name());
   }
   return names;

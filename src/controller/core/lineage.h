@@ -7,27 +7,31 @@
 #include <string>
 #include <vector>
 
-#include "lockstep/internal/table.pb.h"
+#include "cluster/alias.h"
 
 namespace lockstep::controller {
 
-// Must precede the change of `table.active()` to `version`.
-void RecordActivatedVersion(internal::RoutingTable& table, const internal::VersionEntry& version,
-                            bool is_rollback);
+// Must precede the change of the active version to `version`. `state` is that of the alias's table.
+void RecordActivatedVersion(const cluster::Alias& alias, const internal::VersionEntry& version,
+                            bool is_rollback, internal::ControllerState& state);
+
+// Returns the alias in which version `name` is resident, else the one in which it was last active,
+// else `default`.
+cluster::Alias FindAliasOfVersion(const internal::RoutingTable& table, const std::string& name);
 
 // Returns whether the active version is `name`, or derives from it through refreshes.
-bool IsInActiveLineage(const internal::RoutingTable& table, const std::string& name);
+bool IsInActiveLineage(const cluster::Alias& alias, const std::string& name);
 
 // Returns the version that `rollback --from name` activates. Unset if `name` is not in the active
 // lineage, or has replaced no version.
-std::optional<internal::VersionReference> FindReplacedVersion(const internal::RoutingTable& table,
+std::optional<internal::VersionReference> FindReplacedVersion(const cluster::Alias& alias,
                                                               const std::string& name);
 
 // Unset unless the table shows that `name` has been active. The digest is empty if it is unknown.
-std::optional<internal::VersionReference> FindEarlierVersion(const internal::RoutingTable& table,
+std::optional<internal::VersionReference> FindEarlierVersion(const cluster::Alias& alias,
                                                              const std::string& name);
 
 // Returns the name of every version that FindReplacedVersion can return.
-std::vector<std::string> ListRollbackTargets(const internal::RoutingTable& table);
+std::vector<std::string> ListRollbackTargets(const cluster::Alias& alias);
 
 }  // namespace lockstep::controller

@@ -1,5 +1,6 @@
 #include "controller/core/log_state.h"
 
+#include "cluster/testing/default_alias.h"
 #include "common/testing/assertions.h"
 #include "controller/core/takedown_confirmation.h"
 #include "controller/testing/rollout_fixture.h"
@@ -131,7 +132,7 @@ TEST_F(LogStateTest, StoreOutageStopsActivationsAndRejectionsButNotRepairs) {
     cluster_.SetLogHealth(absl::OkStatus());
     cluster_.RunUntilStable();
     EXPECT_EQ(GetActiveName(), is_corrupt ? "v2" : "v3");
-    EXPECT_FALSE(GetTable().has_next());
+    EXPECT_FALSE(HasNext(GetTable()));
   }
 }
 
@@ -142,7 +143,7 @@ TEST_F(LogStateTest, PreviousVersionStaysResidentWhileARollbackMayBePendingInThe
   EXPECT_THAT(cluster_.ListHolders(second_.version), Each(SizeIs(3)));
   cluster_.SetLogHealth(absl::OkStatus());
   cluster_.RunUntilStable();
-  EXPECT_FALSE(GetTable().has_previous());
+  EXPECT_FALSE(HasPrevious(GetTable()));
 }
 
 TEST_F(LogStateTest, OnlyANodeThatLacksAnOldEntryIsLagging) {
@@ -180,7 +181,7 @@ TEST_F(LogStateTest, WavesLeaveMemoryForChangesUnlessTheRolloutNeedsIt) {
                 live_bytes == kTestSegmentBytes);
     }
     RunCommand(RetireNow);
-    EXPECT_THAT(cluster_.ListHolders(GetTable().active()), Each(SizeIs(3)));
+    EXPECT_THAT(cluster_.ListHolders(GetActive(GetTable())), Each(SizeIs(3)));
   }
 }
 

@@ -90,7 +90,7 @@ bool IsReportedFailed(const internal::NodeReport& report, const internal::Assign
 
 void InvalidateFailureReports(TableUpdate& update, const internal::VersionEntry& version) {
   const ShardsByDigest shards = IndexShards(version);
-  const ShardsByDigest active_shards = IndexShards(update.table.active());
+  const ShardsByDigest active_shards = IndexShards(update.GetAlias().GetActive());
   for (internal::NodeEntry& node : *update.table.mutable_nodes()) {
     const internal::NodeReport* report = FindLiveReport(update.reports, node.name());
     if (report == nullptr) continue;
@@ -113,7 +113,7 @@ void UpdateNodes(TableUpdate& update) {
     if (known_names.contains(name) || report->stopping()) continue;
     internal::NodeEntry& node = *nodes.Add();
     node.set_name(name);
-    node.set_is_joining(update.table.has_active());
+    node.set_is_joining(!update.table.active_versions().empty());
   }
   std::sort(nodes.pointer_begin(), nodes.pointer_end(),
             [](const auto* left, const auto* right) { return left->name() < right->name(); });
@@ -160,8 +160,7 @@ bool HasJoiningNode(const internal::RoutingTable& table) {
 
 void CompleteJoins(TableUpdate& update, bool is_plan_settled) {
   if (!HasJoiningNode(update.table)) return;
-  const ShardsByDigest active = IndexShards(update.table.active());
-  const ShardsByDigest previous = IndexShards(update.table.previous());
+  const auto digests_in_use = ListSegmentsInUse(update.table);
   const bool is_frozen = IsFrozen(update.table);
   if (!is_frozen && IsUnloading(update)) return;
   for (const internal::NodeEntry& node : update.table.nodes()) {
@@ -169,7 +168,7 @@ void CompleteJoins(TableUpdate& update, bool is_plan_settled) {
     for (const internal::Assignment& assignment : node.assignments()) {
       const std::string& digest = assignment.segment_digest();
       const bool is_loading = report != nullptr && !assignment.routable() &&
-                              (active.contains(digest) || previous.contains(digest)) &&
+                              digests_in_use.contains(digest) &&
                               !IsReportedFailed(*report, assignment);
       // The planner replaces a missing node's replicas only after the waves of a staged version.
       const bool is_leaving = assignment.draining() || (report == nullptr && !is_plan_settled);
@@ -207,34 +206,34 @@ void UpdateMissingRouters(TableUpdate& update) {
 
 void UpdateRoutability(TableUpdate& update) {
   if (!IsFrozen(update.table)) WithdrawDrainingReplicas(update);
-  const ShardsByDigest active = IndexShards(update.table.active());
-  const ShardsByDigest previous = IndexShards(update.table.previous());
-  const auto is_in_use = [&](const internal::Assignment& assignment) {
-    const std::string& digest = assignment.segment_digest();
-    return active.contains(digest) || previous.contains(digest);
-  };
-  bool wave_finished = true;
-  if (!update.observations.FindLaggingNode(update.table, update.now)) {
+  const auto digests_in_use = ListSegmentsInUse(update.table);
+  // The staged segments of the versions whose wave has not finished.
+  absl::flat_hash_set<std::string_view> waiting_digests;
+  for (const internal::VersionEntry& version : update.table.next_versions()) {
+    if (update.observations.FindLaggingNode(update.table, update.now)) break;
+    const ShardsByDigest shards = IndexShards(version);
+    bool is_wave_finished = true;
     VisitLiveAssignments(update, [&](const internal::Assignment& assignment, bool warm) {
-      if (!warm && !is_in_use(assignment)) wave_finished = false;
+      const std::string& digest = assignment.segment_digest();
+      is_wave_finished &= warm || digests_in_use.contains(digest) || !shards.contains(digest);
     });
+    if (is_wave_finished) continue;
+    for (const auto& [digest, shard] : shards) waiting_digests.insert(digest);
   }
   VisitLiveAssignments(update, [&](internal::Assignment& assignment, bool warm) {
-    const bool in_use = is_in_use(assignment);
+    const bool in_use = digests_in_use.contains(assignment.segment_digest());
     if (!warm && in_use && assignment.routable()) assignment.set_repair(true);
     if (warm) assignment.set_repair(false);
     // No query needs a staged replica yet, so a whole wave shares one table write.
-    if (!warm || in_use || wave_finished) assignment.set_routable(warm);
+    if (!warm || in_use || !waiting_digests.contains(assignment.segment_digest()))
+      assignment.set_routable(warm);
   });
 }
 
 void RecordRetiredVersions(const internal::RoutingTable& current, TableUpdate& update) {
-  for (const internal::VersionEntry* version : {&current.active(), &current.previous()}) {
+  for (const internal::VersionEntry* version : cluster::ListVersionsInUse(current)) {
     const auto is_same = [&](const auto* listed) { return IsSameVersion(*listed, *version); };
-    if (!version->has_manifest() ||
-        std::ranges::any_of(cluster::ListVersions(update.table), is_same)) {
-      continue;
-    }
+    if (std::ranges::any_of(cluster::ListVersions(update.table), is_same)) continue;
     internal::RetiredVersion& retired = *update.table.add_retired_versions();
     retired.set_manifest_digest(version->manifest().digest());
     retired.set_table_number(update.table.number());

@@ -18,12 +18,11 @@ constexpr Duration kLagTimeout = std::chrono::seconds(10);
 constexpr Duration kMaxLogLag = std::chrono::seconds(10);
 constexpr double kFallbackHalfLifeSeconds = 10;
 
-// Returns whether a shard of the previous version has replicas on live nodes, and all of them
+// Returns whether a shard of `version` has replicas on live nodes, and all of them
 // are loading. A failure is the content's fault, so the other replicas of that shard fail too.
-bool IsPreviousVersionLoading(const Snapshot& snapshot) {
+bool IsVersionLoading(const Snapshot& snapshot, const internal::VersionEntry& version) {
   const internal::RoutingTable& table = *snapshot.table;
-  if (!table.has_previous()) return false;
-  const ShardsByDigest shards = IndexShards(table.previous());
+  const ShardsByDigest shards = IndexShards(version);
   std::map<uint32_t, bool> is_settled_by_shard;
   for (const internal::NodeEntry& node : table.nodes()) {
     const internal::NodeReport* report = FindLiveReport(snapshot.reports, node.name());
@@ -47,7 +46,10 @@ void Observations::RecordSnapshot(const Snapshot& snapshot) {
   RecordLogPositions(snapshot);
   RecordLostRouters(snapshot);
   RecordFailedSegments(snapshot);
-  if (IsPreviousVersionLoading(snapshot)) previous_loading_time_ = now;
+  for (const internal::VersionEntry& previous : table.previous_versions()) {
+    if (IsVersionLoading(snapshot, previous))
+      previous_loading_times_[std::string(cluster::GetAliasName(previous))] = now;
+  }
   double fallback_qps = 0;
   for (const auto& [name, router] : reports.routers) fallback_qps += router->fallback_qps();
   const double elapsed_seconds = ToSeconds(now - std::exchange(snapshot_time_, now));
@@ -87,25 +89,26 @@ void Observations::RecordFailedSegments(const Snapshot& snapshot) {
     }
     if (failed_digests_.empty()) return;
   }
-  const ShardsByDigest active = IndexShards(snapshot.table->active());
-  const ShardsByDigest previous = IndexShards(snapshot.table->previous());
-  std::erase_if(failed_digests_, [&](const std::string& digest) {
-    return !active.contains(digest) && !previous.contains(digest);
-  });
+  const auto digests_in_use = ListSegmentsInUse(*snapshot.table);
+  std::erase_if(failed_digests_,
+                [&](const std::string& digest) { return !digests_in_use.contains(digest); });
 }
 
 void Observations::RecordLoadingNodes(const Snapshot& snapshot) {
-  const internal::VersionEntry& staged = snapshot.table->next();
-  const ShardsByDigest staged_shards = IndexShards(staged);
+  std::vector<std::pair<const internal::VersionEntry*, ShardsByDigest>> staged_versions;
+  for (const internal::VersionEntry& version : snapshot.table->next_versions())
+    staged_versions.emplace_back(&version, IndexShards(version));
   std::vector<std::string> loading_names;
   for (const internal::NodeEntry& node : snapshot.table->nodes()) {
     const internal::NodeReport* report = FindLiveReport(snapshot.reports, node.name());
     const auto is_loading = [&](const internal::Assignment& assignment) {
       // A segment that a refresh shares stays warm while the node prepares it for that version.
-      const auto shard = staged_shards.find(assignment.segment_digest());
-      if (assignment.routable() && shard != staged_shards.end() &&
-          !IsShardComplete(*report, staged, shard->second)) {
-        return true;
+      for (const auto& [staged, shards] : staged_versions) {
+        const auto shard = shards.find(assignment.segment_digest());
+        if (assignment.routable() && shard != shards.end() &&
+            !IsShardComplete(*report, *staged, shard->second)) {
+          return true;
+        }
       }
       return !assignment.draining() && !IsReportedWarm(*report, assignment);
     };

@@ -24,12 +24,13 @@ class Observations {
   // long that no wave waits for it.
   std::optional<NodeIndex> FindLaggingNode(const internal::RoutingTable& table,
                                            TimePoint now) const;
-  // The routers' total rate on the previous version. It falls gradually, so a pause changes little.
+  // The routers' total rate on previous versions. It falls gradually, so a pause changes little.
   double GetFallbackQps() const { return fallback_qps_; }
-  // Returns whether, within `period`, a shard of the previous version had only replicas that were
-  // loading. Routers are then not ready, so its clients may have been unable to ask.
-  bool WasPreviousVersionLoading(Duration period, TimePoint now) const {
-    return previous_loading_time_ && now - *previous_loading_time_ < period;
+  // Returns whether, within `period`, a shard of the alias's previous version had only replicas
+  // that were loading. Routers are then not ready, so its clients may have been unable to ask.
+  bool WasPreviousVersionLoading(const std::string& alias, Duration period, TimePoint now) const {
+    const auto found = previous_loading_times_.find(alias);
+    return found != previous_loading_times_.end() && now - found->second < period;
   }
   // Returns whether a replica of the segment has failed, and none has been warm since.
   bool HasFailedSegment(const std::string& digest) const {
@@ -57,7 +58,8 @@ class Observations {
   std::map<uint64_t, TimePoint> table_times_;
   TimePoint snapshot_time_;
   double fallback_qps_ = 0;
-  std::optional<TimePoint> previous_loading_time_;
+  // By alias.
+  std::map<std::string, TimePoint> previous_loading_times_;
   std::vector<std::string> loading_names_;
   // When `loading_names_` last changed.
   TimePoint lag_start_;

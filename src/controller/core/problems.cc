@@ -41,8 +41,10 @@ void AddReplicaProblems(const Snapshot& snapshot, const internal::VersionEntry& 
   add_problem("below_min_replicas", Severity::kCritical, 1, status.min_replicas(),
               fmt::format("fewer than min_replicas={} serving replicas", status.min_replicas()));
   // A rollout lowers the count on purpose.
-  const bool is_rolling_out =
-      snapshot.table->has_next() || snapshot.table->has_previous() || !HasEnded(status.rollout());
+  const v1::AliasStatus& alias =
+      *cluster::FindByAlias(status.aliases(), cluster::GetAliasName(version));
+  const bool is_rolling_out = alias.has_next() || alias.has_previous() ||
+                              (alias.has_rollout() && !HasEnded(alias.rollout()));
   if (!is_active || is_rolling_out) return;
   add_problem("replicas_missing", Severity::kWarning, status.min_replicas(), status.replicas(),
               fmt::format("fewer than replicas={} serving replicas", status.replicas()));
@@ -162,7 +164,10 @@ void AddLogProblems(const Snapshot& snapshot, const Progress& progress, v1::Clus
   memory.Update(snapshot.memory_refusal);
   if (!memory.ok())
     AddProblem(status, "memory_full", Severity::kCritical, std::string(memory.message()));
-  const internal::VersionEntry& active = snapshot.table->active();
+}
+
+void AddMissingVectorProblem(const Snapshot& snapshot, const internal::VersionEntry& active,
+                             v1::ClusterStatus& status) {
   const MissingVectors missing = CountMissingVectors(*snapshot.table, snapshot.reports, active);
   if (missing.overdue_count == 0) return;
   AddProblem(status, "vectors_missing", Severity::kWarning,
@@ -202,12 +207,16 @@ void AddClusterProblems(const Snapshot& snapshot, const Progress& progress,
                         v1::ClusterStatus& status) {
   const internal::RoutingTable& table = *snapshot.table;
   AddQueryProblems(snapshot, status);
-  AddReplicaProblems(snapshot, table.active(), /*is_active=*/true, status);
-  AddReplicaProblems(snapshot, table.previous(), /*is_active=*/false, status);
+  for (const internal::VersionEntry& active : table.active_versions())
+    AddReplicaProblems(snapshot, active, /*is_active=*/true, status);
+  for (const internal::VersionEntry& previous : table.previous_versions())
+    AddReplicaProblems(snapshot, previous, /*is_active=*/false, status);
   AddNodeProblems(snapshot, status);
   AddZoneProblems(table, status);
   AddForeignProcesses(snapshot.reports, status);
   AddLogProblems(snapshot, progress, status);
+  for (const internal::VersionEntry& active : table.active_versions())
+    AddMissingVectorProblem(snapshot, active, status);
 }
 
 }  // namespace lockstep::controller

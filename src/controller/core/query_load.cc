@@ -23,8 +23,8 @@ constexpr double kPreviousRateStep = 1.0 / 16;
 
 // Until the retention has passed, a rollback may return all queries to the previous version.
 double EstimatePreviousQps(const TableUpdate& update, double peak_qps) {
-  if (!update.table.has_previous() || peak_qps == 0) return 0;
-  const internal::Retention& retention = update.GetState().retention();
+  if (!update.GetAlias().HasPrevious() || peak_qps == 0) return 0;
+  const internal::Retention& retention = update.GetAlias().GetRetention();
   if (GetRetentionTimeMs(update, retention) < retention.earliest_time_ms() ||
       IsPreviousVersionRecent(update)) {
     return peak_qps;
@@ -40,16 +40,17 @@ void RecordBusyThreads(TableUpdate& update) {
   auto& peaks = *update.GetMutableState().mutable_hourly_peaks();
   double busy_count = 0;
   for (const auto& [name, report] : update.reports.nodes) busy_count += report->busy_thread_count();
-  if (peaks.empty() || !table.has_active() || table.has_next()) return;
+  if (peaks.empty() || table.active_versions().empty() || !table.next_versions().empty()) return;
   internal::HourlyPeak& peak = *peaks.rbegin();
   const double qps = SumOrdinaryQps(update.reports);
   const bool is_busier = busy_count > kRecordingStep * peak.busy_thread_count();
   const bool is_faster = qps > kRecordingStep * peak.steady_qps();
-  if ((!is_busier && !is_faster) ||
-      std::ranges::min(CountServingReplicas(table, update.reports, table.active())) <
-          std::min<size_t>(update.options.placement.replicas, table.nodes_size())) {
+  const auto lacks_replicas = [&](const internal::VersionEntry& version) {
+    return std::ranges::min(CountServingReplicas(table, update.reports, version)) <
+           std::min<size_t>(update.options.placement.replicas, table.nodes_size());
+  };
+  if ((!is_busier && !is_faster) || std::ranges::any_of(table.active_versions(), lacks_replicas))
     return;
-  }
   if (is_busier) peak.set_busy_thread_count(busy_count);
   if (is_faster) peak.set_steady_qps(qps);
 }
@@ -70,10 +71,11 @@ uint32_t CountSearchThreads(const Reports& reports) {
 QueryLoad EstimateQueryLoad(const TableUpdate& update) {
   const internal::RoutingTable& table = update.table;
   QueryLoad load{.sub_query_seconds = kMessageSeconds};
-  if (!table.has_active() || update.reports.nodes.empty()) return load;
+  if (!update.GetAlias().HasActive() || update.reports.nodes.empty()) return load;
   load.threads_per_node =
       std::max(1.0, 1.0 * CountSearchThreads(update.reports) / update.reports.nodes.size());
-  const std::optional<QueryCost> cost = EstimateQueryCost(update.reports, table.active());
+  const std::optional<QueryCost> cost =
+      EstimateQueryCost(update.reports, update.GetAlias().GetActive());
   if (cost) {
     load.search_seconds = cost->whole_seconds - cost->sub_query_seconds;
     load.sub_query_seconds += cost->sub_query_seconds;
@@ -81,7 +83,7 @@ QueryLoad EstimateQueryLoad(const TableUpdate& update) {
   const internal::HourlyPeak peak = GetPeakLoad(update.GetState(), update.wall_time_ms);
   if (peak.qps() == 0) return load;
   const double fan_out =
-      std::min<double>(table.active().segments_size(),
+      std::min<double>(update.GetAlias().GetActive().segments_size(),
                        std::ceil(1.0 * table.nodes_size() / update.options.placement.replicas));
   // The peak measures the whole cost of a query at the steady fan-out.
   double query_seconds = peak.busy_thread_count() / peak.qps();

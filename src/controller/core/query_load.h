@@ -17,6 +17,8 @@ double SumOrdinaryQps(const Reports& reports);
 // The sum over the nodes that hold a lease.
 uint32_t CountSearchThreads(const Reports& reports);
 
+// The aliases share the nodes, and clients may move between them, so each is planned for the load
+// of all.
 QueryLoad EstimateQueryLoad(const TableUpdate& update);
 
 }  // namespace lockstep::controller

@@ -1,3 +1,4 @@
+#include "cluster/testing/default_alias.h"
 #include "common/testing/assertions.h"
 #include "controller/testing/rollout_fixture.h"
 
@@ -28,10 +29,10 @@ TEST_F(RetentionTest, IgnoresStepsOfTheWallClock) {
   RollOutWithMaxRetain(1h);
   cluster_.StepWallClock(2h);
   cluster_.AdvanceTime(59min);
-  EXPECT_TRUE(GetTable().has_previous());
+  EXPECT_TRUE(HasPrevious(GetTable()));
   cluster_.StepWallClock(-24h);
   cluster_.AdvanceTime(1min);
-  EXPECT_FALSE(GetTable().has_previous());
+  EXPECT_FALSE(HasPrevious(GetTable()));
 }
 
 TEST_F(RetentionTest, NewLeaderContinuesTheTimer) {
@@ -40,25 +41,25 @@ TEST_F(RetentionTest, NewLeaderContinuesTheTimer) {
   cluster_.ReplaceLeader();
   cluster_.StepWallClock(2h);
   cluster_.AdvanceTime(9min);
-  EXPECT_TRUE(GetTable().has_previous());
+  EXPECT_TRUE(HasPrevious(GetTable()));
   cluster_.AdvanceTime(1min);
-  EXPECT_FALSE(GetTable().has_previous());
+  EXPECT_FALSE(HasPrevious(GetTable()));
 }
 
 TEST_F(RetentionTest, RetentionWithoutACheckpointStartsFromTheWallClock) {
   RollOutWithMaxRetain(1h);
   cluster_.StepWallClock(50min);
   RunCommand([](TableUpdate& update) {
-    internal::Retention& retention = *update.GetMutableState().mutable_retention();
+    internal::Retention& retention = *update.GetMutableState().mutable_retentions(0);
     retention.clear_checkpoint_time_ms();
     retention.clear_checkpoint_table_number();
     retention.clear_start_table_number();
     return MakeResponse(0);
   });
   cluster_.AdvanceTime(9min);
-  EXPECT_TRUE(GetTable().has_previous());
+  EXPECT_TRUE(HasPrevious(GetTable()));
   cluster_.AdvanceTime(1min);
-  EXPECT_FALSE(GetTable().has_previous());
+  EXPECT_FALSE(HasPrevious(GetTable()));
 }
 
 TEST_F(RetentionTest, VersionIsNotIdleWhileItsReplicasLoadAfterARestart) {
@@ -70,18 +71,18 @@ TEST_F(RetentionTest, VersionIsNotIdleWhileItsReplicasLoadAfterARestart) {
   cluster_.AdvanceTime(5min);
   for (auto& [name, node] : cluster_.nodes) node.stalled = false;
   cluster_.AdvanceTime(9s);
-  EXPECT_TRUE(GetTable().has_previous());
+  EXPECT_TRUE(HasPrevious(GetTable()));
   cluster_.AdvanceTime(1s);
-  EXPECT_FALSE(GetTable().has_previous());
+  EXPECT_FALSE(HasPrevious(GetTable()));
 }
 
 TEST_F(RetentionTest, VersionWithALostShardBecomesIdle) {
   RunRollout(second_);
-  const std::string digest = GetTable().previous().segments(0).digest();
+  const std::string digest = GetPrevious(GetTable()).segments(0).digest();
   cluster_.corrupt_digests.insert(digest);
   for (auto& [name, node] : cluster_.nodes) node.warm_digests.erase(digest);
   cluster_.AdvanceTime(5min);
-  EXPECT_FALSE(GetTable().has_previous());
+  EXPECT_FALSE(HasPrevious(GetTable()));
 }
 
 TEST_F(RetentionTest, FrequentWritesDoNotKeepAnUnusedVersion) {
@@ -89,11 +90,11 @@ TEST_F(RetentionTest, FrequentWritesDoNotKeepAnUnusedVersion) {
   options.set_retain_ms(0);
   RunRollout(second_, options);
   for (int step = 0; step < 3; ++step) {
-    EXPECT_TRUE(GetTable().has_previous());
+    EXPECT_TRUE(HasPrevious(GetTable()));
     cluster_.AppendLogEntry();
     cluster_.AdvanceTime(4s);
   }
-  EXPECT_FALSE(GetTable().has_previous());
+  EXPECT_FALSE(HasPrevious(GetTable()));
 }
 
 }  // namespace

@@ -16,19 +16,20 @@ bool IsReferenced(const internal::VersionEntry& version,
           reference.manifest_digest() == version.manifest().digest());
 }
 
-const internal::VersionEntry* FindListedVersion(const internal::RoutingTable& table,
+const internal::VersionEntry* FindListedVersion(const cluster::Alias& alias,
                                                 const internal::VersionReference& reference) {
-  for (const internal::VersionEntry* version : {&table.active(), &table.previous(), &table.next(),
-                                                &table.controller().rollback_target().version()}) {
+  for (const internal::VersionEntry* version :
+       {&alias.GetActive(), &alias.GetPrevious(), &alias.GetNext(),
+        &alias.GetRollbackTarget().version()}) {
     if (IsReferenced(*version, reference)) return version;
   }
   return nullptr;
 }
 
-absl::StatusOr<internal::VersionEntry> GetTargetEntry(const internal::RoutingTable& table,
+absl::StatusOr<internal::VersionEntry> GetTargetEntry(const cluster::Alias& alias,
                                                       const internal::VersionReference& target,
                                                       const internal::VersionEntry& stored) {
-  if (const internal::VersionEntry* listed = FindListedVersion(table, target)) return *listed;
+  if (const internal::VersionEntry* listed = FindListedVersion(alias, target)) return *listed;
   if (IsReferenced(stored, target)) return stored;
   if (stored.name() != target.name())
     return absl::AbortedError("busy: another version became active during the command");
@@ -48,16 +49,17 @@ v1::CommandResponse MakeUnchangedResponse(TableUpdate& update, const std::string
 CommandResult BeginRollback(TableUpdate& update, const internal::VersionReference& target,
                             const internal::VersionEntry& stored) {
   LOCKSTEP_ASSIGN_OR_RETURN(const internal::VersionEntry version,
-                            GetTargetEntry(update.table, target, stored));
+                            GetTargetEntry(update.GetAlias(), target, stored));
   if (v1::Rollout* pending = FindPendingRollout(update)) {
-    const internal::VersionEntry& staged = GetTargetVersion(update.table);
+    const internal::VersionEntry& staged = GetTargetVersion(update.GetAlias());
     const bool has_target = IsSameVersion(staged, version);
     if (has_target && pending->rollback()) {
       pending->mutable_options()->set_hold(false);
       return MakeResponse(pending->id());
     }
     // A refresh of the withdrawn version is obsolete, and frequent ones must not block a rollback.
-    if (!has_target && staged.base_manifest_digest() != update.table.active().manifest().digest())
+    if (!has_target &&
+        staged.base_manifest_digest() != update.GetAlias().GetActive().manifest().digest())
       return CheckNoPendingRollout(update);
     AbortIfStaging(update, {}, pending->version(), "rollback");
   }
@@ -72,24 +74,27 @@ CommandResult BeginRollback(TableUpdate& update, const internal::VersionReferenc
 
 std::optional<internal::VersionReference> FindUnlistedRollbackTarget(
     const internal::RoutingTable& table, const std::string& version, RollbackDirection direction) {
-  const auto target = direction == RollbackDirection::kFrom ? FindReplacedVersion(table, version)
-                                                            : FindEarlierVersion(table, version);
-  return target && FindListedVersion(table, *target) == nullptr ? target : std::nullopt;
+  const cluster::Alias alias = FindAliasOfVersion(table, version);
+  const auto target = direction == RollbackDirection::kFrom ? FindReplacedVersion(alias, version)
+                                                            : FindEarlierVersion(alias, version);
+  return target && FindListedVersion(alias, *target) == nullptr ? target : std::nullopt;
 }
 
 CommandResult StartRollbackFrom(TableUpdate& update, std::span<const Validation> validations,
                                 const std::string& version, const internal::VersionEntry& stored) {
   LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateName("version", version));
+  update.alias_name = FindAliasOfVersion(update.table, version).GetName();
   const bool has_aborted = AbortIfStaging(update, validations, version, "rollback") != 0;
-  if (const auto target = FindReplacedVersion(update.table, version))
+  if (const auto target = FindReplacedVersion(update.GetAlias(), version))
     return BeginRollback(update, *target, stored);
-  const std::string active = update.table.has_active() ? update.table.active().name() : "none";
+  const std::string active =
+      update.GetAlias().HasActive() ? update.GetAlias().GetActive().name() : "none";
   if (has_aborted) {
     return MakeResponse(0, fmt::format("the rollout of version {} is aborted; the active version "
                                        "is {}",
                                        version, active));
   }
-  if (IsInActiveLineage(update.table, version)) {
+  if (IsInActiveLineage(update.GetAlias(), version)) {
     return absl::FailedPreconditionError(
         fmt::format("no other version has been active before version {}", version));
   }
@@ -101,7 +106,8 @@ CommandResult StartRollbackFrom(TableUpdate& update, std::span<const Validation>
 CommandResult StartRollbackTo(TableUpdate& update, const std::string& version,
                               const internal::VersionEntry& stored) {
   LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateName("version", version));
-  if (version == update.table.active().name()) {
+  update.alias_name = FindAliasOfVersion(update.table, version).GetName();
+  if (version == update.GetAlias().GetActive().name()) {
     // That rollback would otherwise replace `version` after this command has succeeded.
     if (const v1::Rollout* pending = FindPendingRollout(update);
         pending != nullptr && pending->rollback()) {
@@ -110,7 +116,7 @@ CommandResult StartRollbackTo(TableUpdate& update, const std::string& version,
     return MakeUnchangedResponse(
         update, fmt::format("nothing changed: version {} is already active", version));
   }
-  if (const auto target = FindEarlierVersion(update.table, version))
+  if (const auto target = FindEarlierVersion(update.GetAlias(), version))
     return BeginRollback(update, *target, stored);
   return absl::FailedPreconditionError(fmt::format(
       "version {0} is not among the recently active versions; use `rollout {0}`", version));

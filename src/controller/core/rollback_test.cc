@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "cluster/testing/default_alias.h"
 #include "common/testing/assertions.h"
 #include "controller/testing/rollout_fixture.h"
 
@@ -17,7 +18,7 @@ class RollbackTest : public TwoVersionFixture {
  protected:
   // Refreshes the active version.
   Candidate RollOutRefresh(const std::string& name) {
-    Candidate refresh = MakeRefresh(name, {.version = GetTable().active()}, {0});
+    Candidate refresh = MakeRefresh(name, {.version = GetActive(GetTable())}, {0});
     RunRollout(refresh);
     EXPECT_EQ(GetActiveName(), name);
     return refresh;
@@ -258,9 +259,10 @@ TEST(LostVersionTest, RollbackFitsInRationedMemoryAfterAnyOrderOfFailures) {
     run_random_steps();
     for (auto& [name, node] : cluster.nodes) node.stalled = false;
     cluster.GetNode(seed % 3).live = !loses_node;
-    for (int step = 0; step < 200 && cluster.GetTable().active().name() != "v1"; ++step)
+    for (int step = 0; step < 200 && GetActive(cluster.GetTable()).name() != "v1"; ++step)
       cluster.RunStep();
-    EXPECT_EQ(cluster.GetTable().active().name(), "v1") << cluster.GetRollout().ShortDebugString();
+    EXPECT_EQ(GetActive(cluster.GetTable()).name(), "v1")
+        << cluster.GetRollout().ShortDebugString();
     cluster.RunUntilStable();
     EXPECT_THAT(cluster.ListHolders(intact.version),
                 testing::Each(testing::SizeIs(testing::Ge(2))));

@@ -32,9 +32,9 @@ std::string DescribeFirstReplica(const TableUpdate& update, const Describer& des
 
 // Returns why the next version must not become active, or nothing.
 std::string FindRejection(const TableUpdate& update, const v1::Rollout& rollout) {
-  const internal::VersionEntry& version = update.table.next();
+  const internal::VersionEntry& version = update.GetAlias().GetNext();
   const ShardsByDigest next = IndexShards(version);
-  const ShardsByDigest active = IndexShards(update.table.active());
+  const ShardsByDigest active = IndexShards(update.GetAlias().GetActive());
   std::string failure = DescribeFirstReplica(
       update, [&](const internal::NodeEntry& node, const internal::ReplicaReport& replica) {
         const auto shard = next.find(replica.segment_digest());
@@ -79,7 +79,7 @@ std::string DescribePlan(const TableUpdate& update, const PlanResult& plan) {
   return fmt::format("replicas to become warm{}", error);
 }
 
-void CountProgress(const Placement& placement, Progress& progress) {
+void CountProgress(const Placement& placement, RolloutProgress& progress) {
   const uint32_t required_count =
       placement.HasNextVersion() ? placement.GetPolicy().min_replicas : placement.GetTargetCount();
   for (SegmentIndex segment = 0; segment < placement.GetSegments().size(); ++segment) {
@@ -109,7 +109,7 @@ std::vector<uint32_t> CountReplicasForReturn(const TableUpdate& update,
                                              const internal::VersionEntry& version) {
   uint32_t max_count = update.options.placement.min_replicas;
   const std::vector<uint32_t> active_counts =
-      CountServingReplicas(update.table, update.reports, update.table.active());
+      CountServingReplicas(update.table, update.reports, update.GetAlias().GetActive());
   for (const uint32_t count : active_counts) max_count = std::min(max_count, count);
   const std::optional<NodeIndex> lagging_node =
       update.observations.FindLaggingNode(update.table, update.now);
@@ -124,7 +124,7 @@ std::vector<uint32_t> CountReplicasForReturn(const TableUpdate& update,
     }
   }
   // A shared segment loads through the active version, so not at all if that version is unreadable.
-  const ShardsByDigest active_shards = IndexShards(update.table.active());
+  const ShardsByDigest active_shards = IndexShards(update.GetAlias().GetActive());
   for (const auto& [digest, shard] : shards) {
     const auto shared = active_shards.find(digest);
     const bool is_unavailable = shared != active_shards.end() && active_counts[shared->second] == 0;
@@ -160,10 +160,10 @@ std::string DescribeUnpreparedRouters(const TableUpdate& update,
 // Returns what keeps the rollout's version from being activated now.
 std::string DescribeStagingWait(const TableUpdate& update, const std::string& plan_waiting_for) {
   if (!plan_waiting_for.empty()) return plan_waiting_for;
-  const internal::VersionEntry& version = GetTargetVersion(update.table);
+  const internal::VersionEntry& version = GetTargetVersion(update.GetAlias());
   return DescribeMissingReplicas(
       update, version,
-      update.table.has_next()
+      update.GetAlias().HasNext()
           ? std::vector(version.segments_size(), update.options.placement.min_replicas)
           : CountReplicasForReturn(update, version));
 }
@@ -172,7 +172,7 @@ std::string DescribeStagingWait(const TableUpdate& update, const std::string& pl
 // rollout that `activate` has released is held again, once the counts include the writes before
 // that command.
 std::string ApplyMissingVectorLimit(TableUpdate& update, v1::Rollout& rollout) {
-  const internal::VersionEntry& version = GetTargetVersion(update.table);
+  const internal::VersionEntry& version = GetTargetVersion(update.GetAlias());
   const MissingVectors missing = CountMissingVectors(update.table, update.reports, version);
   const uint64_t max_count = rollout.options().max_missing_vectors();
   if (rollout.rollback() || missing.overdue_count <= max_count) return "";
@@ -180,10 +180,9 @@ std::string ApplyMissingVectorLimit(TableUpdate& update, v1::Rollout& rollout) {
       "{} items in space {}, more than --max-missing-vectors={}; `missing-vectors --space {}` "
       "lists them",
       missing.overdue_count, version.space(), max_count, version.space());
-  internal::ControllerState& state = update.GetMutableState();
-  if (!state.has_release_log_position() || missing.log_position < state.release_log_position())
+  if (!rollout.has_release_log_position() || missing.log_position < rollout.release_log_position())
     return "the missing vectors of " + details;
-  state.clear_release_log_position();
+  rollout.clear_release_log_position();
   rollout.mutable_options()->set_hold(true);
   rollout.set_reason("vectors are missing for " + details);
   update.must_be_logged = true;
@@ -200,7 +199,7 @@ std::string AdvanceStaging(TableUpdate& update, v1::Rollout& rollout,
   if (std::string waiting_for = ApplyMissingVectorLimit(update, rollout); !waiting_for.empty())
     return waiting_for;
   // No router is prepared for a version with a shard that loads only after the activation.
-  const internal::VersionEntry& version = GetTargetVersion(update.table);
+  const internal::VersionEntry& version = GetTargetVersion(update.GetAlias());
   if (std::string waiting_for = DescribeUnpreparedRouters(update, version);
       !waiting_for.empty() &&
       std::ranges::min(CountServingReplicas(update.table, update.reports, version)) > 0) {
@@ -223,8 +222,9 @@ bool HasReceivedActivation(const TableUpdate& update) {
 // assumed to match. The one that lacks the other is dropped.
 void DropUnmatchedRollout(TableUpdate& update) {
   v1::Rollout* pending = FindPendingRollout(update);
-  if (pending == nullptr) return update.table.clear_next();
-  const internal::VersionEntry& version = GetTargetVersion(update.table);
+  if (pending == nullptr)
+    return cluster::EraseByAlias(*update.table.mutable_next_versions(), update.alias_name);
+  const internal::VersionEntry& version = GetTargetVersion(update.GetAlias());
   if (version.name() != pending->version() || version.segments().empty()) {
     FailRollout(update, *pending, v1::ROLLOUT_PHASE_REJECTED,
                 "the routing table does not list its version");
@@ -236,7 +236,7 @@ std::string UpdateVersions(TableUpdate& update) {
   DropUnmatchedRollout(update);
   AdvanceRetentionClock(update);
   v1::Rollout* rollout = FindOpenRollout(update);
-  if (rollout != nullptr && update.table.has_next()) {
+  if (rollout != nullptr && update.GetAlias().HasNext()) {
     if (const std::string reason = FindRejection(update, *rollout); !reason.empty()) {
       if (!update.is_log_writable) return kStoreWait;
       FailRollout(update, *rollout, v1::ROLLOUT_PHASE_REJECTED, reason);
@@ -254,14 +254,14 @@ std::string UpdateVersions(TableUpdate& update) {
     if (!HasReceivedActivation(update)) return "a router or a node to receive the epoch";
     rollout->set_phase(v1::ROLLOUT_PHASE_ACTIVE);
   }
-  if (IsFrozen(update.table) || !update.table.has_previous()) return "";
+  if (IsFrozen(update.table) || !update.GetAlias().HasPrevious()) return "";
   // A pending append may hold a rollback to the previous version.
   return update.is_log_writable ? ApplyRetention(update) : kStoreWait;
 }
 
 // `plan_waiting_for` is empty if the planner has nothing left to do for `rollout`.
 void AdvancePhase(TableUpdate& update, v1::Rollout& rollout, const std::string& plan_waiting_for,
-                  Progress& progress) {
+                  RolloutProgress& progress) {
   if (!progress.waiting_for.empty()) return;
   progress.waiting_for = plan_waiting_for;
   if (rollout.epoch() == 0) {
@@ -276,13 +276,59 @@ void AdvancePhase(TableUpdate& update, v1::Rollout& rollout, const std::string& 
   }
 }
 
+// Returns the aliases in the order in which they load: rollbacks, then the older rollouts.
+std::vector<std::string> OrderAliases(const internal::RoutingTable& table) {
+  std::vector<std::string> names;
+  const auto add_name = [&](std::string_view name) {
+    if (std::ranges::find(names, name) == names.end()) names.emplace_back(name);
+  };
+  for (const bool is_rollback : {true, false}) {
+    for (const v1::Rollout& rollout : table.controller().rollouts()) {
+      if (!HasEnded(rollout) && rollout.rollback() == is_rollback)
+        add_name(cluster::GetAliasName(rollout));
+    }
+  }
+  for (const cluster::Alias& alias : cluster::ListAliases(table)) add_name(alias.GetName());
+  return names;
+}
+
+// Gives up one of the reserves that may keep a staged version from fitting.
+void ReduceMemoryReserves(TableUpdate& update) {
+  auto* next = cluster::FindByAlias(*update.table.mutable_next_versions(), update.alias_name);
+  if (next != nullptr && next->memory_share() > 0) return next->clear_memory_share();
+  internal::ControllerState& state = update.GetMutableState();
+  state.live_reserve_bytes() > 0 ? state.set_live_reserve_bytes(0)
+                                 : state.clear_live_reserve_bytes();
+}
+
+// Plans the replicas of the alias. With `is_queued`, it starts only repairs.
+PlanResult PlanReplicas(TableUpdate& update, CachingPlanner& planner, bool is_queued,
+                        RolloutProgress& progress) {
+  Placement placement = ReadPlacement(update);
+  if (!IsFrozen(update.table)) EvictForLiveReserve(update, placement);
+  const PlanResult plan = planner.PlanNextWave(
+      placement, {.frozen = IsFrozen(update.table),
+                  .unloading = is_queued || IsUnloading(update),
+                  .lagging_node = update.observations.FindLaggingNode(update.table, update.now)});
+  WritePlacement(placement, update);
+  // The shortfall that a missing node causes ends with its return.
+  if (plan.shortfall.replica_count > 0 &&
+      std::ranges::none_of(update.table.nodes(), &internal::NodeEntry::suspect)) {
+    ReduceMemoryReserves(update);
+  }
+  if (FindOpenRollout(update) != nullptr) CountProgress(placement, progress);
+  return plan;
+}
+
 }  // namespace
 
 bool HasEnded(const v1::Rollout& rollout) { return rollout.phase() >= v1::ROLLOUT_PHASE_COMPLETE; }
 
 v1::Rollout* FindOpenRollout(TableUpdate& update) {
   auto& rollouts = *update.GetMutableState().mutable_rollouts();
-  const auto rollout = std::ranges::find_if_not(rollouts, HasEnded);
+  const auto rollout = std::ranges::find_if(rollouts, [&](const v1::Rollout& entry) {
+    return !HasEnded(entry) && cluster::GetAliasName(entry) == update.alias_name;
+  });
   return rollout == rollouts.end() ? nullptr : &*rollout;
 }
 
@@ -293,15 +339,15 @@ v1::Rollout* FindPendingRollout(TableUpdate& update) {
 
 const internal::VersionEntry& GetPendingVersion(TableUpdate& update) {
   return FindPendingRollout(update) == nullptr ? internal::VersionEntry::default_instance()
-                                               : GetTargetVersion(update.table);
+                                               : GetTargetVersion(update.GetAlias());
 }
 
 void FailRollout(TableUpdate& update, v1::Rollout& rollout, v1::RolloutPhase phase,
                  const std::string& reason) {
   rollout.set_phase(phase);
   rollout.set_reason(reason);
-  update.table.clear_next();
-  update.GetMutableState().clear_release_log_position();
+  rollout.clear_release_log_position();
+  cluster::EraseByAlias(*update.table.mutable_next_versions(), update.alias_name);
   update.must_be_logged = true;
 }
 
@@ -311,27 +357,39 @@ absl::Status CheckNotHeldAgain(const v1::Rollout& rollout) {
       fmt::format("version {} stays held: {}", rollout.version(), rollout.reason()));
 }
 
-Progress AdvanceRollout(TableUpdate& update, CachingPlanner& planner) {
-  Progress progress{.waiting_for = UpdateVersions(update)};
-  Placement placement = ReadPlacement(update);
-  if (!IsFrozen(update.table)) EvictForLiveReserve(update, placement);
-  const PlanResult plan = planner.PlanNextWave(
-      placement, {.frozen = IsFrozen(update.table),
-                  .unloading = IsUnloading(update),
-                  .lagging_node = update.observations.FindLaggingNode(update.table, update.now)});
-  WritePlacement(placement, update);
-  CompleteJoins(update, plan.settled);
-  // The shortfall that a missing node causes ends with its return.
-  if (plan.shortfall.replica_count > 0 &&
-      std::ranges::none_of(update.table.nodes(), &internal::NodeEntry::suspect)) {
-    internal::ControllerState& state = update.GetMutableState();
-    state.live_reserve_bytes() > 0 ? state.set_live_reserve_bytes(0)
-                                   : state.clear_live_reserve_bytes();
+Progress AdvanceRollouts(TableUpdate& update, AliasPlanners& planners) {
+  const std::vector<std::string> names = OrderAliases(update.table);
+  std::erase_if(planners,
+                [&](const auto& entry) { return std::ranges::count(names, entry.first) == 0; });
+  Progress progress;
+  for (const std::string& name : names) {
+    update.alias_name = name;
+    progress.rollouts[name].waiting_for = UpdateVersions(update);
   }
+  if (names.size() > 1) RepairAcrossAliases(update);
 
-  if (v1::Rollout* rollout = FindOpenRollout(update)) {
-    CountProgress(placement, progress);
-    AdvancePhase(update, *rollout, DescribePlan(update, plan), progress);
+  std::map<std::string, std::string> plan_waits;
+  // Set once an alias is loading its staged version.
+  std::string queue_wait;
+  bool is_settled = true;
+  for (const std::string& name : names) {
+    update.alias_name = name;
+    const v1::Rollout* rollout = FindOpenRollout(update);
+    const bool is_staging = rollout != nullptr && rollout->phase() == v1::ROLLOUT_PHASE_STAGING &&
+                            update.GetAlias().HasNext();
+    const bool is_queued = is_staging && !queue_wait.empty();
+    const PlanResult plan =
+        PlanReplicas(update, planners[name], is_queued, progress.rollouts[name]);
+    is_settled &= plan.settled;
+    if (rollout != nullptr) plan_waits[name] = is_queued ? queue_wait : DescribePlan(update, plan);
+    if (is_staging && !is_queued && !plan.settled)
+      queue_wait = fmt::format("version {} of alias {} to load", rollout->version(), name);
+  }
+  CompleteJoins(update, is_settled);
+
+  for (const auto& [name, plan_wait] : plan_waits) {
+    update.alias_name = name;
+    AdvancePhase(update, *FindOpenRollout(update), plan_wait, progress.rollouts[name]);
   }
   return progress;
 }

@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -12,19 +13,26 @@
 
 namespace lockstep::controller {
 
-// What the table does not store, because it changes too often.
-struct Progress {
-  // These three describe the rollout in progress.
+struct RolloutProgress {
   std::string waiting_for;
   uint32_t warm_replica_count = 0;
   uint32_t planned_replica_count = 0;
+};
+
+// What the table does not store, because it changes too often.
+struct Progress {
+  // Of the rollout in progress, by alias.
+  std::map<std::string, RolloutProgress, std::less<>> rollouts;
   // The live nodes that have long lacked an entry of the log.
   std::vector<std::string> stale_nodes;
 };
 
+// By alias.
+using AliasPlanners = std::map<std::string, CachingPlanner>;
+
 bool HasEnded(const v1::Rollout& rollout);
 
-// Returns the rollout that has not ended, or null.
+// Returns the alias's rollout that has not ended, or null.
 v1::Rollout* FindOpenRollout(TableUpdate& update);
 
 // Returns the open rollout if it has not been activated, or null.
@@ -40,8 +48,8 @@ void FailRollout(TableUpdate& update, v1::Rollout& rollout, v1::RolloutPhase pha
 // hold.
 absl::Status CheckNotHeldAgain(const v1::Rollout& rollout);
 
-// Plans the replicas, and takes the rollout in progress as far as the reports allow.
-Progress AdvanceRollout(TableUpdate& update, CachingPlanner& planner);
+// Plans the replicas, and takes the rollouts in progress as far as the reports allow.
+Progress AdvanceRollouts(TableUpdate& update, AliasPlanners& planners);
 
 // Returns the routers that hold a lease and may still start a query on a table before
 // `table_number`.

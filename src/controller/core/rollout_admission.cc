@@ -6,16 +6,19 @@
 #include "change_log/memory_admission.h"
 #include "common/units.h"
 #include "controller/core/assignments.h"
+#include "controller/core/core.h"
 #include "controller/core/membership.h"
 #include "controller/core/query_load.h"
 #include "controller/core/rollout.h"
 #include "controller/core/versions.h"
 #include "controller/planner/dry_run.h"
+#include "manifest/names.h"
 
 namespace lockstep::controller {
 namespace {
 
 constexpr int kRolloutHistorySize = 32;
+constexpr size_t kMaxAliasCount = 8;
 // etcd's default request limit of 1.5 MiB, less the histories.
 constexpr uint64_t kMaxTableBytes = 1'500'000;
 // An assignment, or a segment of a version.
@@ -30,16 +33,36 @@ absl::Status CheckOptions(const v1::RolloutOptions& options) {
       "retain_ms and max_retain_ms must not exceed {}, but one is {}", kMaxRetainMs, longest_ms));
 }
 
+// A query vector selects the alias by its space.
+absl::Status CheckAliasMayTake(const TableUpdate& update, const internal::VersionEntry& version) {
+  LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateName("alias", update.alias_name));
+  for (const internal::VersionEntry* other : cluster::ListVersions(update.table)) {
+    const std::string_view alias = cluster::GetAliasName(*other);
+    if (other->space() != version.space() || alias == update.alias_name) continue;
+    return absl::FailedPreconditionError(fmt::format(
+        "version {0} is in space {1}, which belongs to alias {2} while version {3} is resident; "
+        "use --alias {2}, or build it with another --space",
+        version.name(), version.space(), alias, other->name()));
+  }
+  const std::vector<cluster::Alias> aliases = cluster::ListAliases(update.table);
+  if (aliases.size() < kMaxAliasCount ||
+      std::ranges::count(aliases, update.alias_name, &cluster::Alias::GetName) > 0) {
+    return absl::OkStatus();
+  }
+  return absl::ResourceExhaustedError(fmt::format(
+      "a cluster has at most {} aliases; free one with `alias delete`", kMaxAliasCount));
+}
+
 absl::Status CheckBaseIsActive(const TableUpdate& update, const Candidate& candidate,
                                const v1::RolloutOptions& options) {
-  const internal::VersionEntry& active = update.table.active();
+  const internal::VersionEntry& active = update.GetAlias().GetActive();
   if (!options.force() && !candidate.base_manifest_digest.empty() &&
       candidate.base_manifest_digest != active.manifest().digest()) {
     return absl::FailedPreconditionError(fmt::format(
         "version {} is a refresh of base {}, which is not the active version ({}); rebuild it on "
         "the active version or use --force",
         candidate.version.name(), candidate.base_name,
-        update.table.has_active() ? active.name() : "none"));
+        update.GetAlias().HasActive() ? active.name() : "none"));
   }
   return absl::OkStatus();
 }
@@ -47,8 +70,8 @@ absl::Status CheckBaseIsActive(const TableUpdate& update, const Candidate& candi
 // Returns whether `version` is active, and its rollout waits for routers to confirm the epoch.
 bool IsAwaitingConfirmation(TableUpdate& update, const internal::VersionEntry& version) {
   const v1::Rollout* rollout = FindOpenRollout(update);
-  return IsSameVersion(version, update.table.active()) && rollout != nullptr &&
-         rollout->epoch() == update.table.epoch() && rollout->phase() != v1::ROLLOUT_PHASE_ACTIVE;
+  return IsSameVersion(version, update.GetAlias().GetActive()) && rollout != nullptr &&
+         rollout->epoch() != 0 && rollout->phase() != v1::ROLLOUT_PHASE_ACTIVE;
 }
 
 // Like CheckNoPendingRollout, but a version that no retry can admit is refused for its base.
@@ -58,7 +81,7 @@ absl::Status CheckMayStage(TableUpdate& update, const Candidate& candidate,
   absl::Status status = CheckNoPendingRollout(update);
   if (!status.ok() &&
       candidate.base_manifest_digest != GetPendingVersion(update).manifest().digest() &&
-      !IsSameVersion(candidate.version, update.table.active())) {
+      !IsSameVersion(candidate.version, update.GetAlias().GetActive())) {
     LOCKSTEP_RETURN_IF_ERROR(CheckBaseIsActive(update, candidate, options));
   }
   return status;
@@ -72,11 +95,15 @@ absl::Status CheckContent(const TableUpdate& update, const Candidate& candidate,
   return options.accept_content_change() ? absl::OkStatus() : candidate.content_gate;
 }
 
-// A table that etcd refuses would block repairs too. The estimate is for two versions of this size
+// A table that etcd refuses would block repairs too. The estimate is for two versions of each alias
 // with all their replicas, so that a version that is admitted can also be replaced.
 absl::Status CheckTableSize(const TableUpdate& update, const internal::VersionEntry& version) {
-  const uint64_t shard_count =
-      std::max(version.segments_size(), update.table.active().segments_size());
+  uint64_t shard_count =
+      std::max(version.segments_size(), update.GetAlias().GetActive().segments_size());
+  for (const cluster::Alias& other : cluster::ListAliases(update.table)) {
+    if (other.GetName() == update.alias_name) continue;
+    shard_count += std::max(other.GetActive().segments_size(), other.GetNext().segments_size());
+  }
   const uint64_t replicas = update.options.placement.replicas;
   const uint64_t node_bytes = update.table.nodes_size() * 2 * kCompressedBytesPerEntry;
   const uint64_t shard_bytes = (3 + (2 * replicas)) * kCompressedBytesPerEntry;
@@ -115,6 +142,17 @@ absl::Status CheckFitsBesideChanges(const TableUpdate& update, uint64_t live_byt
                   FormatSize(live_bytes)));
 }
 
+// Requires a next version. Returns the alias's part of the catalog bytes of all aliases.
+double ComputeMemoryShare(const TableUpdate& update) {
+  const auto get_bytes = [](const cluster::Alias& alias) {
+    return std::max(SumIndexBytes(alias.GetActive()), SumIndexBytes(alias.GetNext()));
+  };
+  uint64_t total_bytes = 0;
+  for (const cluster::Alias& alias : cluster::ListAliases(update.table))
+    total_bytes += get_bytes(alias);
+  return static_cast<double>(get_bytes(update.GetAlias())) / static_cast<double>(total_bytes);
+}
+
 // Leaves as much of the memory that changes need as the rollout allows.
 absl::StatusOr<v1::RolloutPlan> ChooseLiveReserve(TableUpdate& update) {
   uint64_t live_bytes = 0;
@@ -129,10 +167,6 @@ absl::StatusOr<v1::RolloutPlan> ChooseLiveReserve(TableUpdate& update) {
     if (!plan.ok() || !CheckPeakIsCarried(*plan, CountSearchThreads(update.reports)).ok()) continue;
     if (reserve_bytes == 0 && live_bytes > 0)
       LOCKSTEP_RETURN_IF_ERROR(CheckFitsBesideChanges(update, live_bytes));
-    for (int node = 0; node < plan->nodes_size(); ++node) {
-      plan->mutable_nodes(node)->set_index_memory_limit_bytes(
-          update.table.nodes(node).index_memory_limit_bytes());
-    }
     return plan;
   }
   update.GetMutableState().clear_live_reserve_bytes();
@@ -141,26 +175,54 @@ absl::StatusOr<v1::RolloutPlan> ChooseLiveReserve(TableUpdate& update) {
   return plan;
 }
 
+// Keeps the alias to its share of the memory if that suffices, so that its hold or its previous
+// version blocks no other alias. The plan's figures are those of whole nodes.
+absl::StatusOr<v1::RolloutPlan> ChooseMemoryReserves(TableUpdate& update) {
+  internal::VersionEntry& next =
+      *cluster::FindByAlias(*update.table.mutable_next_versions(), update.alias_name);
+  const double share = ComputeMemoryShare(update);
+  next.set_memory_share(share < 1 ? share : 0);
+  absl::StatusOr<v1::RolloutPlan> plan = ChooseLiveReserve(update);
+  if (share < 1 &&
+      (!plan.ok() || !CheckPeakIsCarried(*plan, CountSearchThreads(update.reports)).ok())) {
+    next.clear_memory_share();
+    plan = ChooseLiveReserve(update);
+  }
+  LOCKSTEP_RETURN_IF_ERROR(plan.status());
+  const std::vector<uint64_t> other_bytes = CountBytesOfOtherAliases(update);
+  for (int index = 0; index < plan->nodes_size(); ++index) {
+    v1::PlannedNode& node = *plan->mutable_nodes(index);
+    node.set_index_memory_limit_bytes(update.table.nodes(index).index_memory_limit_bytes());
+    node.set_index_bytes(node.index_bytes() + other_bytes[index]);
+    node.set_peak_index_bytes(node.peak_index_bytes() + other_bytes[index]);
+    node.set_final_index_bytes(node.final_index_bytes() + other_bytes[index]);
+  }
+  return plan;
+}
+
 // Makes `version` the one to activate, and predicts its waves. A resident version needs none.
 absl::StatusOr<v1::RolloutPlan> StageVersion(TableUpdate& update,
                                              const internal::VersionEntry& version,
                                              const v1::RolloutOptions& options) {
   v1::RolloutPlan plan;
-  if (!IsSameVersion(version, update.table.previous()) &&
-      !IsSameVersion(version, update.table.active())) {
+  if (!IsSameVersion(version, update.GetAlias().GetPrevious()) &&
+      !IsSameVersion(version, update.GetAlias().GetActive())) {
+    LOCKSTEP_RETURN_IF_ERROR(CheckAliasMayTake(update, version));
     LOCKSTEP_RETURN_IF_ERROR(CheckTableSize(update, version));
     RetirePreviousVersion(update);
-    *update.table.mutable_next() = version;
+    internal::VersionEntry next = version;
+    next.set_alias(update.alias_name);
     // The target of a rollback has that of its earlier activation.
-    update.table.mutable_next()->clear_activation_epoch();
+    next.clear_activation_epoch();
+    cluster::SetByAlias(*update.table.mutable_next_versions(), std::move(next));
     InvalidateFailureReports(update, version);
-    LOCKSTEP_ASSIGN_OR_RETURN(plan, ChooseLiveReserve(update));
+    LOCKSTEP_ASSIGN_OR_RETURN(plan, ChooseMemoryReserves(update));
     if (!options.force())
       LOCKSTEP_RETURN_IF_ERROR(CheckPeakIsCarried(plan, CountSearchThreads(update.reports)));
   }
   plan.set_version(version.name());
   plan.set_shard_count(version.segments_size());
-  const ShardsByDigest active = IndexShards(update.table.active());
+  const ShardsByDigest active = IndexShards(update.GetAlias().GetActive());
   plan.set_changed_segment_count(std::ranges::count_if(
       version.segments(), [&](const auto& segment) { return !active.contains(segment.digest()); }));
   return plan;
@@ -170,8 +232,8 @@ absl::StatusOr<v1::RolloutPlan> StageVersion(TableUpdate& update,
 uint64_t RepeatRollout(TableUpdate& update, const v1::RolloutOptions& options) {
   if (const v1::Rollout* open = FindOpenRollout(update)) return open->id();
   v1::Rollout& rollout =
-      AddRollout(update, update.table.active().name(), options, v1::ROLLOUT_PHASE_ACTIVE);
-  rollout.set_epoch(update.table.epoch());
+      AddRollout(update, update.GetAlias().GetActive().name(), options, v1::ROLLOUT_PHASE_ACTIVE);
+  rollout.set_epoch(update.GetAlias().GetActive().activation_epoch());
   return rollout.id();
 }
 
@@ -181,18 +243,20 @@ uint64_t JoinRollout(TableUpdate& update, const v1::RolloutOptions& options) {
   *rollout.mutable_options() = options;
   if (rollout.rollback()) rollout.mutable_options()->set_force(true);
   rollout.clear_reason();
-  update.GetMutableState().clear_release_log_position();
+  rollout.clear_release_log_position();
   return rollout.id();
 }
 
 absl::Status CheckValidatedEpoch(const TableUpdate& update, const Candidate& candidate) {
-  if (candidate.checked_epoch >= update.table.epoch()) return absl::OkStatus();
+  if (candidate.checked_epoch >= update.table.epoch() ||
+      IsUnchangedSince(update.GetAlias(), candidate.checked_epoch))
+    return absl::OkStatus();
   return absl::AbortedError("busy: another version became active during validation");
 }
 
 absl::Status CheckPreviousIsIdle(TableUpdate& update, const Candidate& candidate) {
   if (!IsWaitingForIdle(update, candidate)) return absl::OkStatus();
-  const internal::VersionEntry& previous = update.table.previous();
+  const internal::VersionEntry& previous = update.GetAlias().GetPrevious();
   return absl::AbortedError(fmt::format(
       "busy: the previous version {} (space {}) has been in use within the last {}; move its "
       "clients to the active space, or free it with the retire command",
@@ -205,11 +269,12 @@ v1::Rollout& AddRollout(TableUpdate& update, const std::string& version,
                         const v1::RolloutOptions& options, v1::RolloutPhase phase) {
   auto& rollouts = *update.GetMutableState().mutable_rollouts();
   const uint64_t id = rollouts.empty() ? 1 : rollouts.rbegin()->id() + 1;
-  // At most one has not ended.
+  // At most one per alias has not ended.
   if (rollouts.size() >= kRolloutHistorySize)
     rollouts.erase(std::ranges::find_if(rollouts, HasEnded));
   v1::Rollout& rollout = *rollouts.Add();
   rollout.set_id(id);
+  rollout.set_alias(update.alias_name);
   rollout.set_version(version);
   rollout.set_phase(phase);
   *rollout.mutable_options() = options;
@@ -236,13 +301,15 @@ absl::StatusOr<v1::Rollout*> BeginStaging(TableUpdate& update,
 
 CommandResult StartRollout(TableUpdate& update, const Candidate& candidate,
                            const v1::RolloutOptions& options) {
+  update.alias_name = cluster::GetAliasName(candidate.version);
   LOCKSTEP_RETURN_IF_ERROR(CheckOptions(options));
+  LOCKSTEP_RETURN_IF_ERROR(CheckAliasMayTake(update, candidate.version));
   if (IsSameVersion(candidate.version, GetPendingVersion(update))) {
     LOCKSTEP_RETURN_IF_ERROR(CheckValidatedEpoch(update, candidate));
     return MakeResponse(JoinRollout(update, options));
   }
   LOCKSTEP_RETURN_IF_ERROR(CheckMayStage(update, candidate, options));
-  if (IsSameVersion(candidate.version, update.table.active()))
+  if (IsSameVersion(candidate.version, update.GetAlias().GetActive()))
     return MakeResponse(RepeatRollout(update, options));
   LOCKSTEP_RETURN_IF_ERROR(CheckValidatedEpoch(update, candidate));
   if (const absl::Status status = CheckContent(update, candidate, options); !status.ok()) {
@@ -259,10 +326,12 @@ CommandResult StartRollout(TableUpdate& update, const Candidate& candidate,
 
 absl::StatusOr<v1::RolloutPlan> PlanRollout(TableUpdate& update, const Candidate& candidate,
                                             const v1::RolloutOptions& options) {
+  update.alias_name = cluster::GetAliasName(candidate.version);
   LOCKSTEP_RETURN_IF_ERROR(CheckOptions(options));
+  LOCKSTEP_RETURN_IF_ERROR(CheckAliasMayTake(update, candidate.version));
   if (!IsSameVersion(candidate.version, GetPendingVersion(update))) {
     LOCKSTEP_RETURN_IF_ERROR(CheckMayStage(update, candidate, options));
-    if (!IsSameVersion(candidate.version, update.table.active())) {
+    if (!IsSameVersion(candidate.version, update.GetAlias().GetActive())) {
       LOCKSTEP_RETURN_IF_ERROR(CheckContent(update, candidate, options));
       LOCKSTEP_RETURN_IF_ERROR(CheckPreviousIsIdle(update, candidate));
     }
@@ -274,9 +343,10 @@ absl::StatusOr<v1::RolloutPlan> PlanRollout(TableUpdate& update, const Candidate
 }
 
 bool IsWaitingForIdle(TableUpdate& update, const Candidate& candidate) {
-  return update.table.has_previous() && CheckNoPendingRollout(update).ok() &&
-         !IsSameVersion(candidate.version, update.table.active()) &&
-         !IsSameVersion(candidate.version, update.table.previous()) &&
+  update.alias_name = cluster::GetAliasName(candidate.version);
+  return update.GetAlias().HasPrevious() && CheckNoPendingRollout(update).ok() &&
+         !IsSameVersion(candidate.version, update.GetAlias().GetActive()) &&
+         !IsSameVersion(candidate.version, update.GetAlias().GetPrevious()) &&
          !IsPreviousVersionIdle(update);
 }
 

@@ -13,6 +13,7 @@ namespace lockstep::controller {
 
 // What the store says about the version of a rollout.
 struct Candidate {
+  // It has the alias of the rollout.
   internal::VersionEntry version;
   // Set for a refresh.
   std::string base_name;
@@ -36,7 +37,7 @@ absl::StatusOr<v1::RolloutPlan> PlanRollout(TableUpdate& update, const Candidate
 // Returns whether StartRollout is busy only until the previous version is idle.
 bool IsWaitingForIdle(TableUpdate& update, const Candidate& candidate);
 
-// Fails with ABORTED if a rollout is not yet active.
+// Fails with ABORTED if a rollout of the alias is not yet active.
 absl::Status CheckNoPendingRollout(TableUpdate& update);
 // Adds only the record of a rollout.
 v1::Rollout& AddRollout(TableUpdate& update, const std::string& version,

@@ -28,9 +28,7 @@ v1::VersionStatus DescribeVersion(const Snapshot& snapshot, const internal::Vers
   }
   status.set_metric(version.metric());
   status.set_index_type(version.index_type());
-  for (const internal::SegmentEntry& segment : version.segments()) {
-    status.set_index_bytes(status.index_bytes() + cluster::GetIndexBytes(segment));
-  }
+  status.set_index_bytes(SumIndexBytes(version));
   if (version.has_recall()) {
     v1::RecallStatus& recall = *status.mutable_recall();
     recall.set_target(version.recall().target());
@@ -49,16 +47,21 @@ v1::VersionStatus DescribeVersion(const Snapshot& snapshot, const internal::Vers
   return status;
 }
 
-void DescribeLatestRollout(const internal::ControllerState& state, const Progress& progress,
-                           v1::ClusterStatus& status) {
-  if (state.rollouts().empty()) return;
-  // An aborted validation is listed after the pending rollout.
-  const auto pending = std::ranges::find_if(state.rollouts(), [](const v1::Rollout& rollout) {
-    return rollout.phase() < v1::ROLLOUT_PHASE_ACTIVE;
-  });
-  *status.mutable_rollout() = DescribeRollout(
-      pending == state.rollouts().end() ? *state.rollouts().rbegin() : *pending, progress);
-  *status.mutable_full_rollout() = status.rollout();
+v1::AliasStatus DescribeAlias(const Snapshot& snapshot, const cluster::Alias& alias,
+                              const Progress& progress) {
+  v1::AliasStatus status;
+  status.set_alias(alias.GetName());
+  if (alias.HasActive()) *status.mutable_active() = DescribeVersion(snapshot, alias.GetActive());
+  if (alias.HasPrevious())
+    *status.mutable_previous() = DescribeVersion(snapshot, alias.GetPrevious());
+  if (alias.HasNext()) *status.mutable_next() = DescribeVersion(snapshot, alias.GetNext());
+  for (const v1::Rollout& rollout : alias.GetTable().controller().rollouts()) {
+    if (cluster::GetAliasName(rollout) != alias.GetName()) continue;
+    *status.mutable_rollout() = DescribeRollout(rollout, progress);
+    // An aborted validation is listed after the pending rollout.
+    if (rollout.phase() < v1::ROLLOUT_PHASE_ACTIVE) break;
+  }
+  return status;
 }
 
 void DescribeSpaces(const internal::LogState& log, v1::ClusterStatus& status) {
@@ -183,11 +186,10 @@ v1::ClusterStatus DescribeCluster(const Snapshot& snapshot, const CoreOptions& o
   const internal::ControllerState& state = table.controller();
   v1::ClusterStatus status;
   status.set_epoch(table.epoch());
-  if (table.has_active()) *status.mutable_active() = DescribeVersion(snapshot, table.active());
-  if (table.has_previous())
-    *status.mutable_previous() = DescribeVersion(snapshot, table.previous());
-  if (table.has_next()) *status.mutable_next() = DescribeVersion(snapshot, table.next());
-  DescribeLatestRollout(state, progress, status);
+  for (const cluster::Alias& alias : cluster::ListAliases(table))
+    *status.add_aliases() = DescribeAlias(snapshot, alias, progress);
+  CopyDefaultAlias(status);
+  if (status.has_rollout()) *status.mutable_full_rollout() = status.rollout();
   VersionIndexes versions;
   for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
     if (!omit_replicas) versions.emplace_back(version->name(), IndexShards(*version));
@@ -197,6 +199,8 @@ v1::ClusterStatus DescribeCluster(const Snapshot& snapshot, const CoreOptions& o
   }
   DescribeRouters(snapshot, status);
   *status.mutable_history() = state.history();
+  for (v1::Activation& activation : *status.mutable_history())
+    activation.set_alias(std::string(cluster::GetAliasName(activation)));
   status.set_log_position(snapshot.log->history().end().position());
   DescribeSpaces(*snapshot.log, status);
   status.set_cluster_name(table.cluster_name());
@@ -209,29 +213,39 @@ v1::ClusterStatus DescribeCluster(const Snapshot& snapshot, const CoreOptions& o
   return status;
 }
 
+void CopyDefaultAlias(v1::ClusterStatus& status) {
+  const v1::AliasStatus& alias = status.aliases(0);
+  if (alias.has_active()) *status.mutable_active() = alias.active();
+  if (alias.has_previous()) *status.mutable_previous() = alias.previous();
+  if (alias.has_next()) *status.mutable_next() = alias.next();
+  if (alias.has_rollout()) *status.mutable_rollout() = alias.rollout();
+  *status.mutable_live_recall() = alias.live_recall();
+}
+
 v1::Rollout DescribeRollout(v1::Rollout rollout, const Progress& progress) {
-  if (!HasEnded(rollout)) {
-    rollout.set_waiting_for(progress.waiting_for);
-    rollout.set_warm_replica_count(progress.warm_replica_count);
-    rollout.set_planned_replica_count(progress.planned_replica_count);
+  rollout.set_alias(std::string(cluster::GetAliasName(rollout)));
+  if (const auto found = progress.rollouts.find(rollout.alias());
+      found != progress.rollouts.end() && !HasEnded(rollout)) {
+    rollout.set_waiting_for(found->second.waiting_for);
+    rollout.set_warm_replica_count(found->second.warm_replica_count);
+    rollout.set_planned_replica_count(found->second.planned_replica_count);
   }
   return rollout;
 }
 
 v1::ListReferencesResponse ListStoreReferences(const internal::RoutingTable& table) {
-  std::vector<const internal::VersionEntry*> versions = cluster::ListVersions(table);
-  if (table.controller().has_rollback_target()) {
-    versions.push_back(&table.controller().rollback_target().version());
-  }
   v1::ListReferencesResponse response;
-  for (const internal::VersionEntry* version : versions) {
+  for (const internal::VersionEntry* version : cluster::ListRetainedVersions(table)) {
     if (std::ranges::count(response.versions(), version->name()) > 0) continue;
     response.add_versions(version->name());
     response.add_blob_digests(version->manifest().digest());
   }
   // These are kept if they exist. They were unprotected while another build was active.
-  for (const std::string& name : ListRollbackTargets(table)) {
-    if (std::ranges::count(response.versions(), name) == 0) response.add_validating_versions(name);
+  for (const cluster::Alias& alias : cluster::ListAliases(table)) {
+    for (const std::string& name : ListRollbackTargets(alias)) {
+      if (std::ranges::count(response.versions(), name) == 0)
+        response.add_validating_versions(name);
+    }
   }
   return response;
 }

@@ -12,6 +12,9 @@ namespace lockstep::controller {
 v1::ClusterStatus DescribeCluster(const Snapshot& snapshot, const CoreOptions& options,
                                   const Progress& progress, bool omit_replicas);
 
+// Sets the fields of `status` that repeat those of the alias `default`.
+void CopyDefaultAlias(v1::ClusterStatus& status);
+
 // Returns a stored rollout with its progress fields filled.
 v1::Rollout DescribeRollout(v1::Rollout rollout, const Progress& progress);
 

@@ -22,7 +22,10 @@ struct TableUpdate {
   bool is_log_writable = true;
   // See Decision::must_be_logged.
   bool must_be_logged = false;
+  // The alias whose versions and rollouts the editors act on.
+  std::string alias_name{cluster::kDefaultAlias};
 
+  cluster::Alias GetAlias() const { return {table, alias_name}; }
   const internal::ControllerState& GetState() const { return table.controller(); }
   internal::ControllerState& GetMutableState() { return *table.mutable_controller(); }
 };

@@ -11,7 +11,9 @@ namespace {
 // Returns whether the admission of `validation` could still activate its version.
 bool MayActivate(const internal::RoutingTable& table, const Validation& validation) {
   const std::string& version = validation.request.version();
-  return !IsDecided(table, validation) && version != table.active().name() &&
+  const cluster::Alias alias(table, cluster::GetAliasName(validation.request));
+  return !IsDecided(table, validation) && version != alias.GetActive().name() &&
+         manifest::ValidateName("alias", alias.GetName()).ok() &&
          manifest::ValidateName("version", version).ok() &&
          !absl::IsInvalidArgument(CheckCommandHeader(table, validation.request.header()));
 }
@@ -38,6 +40,7 @@ uint64_t AbortIfStaging(TableUpdate& update, std::span<const Validation> validat
     if (rollout_id == 0) {
       v1::Rollout& rollout =
           AddRollout(update, version, request.options(), v1::ROLLOUT_PHASE_ABORTED);
+      rollout.set_alias(std::string(cluster::GetAliasName(request)));
       rollout.set_reason(reason);
       rollout_id = rollout.id();
     }

@@ -20,7 +20,7 @@ struct Validation {
 // Returns whether the request of `validation` has been admitted or aborted.
 bool IsDecided(const internal::RoutingTable& table, const Validation& validation);
 
-// Aborts the pending rollout if it has `version`, and the `validations` of `version`: their
+// Aborts the alias's pending rollout if it has `version`, and the `validations` of `version`: their
 // requests, also repeated ones, then return an aborted rollout. Returns its id, or 0 if there was
 // nothing to abort. The rollout's reason names `command`.
 uint64_t AbortIfStaging(TableUpdate& update, std::span<const Validation> validations,

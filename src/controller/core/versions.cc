@@ -35,11 +35,13 @@ internal::CachedVersion RecordHolders(const internal::RoutingTable& table,
 
 internal::Retention ComputeRetention(const TableUpdate& update, const v1::Rollout& rollout) {
   internal::Retention retention;
+  retention.set_alias(update.alias_name);
   retention.set_start_table_number(update.table.number());
   retention.set_checkpoint_table_number(update.table.number());
   retention.set_checkpoint_time_ms(update.wall_time_ms);
   // Clients that know only the withdrawn space are answered until an operator decides otherwise.
-  if (rollout.rollback() && update.table.previous().space() != update.table.active().space()) {
+  if (rollout.rollback() &&
+      update.GetAlias().GetPrevious().space() != update.GetAlias().GetActive().space()) {
     return retention;
   }
   const v1::RolloutOptions& options = rollout.options();
@@ -72,6 +74,20 @@ ShardsByDigest IndexShards(const internal::VersionEntry& version) {
     shards.emplace(version.segments(shard).digest(), shard);
   }
   return shards;
+}
+
+absl::flat_hash_set<std::string_view> ListSegmentsInUse(const internal::RoutingTable& table) {
+  absl::flat_hash_set<std::string_view> digests;
+  for (const internal::VersionEntry* version : cluster::ListVersionsInUse(table)) {
+    for (const auto& segment : version->segments()) digests.insert(segment.digest());
+  }
+  return digests;
+}
+
+uint64_t SumIndexBytes(const internal::VersionEntry& version) {
+  uint64_t size_bytes = 0;
+  for (const auto& segment : version.segments()) size_bytes += cluster::GetIndexBytes(segment);
+  return size_bytes;
 }
 
 internal::VersionEntry MakeVersionEntry(const internal::Manifest& manifest,
@@ -117,70 +133,75 @@ bool IsSameVersion(const internal::VersionEntry& left, const internal::VersionEn
   return left.manifest().digest() == right.manifest().digest();
 }
 
-const internal::VersionEntry& GetTargetVersion(const internal::RoutingTable& table) {
-  return table.has_next() ? table.next() : table.previous();
+const internal::VersionEntry& GetTargetVersion(const cluster::Alias& alias) {
+  return alias.HasNext() ? alias.GetNext() : alias.GetPrevious();
 }
 
 void ActivateVersion(TableUpdate& update, v1::Rollout& rollout) {
   internal::RoutingTable& table = update.table;
   internal::ControllerState& state = update.GetMutableState();
-  internal::VersionEntry version = GetTargetVersion(table);
+  const cluster::Alias alias = update.GetAlias();
+  internal::VersionEntry version = GetTargetVersion(alias);
   update.must_be_logged = true;
-  table.clear_next();
-  state.clear_release_log_position();
-  RecordActivatedVersion(table, version, rollout.rollback());
-  if (table.has_active()) {
-    *state.mutable_rollback_target() = RecordHolders(table, table.active());
-    *table.mutable_previous() = table.active();
+  cluster::EraseByAlias(*table.mutable_next_versions(), alias.GetName());
+  RecordActivatedVersion(alias, version, rollout.rollback(), state);
+  if (alias.HasActive()) {
+    cluster::SetByAlias(*state.mutable_rollback_targets(), RecordHolders(table, alias.GetActive()));
+    cluster::SetByAlias(*table.mutable_previous_versions(), alias.GetActive());
   }
   table.set_epoch(table.epoch() + 1);
   table.set_number(std::max(table.number(), table.epoch() * kTableNumbersPerEpoch));
   version.set_activation_epoch(table.epoch());
-  *table.mutable_active() = std::move(version);
+  cluster::SetByAlias(*table.mutable_active_versions(), std::move(version));
 
   rollout.set_epoch(table.epoch());
+  rollout.clear_release_log_position();
   state.set_activation_table_number(table.number());
-  if (table.has_previous()) {
-    *state.mutable_retention() = ComputeRetention(update, rollout);
-  }
+  if (alias.HasPrevious())
+    cluster::SetByAlias(*state.mutable_retentions(), ComputeRetention(update, rollout));
   v1::Activation& activation = *state.add_history();
   activation.set_epoch(table.epoch());
-  activation.set_version(table.active().name());
-  activation.set_space(table.active().space());
+  activation.set_alias(alias.GetName());
+  activation.set_version(alias.GetActive().name());
+  activation.set_space(alias.GetActive().space());
   activation.set_time_ms(update.wall_time_ms);
   activation.set_rollback(rollout.rollback());
   TrimOldest(*state.mutable_history(), kHistorySize);
 }
 
 void RetirePreviousVersion(TableUpdate& update) {
-  update.table.clear_previous();
-  update.GetMutableState().clear_retention();
+  cluster::EraseByAlias(*update.table.mutable_previous_versions(), update.alias_name);
+  cluster::EraseByAlias(*update.GetMutableState().mutable_retentions(), update.alias_name);
 }
 
 bool IsPreviousVersionRecent(const TableUpdate& update) {
-  return update.observations.GetTableAge(update.GetState().retention().start_table_number(),
+  return update.observations.GetTableAge(update.GetAlias().GetRetention().start_table_number(),
                                          update.now) <
          std::min(update.options.idle_period, kCheckpointInterval);
 }
 
 bool IsPreviousVersionIdle(const TableUpdate& update) {
+  const internal::VersionEntry& previous = update.GetAlias().GetPrevious();
   // A router falls back only for a space that the active version does not have.
-  if (update.table.previous().space() == update.table.active().space()) return true;
-  const uint64_t activation_number = update.GetState().retention().start_table_number();
+  if (previous.space() == update.GetAlias().GetActive().space()) return true;
+  const uint64_t activation_number = update.GetAlias().GetRetention().start_table_number();
   const Duration idle_period = update.options.idle_period;
   const auto is_router_idle = [&](const auto& entry) {
-    return entry.second->table_number() >= activation_number &&
-           entry.second->fallback_idle_seconds() >= ToSeconds(idle_period);
+    const auto& uses = entry.second->previous_versions();
+    const auto use = std::ranges::find(uses, previous.activation_epoch(),
+                                       &internal::PreviousVersionUse::activation_epoch);
+    return entry.second->table_number() >= activation_number && use != uses.end() &&
+           use->idle_seconds() >= ToSeconds(idle_period);
   };
   // A router without a lease still sends queries, which only the nodes can report.
   const auto is_node_idle = [&](const auto& entry) {
-    const internal::ManifestReport* manifest =
-        FindManifestReport(*entry.second, update.table.previous());
+    const internal::ManifestReport* manifest = FindManifestReport(*entry.second, previous);
     return manifest == nullptr || manifest->idle_seconds() >= ToSeconds(idle_period);
   };
   return !IsFrozen(update.table) && !update.reports.nodes.empty() &&
          !IsPreviousVersionRecent(update) &&
-         !update.observations.WasPreviousVersionLoading(idle_period, update.now) &&
+         !update.observations.WasPreviousVersionLoading(update.alias_name, idle_period,
+                                                        update.now) &&
          std::ranges::all_of(update.reports.routers, is_router_idle) &&
          std::ranges::all_of(update.reports.nodes, is_node_idle);
 }
@@ -194,8 +215,10 @@ int64_t GetRetentionTimeMs(const TableUpdate& update, const internal::Retention&
 }
 
 void AdvanceRetentionClock(TableUpdate& update) {
-  if (!update.GetState().has_retention()) return;
-  internal::Retention& retention = *update.GetMutableState().mutable_retention();
+  auto* found =
+      cluster::FindByAlias(*update.GetMutableState().mutable_retentions(), update.alias_name);
+  if (found == nullptr) return;
+  internal::Retention& retention = *found;
   const int64_t time_ms = GetRetentionTimeMs(update, retention);
   const std::chrono::milliseconds elapsed(time_ms - retention.checkpoint_time_ms());
   if (retention.checkpoint_time_ms() <
@@ -207,8 +230,8 @@ void AdvanceRetentionClock(TableUpdate& update) {
 }
 
 std::string ApplyRetention(TableUpdate& update) {
-  const internal::Retention& retention = update.GetState().retention();
-  const std::string& name = update.table.previous().name();
+  const internal::Retention& retention = update.GetAlias().GetRetention();
+  const std::string& name = update.GetAlias().GetPrevious().name();
   if (!retention.has_latest_time_ms() ||
       GetRetentionTimeMs(update, retention) < retention.latest_time_ms()) {
     if (!retention.has_earliest_time_ms()) {

@@ -1,4 +1,4 @@
-// Changes of the table's active, previous and next versions.
+// Changes of an alias's active, previous and next versions.
 
 #pragma once
 
@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "controller/core/table_update.h"
 #include "lockstep/internal/manifest.pb.h"
 #include "lockstep/v1/admin.pb.h"
@@ -19,6 +20,11 @@ inline constexpr uint64_t kTableNumbersPerEpoch = 1'000'000'000;
 // The keys point into the version.
 using ShardsByDigest = absl::flat_hash_map<std::string_view, uint32_t>;
 ShardsByDigest IndexShards(const internal::VersionEntry& version);
+// Returns the digests of the segments of all active and previous versions.
+absl::flat_hash_set<std::string_view> ListSegmentsInUse(const internal::RoutingTable& table);
+
+// Of one replica of every shard.
+uint64_t SumIndexBytes(const internal::VersionEntry& version);
 
 internal::VersionEntry MakeVersionEntry(const internal::Manifest& manifest,
                                         const internal::BlobReference& manifest_blob);
@@ -28,7 +34,7 @@ std::set<uint64_t> ListExportPositions(const internal::Manifest& manifest);
 bool IsSameVersion(const internal::VersionEntry& left, const internal::VersionEntry& right);
 
 // Returns the next version or, if there is none, the previous one.
-const internal::VersionEntry& GetTargetVersion(const internal::RoutingTable& table);
+const internal::VersionEntry& GetTargetVersion(const cluster::Alias& alias);
 
 // Starts a new epoch with the target version of `rollout`.
 void ActivateVersion(TableUpdate& update, v1::Rollout& rollout);

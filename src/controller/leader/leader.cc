@@ -427,7 +427,12 @@ bool Leader::AppendTable(const Step& step, internal::LogCommands commands,
                          internal::RoutingTable& table) {
   DescribeLeader(options_, table);
   const auto identify_versions = [](const internal::RoutingTable& source) {
-    return std::tie(source.active().manifest().digest(), source.next().manifest().digest());
+    std::vector<std::string> digests;
+    for (const auto* versions : {&source.active_versions(), &source.next_versions()}) {
+      for (const auto& version : *versions) digests.push_back(version.manifest().digest());
+      digests.emplace_back();
+    }
+    return digests;
   };
   if (identify_versions(table) != identify_versions(*step.snapshot.table)) {
     table.set_rollout_position(step.snapshot.log->history().end().position() + 1);
@@ -494,10 +499,11 @@ absl::Status Leader::FinishStep(Step step, Decision decision) {
 void Leader::UpdateWriteSchema(const Step& step) {
   const internal::RoutingTable& table = *step.snapshot.table;
   step.log_term->writer->SetClusterMemory(DescribeClusterMemory(step.snapshot));
-  change_log::WriteSchema schema{.refusal = CheckMemoryForWrites(step.snapshot)};
+  change_log::WriteSchema schema{.refusal = CheckMemoryForWrites(step.snapshot),
+                                 .active_count = table.active_versions_size()};
   std::vector<const internal::VersionEntry*> versions;
-  if (table.has_active()) versions = cluster::ListVersions(table);
-  std::string key = schema.refusal.ToString();
+  if (!table.active_versions().empty()) versions = cluster::ListVersions(table);
+  std::string key = fmt::format("{} {}", schema.refusal.ToString(), table.epoch());
   for (const internal::VersionEntry* version : versions) key += version->manifest().digest();
   if (std::exchange(term_->schema_key, key) == key) return;
   for (const internal::VersionEntry* version : versions) schema.versions.push_back(*version);

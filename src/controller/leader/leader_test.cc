@@ -9,6 +9,7 @@
 #include "change_log/log_garbage.h"
 #include "cluster/etcd/keys.h"
 #include "cluster/membership/member.h"
+#include "cluster/testing/default_alias.h"
 #include "cluster/testing/memory_coordinator.h"
 #include "common/testing/assertions.h"
 #include "controller/admin/blocklist_confirmation.h"
@@ -144,7 +145,7 @@ class LeaderThreadsTest : public ::testing::Test {
       return controller.leader.RunCommand(header, command).status();
     }));
     EXPECT_OK(WaitForState(
-        [&](const Snapshot& snapshot) { return snapshot.table->active().name() == name; }));
+        [&](const Snapshot& snapshot) { return GetActive(*snapshot.table).name() == name; }));
   }
 
   void BlockId(uint64_t id) {

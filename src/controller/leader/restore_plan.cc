@@ -18,14 +18,12 @@ namespace {
 // lost entry, it would ignore the writes that take that position in this log.
 absl::StatusOr<bool> AreVersionsOfLog(const internal::RoutingTable& lost, uint64_t base_position,
                                       const internal::LogHistory& history, store::Store& store) {
-  std::vector<const internal::VersionEntry*> versions = cluster::ListVersions(lost);
-  versions.push_back(&lost.controller().rollback_target().version());
-  for (const internal::VersionEntry* version : versions) {
-    if (!version->has_manifest()) continue;
+  const std::vector<const internal::VersionEntry*> resident_versions = cluster::ListVersions(lost);
+  for (const internal::VersionEntry* version : cluster::ListRetainedVersions(lost)) {
     const auto manifest = manifest::ReadManifestBlob(store, version->manifest());
     if (!manifest.ok() && !absl::IsDataLoss(manifest.status())) return manifest.status();
     // The store may lack a version that is not resident. No node can load it then.
-    if (!manifest.ok() && version == versions.back()) continue;
+    if (!manifest.ok() && std::ranges::count(resident_versions, version) == 0) continue;
     const auto is_lost = [&](uint64_t position) {
       return position > base_position || change_log::IsReusedPosition(history, position);
     };

@@ -50,10 +50,10 @@ Monitor::Monitor(const ServerOptions& server, const MonitorOptions& options, con
       client_(server.security),
       recall_(leader, client_, options.live_recall_cpu_share) {}
 
-void Monitor::AddToStatus(const internal::RoutingTable& table, v1::ClusterStatus& status) const {
+void Monitor::AddToStatus(v1::ClusterStatus& status) const {
   dependencies_.AddProblems(status);
   dependencies_.AddControllers(status);
-  recall_.AddToStatus(table, status);
+  recall_.AddToStatus(status);
   command_log_.AddRefusedRollouts(status);
 }
 

@@ -28,7 +28,7 @@ class Monitor {
   DependencyMonitor& GetDependencies() { return dependencies_; }
 
   // Completes the status of `table`.
-  void AddToStatus(const internal::RoutingTable& table, v1::ClusterStatus& status) const;
+  void AddToStatus(v1::ClusterStatus& status) const;
   // Appends the problems of etcd and the store to the error of a controller that does not lead.
   absl::Status ExplainError(const absl::Status& error) const;
 

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "common/recall.h"
+#include "controller/core/status.h"
 #include "controller/monitoring/command_log.h"
 #include "controller/monitoring/recall_window.h"
 
@@ -15,8 +16,10 @@ v1::ClusterStatus AddQueries(RecallWindow& window, size_t count, double first, d
   for (size_t index = 0; index < count; ++index)
     window.AddQuery("plain", index % 2 ? second : first);
   v1::ClusterStatus status;
-  status.mutable_active()->mutable_recall()->set_target(0.95);
-  window.AddToStatus(status);
+  v1::AliasStatus& alias = *status.add_aliases();
+  alias.mutable_active()->mutable_recall()->set_target(0.95);
+  window.AddToStatus(alias, status);
+  CopyDefaultAlias(status);
   return status;
 }
 

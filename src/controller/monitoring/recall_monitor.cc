@@ -22,7 +22,11 @@ constexpr Duration kFailedRoundInterval = 10s;
 double EstimateBusyCoreCount(const Snapshot& snapshot) {
   double qps = 0;
   for (const auto& [name, router] : snapshot.reports.routers) qps += router->query_qps();
-  return qps * EstimateCpuSecondsPerQuery(snapshot.reports, snapshot.table->active());
+  const auto& versions = snapshot.table->active_versions();
+  double cpu_seconds = 0;
+  for (const internal::VersionEntry& active : versions)
+    cpu_seconds += EstimateCpuSecondsPerQuery(snapshot.reports, active) / versions.size();
+  return qps * cpu_seconds;
 }
 
 }  // namespace
@@ -32,10 +36,12 @@ RecallMonitor::RecallMonitor(const Leader& leader, DiagnosticClient& client, dou
   if (cpu_share > 0) thread_ = std::jthread(std::bind_front(&RecallMonitor::RunLoop, this));
 }
 
-void RecallMonitor::AddToStatus(const internal::RoutingTable& table,
-                                v1::ClusterStatus& status) const {
+void RecallMonitor::AddToStatus(v1::ClusterStatus& status) const {
   const absl::MutexLock lock(&mutex_);
-  if (window_epoch_ == table.epoch()) window_.AddToStatus(status);
+  for (v1::AliasStatus& alias : *status.mutable_aliases()) {
+    const auto window = windows_.find(alias.active().activation_epoch());
+    if (window != windows_.end()) window->second.AddToStatus(alias, status);
+  }
 }
 
 void RecallMonitor::RunLoop(const std::stop_token& stop_token) {
@@ -45,7 +51,10 @@ void RecallMonitor::RunLoop(const std::stop_token& stop_token) {
   for (Duration delay = kMinRoundInterval; SleepFor(delay, stop_token);) {
     delay = kMinRoundInterval;
     const absl::StatusOr<LeaderStatePointer> state = leader_.GetState();
-    if (!state.ok() || !(*state)->snapshot.table->active().has_recall()) continue;
+    if (!state.ok() || std::ranges::none_of((*state)->snapshot.table->active_versions(),
+                                            &internal::VersionEntry::has_recall)) {
+      continue;
+    }
     const Snapshot& snapshot = (*state)->snapshot;
     const absl::StatusOr<double> cpu_seconds = CheckSamples(snapshot, stop_token);
     if (!cpu_seconds.ok()) {
@@ -73,7 +82,24 @@ absl::StatusOr<double> RecallMonitor::CheckSamples(const Snapshot& snapshot,
       const auto listing,
       client_.ListQuerySamples(*routers[absl::Uniform(absl::BitGen(), 0UL, routers.size())],
                                request));
-  const internal::VersionEntry& active = snapshot.table->active();
+  const auto& versions = snapshot.table->active_versions();
+  double cpu_seconds = 0;
+  for (const internal::VersionEntry& active : versions) {
+    if (!active.has_recall()) continue;
+    LOCKSTEP_ASSIGN_OR_RETURN(const double seconds, CheckVersion(active, listing, stop_token));
+    cpu_seconds += seconds;
+  }
+  const absl::MutexLock lock(&mutex_);
+  std::erase_if(windows_, [&](const auto& entry) {
+    return std::ranges::count(versions, entry.first, &internal::VersionEntry::activation_epoch) ==
+           0;
+  });
+  return cpu_seconds;
+}
+
+absl::StatusOr<double> RecallMonitor::CheckVersion(
+    const internal::VersionEntry& active, const internal::ListQuerySamplesResponse& listing,
+    const std::stop_token& stop_token) {
   std::vector<const internal::QuerySample*> samples;
   std::vector<v1::SearchRequest> requests;
   for (const internal::QuerySample& sample : listing.samples()) {
@@ -96,13 +122,12 @@ absl::StatusOr<double> RecallMonitor::CheckSamples(const Snapshot& snapshot,
     sample_count_per_kind_ = static_cast<uint32_t>(std::clamp(count, 1.0, kMaxSampleCountPerKind));
   }
   const absl::MutexLock lock(&mutex_);
-  const uint64_t epoch = snapshot.table->epoch();
-  if (std::exchange(window_epoch_, epoch) != epoch) window_ = {};
+  RecallWindow& window = windows_[active.activation_epoch()];
   for (size_t position = 0; position < samples.size(); ++position) {
     const auto& true_scores = answers.responses[position].scores();
     if (true_scores.empty()) continue;
-    window_.AddQuery(samples[position]->kind(),
-                     ComputeRecallFromScores(samples[position]->scores(), true_scores));
+    window.AddQuery(samples[position]->kind(),
+                    ComputeRecallFromScores(samples[position]->scores(), true_scores));
   }
   return answers.cpu_seconds;
 }

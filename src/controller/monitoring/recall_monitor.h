@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <thread>
 
 #include "absl/random/random.h"
@@ -19,12 +20,15 @@ class RecallMonitor {
   // more; 0 turns them off. The references must outlive the monitor.
   RecallMonitor(const Leader& leader, DiagnosticClient& client, double cpu_share);
 
-  void AddToStatus(const internal::RoutingTable& table, v1::ClusterStatus& status) const;
+  void AddToStatus(v1::ClusterStatus& status) const;
 
  private:
   void RunLoop(const std::stop_token& stop_token);
   // Returns the CPU time that the nodes spent.
   absl::StatusOr<double> CheckSamples(const Snapshot& snapshot, const std::stop_token& stop_token);
+  absl::StatusOr<double> CheckVersion(const internal::VersionEntry& active,
+                                      const internal::ListQuerySamplesResponse& listing,
+                                      const std::stop_token& stop_token);
 
   const Leader& leader_;
   DiagnosticClient& client_;
@@ -33,8 +37,8 @@ class RecallMonitor {
   uint32_t sample_count_per_kind_ = 1;
 
   mutable absl::Mutex mutex_;
-  uint64_t window_epoch_ ABSL_GUARDED_BY(mutex_) = 0;
-  RecallWindow window_ ABSL_GUARDED_BY(mutex_);
+  // By the activation epoch of an active version.
+  std::map<uint64_t, RecallWindow> windows_ ABSL_GUARDED_BY(mutex_);
   std::jthread thread_;
 };
 

@@ -15,15 +15,15 @@ void RecallWindow::AddQuery(const std::string& kind, double recall) {
   values.push_back(recall);
 }
 
-void RecallWindow::AddToStatus(v1::ClusterStatus& status) const {
-  const double target = status.active().recall().target();
+void RecallWindow::AddToStatus(v1::AliasStatus& alias, v1::ClusterStatus& status) const {
+  const double target = alias.active().recall().target();
   for (const auto& [kind, values] : recalls_) {
     const auto count = static_cast<double>(values.size());
     const double mean = std::reduce(values.begin(), values.end()) / count;
     double squared_deviation_sum = 0;
     for (const double value : values) squared_deviation_sum += (value - mean) * (value - mean);
     const double standard_error = std::sqrt(squared_deviation_sum) / count;
-    v1::LiveRecall& recall = *status.add_live_recall();
+    v1::LiveRecall& recall = *alias.add_live_recall();
     recall.set_kind(kind);
     recall.set_query_count(values.size());
     recall.set_mean(mean);
@@ -32,8 +32,8 @@ void RecallWindow::AddToStatus(v1::ClusterStatus& status) const {
     if (!recall.below_target()) continue;
     AddProblem(status, "recall_low", Severity::kWarning,
                fmt::format("the last {} sampled {} queries have recall {:.3f}, below the target of "
-                           "{}; build a version with recent --queries",
-                           values.size(), kind, mean, target));
+                           "{} of version {}; build a version with recent --queries",
+                           values.size(), kind, mean, target, alias.active().version()));
   }
 }
 

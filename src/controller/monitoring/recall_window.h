@@ -17,9 +17,9 @@ class RecallWindow {
 
   void AddQuery(const std::string& kind, double recall);
 
-  // Sets `live_recall`, and adds a problem for each kind whose mean is below the active version's
-  // target by more than three standard errors.
-  void AddToStatus(v1::ClusterStatus& status) const;
+  // Sets `alias.live_recall`, and adds a problem to `status` for each kind whose mean is below the
+  // active version's target by more than three standard errors.
+  void AddToStatus(v1::AliasStatus& alias, v1::ClusterStatus& status) const;
 
  private:
   std::map<std::string, std::deque<double>> recalls_;

@@ -4,6 +4,7 @@
 #include <map>
 #include <random>
 
+#include "cluster/testing/default_alias.h"
 #include "common/testing/assertions.h"
 #include "controller/testing/rollout_fixture.h"
 
@@ -68,12 +69,12 @@ TEST(CapacityTest, WholeCatalogNodesKeepHalfOfTheCopiesWholeForEachVersion) {
   for (uint64_t number = 2; number <= 3; ++number) {
     ASSERT_OK(cluster.BeginRollout(MakeVersion(number), MakeHoldOptions()));
     cluster.RunUntilStable();
-    EXPECT_EQ(CountWholeCopies(cluster, cluster.GetTable().active()), 6);
-    EXPECT_EQ(CountFewestReplicas(cluster, cluster.GetTable().active()), 8);
-    EXPECT_THAT(CountNodesByShardCount(cluster, cluster.GetTable().next()),
+    EXPECT_EQ(CountWholeCopies(cluster, GetActive(cluster.GetTable())), 6);
+    EXPECT_EQ(CountFewestReplicas(cluster, GetActive(cluster.GetTable())), 8);
+    EXPECT_THAT(CountNodesByShardCount(cluster, GetNext(cluster.GetTable())),
                 ElementsAre(Pair(16, 6), Pair(48, 6)));
-    EXPECT_THAT(cluster.ListHolders(cluster.GetTable().next()), Each(SizeIs(8)));
-    ASSERT_OK(cluster.ApplyCommand(MakeActivateCommand(cluster.GetTable().next().name())));
+    EXPECT_THAT(cluster.ListHolders(GetNext(cluster.GetTable())), Each(SizeIs(8)));
+    ASSERT_OK(cluster.ApplyCommand(MakeActivateCommand(GetNext(cluster.GetTable()).name())));
     cluster.AdvanceTime(1h);
     ASSERT_EQ(cluster.GetRollout().phase(), v1::ROLLOUT_PHASE_COMPLETE);
   }
@@ -86,9 +87,9 @@ TEST(CapacityTest, TrimmedCopiesStayInServiceUntilTheirTurn) {
   // No time passes, so only the first node's turn can come.
   for (int step = 0; step < 100; ++step) cluster.RunStep();
   EXPECT_GE(cluster.CountWithdrawingNodes(), 5);
-  EXPECT_GE(CountWholeCopies(cluster, cluster.GetTable().active()), 11);
+  EXPECT_GE(CountWholeCopies(cluster, GetActive(cluster.GetTable())), 11);
   cluster.RunUntilStable();
-  EXPECT_EQ(CountWholeCopies(cluster, cluster.GetTable().active()), 6);
+  EXPECT_EQ(CountWholeCopies(cluster, GetActive(cluster.GetTable())), 6);
 }
 
 TEST(CapacityTest, ReplacesWholeCopiesWithoutSpareMemory) {
@@ -96,7 +97,7 @@ TEST(CapacityTest, ReplacesWholeCopiesWithoutSpareMemory) {
     TestCluster cluster = StartCluster(6 * nodes_per_copy, 6, 0.3, 1.02);
     ASSERT_OK(cluster.BeginRollout(MakeVersion(2), MakeHoldOptions()));
     cluster.RunUntilStable();
-    for (const auto& version : {cluster.GetTable().active(), cluster.GetTable().next()}) {
+    for (const auto& version : {GetActive(cluster.GetTable()), GetNext(cluster.GetTable())}) {
       EXPECT_THAT(CountNodesByShardCount(cluster, version),
                   ElementsAre(Pair(kShardCount / nodes_per_copy, 3 * nodes_per_copy)));
     }
@@ -107,7 +108,7 @@ TEST(CapacityTest, WholeCatalogNodesWithoutSpareMemoryKeepHalfOfEachVersion) {
   TestCluster cluster = StartCluster(6, 6, 0.3, 1.02);
   ASSERT_OK(cluster.BeginRollout(MakeVersion(2), MakeHoldOptions()));
   cluster.RunUntilStable();
-  for (const auto& version : {cluster.GetTable().active(), cluster.GetTable().next()})
+  for (const auto& version : {GetActive(cluster.GetTable()), GetNext(cluster.GetTable())})
     EXPECT_THAT(CountNodesByShardCount(cluster, version), ElementsAre(Pair(24, 6)));
 }
 
@@ -115,9 +116,9 @@ TEST(CapacityTest, SplitCopiesStayBesideWithSomeNodesWhole) {
   TestCluster cluster = StartCluster(12, 6, 0.3);
   ASSERT_OK(cluster.BeginRollout(MakeVersion(2), MakeHoldOptions()));
   cluster.RunUntilStable();
-  EXPECT_THAT(CountNodesByShardCount(cluster, cluster.GetTable().next()),
+  EXPECT_THAT(CountNodesByShardCount(cluster, GetNext(cluster.GetTable())),
               ElementsAre(Pair(8, 4), Pair(16, 4), Pair(24, 4)));
-  EXPECT_EQ(CountFewestReplicas(cluster, cluster.GetTable().active()), 4);
+  EXPECT_EQ(CountFewestReplicas(cluster, GetActive(cluster.GetTable())), 4);
 }
 
 TEST(CapacityTest, DryRunPredictsTheCapacityOfEachWave) {
@@ -193,8 +194,9 @@ TEST(CapacityTest, OldCopiesAreReleasedAsTheirTrafficFalls) {
   for (const auto& [share, copy_count] : {std::pair(1.0, 6), {0.25, 5}, {0.01, 2}}) {
     SetFallbackQps(cluster, share * peak_qps);
     cluster.AdvanceTime(1h);
-    EXPECT_EQ(CountFewestReplicas(cluster, cluster.GetTable().previous()), copy_count) << share;
-    EXPECT_GE(CountFewestReplicas(cluster, cluster.GetTable().active()), 11 - copy_count) << share;
+    EXPECT_EQ(CountFewestReplicas(cluster, GetPrevious(cluster.GetTable())), copy_count) << share;
+    EXPECT_GE(CountFewestReplicas(cluster, GetActive(cluster.GetTable())), 11 - copy_count)
+        << share;
   }
 }
 
@@ -202,11 +204,11 @@ TEST(CapacityTest, RollbackWithinTheRetentionFindsTheOldCapacity) {
   TestCluster cluster = StartCluster(12, 12, 0.37);
   ASSERT_OK(cluster.BeginRollout(MakeVersion(2)));
   cluster.AdvanceTime(119s);
-  ASSERT_OK(cluster.ApplyCommand(MakeRollbackFromCommand(cluster.GetTable().active().name())));
-  EXPECT_EQ(cluster.GetTable().active().name(), "v1");
-  EXPECT_EQ(CountWholeCopies(cluster, cluster.GetTable().active()), 6);
+  ASSERT_OK(cluster.ApplyCommand(MakeRollbackFromCommand(GetActive(cluster.GetTable()).name())));
+  EXPECT_EQ(GetActive(cluster.GetTable()).name(), "v1");
+  EXPECT_EQ(CountWholeCopies(cluster, GetActive(cluster.GetTable())), 6);
   cluster.AdvanceTime(1min);
-  EXPECT_EQ(CountWholeCopies(cluster, cluster.GetTable().active()), 12);
+  EXPECT_EQ(CountWholeCopies(cluster, GetActive(cluster.GetTable())), 12);
 }
 
 TEST(CapacityTest, ActivationDoesNotWaitForANodeThatReturnedEmpty) {
@@ -217,8 +219,8 @@ TEST(CapacityTest, ActivationDoesNotWaitForANodeThatReturnedEmpty) {
     ASSERT_OK(cluster.BeginRollout(MakeVersion(2)));
     for (int wave = 0; wave < 4; ++wave) cluster.AdvanceTime(10s);
     EXPECT_EQ(cluster.GetRollout().phase(), v1::ROLLOUT_PHASE_ACTIVE);
-    EXPECT_EQ(CountWholeCopies(cluster, cluster.GetTable().previous()), 6);
-    EXPECT_EQ(CountWholeCopies(cluster, cluster.GetTable().active()), 5);
+    EXPECT_EQ(CountWholeCopies(cluster, GetPrevious(cluster.GetTable())), 6);
+    EXPECT_EQ(CountWholeCopies(cluster, GetActive(cluster.GetTable())), 5);
   }
 }
 
@@ -244,8 +246,8 @@ TEST(CapacityTest, LossOfAZoneInAnyPhaseLeavesHalfOfTheOtherCopiesWhole) {
       cluster.GetNode(index).live = false;
     cluster.AdvanceTime(1min);
     EXPECT_EQ(cluster.GetRollout().phase(), v1::ROLLOUT_PHASE_STAGED);
-    EXPECT_EQ(CountWholeCopies(cluster, cluster.GetTable().active()), 4);
-    EXPECT_EQ(CountWholeCopies(cluster, cluster.GetTable().next()), 4);
+    EXPECT_EQ(CountWholeCopies(cluster, GetActive(cluster.GetTable())), 4);
+    EXPECT_EQ(CountWholeCopies(cluster, GetNext(cluster.GetTable())), 4);
   }
 }
 
@@ -305,7 +307,7 @@ TEST_P(NodeFailureTest, CostsOneReplicaInEveryPhase) {
     ASSERT_OK(cluster.BeginRollout(MakeVersion(2), options));
     for (uint32_t step = 0; step < step_count; ++step) {
       if (cluster.GetRollout().phase() == v1::ROLLOUT_PHASE_ACTIVE &&
-          cluster.GetTable().has_previous())
+          HasPrevious(cluster.GetTable()))
         ASSERT_OK(cluster.ApplyCommand(RetireNow));
       cluster.RunStep();
     }
@@ -317,7 +319,7 @@ TEST_P(NodeFailureTest, CostsOneReplicaInEveryPhase) {
     cluster.AdvanceTime(1min);
     EXPECT_EQ(cluster.GetRollout().phase(), v1::ROLLOUT_PHASE_COMPLETE);
     EXPECT_GE(cluster.fewest_active_replicas, GetParam().fewest_replicas - 1);
-    EXPECT_THAT(cluster.ListHolders(cluster.GetTable().active()),
+    EXPECT_THAT(cluster.ListHolders(GetActive(cluster.GetTable())),
                 Each(SizeIs(GetParam().replicas)));
   }
 }

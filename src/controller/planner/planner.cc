@@ -322,12 +322,17 @@ bool MayMoveReplicas(const Placement& placement) {
 
 }  // namespace
 
-PlanResult PlanNextWave(Placement& placement, const PlanConditions& conditions) {
-  const bool released = !conditions.frozen && ReleaseReplicas(placement);
+bool RepairReplicas(Placement& placement, bool frozen) {
+  const bool released = !frozen && ReleaseReplicas(placement);
   for (const Priority priority :
        {Priority::kLastReplica, Priority::kActiveMinimum, Priority::kPreviousMinimum}) {
-    RepairSegments(placement, priority, conditions.frozen);
+    RepairSegments(placement, priority, frozen);
   }
+  return released;
+}
+
+PlanResult PlanNextWave(Placement& placement, const PlanConditions& conditions) {
+  const bool released = RepairReplicas(placement, conditions.frozen);
   if (conditions.frozen) return {};
   if (IsLoading(placement, conditions.lagging_node)) {
     CancelSupersededLoads(placement);

@@ -34,6 +34,10 @@ struct PlanResult {
   Shortfall shortfall;
 };
 
+// The first part of PlanNextWave: releases the replicas that nothing needs, and restores
+// min_replicas of the versions in use. Returns whether it released any.
+bool RepairReplicas(Placement& placement, bool frozen);
+
 // Advances `placement` by at most one wave. Repairs start at once; any other wave starts when the
 // one before it has finished.
 PlanResult PlanNextWave(Placement& placement, const PlanConditions& conditions);

@@ -2,6 +2,7 @@
 #include <numeric>
 #include <set>
 
+#include "cluster/testing/default_alias.h"
 #include "common/testing/assertions.h"
 #include "controller/testing/test_cluster.h"
 
@@ -29,7 +30,7 @@ TestCluster StartCluster(uint32_t node_count, double memory_factor,
 }
 
 void ExpectReplicasInDistinctZones(TestCluster& cluster, size_t replica_count = 3) {
-  for (const auto& holders : cluster.ListHolders(cluster.GetTable().active())) {
+  for (const auto& holders : cluster.ListHolders(GetActive(cluster.GetTable()))) {
     std::set<std::string> zones;
     for (const std::string& name : holders) zones.insert(cluster.nodes[name].zone);
     EXPECT_THAT(holders, SizeIs(replica_count));
@@ -48,7 +49,7 @@ double MeasureImbalance(const TestCluster& cluster) {
 
 // Counts the nodes that a greedy cover of the active version's shards needs.
 size_t MeasureFanOut(const TestCluster& cluster) {
-  auto holders = cluster.ListHolders(cluster.GetTable().active());
+  auto holders = cluster.ListHolders(GetActive(cluster.GetTable()));
   size_t node_count = 0;
   for (; !holders.empty(); ++node_count) {
     std::map<std::string, int> counts;
@@ -78,7 +79,7 @@ TEST(PlannerTest, SpreadsTheShardsOfANodeOverAllNodesOfTheOtherZones) {
   ASSERT_OK(cluster.CompleteRollout(MakeEvenVersion("v1")));
   EXPECT_EQ(MeasureFanOut(cluster), 4);
   std::map<std::string, int> shared_counts;
-  for (const auto& holders : cluster.ListHolders(cluster.GetTable().active())) {
+  for (const auto& holders : cluster.ListHolders(GetActive(cluster.GetTable()))) {
     if (std::ranges::count(holders, "node-0") == 0) continue;
     for (const std::string& name : holders) ++shared_counts[name];
   }
@@ -92,7 +93,7 @@ TEST(PlannerTest, UsesDistinctNodesAndKeepsTheFanOutLowWithAnyZoneCount) {
     SCOPED_TRACE(zone_count);
     TestCluster cluster(12, {}, zone_count);
     ASSERT_OK(cluster.CompleteRollout(MakeEvenVersion("v1")));
-    for (const auto& holders : cluster.ListHolders(cluster.GetTable().active())) {
+    for (const auto& holders : cluster.ListHolders(GetActive(cluster.GetTable()))) {
       std::set<std::string> zones;
       for (const std::string& name : holders) zones.insert(cluster.nodes[name].zone);
       EXPECT_THAT(holders, SizeIs(3));
@@ -108,7 +109,7 @@ TEST(PlannerTest, KeepsEveryOldReplicaWithAmpleMemory) {
   ASSERT_OK(cluster.BeginRollout(MakeEvenVersion("v2", 1)));
   cluster.RunUntilStable();
   EXPECT_EQ(cluster.fewest_active_replicas, 3);
-  EXPECT_THAT(cluster.ListHolders(cluster.GetTable().previous()), Each(SizeIs(3)));
+  EXPECT_THAT(cluster.ListHolders(GetPrevious(cluster.GetTable())), Each(SizeIs(3)));
 }
 
 TEST(PlannerTest, TwelveNodesFitRepeatedlyAtOnePointFourTimesSteadyMemory) {
@@ -394,10 +395,10 @@ TEST(PlannerTest, ActivatesNothingWhileTwoHostsWithoutAZoneAreMissing) {
   cluster.AdvanceTime(kGracePeriod);
   ASSERT_OK(cluster.BeginRollout(MakeEvenVersion("v2", 1)));
   cluster.RunUntilStable();
-  EXPECT_EQ(cluster.GetTable().active().name(), "v1");
+  EXPECT_EQ(GetActive(cluster.GetTable()).name(), "v1");
   cluster.GetNode(1).live = true;
   cluster.RunUntilStable();
-  EXPECT_EQ(cluster.GetTable().active().name(), "v2");
+  EXPECT_EQ(GetActive(cluster.GetTable()).name(), "v2");
 }
 
 TEST(PlannerTest, DrainWithoutFreeMemoryStopsAtMinReplicas) {

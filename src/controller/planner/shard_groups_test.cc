@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "cluster/testing/default_alias.h"
 #include "common/testing/assertions.h"
 #include "controller/testing/rollout_fixture.h"
 
@@ -62,7 +63,9 @@ class ShardGroupsTest : public testing::TestWithParam<Shape> {
     cluster_.RationMemory(1.4);
   }
 
-  int FindActiveCover() const { return FindSmallestCover(cluster_, cluster_.GetTable().active()); }
+  int FindActiveCover() const {
+    return FindSmallestCover(cluster_, GetActive(cluster_.GetTable()));
+  }
 
   TestCluster cluster_{GetParam().node_count,
                        {.placement = {.replicas = GetParam().replicas}},
@@ -77,10 +80,11 @@ TEST_P(ShardGroupsTest, GroupsStayWholeThroughRolloutsAndAnyFailure) {
     for (uint32_t index = 0; index < GetParam().node_count; ++index) {
       TestCluster damaged = cluster_;
       KillNode(damaged, index);
-      EXPECT_LE(FindSmallestCover(damaged, damaged.GetTable().active()), GetParam().rationed_cover);
-      EXPECT_LE(FindSmallestCover(damaged, damaged.GetTable().next()), GetParam().rationed_cover);
+      EXPECT_LE(FindSmallestCover(damaged, GetActive(damaged.GetTable())),
+                GetParam().rationed_cover);
+      EXPECT_LE(FindSmallestCover(damaged, GetNext(damaged.GetTable())), GetParam().rationed_cover);
     }
-    ASSERT_OK(cluster_.ApplyCommand(MakeActivateCommand(cluster_.GetTable().next().name())));
+    ASSERT_OK(cluster_.ApplyCommand(MakeActivateCommand(GetNext(cluster_.GetTable()).name())));
     cluster_.AdvanceTime(1h);
     ASSERT_EQ(cluster_.GetRollout().phase(), v1::ROLLOUT_PHASE_COMPLETE);
   }
@@ -98,11 +102,11 @@ TEST_P(ShardGroupsTest, GroupsAreWholeAgainAfterANodeReturnsDuringStaging) {
     cluster.AdvanceTime(1min);
     cluster.GetNode(index).live = true;
     cluster.RunUntilStable();
-    EXPECT_LE(FindSmallestCover(cluster, cluster.GetTable().active()), GetParam().rationed_cover);
-    EXPECT_LE(FindSmallestCover(cluster, cluster.GetTable().next()), GetParam().rationed_cover);
-    ASSERT_OK(cluster.ApplyCommand(MakeActivateCommand(cluster.GetTable().next().name())));
+    EXPECT_LE(FindSmallestCover(cluster, GetActive(cluster.GetTable())), GetParam().rationed_cover);
+    EXPECT_LE(FindSmallestCover(cluster, GetNext(cluster.GetTable())), GetParam().rationed_cover);
+    ASSERT_OK(cluster.ApplyCommand(MakeActivateCommand(GetNext(cluster.GetTable()).name())));
     cluster.AdvanceTime(1h);
-    EXPECT_EQ(FindSmallestCover(cluster, cluster.GetTable().active()), GetParam().steady_cover);
+    EXPECT_EQ(FindSmallestCover(cluster, GetActive(cluster.GetTable())), GetParam().steady_cover);
   }
 }
 
@@ -129,9 +133,9 @@ class MirrorTest : public testing::Test {
   }
 
   void ExpectEqualCuts(int node_shard_count = 6) const {
-    EXPECT_THAT(CountPartsBySize(cluster_.GetTable().active()),
+    EXPECT_THAT(CountPartsBySize(GetActive(cluster_.GetTable())),
                 ElementsAre(Pair(node_shard_count, 48 / node_shard_count)));
-    EXPECT_THAT(cluster_.ListHolders(cluster_.GetTable().active()), Each(SizeIs(3)));
+    EXPECT_THAT(cluster_.ListHolders(GetActive(cluster_.GetTable())), Each(SizeIs(3)));
   }
 
   TestCluster cluster_{24};
@@ -143,7 +147,7 @@ TEST_F(MirrorTest, RefreshAndRolloutLoadEachReplicaOnce) {
   ExpectEqualCuts();
   ASSERT_OK(cluster_.BeginRollout(MakeVersion(2), MakeHoldOptions()));
   cluster_.RunUntilStable();
-  for (const auto& version : {cluster_.GetTable().active(), cluster_.GetTable().next()})
+  for (const auto& version : {GetActive(cluster_.GetTable()), GetNext(cluster_.GetTable())})
     EXPECT_THAT(CountPartsBySize(version), ElementsAre(Pair(2, 8), Pair(4, 8)));
   ASSERT_OK(cluster_.ApplyCommand(MakeActivateCommand("v2")));
   cluster_.AdvanceTime(1h);
@@ -186,7 +190,7 @@ TEST_F(MirrorTest, ReplacementOfALostNodeTakesItsShardsAndItsRoleInRollouts) {
   ExpectEqualCuts();
   ASSERT_OK(cluster_.BeginRollout(MakeVersion(2), MakeHoldOptions()));
   cluster_.RunUntilStable();
-  EXPECT_THAT(CountPartsBySize(cluster_.GetTable().next()), ElementsAre(Pair(2, 8), Pair(4, 8)));
+  EXPECT_THAT(CountPartsBySize(GetNext(cluster_.GetTable())), ElementsAre(Pair(2, 8), Pair(4, 8)));
 }
 
 TEST_F(MirrorTest, NodesThatJoinOneByOneEndWithEqualCuts) {
@@ -223,11 +227,11 @@ TEST(LayoutChoiceTest, ExpensiveSearchesSpreadTheLoadOfAFailedNode) {
   ASSERT_OK(cluster.BeginRollout(MakeVersion(2), MakeHoldOptions()));
   cluster.RunUntilStable();
   std::set<std::string> partners;
-  for (const auto& holders : cluster.ListHolders(cluster.GetTable().next())) {
+  for (const auto& holders : cluster.ListHolders(GetNext(cluster.GetTable()))) {
     if (std::ranges::count(holders, "node-0") > 0) partners.insert(holders.begin(), holders.end());
   }
   EXPECT_GE(partners.size(), 5);
-  EXPECT_THAT(cluster.ListHolders(cluster.GetTable().next()), Each(SizeIs(testing::Ge(2))));
+  EXPECT_THAT(cluster.ListHolders(GetNext(cluster.GetTable())), Each(SizeIs(testing::Ge(2))));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/testing/default_alias.h"
 #include "common/testing/assertions.h"
 #include "controller/testing/test_cluster.h"
 
@@ -51,7 +52,7 @@ class TwoVersionFixture : public RolloutFixture {
   static Candidate MakeVersion(const std::string& name) {
     return MakeCandidate(name, "a", MakeEvenSizes(12));
   }
-  std::string GetActiveName() const { return GetTable().active().name(); }
+  std::string GetActiveName() const { return GetActive(GetTable()).name(); }
 
   const Candidate first_ = MakeVersion("v1");
   const Candidate second_ = MakeVersion("v2");

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/testing/default_alias.h"
 #include "controller/core/membership.h"
 #include "controller/core/versions.h"
 
@@ -16,7 +17,12 @@ void UpdateRouterReport(const internal::RoutingTable& table, TestRouter& router)
   if (!router.has_pinned_queries) report.set_drained_table_number(table.number());
   report.set_query_qps(router.query_qps);
   report.set_fallback_qps(router.fallback_qps);
-  report.set_fallback_idle_seconds(router.fallback_idle_seconds);
+  report.clear_previous_versions();
+  for (const internal::VersionEntry& version : table.previous_versions()) {
+    internal::PreviousVersionUse& use = *report.add_previous_versions();
+    use.set_activation_epoch(version.activation_epoch());
+    use.set_idle_seconds(router.fallback_idle_seconds);
+  }
   report.clear_prepared_manifest_digests();
   for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
     if (router.prepares_versions)
@@ -26,7 +32,8 @@ void UpdateRouterReport(const internal::RoutingTable& table, TestRouter& router)
 
 // Returns what no loss of etcd may undo.
 std::string DescribeDurableState(const internal::RoutingTable& table) {
-  std::string text = fmt::format("{} {}", table.epoch(), table.next().name());
+  std::string text = fmt::format("{} {}", table.epoch(), table.active_versions_size());
+  for (const internal::VersionEntry& version : table.next_versions()) text += " " + version.name();
   for (const v1::Rollout& rollout : table.controller().rollouts())
     text += fmt::format(" {} {} {}", rollout.id(), HasEnded(rollout), rollout.options().hold());
   return text;
@@ -206,7 +213,7 @@ internal::NodeReport TestCluster::ReconcileNode(const std::string& name, TestNod
   *report.mutable_log() = node.log;
   report.set_busy_thread_count(node.busy_thread_count);
   for (const internal::VersionEntry* version : cluster::ListVersions(GetTable())) {
-    if (!node.loads_next_manifest && IsSameVersion(*version, GetTable().next())) continue;
+    if (!node.loads_next_manifest && IsSameVersion(*version, GetNext(GetTable()))) continue;
     internal::ManifestReport& manifest = *report.add_manifests();
     manifest.set_manifest_digest(version->manifest().digest());
     manifest.set_idle_seconds(node.idle_seconds);
@@ -271,7 +278,7 @@ bool TestCluster::CommitDecision(Decision decision) {
     }
   }
   for (const auto& [name, node] : nodes) LOCKSTEP_CHECK(GetAssignedBytes(name) <= node.limit_bytes);
-  for (const std::vector<std::string>& holders : ListHolders(GetTable().active())) {
+  for (const std::vector<std::string>& holders : ListHolders(GetActive(GetTable()))) {
     fewest_active_replicas = std::min<uint32_t>(fewest_active_replicas, holders.size());
   }
   return true;

@@ -83,7 +83,10 @@ bool IsSoleReplica(const internal::RoutingTable& table, const std::string& node_
   const auto is_segment = [&](const internal::SegmentEntry& segment) {
     return segment.digest() == segment_digest;
   };
-  return std::ranges::any_of(table.active().segments(), is_segment) &&
+  const auto lists_segment = [&](const internal::VersionEntry& version) {
+    return std::ranges::any_of(version.segments(), is_segment);
+  };
+  return std::ranges::any_of(table.active_versions(), lists_segment) &&
          CountServingPeers(table, node_name, segment_digest) == 0;
 }
 

@@ -22,18 +22,17 @@ std::optional<RetainedBlobs> DiskRetention::ListRetainedBlobs(const internal::Ro
   const internal::NodeEntry* entry = cluster::FindNode(table, node_name_);
   if (entry == nullptr) return std::nullopt;
 
-  std::vector<const internal::VersionEntry*> versions = cluster::ListVersions(table);
-  if (const auto& target = table.controller().rollback_target(); target.has_version()) {
-    versions.push_back(&target.version());
-  }
   RetainedBlobs retained;
-  for (const internal::VersionEntry* version : versions) {
+  for (const internal::VersionEntry* version : cluster::ListRetainedVersions(table)) {
     retained.digests.insert(version->manifest().digest());
     for (const auto& segment : version->segments()) retained.digests.insert(segment.digest());
   }
   // Outside a rollout, an active segment that is not assigned has moved to another node for good.
-  if (!table.has_next() && !table.has_previous()) {
-    for (const auto& segment : table.active().segments()) retained.digests.erase(segment.digest());
+  const std::vector<cluster::Alias> aliases = cluster::ListAliases(table);
+  for (const cluster::Alias& alias : aliases) {
+    if (alias.HasNext() || alias.HasPrevious()) continue;
+    for (const auto& segment : alias.GetActive().segments())
+      retained.digests.erase(segment.digest());
   }
   for (const internal::Assignment& assignment : entry->assignments()) {
     retained.digests.insert(assignment.segment_digest());
@@ -45,12 +44,13 @@ std::optional<RetainedBlobs> DiskRetention::ListRetainedBlobs(const internal::Ro
   }
 
   // Without a rollback target, its share of the disk keeps the most recently loaded files.
-  if (!table.controller().has_rollback_target()) {
-    for (const auto& segment : table.active().segments()) {
+  for (const cluster::Alias& alias : aliases) {
+    if (alias.GetRollbackTarget().has_version()) continue;
+    for (const auto& segment : alias.GetActive().segments()) {
       if (retained.digests.contains(segment.digest())) retained.spare_bytes += segment.size_bytes();
     }
-    retained.spare_bytes += retained.spare_bytes / 2;
   }
+  retained.spare_bytes += retained.spare_bytes / 2;
   return retained;
 }
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/testing/default_alias.h"
 #include "node/testing/test_table.h"
 
 namespace lockstep::node {
@@ -12,10 +13,11 @@ using testing::UnorderedElementsAre;
 class DiskRetentionTest : public testing::Test {
  protected:
   RetainedBlobs ActivateVersion(const std::string& name) {
-    if (table_.has_active()) {
-      *table_.mutable_controller()->mutable_rollback_target()->mutable_version() = table_.active();
+    if (HasActive(table_)) {
+      *EditDefaultEntry(*table_.mutable_controller()->mutable_rollback_targets())
+           .mutable_version() = GetActive(table_);
     }
-    *table_.mutable_active() = MakeVersionEntry(name, {100, 100});
+    EditActive(table_) = MakeVersionEntry(name, {100, 100});
     AssignSegments(table_, {name + "0"});
     internal::Manifest manifest;
     manifest.mutable_samples()->set_digest(name + "-samples");
@@ -45,7 +47,7 @@ TEST_F(DiskRetentionTest, KeepsTheActiveVersionAndTheOneBefore) {
 
 TEST_F(DiskRetentionTest, RolloutKeepsTrimmedReplicasForAnAbort) {
   ActivateVersion("a");
-  *table_.mutable_next() = MakeVersionEntry("b", {100, 100});
+  EditNext(table_) = MakeVersionEntry("b", {100, 100});
   AssignSegments(table_, {"b0"});
   EXPECT_THAT(retention_.ListRetainedBlobs(table_)->digests, testing::IsSupersetOf({"a0", "b0"}));
 }

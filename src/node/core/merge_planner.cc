@@ -97,7 +97,7 @@ bool WaitsForLoads(const MergeGroup& group, const internal::RoutingTable& table,
 bool IsStaged(const internal::RoutingTable& table, const std::string& digest) {
   for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
     if (std::ranges::count(version->segments(), digest, &internal::SegmentEntry::digest) > 0)
-      return version == &table.next();
+      return cluster::ContainsManifest(table.next_versions(), version->manifest().digest());
   }
   return false;
 }

@@ -1,5 +1,6 @@
 #include "node/core/merge_planner.h"
 
+#include "cluster/testing/default_alias.h"
 #include "common/testing/assertions.h"
 #include "manifest/shard_order.h"
 #include "node/testing/test_table.h"
@@ -25,8 +26,8 @@ internal::VersionEntry MakeMergeableVersion(const std::string& name, size_t shar
 
 TEST(MergeGroupsTest, LargeVersionsAreDividedAtTheBoundariesOfShardGroups) {
   internal::RoutingTable table;
-  *table.mutable_active() = MakeMergeableVersion("a", 48);
-  table.mutable_active()->set_item_count(90'000'000);
+  EditActive(table) = MakeMergeableVersion("a", 48);
+  EditActive(table).set_item_count(90'000'000);
   const auto list_groups = [&](const auto& is_assigned) {
     std::vector<std::string> digests;
     for (int shard = 0; shard < 48; ++shard) {
@@ -45,10 +46,10 @@ TEST(MergeGroupsTest, LargeVersionsAreDividedAtTheBoundariesOfShardGroups) {
 
 TEST(MergeGroupsTest, ARefreshAddsAGroupOfItsOwnSegments) {
   internal::RoutingTable table;
-  *table.mutable_active() = MakeMergeableVersion("a", 4);
-  *table.mutable_next() = table.active();
-  table.mutable_next()->mutable_segments(0)->set_digest("r0");
-  table.mutable_next()->mutable_segments(1)->set_digest("r1");
+  EditActive(table) = MakeMergeableVersion("a", 4);
+  EditNext(table) = GetActive(table);
+  EditNext(table).mutable_segments(0)->set_digest("r0");
+  EditNext(table).mutable_segments(1)->set_digest("r1");
   AssignSegments(table, {"a0", "a1", "a2", "r0", "r1"});
   EXPECT_THAT(ListMergeGroups(table, kTestNodeName),
               ElementsAre(SizeIs(3), ElementsAre(Key("r0"), Key("r1"))));
@@ -56,7 +57,7 @@ TEST(MergeGroupsTest, ARefreshAddsAGroupOfItsOwnSegments) {
 
 TEST(MergeGroupsTest, ARepairedReplicaOfOtherMirrorsIsAGroupOfItsOwnAndDividesNoneOfTheirs) {
   internal::RoutingTable table;
-  *table.mutable_active() = MakeMergeableVersion("a", 6);
+  EditActive(table) = MakeMergeableVersion("a", 6);
   AssignSegments(table, {"a0", "a1", "a2", "a3"});
   AssignSegments(table, {"a0", "a1", "a2"}, "mirror");
   AssignSegments(table, {"a3", "a4", "a5"}, "other");
@@ -68,8 +69,8 @@ TEST(MergeGroupsTest, ARepairedReplicaOfOtherMirrorsIsAGroupOfItsOwnAndDividesNo
 class MergePlannerTest : public testing::Test {
  protected:
   MergePlannerTest() {
-    *table_.mutable_active() = MakeMergeableVersion("a", 4);
-    *table_.mutable_next() = MakeMergeableVersion("b", 4);
+    EditActive(table_) = MakeMergeableVersion("a", 4);
+    EditNext(table_) = MakeMergeableVersion("b", 4);
   }
 
   MergePlanner::Actions RunStep() {
@@ -201,8 +202,8 @@ TEST_F(MergePlannerTest, ASegmentThatIsLoadedAgainIsMergedAgain) {
 
 TEST_F(MergePlannerTest, DropsListsInUseOnlyIfASegmentCannotBeMergedOtherwise) {
   // The 40 bytes that unloading a segment frees are too few for the lists of the other three.
-  *table_.mutable_active() = MakeMergeableVersion("a", 4, /*merged_bytes=*/60);
-  *table_.mutable_next() = MakeMergeableVersion("b", 4, /*merged_bytes=*/60);
+  EditActive(table_) = MakeMergeableVersion("a", 4, /*merged_bytes=*/60);
+  EditNext(table_) = MakeMergeableVersion("b", 4, /*merged_bytes=*/60);
   LoadAndMerge({"a0", "a1", "a2", "a3"});
   AssignSegments(table_, {"a0", "a1", "a2", "b0"});
   EXPECT_THAT(RunStep().dropped_ids, IsEmpty());
@@ -214,9 +215,9 @@ TEST_F(MergePlannerTest, DropsListsInUseOnlyIfASegmentCannotBeMergedOtherwise) {
 }
 
 TEST_F(MergePlannerTest, AFullNodeDropsTheListsOfOneGroupAtATime) {
-  *table_.mutable_active() = MakeMergeableVersion("a", 2, /*merged_bytes=*/80);
-  *table_.mutable_previous() = MakeMergeableVersion("c", 2, /*merged_bytes=*/80);
-  *table_.mutable_next() = MakeMergeableVersion("b", 2, /*merged_bytes=*/80);
+  EditActive(table_) = MakeMergeableVersion("a", 2, /*merged_bytes=*/80);
+  EditPrevious(table_) = MakeMergeableVersion("c", 2, /*merged_bytes=*/80);
+  EditNext(table_) = MakeMergeableVersion("b", 2, /*merged_bytes=*/80);
   LoadAndMerge({"a0", "a1"});
   LoadAndMerge({"a0", "a1", "c0", "c1"});
   AssignSegments(table_, {"a0", "c0", "b0", "b1"});
@@ -239,7 +240,7 @@ class MergePlannerRolloutTest : public testing::Test {
 
   MergePlannerRolloutTest() {
     for (const auto& [name, version] :
-         {std::pair{"a", table_.mutable_active()}, {"b", table_.mutable_next()}}) {
+         {std::pair{"a", &EditActive(table_)}, {"b", &EditNext(table_)}}) {
       *version = MakeVersionEntry(name, std::vector<uint64_t>(6, 248 * kMiB));
       for (auto& segment : *version->mutable_segments()) segment.set_merged_size_bytes(86 * kMiB);
     }

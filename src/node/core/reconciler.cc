@@ -62,7 +62,8 @@ ReconcileActions Reconciler::ReconcileReplicas(const internal::RoutingTable& tab
   const bool is_releasing =
       IsUnloading() || std::ranges::any_of(entry->assignments(), &internal::Assignment::draining);
   actions.loads = StartLoads(std::move(candidates), is_releasing, now);
-  if (table.has_next()) staged_manifest_digest_ = table.next().manifest().digest();
+  for (const internal::VersionEntry& next : table.next_versions())
+    staged_manifest_digests_[next.alias()] = next.manifest().digest();
   for (LoadAction& load : actions.loads) load.repair = load.repair && !IsRestoration(table, load);
   return actions;
 }
@@ -70,7 +71,8 @@ ReconcileActions Reconciler::ReconcileReplicas(const internal::RoutingTable& tab
 // A rollout ends by restoring the replica count, which the table does not distinguish from a
 // repair. A node that has restarted since the staging does not know the version, and so repairs.
 bool Reconciler::IsRestoration(const internal::RoutingTable& table, const LoadAction& load) const {
-  return load.manifest.digest() == staged_manifest_digest_ &&
+  const auto is_loaded = [&](const auto& entry) { return entry.second == load.manifest.digest(); };
+  return std::ranges::any_of(staged_manifest_digests_, is_loaded) &&
          std::ranges::none_of(table.nodes(), &internal::NodeEntry::suspect) &&
          CountServingPeers(table, node_name_, load.segment.digest()) >= kRedundantReplicaCount;
 }
@@ -289,7 +291,7 @@ bool Reconciler::IsLoadingVersionInUse(const internal::RoutingTable& table) cons
   uint64_t assigned_bytes = 0;
   for (const LoadAction& candidate : ListCandidates(table, *entry)) {
     // The candidates of the staged version come last.
-    if (candidate.manifest.digest() == table.next().manifest().digest()) break;
+    if (cluster::ContainsManifest(table.next_versions(), candidate.manifest.digest())) break;
     assigned_bytes += candidate.GetIndexBytes();
     const auto found = replicas_.find(candidate.segment.digest());
     if (found == replicas_.end()) return true;

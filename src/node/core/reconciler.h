@@ -142,8 +142,8 @@ class Reconciler {
   uint64_t peak_index_bytes_ = 0;
   std::string cluster_id_;
   uint64_t table_number_ = 0;
-  // Of the last version that a table listed as next.
-  std::string staged_manifest_digest_;
+  // By alias: the version that this process last saw staged.
+  std::map<std::string, std::string> staged_manifest_digests_;
   std::map<std::string, Entry> replicas_;
 };
 

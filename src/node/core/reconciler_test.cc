@@ -1,5 +1,6 @@
 #include "node/core/reconciler.h"
 
+#include "cluster/testing/default_alias.h"
 #include "common/testing/assertions.h"
 #include "node/testing/test_table.h"
 
@@ -13,8 +14,8 @@ using testing::IsEmpty;
 class ReconcilerTest : public testing::Test {
  protected:
   ReconcilerTest() {
-    *table_.mutable_active() = MakeVersionEntry("a", {100, 100, 100});
-    *table_.mutable_next() = MakeVersionEntry("b", {100, 100, 100});
+    EditActive(table_) = MakeVersionEntry("a", {100, 100, 100});
+    EditNext(table_) = MakeVersionEntry("b", {100, 100, 100});
   }
 
   std::vector<std::string> StartLoads() {
@@ -114,7 +115,7 @@ TEST_F(ReconcilerTest, SurplusMergedListsYieldToALoadBesideChanges) {
 
 TEST_F(ReconcilerTest, LoadedSegmentCountsTheIdOverridesOfItsCurrentVersion) {
   LoadAll({"a0"});
-  table_.mutable_active()->mutable_segments(0)->set_id_overrides_size_bytes(8);
+  EditActive(table_).mutable_segments(0)->set_id_overrides_size_bytes(8);
   EXPECT_THAT(StartLoads(), ElementsAre());
   EXPECT_EQ(GetReport().index_bytes(), 108);
   reconciler_.ReleaseReplica("a0", absl::UnavailableError(""), now_);
@@ -139,7 +140,7 @@ TEST_F(ReconcilerTest, MemoryIsFullBeforeTheChangesReachTheLimit) {
 
 TEST_F(ReconcilerTest, ReplicasWithoutAKnownAssignmentAreKept) {
   LoadAll({"a0"});
-  table_.clear_active();
+  table_.clear_active_versions();
   StartLoads();
   EXPECT_THAT(unloaded_digests_, IsEmpty());
   table_.clear_nodes();
@@ -209,7 +210,7 @@ TEST_F(ReconcilerTest, FailedAllocationLowersTheLimitUntilMemoryIsFree) {
 TEST_F(ReconcilerTest, LoweredLimitCoversRunningFetchesAndMergedLists) {
   LoadAll({"a0"});
   ASSERT_TRUE(reconciler_.ReserveMergedBytes(10));
-  *table_.mutable_next() = MakeVersionEntry("c", {60, 60});
+  EditNext(table_) = MakeVersionEntry("c", {60, 60});
   AssignSegments(table_, {"a0", "c0", "c1"});
   ASSERT_THAT(StartLoads(), ElementsAre("c0", "c1"));
   reconciler_.ReleaseReplica("c0", absl::ResourceExhaustedError("out of memory"), now_);
@@ -228,7 +229,7 @@ TEST_F(ReconcilerTest, FailureUnderOneManifestDoesNotCountForAnother) {
   AssignSegments(table_, {"a0"});
   StartLoads();
   reconciler_.ReleaseReplica("a0", absl::DataLossError("the manifest is missing"), now_);
-  table_.mutable_active()->mutable_manifest()->set_digest("refresh");
+  EditActive(table_).mutable_manifest()->set_digest("refresh");
   EXPECT_THAT(StartLoads(), ElementsAre("a0"));
 }
 
@@ -252,7 +253,7 @@ TEST_F(ReconcilerTest, ContentErrorFailsUntilReassignmentOrRetry) {
 }
 
 TEST_F(ReconcilerTest, LoadingCoversThePreviousVersionAndTransientErrors) {
-  *table_.mutable_previous() = MakeVersionEntry("p", {100, 400});
+  EditPrevious(table_) = MakeVersionEntry("p", {100, 400});
   LoadAll({"a0"});
   AssignSegments(table_, {"a0", "p0", "p1", "b0"});
   EXPECT_THAT(StartLoads(), ElementsAre("p0", "b0"));
@@ -280,8 +281,8 @@ class RestorationTest : public ReconcilerTest {
   // Activates version b with two serving replicas of b0, and assigns the third to this node.
   RestorationTest() {
     LoadAll({"b1"});
-    *table_.mutable_active() = table_.next();
-    table_.clear_next();
+    EditActive(table_) = GetNext(table_);
+    table_.clear_next_versions();
     AssignSegments(table_, {"b0", "b1"}).mutable_assignments(0)->set_repair(true);
     for (const char* name : {"peer-1", "peer-2"}) {
       AssignSegments(table_, {"b0"}, name).mutable_assignments(0)->set_routable(true);

@@ -69,8 +69,8 @@ SegmentSources ChooseSegmentSources(const internal::RoutingTable& table,
       sources.peer_addresses.push_back((*nodes)[index]->grpc_address());
     }
   }
-  AppendHolders(table, table.controller().rollback_target(), node_name, segment_digest, shard,
-                sources.peer_addresses);
+  for (const internal::CachedVersion& target : table.controller().rollback_targets())
+    AppendHolders(table, target, node_name, segment_digest, shard, sources.peer_addresses);
   return sources;
 }
 

@@ -52,7 +52,7 @@ TEST_F(SegmentSourcesTest, AServingPeerComesFirst) {
 TEST_F(SegmentSourcesTest, HoldersOfARollbackTargetComeLast) {
   AssignSegments(table_, {}, "e").set_grpc_address("e");
   AssignSegments(table_, {}, "suspect").set_suspect(true);
-  internal::CachedVersion& target = *table_.mutable_controller()->mutable_rollback_target();
+  internal::CachedVersion& target = *table_.mutable_controller()->add_rollback_targets();
   target.mutable_version()->add_segments()->set_digest("segment");
   target.mutable_version()->add_segments()->set_digest("retired");
   for (const std::string name : {"a", "b", "d", "e", "removed", "suspect"}) {

@@ -200,7 +200,9 @@ void CostMonitor::AmendReport(const internal::RoutingTable& table,
   }
   std::erase_if(measurements_,
                 [&](const auto& entry) { return catalog->FindVersion(entry.first) == nullptr; });
-  const ServedVersion* active = catalog->FindVersion(table.active().manifest().digest());
+  const auto find_baseline = [&](const internal::VersionEntry& entry) {
+    return catalog->FindVersion(cluster::GetCostBaseline(table, entry).manifest().digest());
+  };
   for (const internal::VersionEntry* entry : cluster::ListVersions(table)) {
     const ServedVersion* version = catalog->FindVersion(entry->manifest().digest());
     const auto replicas = ListReplicaReports(*entry, report);
@@ -212,9 +214,11 @@ void CostMonitor::AmendReport(const internal::RoutingTable& table,
     for (const auto& lists : version->merged_lists) layout.lists.push_back(lists.get());
     const Layout& measured = measurements_[version->loaded->digest].layout;
     if (layout == measured || layout.shard_count < measured.shard_count) continue;
-    const bool is_staged = entry == &table.next();
+    const bool is_staged =
+        cluster::ContainsManifest(table.next_versions(), entry->manifest().digest());
     if (!thread_.joinable()) {
-      StartMeasurement(catalog, *version, is_staged ? active : nullptr, std::move(layout));
+      StartMeasurement(catalog, *version, is_staged ? find_baseline(*entry) : nullptr,
+                       std::move(layout));
     }
     for (internal::ReplicaReport* replica : replicas) {
       if (is_staged && thread_.joinable() && replica->state() == internal::REPLICA_STATE_WARM &&
@@ -223,6 +227,7 @@ void CostMonitor::AmendReport(const internal::RoutingTable& table,
       }
     }
   }
+  const ServedVersion* active = find_baseline(cluster::GetDefaultAlias(table).GetActive());
   active_batch_costs_ = active ? measurements_[active->loaded->digest].batch_costs : BatchCosts();
   warm_digests_.clear();
   for (const internal::ReplicaReport& replica : report.replicas()) {

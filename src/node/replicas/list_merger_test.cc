@@ -1,5 +1,6 @@
 #include "node/replicas/list_merger.h"
 
+#include "cluster/testing/default_alias.h"
 #include "common/testing/assertions.h"
 #include "node/testing/test_table.h"
 
@@ -10,8 +11,8 @@ namespace {
 class ListMergerTest : public testing::Test {
  protected:
   ListMergerTest() {
-    *table_.mutable_active() = MakeVersionEntry("a", {90, 90});
-    for (auto& segment : *table_.mutable_active()->mutable_segments()) {
+    EditActive(table_) = MakeVersionEntry("a", {90, 90});
+    for (auto& segment : *EditActive(table_).mutable_segments()) {
       segment.set_merged_size_bytes(10);
     }
     AssignSegments(table_, {"a0", "a1"});
@@ -23,7 +24,7 @@ class ListMergerTest : public testing::Test {
   // Returns the state that the node reports for a0.
   internal::ReplicaState RunStep() {
     merger_.RunStep(table_, {}, {});
-    EXPECT_TRUE(merger_.IsAwaitingMerge(table_.active()));
+    EXPECT_TRUE(merger_.IsAwaitingMerge(GetActive(table_)));
     internal::NodeReport report;
     reconciler_.FillReport(report);
     merger_.AmendReport(report);

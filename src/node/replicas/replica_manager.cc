@@ -29,7 +29,7 @@ internal::ManifestReport ReportManifest(const LoadedVersion& version,
                                         const internal::RoutingTable& table, TimePoint now) {
   internal::ManifestReport report;
   report.set_manifest_digest(version.digest);
-  if (version.digest == table.previous().manifest().digest()) {
+  if (cluster::ContainsManifest(table.previous_versions(), version.digest)) {
     const Duration idle_time =
         std::clamp(now - version.last_use_time.load(), Duration(), kMaxReportedIdleTime);
     report.set_idle_seconds(std::floor(ToSeconds(idle_time)));
@@ -115,24 +115,29 @@ ReplicaManager::~ReplicaManager() {
 void ReplicaManager::SetTable(cluster::TablePointer table) {
   ApplyChange([&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     table_.swap(table);
-    ScheduleNextVersion();
+    ScheduleNextVersions();
   });
   table_condition_.NotifyAll();
 }
 
-void ReplicaManager::ScheduleNextVersion() {
-  const auto versions = ListAssignedVersions(*table_, environment_.node_name);
-  const bool assigned = std::ranges::count(versions, &table_->next()) > 0;
-  const std::string digest = assigned ? table_->next().manifest().digest() : "";
-  if (std::exchange(next_manifest_digest_, digest) == digest || !assigned) return;
+void ReplicaManager::ScheduleNextVersions() {
   const int node_index = cluster::FindNodeIndex(*table_, environment_.node_name);
-  next_start_time_ =
-      Clock::now() + environment_.pacer.GetStartDelay(node_index, table_->nodes_size());
+  std::map<std::string, TimePoint> start_times;
+  for (const auto* version : ListAssignedVersions(*table_, environment_.node_name)) {
+    const std::string& digest = version->manifest().digest();
+    if (!cluster::ContainsManifest(table_->next_versions(), digest)) continue;
+    start_times[digest] =
+        start_times_.contains(digest)
+            ? start_times_[digest]
+            : Clock::now() + environment_.pacer.GetStartDelay(node_index, table_->nodes_size());
+  }
+  start_times_ = std::move(start_times);
 }
 
 Duration ReplicaManager::GetStartDelay(const internal::BlobReference& manifest) const {
   const absl::MutexLock lock(&mutex_);
-  return manifest.digest() == next_manifest_digest_ ? next_start_time_ - Clock::now() : Duration();
+  const auto found = start_times_.find(manifest.digest());
+  return found != start_times_.end() ? found->second - Clock::now() : Duration();
 }
 
 cluster::TablePointer ReplicaManager::GetTable() const {
@@ -155,8 +160,11 @@ internal::NodeReport ReplicaManager::RunStep(TimePoint deadline,
     for (ServedVersion& version : step.catalog.versions) list_merger_.AttachLists(version);
   }
   live_manager_.PublishReplicas(std::move(step.catalog), step.report);
-  if (step.has_caught_up && !live_manager_.IsCatchingUp(step.table->active().manifest().digest()) &&
-      !live_manager_.IsCatchingUp(step.table->previous().manifest().digest())) {
+  const auto is_catching_up = [this](const internal::VersionEntry* version) {
+    return live_manager_.IsCatchingUp(version->manifest().digest());
+  };
+  if (step.has_caught_up &&
+      std::ranges::none_of(cluster::ListVersionsInUse(*step.table), is_catching_up)) {
     const absl::MutexLock lock(&mutex_);
     caught_up_ = true;
   }
@@ -214,8 +222,9 @@ ReplicaManager::Step ReplicaManager::ReconcileReplicas(const LiveUsage& live_usa
     *report.add_manifests() = ReportManifest(*version, *table_, now);
   report.set_fetched_segment_count(fetched_segment_count_);
   // A node without a table cannot know what it lacks.
-  step.has_caught_up = table_->number() > 0 && !reconciler_.IsLoadingVersionInUse(*table_) &&
-                       !list_merger_.IsAwaitingMerge(table_->active());
+  step.has_caught_up = table_->number() > 0 && !reconciler_.IsLoadingVersionInUse(*table_);
+  for (const internal::VersionEntry& active : table_->active_versions())
+    step.has_caught_up = step.has_caught_up && !list_merger_.IsAwaitingMerge(active);
   return step;
 }
 
@@ -281,9 +290,10 @@ void ReplicaManager::RunCacheThread(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     const cluster::TablePointer table = GetTable();
     const bool loaded = LoadAssignedVersions(*table, retention);
-    // After a restart, nothing has loaded the manifest of the rollback target.
-    if (const auto& blob = table->controller().rollback_target().version().manifest();
-        !blob.digest().empty() && !retention.HasManifest(blob.digest())) {
+    // After a restart, nothing has loaded the manifests of the rollback targets.
+    for (const internal::CachedVersion& target : table->controller().rollback_targets()) {
+      const internal::BlobReference& blob = target.version().manifest();
+      if (retention.HasManifest(blob.digest())) continue;
       const absl::Status status = RecordCachedManifest(environment_.blob_cache, blob, retention);
       if (!status.ok()) spdlog::warn("cannot read manifest {}: {}", blob.digest(), status);
     }

@@ -74,7 +74,7 @@ class ReplicaManager {
   void RunCacheThread(const std::stop_token& stop_token);
   // Returns whether all manifests that the node needs are loaded.
   bool LoadAssignedVersions(const internal::RoutingTable& table, DiskRetention& retention);
-  void ScheduleNextVersion() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void ScheduleNextVersions() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns the rest of the wait before the first load, which only the next version has.
   Duration GetStartDelay(const internal::BlobReference& manifest) const;
 
@@ -88,9 +88,8 @@ class ReplicaManager {
   StoppableCondition table_condition_;
   bool changed_ ABSL_GUARDED_BY(mutex_) = true;
   bool caught_up_ ABSL_GUARDED_BY(mutex_) = false;
-  // Empty unless the table's next version lists a segment that is assigned to this node.
-  std::string next_manifest_digest_ ABSL_GUARDED_BY(mutex_);
-  TimePoint next_start_time_ ABSL_GUARDED_BY(mutex_);
+  // By manifest digest, for the next versions that list a segment that is assigned to this node.
+  std::map<std::string, TimePoint> start_times_ ABSL_GUARDED_BY(mutex_);
   cluster::TablePointer table_ ABSL_GUARDED_BY(mutex_) = std::make_shared<internal::RoutingTable>();
   Reconciler reconciler_ ABSL_GUARDED_BY(mutex_);
   ReplicaMap warm_replicas_ ABSL_GUARDED_BY(mutex_);

@@ -1,5 +1,6 @@
 #include "node/replicas/replica_manager.h"
 
+#include "cluster/testing/default_alias.h"
 #include "common/testing/assertions.h"
 #include "common/testing/temporary_directory.h"
 #include "node/serving/missing_vectors.h"
@@ -59,9 +60,9 @@ class ReplicaManagerTest : public testing::Test {
   }
 
   void StageShards(const std::vector<int>& shards, WarmUpOptions warm_up = {}) {
-    *table_.mutable_next() = version_.PublishTo(*store_);
+    EditNext(table_) = version_.PublishTo(*store_);
     StartManager(warm_up);
-    AssignShards(table_.next(), shards);
+    AssignShards(GetNext(table_), shards);
   }
 
   template <typename Condition>
@@ -118,22 +119,22 @@ TEST_F(ReplicaManagerTest, RetiredVersionStaysLoadedWhileItsReplicaDrains) {
 TEST_F(ReplicaManagerTest, WarmReplicasEnterTheCatalog) {
   StageShards({0, 2});
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
-  EXPECT_THAT(catalog_.GetCatalog()->FindVersion(table_.next().manifest().digest())->replicas,
+  EXPECT_THAT(catalog_.GetCatalog()->FindVersion(GetNext(table_).manifest().digest())->replicas,
               testing::ElementsAre(testing::NotNull(), nullptr, testing::NotNull()));
   EXPECT_EQ(report_.index_bytes() - report_.live_bytes(),
-            table_.next().segments(0).size_bytes() + table_.next().segments(2).size_bytes());
+            GetNext(table_).segments(0).size_bytes() + GetNext(table_).segments(2).size_bytes());
   EXPECT_EQ(report_.fetched_segment_count(), 2);
   EXPECT_GT(report_.manifests(0).cpu_seconds_per_shard_query(), 0);
 }
 
 TEST_F(ReplicaManagerTest, StagedVersionIsComparedWithTheActiveOneBeforeItIsReportedWarm) {
-  *table_.mutable_active() = TestVersion("a", {20, 30, 0}).PublishTo(*store_);
-  *table_.mutable_next() = TestVersion("b", {20'000, 30'000}, 16, 2).PublishTo(*store_);
+  EditActive(table_) = TestVersion("a", {20, 30, 0}).PublishTo(*store_);
+  EditNext(table_) = TestVersion("b", {20'000, 30'000}, 16, 2).PublishTo(*store_);
   StartManager();
-  AssignShards(table_.active(), {1});
+  AssignShards(GetActive(table_), {1});
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
   AssignSegments(table_,
-                 {table_.active().segments(1).digest(), table_.next().segments(1).digest()});
+                 {GetActive(table_).segments(1).digest(), GetNext(table_).segments(1).digest()});
   manager_->SetTable(std::make_shared<internal::RoutingTable>(table_));
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
   EXPECT_EQ(report_.manifests(0).cost_ratio(), 0);
@@ -148,18 +149,18 @@ TEST_F(ReplicaManagerTest, StartDelayAppliesOnlyToTheNextVersion) {
   for (int i = 0; i < 149; ++i) {
     AssignSegments(table_, {}, fmt::format("a-{:03}", i)).set_suspect(true);
   }
-  *table_.mutable_active() = version_.PublishTo(*store_);
-  *table_.mutable_next() = TestVersion("b", {200, 50, 0}).PublishTo(*store_);
+  EditActive(table_) = version_.PublishTo(*store_);
+  EditNext(table_) = TestVersion("b", {200, 50, 0}).PublishTo(*store_);
   AssignSegments(table_,
-                 {table_.active().segments(1).digest(), table_.next().segments(1).digest()});
+                 {GetActive(table_).segments(1).digest(), GetNext(table_).segments(1).digest()});
   StartManager();
   manager_->SetTable(std::make_shared<internal::RoutingTable>(table_));
   ASSERT_TRUE(RunUntil([&] { return report_.fetched_segment_count() > 0; }));
   EXPECT_FALSE(RunUntil([&] { return report_.manifests_size() > 1; }, 200ms));
   EXPECT_EQ(report_.fetched_segment_count(), 1);
 
-  table_.clear_next();
-  AssignShards(table_.active(), {1});
+  table_.clear_next_versions();
+  AssignShards(GetActive(table_), {1});
   EXPECT_TRUE(WaitForState(REPLICA_STATE_WARM));
   EXPECT_EQ(report_.fetched_segment_count(), 1);
 }
@@ -168,7 +169,7 @@ TEST_F(ReplicaManagerTest, PinnedReplicaKeepsItsBytesUntilTheQueryEnds) {
   StageShards({0});
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
   std::shared_ptr<const Catalog> pinned_catalog = catalog_.GetCatalog();
-  AssignShards(table_.next(), {});
+  AssignShards(GetNext(table_), {});
   ASSERT_TRUE(WaitForState(internal::REPLICA_STATE_UNLOADING));
   EXPECT_TRUE(catalog_.GetCatalog()->versions.empty());
   EXPECT_FALSE(RunUntil([&] { return report_.index_bytes() == 0; }, 50ms));
@@ -180,8 +181,8 @@ TEST_F(ReplicaManagerTest, PinnedReplicaKeepsItsBytesUntilTheQueryEnds) {
 TEST_F(ReplicaManagerTest, RefreshReusesResidentSegmentsAndItsBaseKeepsAnswering) {
   StageShards({0});
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
-  *table_.mutable_next() = TestVersion("b", {200, 50, 0}).PublishTo(*store_);
-  AssignShards(table_.next(), {0});
+  EditNext(table_) = TestVersion("b", {200, 50, 0}).PublishTo(*store_);
+  AssignShards(GetNext(table_), {0});
   ASSERT_TRUE(RunUntil([&] { return catalog_.GetCatalog()->versions.size() == 2; }));
   EXPECT_EQ(report_.fetched_segment_count(), 1);
 }
@@ -193,17 +194,17 @@ TEST_F(ReplicaManagerTest, ReplicaIsWarmOnlyWithTheLogAndItsMissingVectors) {
   ASSERT_TRUE(RunUntil([&] { return !report_.replicas(0).error().empty(); }));
   EXPECT_EQ(report_.replicas(0).state(), internal::REPLICA_STATE_WARMING);
   EXPECT_THAT(report_.replicas(0).error(), HasSubstr("the store is down"));
-  EXPECT_EQ(FindItem(table_.next(), 1), std::nullopt);
+  EXPECT_EQ(FindItem(GetNext(table_), 1), std::nullopt);
 
   is_log_readable_ = true;
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
-  EXPECT_EQ(FindItem(table_.next(), 1), false);
+  EXPECT_EQ(FindItem(GetNext(table_), 1), false);
   EXPECT_EQ(report_.log().end().position(), 1);
   EXPECT_GT(report_.live_bytes(), 0);
   ASSERT_EQ(report_.manifests(0).missing_vectors_size(), 1);
   EXPECT_EQ(report_.manifests(0).missing_vectors(0).overdue_count(), 1);
   internal::ShardMissingVectorsRequest request;
-  request.set_manifest_digest(table_.next().manifest().digest());
+  request.set_manifest_digest(GetNext(table_).manifest().digest());
   request.add_shards(0);
   internal::ShardMissingVectorsResponse response;
   ASSERT_OK(ListMissingVectors(*catalog_.GetCatalog(), request, response));
@@ -214,14 +215,14 @@ TEST_F(ReplicaManagerTest, ReplicaIsWarmOnlyWithTheLogAndItsMissingVectors) {
 
 TEST_F(ReplicaManagerTest, SharedSegmentServesItsBaseWhileARefreshCatchesUp) {
   log_.AppendEntry({FormatDelete(1)});
-  *table_.mutable_active() = version_.PublishTo(*store_);
+  EditActive(table_) = version_.PublishTo(*store_);
   StartManager();
-  AssignShards(table_.active(), {0});
+  AssignShards(GetActive(table_), {0});
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
   is_log_readable_ = false;
   version_.manifest.mutable_segments(0)->set_log_position(1);
-  *table_.mutable_next() = version_.PublishTo(*store_);
-  AssignShards(table_.active(), {0});
+  EditNext(table_) = version_.PublishTo(*store_);
+  AssignShards(GetActive(table_), {0});
   ASSERT_TRUE(RunUntil([&] { return report_.manifests_size() == 2; }));
   EXPECT_THAT(report_.manifests(1).incomplete_shards(), testing::ElementsAre(0));
   EXPECT_EQ(report_.replicas(0).state(), REPLICA_STATE_WARM);
@@ -229,10 +230,10 @@ TEST_F(ReplicaManagerTest, SharedSegmentServesItsBaseWhileARefreshCatchesUp) {
   manager_->GetLiveManager().ApplyEntry(log_.AppendEntry({FormatDelete(2)}));
   is_log_readable_ = true;
   ASSERT_TRUE(RunUntil([&] { return report_.manifests(1).incomplete_shards().empty(); }));
-  EXPECT_EQ(FindItem(table_.active(), 1), false);
-  EXPECT_EQ(FindItem(table_.next(), 1), true);
-  EXPECT_EQ(FindItem(table_.active(), 2), false);
-  EXPECT_EQ(FindItem(table_.next(), 2), false);
+  EXPECT_EQ(FindItem(GetActive(table_), 1), false);
+  EXPECT_EQ(FindItem(GetNext(table_), 1), true);
+  EXPECT_EQ(FindItem(GetActive(table_), 2), false);
+  EXPECT_EQ(FindItem(GetNext(table_), 2), false);
 }
 
 TEST_F(ReplicaManagerTest, SkippedEntriesAreReplayedBeforeTheNextAnswer) {
@@ -240,15 +241,15 @@ TEST_F(ReplicaManagerTest, SkippedEntriesAreReplayedBeforeTheNextAnswer) {
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
   log_.AppendEntry({FormatDelete(1)});
   manager_->GetLiveManager().ResetLog(log_.GetHistory());
-  EXPECT_EQ(FindItem(table_.next(), 1), false);
+  EXPECT_EQ(FindItem(GetNext(table_), 1), false);
 
   log_.AppendEntry({FormatDelete(2)});
   is_log_readable_ = false;
   manager_->GetLiveManager().ResetLog(log_.GetHistory());
-  EXPECT_EQ(FindItem(table_.next(), 2), std::nullopt);
+  EXPECT_EQ(FindItem(GetNext(table_), 2), std::nullopt);
   is_log_readable_ = true;
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
-  EXPECT_EQ(FindItem(table_.next(), 2), false);
+  EXPECT_EQ(FindItem(GetNext(table_), 2), false);
   EXPECT_EQ(report_.fetched_segment_count(), 1);
 }
 
@@ -263,13 +264,14 @@ TEST_F(ReplicaManagerTest, ReplicasCatchUpWhileEntriesArrive) {
   });
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
   follower.join();
-  for (uint64_t id = 0; id < kItemCount; ++id) EXPECT_EQ(FindItem(table_.next(), id), false) << id;
+  for (uint64_t id = 0; id < kItemCount; ++id)
+    EXPECT_EQ(FindItem(GetNext(table_), id), false) << id;
 }
 
 TEST_F(ReplicaManagerTest, SubQueryResetsTheIdleTimeOfThePreviousVersion) {
-  *table_.mutable_previous() = version_.PublishTo(*store_);
+  EditPrevious(table_) = version_.PublishTo(*store_);
   StartManager();
-  AssignShards(table_.previous(), {0});
+  AssignShards(GetPrevious(table_), {0});
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
   catalog_.GetCatalog()->versions[0].loaded->last_use_time = Clock::now() - 100s;
   ASSERT_TRUE(RunUntil([&] { return report_.manifests(0).idle_seconds() >= 100; }));
@@ -282,16 +284,16 @@ TEST_F(ReplicaManagerTest, RestartNeedsNoStore) {
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
   std::filesystem::remove_all(store_path_);
   StartManager();
-  AssignShards(table_.next(), {0, 1});
+  AssignShards(GetNext(table_), {0, 1});
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
   EXPECT_EQ(report_.fetched_segment_count(), 0);
 }
 
 TEST_F(ReplicaManagerTest, StoreOutageIsRetried) {
-  *table_.mutable_next() = version_.PublishTo(*store_);
+  EditNext(table_) = version_.PublishTo(*store_);
   std::filesystem::rename(store_path_, directory_.GetPath() / "unmounted");
   StartManager();
-  AssignShards(table_.next(), {0});
+  AssignShards(GetNext(table_), {0});
   ASSERT_TRUE(RunUntil([&] { return !report_.replicas(0).error().empty(); }));
   EXPECT_EQ(report_.replicas(0).state(), internal::REPLICA_STATE_FETCHING);
   std::filesystem::rename(directory_.GetPath() / "unmounted", store_path_);
@@ -336,10 +338,10 @@ TEST_F(ReplicaManagerTest, WarmUpQueriesWarmAReplicaThatNeedsWork) {
 
 TEST_F(ReplicaManagerTest, SoleReplicaOfTheActiveVersionIsAdmittedCold) {
   MakeReplicasCold();
-  *table_.mutable_active() = version_.PublishTo(*store_);
+  EditActive(table_) = version_.PublishTo(*store_);
   StartManager({.sole_replica_timeout = 100ms});
   const TimePoint start_time = Clock::now();
-  AssignShards(table_.active(), {0});
+  AssignShards(GetActive(table_), {0});
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
   EXPECT_GE(Clock::now() - start_time, 100ms);
 }
@@ -348,7 +350,7 @@ TEST_F(ReplicaManagerTest, RemovedAssignmentCancelsTheWarmUp) {
   MakeReplicasCold();
   StageShards({0});
   ASSERT_TRUE(WaitForState(internal::REPLICA_STATE_WARMING));
-  AssignShards(table_.next(), {});
+  AssignShards(GetNext(table_), {});
   EXPECT_TRUE(RunUntil([&] { return report_.replicas().empty(); }));
 }
 

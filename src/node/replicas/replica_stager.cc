@@ -76,7 +76,8 @@ class ReplicaStager {
     }
     const cluster::TablePointer table = environment_.get_table();
     // If peers serve a segment of the next version, this load is what delays the rollout.
-    const bool is_awaited = action_.repair || version.digest == table->next().manifest().digest();
+    const bool is_awaited =
+        action_.repair || cluster::ContainsManifest(table->next_versions(), version.digest);
     SegmentSources sources = ChooseSegmentSources(
         *table, environment_.node_name, action_.segment.digest(), action_.shard, absl::BitGen()());
     const cluster::BlobRequest request = {

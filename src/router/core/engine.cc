@@ -60,6 +60,7 @@ Engine::Engine(const EngineOptions& options, NodeTransport& transport)
 
 void Engine::SetRoutes(RoutesPointer routes, TimePoint now) {
   routes_ = std::move(routes);
+  next_use_record_times_.clear();
   ++status_revision_;
   outbox_.SetRoutes(*routes_);
   positions_.ForgetVersions();
@@ -436,8 +437,7 @@ void Engine::FinishCall(PinnedCall& pinned, const absl::Status& status, TimePoin
   for (int index = 0; status.ok() && index < request_count; ++index) {
     statistics_.latency_seconds.push_back(ToSeconds(now - pinned.call.arrival_time));
     const VersionRoutes& version = *pinned.choices[index].version;
-    if (pinned.routes->previous && &version == &*pinned.routes->previous)
-      ++statistics_.fallback_count;
+    if (version.role == VersionRole::kPrevious) ++statistics_.fallback_count;
     if (pinned.call.item_read != nullptr) continue;
     statistics_.observations.RecordAnswer(*version.entry, pinned.call.batch.requests(index),
                                           pinned.responses.responses(index),
@@ -450,25 +450,32 @@ void Engine::FinishCall(PinnedCall& pinned, const absl::Status& status, TimePoin
                                              : nullptr,
                                          status);
   }
-  if (!absl::IsInvalidArgument(status)) RecordPreviousVersionUse(pinned.call, now);
+  if (routes_ != nullptr && !absl::IsInvalidArgument(status)) {
+    for (const VersionRoutes& version : routes_->versions) {
+      if (version.role == VersionRole::kPrevious)
+        RecordPreviousVersionUse(pinned.call, version, now);
+    }
+  }
   UnpinCall(pinned, now);
   if (pinned.call.finished_batch != nullptr) pinned.call.finished_batch->Swap(&pinned.call.batch);
   pinned.call.on_finish(status, pinned.responses);
   waiting_calls_.erase(pinned.position);
 }
 
-void Engine::RecordPreviousVersionUse(const SearchCall& call, TimePoint now) {
+void Engine::RecordPreviousVersionUse(const SearchCall& call, const VersionRoutes& previous,
+                                      TimePoint now) {
   constexpr Duration kUseRecordInterval = std::chrono::milliseconds(500);
   constexpr size_t kNotifiedNodeCount = 3;
-  if (routes_ == nullptr || !routes_->previous || now < next_use_record_time_) return;
-  const VersionRoutes& previous = *routes_->previous;
+  const uint64_t epoch = previous.entry->activation_epoch();
+  TimePoint& next_record_time = next_use_record_times_[epoch];
+  if (now < next_record_time) return;
   const auto asks_for_previous = [&](const v1::SearchRequest& request) {
     const absl::StatusOr<VersionChoice> choice = ChooseVersion(*routes_, request);
     return choice.ok() && choice->version == &previous;
   };
   if (std::ranges::none_of(call.batch.requests(), asks_for_previous)) return;
-  next_use_record_time_ = now + kUseRecordInterval;
-  statistics_.has_previous_version_request = true;
+  next_record_time = now + kUseRecordInterval;
+  statistics_.requested_previous_epochs.push_back(epoch);
   size_t notified_count = 0;
   for (NodeIndex node = 0; node < previous.nodes.size() && notified_count < kNotifiedNodeCount;
        ++node) {
@@ -507,9 +514,9 @@ EngineStatus Engine::GetStatus() const {
   for (NodeIndex node = 0; node < routes_->nodes.size(); ++node) {
     status.has_reachable_node |= monitor_.GetState(node).reachability == Reachability::kUp;
   }
-  for (const auto* version : routes_->ListVersionSlots()) {
-    if (*version && (*version)->prepared != nullptr && monitor_.IsReachable(**version)) {
-      status.prepared_manifest_digests.push_back((*version)->entry->manifest().digest());
+  for (const VersionRoutes& version : routes_->versions) {
+    if (version.prepared != nullptr && monitor_.IsReachable(version)) {
+      status.prepared_manifest_digests.push_back(version.entry->manifest().digest());
     }
   }
   return status;

@@ -100,7 +100,8 @@ class Engine {
   void FinishCall(PinnedCall& pinned, const absl::Status& status, TimePoint now);
   // Keeps the previous version from being retired if `call` asks for it: through the router's
   // report, and through some nodes' reports in case the router has no lease.
-  void RecordPreviousVersionUse(const SearchCall& call, TimePoint now);
+  void RecordPreviousVersionUse(const SearchCall& call, const VersionRoutes& previous,
+                                TimePoint now);
 
   // Starts a waiting call, fails it, or leaves it waiting.
   void RouteCall(PinnedCall& pinned, TimePoint now);
@@ -140,7 +141,8 @@ class Engine {
   TimePoint pin_announcement_time_ = TimePoint::max();
   uint64_t status_revision_ = 0;
   // RecordPreviousVersionUse does nothing before this time.
-  TimePoint next_use_record_time_;
+  // By the activation epoch of a previous version.
+  std::map<uint64_t, TimePoint> next_use_record_times_;
 };
 
 }  // namespace lockstep::router

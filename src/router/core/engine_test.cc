@@ -1,5 +1,6 @@
 // Version choice, epoch pinning, restarts and the report.
 
+#include "cluster/testing/default_alias.h"
 #include "common/testing/assertions.h"
 #include "router/core/reporting/report_builder.h"
 #include "router/testing/fake_cluster.h"
@@ -68,7 +69,7 @@ TEST_F(EngineTest, RefusesInvalidRequestsWithoutAskingNodes) {
 }
 
 TEST_F(EngineTest, WaitsBrieflyForTheNextSpaceAndForMinEpoch) {
-  *cluster_.table.mutable_next() = cluster_.AddVersion("v2", "b");
+  EditNext(cluster_.table) = cluster_.AddVersion("v2", "b");
   cluster_.PublishTable();
   v1::SearchRequest ahead = MakeRequest(10, "a");
   ahead.set_min_epoch(2);
@@ -77,7 +78,7 @@ TEST_F(EngineTest, WaitsBrieflyForTheNextSpaceAndForMinEpoch) {
     EXPECT_EQ(result.status.code(), StatusCode::kUnavailable);
     EXPECT_LT(result.latency, 500ms);
   }
-  cluster_.ScheduleEvent(50ms, [&] { cluster_.ActivateVersion(cluster_.table.next()); });
+  cluster_.ScheduleEvent(50ms, [&] { cluster_.ActivateVersion(GetNext(cluster_.table)); });
   const CallResult& result =
       cluster_.WaitForCall(cluster_.StartCall({MakeRequest(10, "b"), ahead}));
   ASSERT_OK(result.status);
@@ -301,19 +302,22 @@ TEST(ReportBuilderTest, ReportsWhatHoldsForEveryEngine) {
   ReportBuilder builder(2, start);
   internal::RoutingTable table;
   table.set_number(7);
+  EditPrevious(table).set_activation_epoch(1);
   builder.SetStatus(0, {7, {"v1", "v2"}});
   builder.SetStatus(1, {5, {"v2"}});
-  builder.AddStatistics({.latency_seconds = {0.25, 0.5}, .fallback_count = 1}, start + 1s);
+  builder.AddStatistics(
+      {.latency_seconds = {0.25, 0.5}, .fallback_count = 1, .requested_previous_epochs = {1}},
+      start + 1s);
   internal::RouterReport report = builder.BuildReport(table, {}, start + 2s);
   EXPECT_EQ(report.table_number(), 7);
   EXPECT_EQ(report.drained_table_number(), 5);
   EXPECT_THAT(report.prepared_manifest_digests(), ElementsAre("v2"));
   EXPECT_EQ(std::tuple(report.query_qps(), report.fallback_qps(), report.p99_seconds()),
             std::tuple(1, 0.5, 0.5));
-  EXPECT_EQ(report.fallback_idle_seconds(), 1);
+  EXPECT_EQ(report.previous_versions(0).idle_seconds(), 1);
 
-  table.set_epoch(1);
-  EXPECT_EQ(builder.BuildReport(table, {}, start + 2100ms).fallback_idle_seconds(), 0);
+  EditPrevious(table).set_activation_epoch(2);
+  EXPECT_EQ(builder.BuildReport(table, {}, start + 2100ms).previous_versions(0).idle_seconds(), 0);
 }
 
 }  // namespace

@@ -15,10 +15,11 @@ TEST(PreviousVersionUseTest, FailedQueryCountsAsAUse) {
   for (NodeIndex node = 0; node < cluster.nodes.size(); ++node) cluster.KillNode(node);
   const TimePoint start;
   ReportBuilder builder(1, start);
+  builder.BuildReport(cluster.table, {}, start);
   const auto measure_idle_seconds = [&](const std::string& space, TimePoint time) {
     EXPECT_FALSE(cluster.RunSearch(MakeRequest(10, space)).ok());
     builder.AddStatistics(cluster.engine.TakeStatistics(), time);
-    return builder.BuildReport({}, {}, time + 1s).fallback_idle_seconds();
+    return builder.BuildReport(cluster.table, {}, time + 1s).previous_versions(0).idle_seconds();
   };
   EXPECT_EQ(measure_idle_seconds("b", start + 20s), 21);
   EXPECT_EQ(measure_idle_seconds("a", start + 40s), 1);

@@ -96,6 +96,13 @@ void DescribeVersion(const internal::VersionEntry& entry, v1::VersionInfo& info)
     info.set_id_type(entry.columns().id_type());
 }
 
+// `info` is an EpochInfo or an AliasInfo.
+void DescribeVersions(const cluster::Alias& alias, auto& info) {
+  if (alias.HasActive()) DescribeVersion(alias.GetActive(), *info.mutable_active());
+  if (alias.HasNext()) DescribeVersion(alias.GetNext(), *info.mutable_next());
+  if (alias.HasPrevious()) DescribeVersion(alias.GetPrevious(), *info.mutable_previous());
+}
+
 }  // namespace
 
 RoutesPointer BuildRoutes(cluster::TablePointer table, const PreparedVersions& prepared_versions,
@@ -103,13 +110,16 @@ RoutesPointer BuildRoutes(cluster::TablePointer table, const PreparedVersions& p
                           TimePoint now) {
   auto routes = std::make_shared<Routes>();
   routes->nodes = BuildNodeRoutes(*table, predecessor, now);
-  const auto build_version = [&](const internal::VersionEntry& entry) {
-    return BuildVersionRoutes(entry, routes->nodes,
-                              blocklist ? prepared_versions : PreparedVersions(), now);
+  const auto add_versions = [&](const auto& entries, VersionRole role) {
+    for (const internal::VersionEntry& entry : entries) {
+      routes->versions.push_back(BuildVersionRoutes(
+          entry, routes->nodes, blocklist ? prepared_versions : PreparedVersions(), now));
+      routes->versions.back().role = role;
+    }
   };
-  if (table->has_active()) routes->active = build_version(table->active());
-  if (table->has_previous()) routes->previous = build_version(table->previous());
-  if (table->has_next()) routes->next = build_version(table->next());
+  add_versions(table->active_versions(), VersionRole::kActive);
+  add_versions(table->previous_versions(), VersionRole::kPrevious);
+  add_versions(table->next_versions(), VersionRole::kNext);
   routes->table = std::move(table);
   routes->blocklist = std::move(blocklist);
   return routes;
@@ -125,9 +135,13 @@ std::optional<NodeIndex> FindNodeByAddress(const Routes& routes, std::string_vie
 v1::EpochInfo DescribeEpoch(const internal::RoutingTable& table) {
   v1::EpochInfo info;
   info.set_epoch(table.epoch());
-  if (table.has_active()) DescribeVersion(table.active(), *info.mutable_active());
-  if (table.has_next()) DescribeVersion(table.next(), *info.mutable_next());
-  if (table.has_previous()) DescribeVersion(table.previous(), *info.mutable_previous());
+  DescribeVersions(cluster::GetDefaultAlias(table), info);
+  for (const cluster::Alias& alias : cluster::ListAliases(table)) {
+    if (!alias.HasVersions()) continue;
+    v1::AliasInfo& alias_info = *info.add_aliases();
+    alias_info.set_alias(alias.GetName());
+    DescribeVersions(alias, alias_info);
+  }
   return info;
 }
 

@@ -2,7 +2,6 @@
 
 #pragma once
 
-#include <array>
 #include <functional>
 #include <map>
 #include <memory>
@@ -55,8 +54,11 @@ struct NodeShards {
   size_t zone_index = 0;
 };
 
+enum class VersionRole : uint8_t { kActive, kPrevious, kNext };
+
 struct VersionRoutes {
   const internal::VersionEntry* entry = nullptr;
+  VersionRole role = VersionRole::kActive;
   // Null until the manifest has been loaded.
   std::shared_ptr<const PreparedVersion> prepared;
   uint64_t row_count = 0;
@@ -74,15 +76,10 @@ struct VersionRoutes {
 struct Routes {
   cluster::TablePointer table;
   std::vector<NodeRoute> nodes;
-  std::optional<VersionRoutes> active;
-  std::optional<VersionRoutes> previous;
-  std::optional<VersionRoutes> next;
+  // Of all aliases, in the order of their roles. Within a role, `default` comes first.
+  std::vector<VersionRoutes> versions;
   // Null unless the router has caught up with the log, and no version is prepared then.
   cluster::BlocklistPointer blocklist;
-
-  std::array<const std::optional<VersionRoutes>*, 3> ListVersionSlots() const {
-    return {&active, &previous, &next};
-  }
 };
 
 using RoutesPointer = std::shared_ptr<const Routes>;

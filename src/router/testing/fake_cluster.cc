@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "cluster/batch_frames.h"
+#include "cluster/testing/default_alias.h"
 
 namespace lockstep::router {
 
@@ -57,9 +58,9 @@ internal::VersionEntry FakeCluster::AddVersion(const std::string& name, const st
 void FakeCluster::ActivateVersion(internal::VersionEntry version) {
   table.set_epoch(table.epoch() + 1);
   version.set_activation_epoch(table.epoch());
-  if (table.has_active()) *table.mutable_previous() = table.active();
-  *table.mutable_active() = std::move(version);
-  table.clear_next();
+  if (HasActive(table)) EditPrevious(table) = GetActive(table);
+  EditActive(table) = std::move(version);
+  table.clear_next_versions();
   PublishTable();
 }
 

@@ -85,7 +85,7 @@ class FakeCluster final : private NodeTransport {
   void ReportLogPosition(NodeIndex node, std::optional<uint64_t> position);
   void KillNode(NodeIndex node);
   std::vector<NodeIndex> ListReplicas(uint32_t shard) const {
-    return routes_->active->replicas[shard];
+    return routes_->versions.front().replicas[shard];
   }
 
   // The result stays valid for the life of the cluster.

@@ -41,8 +41,10 @@ absl::Status CheckMembership(const v1::ClusterStatus& status,
 }
 
 bool IsActiveVersionServing(const v1::ClusterStatus& status) {
-  return !status.has_active() ||
-         status.active().min_serving_replica_count() >= status.min_replicas();
+  return std::ranges::all_of(status.aliases(), [&](const v1::AliasStatus& alias) {
+    return !alias.has_active() ||
+           alias.active().min_serving_replica_count() >= status.min_replicas();
+  });
 }
 
 }  // namespace lockstep::launcher

@@ -18,7 +18,7 @@ absl::Status CheckProcessReadiness(const ProcessSpec& spec, const SecretPaths& s
 absl::Status CheckMembership(const v1::ClusterStatus& status,
                              const std::vector<ProcessSpec>& specs);
 
-// Returns whether the active version, if any, has min_replicas serving replicas of every shard.
+// Returns whether each active version has min_replicas serving replicas of every shard.
 bool IsActiveVersionServing(const v1::ClusterStatus& status);
 
 // Returns `wait`, unless `status` shows that only an operator can end it. The result is then the

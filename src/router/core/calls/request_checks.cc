@@ -144,6 +144,7 @@ absl::Status ValidateStringSizes(const v1::SearchRequest& request) {
     status = MakeInvalid("{} has a string of {} bytes; the limit is {}", field, text.size(),
                          kMaxRequestStringBytes);
   };
+  check_size("alias", request.alias());
   check_size("string_item_id", request.string_item_id());
   for (const std::string& text : request.exclude_string_ids())
     check_size("exclude_string_ids", text);
@@ -156,25 +157,47 @@ absl::Status ValidateStringSizes(const v1::SearchRequest& request) {
   return status;
 }
 
-const v1::QueryVector* FindVector(const v1::SearchRequest& request,
-                                  const std::optional<VersionRoutes>& version) {
-  if (!version) return nullptr;
+const v1::QueryVector* FindVector(const v1::SearchRequest& request, const VersionRoutes& version) {
   for (const v1::QueryVector& vector : request.vectors()) {
-    if (vector.space() == version->entry->space()) return &vector;
+    if (vector.space() == version.entry->space()) return &vector;
   }
   return nullptr;
 }
 
+bool IsAllowedByAlias(const v1::SearchRequest& request, const VersionRoutes& version) {
+  return request.alias().empty() || request.alias() == cluster::GetAliasName(*version.entry);
+}
+
+absl::Status MakeNoActiveVersionError(const Routes& routes, std::string_view alias) {
+  std::vector<std::string_view> aliases;
+  for (const internal::VersionEntry& active : routes.table->active_versions())
+    aliases.push_back(cluster::GetAliasName(active));
+  if (aliases.empty()) return absl::FailedPreconditionError("no version is active");
+  return absl::FailedPreconditionError(
+      fmt::format(R"(alias {:?} has no active version; epoch {} serves alias "{}")", alias,
+                  routes.table->epoch(), fmt::join(aliases, R"(" and ")")));
+}
+
 absl::Status MakeUnservedSpaceError(const Routes& routes, const v1::SearchRequest& request) {
-  if (!routes.active) return absl::FailedPreconditionError("no version is active");
+  std::vector<std::string_view> served;
+  for (const VersionRoutes& version : routes.versions) {
+    if (!IsAllowedByAlias(request, version)) continue;
+    const std::string_view space = version.entry->space();
+    if (version.role != VersionRole::kNext) {
+      if (std::ranges::count(served, space) == 0) served.push_back(space);
+    } else if (FindVector(request, version) != nullptr) {
+      return absl::UnavailableError(
+          fmt::format(R"(space "{}" belongs to version "{}", which is not active yet)", space,
+                      version.entry->name()));
+    }
+  }
+  if (served.empty() || request.vectors().empty())
+    return MakeNoActiveVersionError(routes, cluster::GetAliasName(request));
   std::vector<std::string_view> requested;
   for (const v1::QueryVector& vector : request.vectors()) requested.emplace_back(vector.space());
-  std::vector<std::string_view> served = {routes.active->entry->space()};
-  if (routes.previous && routes.previous->entry->space() != served.front()) {
-    served.emplace_back(routes.previous->entry->space());
-  }
   return absl::FailedPreconditionError(fmt::format(
-      R"(no resident version is in space "{}"; epoch {} serves space "{}")",
+      R"(no resident version{} is in space "{}"; epoch {} serves space "{}")",
+      request.alias().empty() ? "" : fmt::format(" of alias {:?}", request.alias()),
       fmt::join(requested, R"(" or ")"), routes.table->epoch(), fmt::join(served, R"(" and ")")));
 }
 
@@ -201,14 +224,18 @@ absl::StatusOr<VersionChoice> MakeChoice(const VersionRoutes& version,
 absl::StatusOr<VersionChoice> ChooseNamedVersion(const Routes& routes,
                                                  const v1::SearchRequest& request) {
   std::vector<std::string_view> names;
-  for (const auto* version : routes.ListVersionSlots()) {
-    if (!*version) continue;
-    const internal::VersionEntry& entry = *(*version)->entry;
+  for (const VersionRoutes& version : routes.versions) {
+    const internal::VersionEntry& entry = *version.entry;
     names.emplace_back(entry.name());
     if (entry.name() != request.version()) continue;
-    if (request.vectors().empty()) return VersionChoice{&**version};
-    if (const v1::QueryVector* vector = FindVector(request, *version)) {
-      return MakeChoice(**version, *vector);
+    if (!IsAllowedByAlias(request, version)) {
+      return absl::FailedPreconditionError(
+          fmt::format(R"(version "{}" belongs to alias "{}", not {:?})", entry.name(),
+                      cluster::GetAliasName(entry), request.alias()));
+    }
+    if (request.vectors().empty()) return VersionChoice{&version};
+    if (const v1::QueryVector* vector = FindVector(request, version)) {
+      return MakeChoice(version, *vector);
     }
     return absl::FailedPreconditionError(
         fmt::format(R"(version "{}" is in space "{}", in which the request has no vector)",
@@ -217,6 +244,22 @@ absl::StatusOr<VersionChoice> ChooseNamedVersion(const Routes& routes,
   return absl::FailedPreconditionError(
       fmt::format(R"(version "{}" is not resident; epoch {} has "{}")", request.version(),
                   routes.table->epoch(), fmt::join(names, R"(", ")")));
+}
+
+// For a request that names no alias, and that `default` cannot answer.
+absl::StatusOr<VersionChoice> ChooseAliasBySpace(const Routes& routes,
+                                                 const v1::SearchRequest& request) {
+  const VersionRoutes* chosen = nullptr;
+  for (const VersionRoutes& version : routes.versions) {
+    if (version.role == VersionRole::kNext || FindVector(request, version) == nullptr) continue;
+    if (chosen == nullptr) chosen = &version;
+    const std::string_view alias = cluster::GetAliasName(*version.entry);
+    if (alias == cluster::GetAliasName(*chosen->entry)) continue;
+    return MakeInvalid(R"(the request has vectors of the aliases "{}" and "{}"; set alias)",
+                       cluster::GetAliasName(*chosen->entry), alias);
+  }
+  if (chosen == nullptr) return MakeUnservedSpaceError(routes, request);
+  return MakeChoice(*chosen, *FindVector(request, *chosen));
 }
 
 }  // namespace
@@ -235,7 +278,6 @@ absl::Status ValidateRequest(const v1::SearchRequest& request) {
     return MakeInvalid("version has {} bytes; the limit is {}", request.version().size(),
                        manifest::kMaxNameBytes);
   }
-  if (!request.alias().empty()) return MakeInvalid("this router does not serve alias");
   LOCKSTEP_RETURN_IF_ERROR(ValidateVectors(request));
   if (const int count = request.exclude_ids_size() + request.exclude_string_ids_size();
       count > kMaxExcludedIdCount) {
@@ -267,18 +309,17 @@ absl::StatusOr<VersionChoice> ChooseVersion(const Routes& routes,
                                               routes.table->epoch(), request.min_epoch()));
   }
   if (!request.version().empty()) return ChooseNamedVersion(routes, request);
-  if (request.vectors().empty() && routes.active) return VersionChoice{&*routes.active};
-  for (const auto* version : {&routes.active, &routes.previous}) {
-    if (const v1::QueryVector* vector = FindVector(request, *version)) {
-      return MakeChoice(**version, *vector);
+  for (const VersionRoutes& version : routes.versions) {
+    if (version.role == VersionRole::kNext ||
+        cluster::GetAliasName(*version.entry) != cluster::GetAliasName(request)) {
+      continue;
     }
+    if (request.vectors().empty()) return VersionChoice{&version};
+    if (const v1::QueryVector* vector = FindVector(request, version))
+      return MakeChoice(version, *vector);
   }
-  if (FindVector(request, routes.next) != nullptr) {
-    return absl::UnavailableError(
-        fmt::format(R"(space "{}" belongs to version "{}", which is not active yet)",
-                    routes.next->entry->space(), routes.next->entry->name()));
-  }
-  return MakeUnservedSpaceError(routes, request);
+  return request.alias().empty() ? ChooseAliasBySpace(routes, request)
+                                 : MakeUnservedSpaceError(routes, request);
 }
 
 }  // namespace lockstep::router

@@ -44,9 +44,11 @@ struct VersionChoice {
   std::span<const float> vector;
 };
 
-// Takes the active version if `request` has a vector in its space, else the previous one. Fails
-// with UNAVAILABLE if a newer table is expected to help, with FAILED_PRECONDITION if no version is
-// in the request's spaces, and with INVALID_ARGUMENT for a wrong dimension.
+// Takes the alias's active version if `request` has a vector in its space, else the previous one.
+// Unless the request names an alias, that is `default`, or else the only one that has a space of
+// the request. Fails with UNAVAILABLE if a newer table is expected to help, with
+// FAILED_PRECONDITION if no version is in the request's spaces, and with INVALID_ARGUMENT for a
+// wrong dimension or an ambiguous alias.
 absl::StatusOr<VersionChoice> ChooseVersion(const Routes& routes, const v1::SearchRequest& request);
 
 }  // namespace lockstep::router

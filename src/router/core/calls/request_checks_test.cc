@@ -1,5 +1,6 @@
 // The limits of a request, and which error a call reports.
 
+#include "cluster/testing/default_alias.h"
 #include "common/testing/assertions.h"
 #include "router/core/calls/call_cost.h"
 #include "router/testing/fake_cluster.h"
@@ -52,7 +53,7 @@ TEST(RequestChecksTest, OnlyL2AcceptsATinyVector) {
   v1::SearchRequest request = MakeRequest(1);
   request.mutable_vectors(0)->set_values(0, 1e-20F);
   for (const std::string metric : {"dot", "cosine", "l2"}) {
-    cluster.table.mutable_active()->set_metric(metric);
+    EditActive(cluster.table).set_metric(metric);
     cluster.PublishTable();
     EXPECT_EQ(cluster.RunSearch(request).status().code(),
               metric == "l2" ? StatusCode::kOk : StatusCode::kInvalidArgument);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cluster/testing/default_alias.h"
 #include "common/testing/assertions.h"
 #include "router/core/queries/sub_query.h"
 #include "router/testing/fake_cluster.h"
@@ -82,7 +83,7 @@ void AssignWholeAndPartialCopies(FakeCluster& cluster, int kept_count) {
     assignments.Clear();
     for (int shard = 0; shard < 48; ++shard) {
       if (node < 3 && (shard / 16 != node || shard % 16 >= kept_count)) continue;
-      assignments.Add()->set_segment_digest(cluster.table.active().segments(shard).digest());
+      assignments.Add()->set_segment_digest(GetActive(cluster.table).segments(shard).digest());
       assignments.rbegin()->set_routable(true);
     }
   }

@@ -30,8 +30,7 @@ void PositionTracker::ExpireReports(TimePoint now) {
   }
 }
 
-std::optional<LogPin> PositionTracker::GetPin(const Routes& routes, const VersionRoutes& version,
-                                              TimePoint now) {
+std::optional<LogPin> PositionTracker::GetPin(const VersionRoutes& version, TimePoint now) {
   ExpireReports(now);
   const uint64_t revision = GetReportRevision() + shared_.GetRevision();
   if (std::exchange(cached_revision_, revision) != revision) cached_pins_.clear();
@@ -40,8 +39,8 @@ std::optional<LogPin> PositionTracker::GetPin(const Routes& routes, const Versio
   }
   std::optional<LogPin> pin;
   if (const NodeState* report = ChooseReport(version, now)) {
-    const bool is_active = routes.active && &version == &*routes.active;
-    pin = shared_.RaisePin(version.entry->manifest().digest(), is_active, GetLogEnd(*report), now);
+    pin = shared_.RaisePin(*version.entry, version.role == VersionRole::kActive, GetLogEnd(*report),
+                           now);
   }
   cached_pins_.push_back({&version, pin});
   return pin;
@@ -100,16 +99,16 @@ const NodeState* PositionTracker::ChooseReport(const VersionRoutes& version, Tim
 
 std::optional<uint64_t> PositionTracker::FindLaggingPin(const Routes& routes, TimePoint now) {
   std::optional<uint64_t> position;
-  for (const auto* version : routes.ListVersionSlots()) {
-    const std::optional<LogPin> pin = *version ? GetPin(routes, **version, now) : std::nullopt;
+  for (const VersionRoutes& version : routes.versions) {
+    const std::optional<LogPin> pin = GetPin(version, now);
     if (pin && pin->position < position.value_or(lag_position_)) position = pin->position;
   }
   return position;
 }
 
 bool PositionTracker::MakePositionVisible(const Routes& routes, uint64_t position, TimePoint now) {
-  for (const auto* version : routes.ListVersionSlots()) {
-    const std::optional<LogPin> pin = *version ? GetPin(routes, **version, now) : std::nullopt;
+  for (const VersionRoutes& version : routes.versions) {
+    const std::optional<LogPin> pin = GetPin(version, now);
     if (pin && pin->position < position) return false;
   }
   shared_.RaiseVisiblePosition(position, now);

@@ -28,7 +28,7 @@ class PositionTracker {
 
   // Returns nothing if no replica of the version can answer. It takes constant time unless a
   // report or a pin has changed.
-  std::optional<LogPin> GetPin(const Routes& routes, const VersionRoutes& version, TimePoint now);
+  std::optional<LogPin> GetPin(const VersionRoutes& version, TimePoint now);
   uint64_t GetVisiblePosition() const { return shared_.GetVisiblePosition(); }
   // Returns true once the versions of `routes` are pinned at `position` or later, apart from those
   // that no replica can answer. From then on, no thread of the router answers below `position`.

@@ -40,7 +40,7 @@ void QueryPinner::PinQuery(Query& query, TimePoint now) {
   // In this order, because the pins are raised before the visible position.
   const uint64_t min_position =
       std::max(task.request->min_log_position(), tracker_.GetVisiblePosition());
-  const std::optional<LogPin> pin = tracker_.GetPin(*task.routes, *task.version, now);
+  const std::optional<LogPin> pin = tracker_.GetPin(*task.version, now);
   const uint32_t staleness_ms = pin ? pin->GetStalenessMs(now) : 0;
   const uint32_t max_staleness_ms = task.request->max_staleness_ms();
   const bool meets_bounds = pin && pin->position >= min_position &&

@@ -51,7 +51,7 @@ void SharedPins::SetLogStatus(change_log::FollowerStatusPointer status) {
   };
   const absl::MutexLock lock(&mutex_);
   for (auto& [digest, floor] : floors_) reset_if_lost(floor);
-  reset_if_lost(active_floor_);
+  for (auto& [alias, floor] : active_floors_) reset_if_lost(floor);
   if (HasShrunk(*status, visible_position_, visible_raise_time_)) visible_position_ = 0;
   status_.swap(status);
   ++revision_;
@@ -72,17 +72,18 @@ void SharedPins::RetainVersions(const internal::RoutingTable& table) {
   });
 }
 
-LogPin SharedPins::RaisePin(const std::string& manifest_digest, bool is_active,
+LogPin SharedPins::RaisePin(const internal::VersionEntry& version, bool is_active,
                             const internal::LogPoint& point, TimePoint now) {
   const absl::MutexLock lock(&mutex_);
-  Floor& floor = floors_[manifest_digest];
+  Floor& floor = floors_[version.manifest().digest()];
+  Floor& active_floor = active_floors_[std::string(cluster::GetAliasName(version))];
   if (!IsForeignPoint(status_->history, point)) {
     RaiseFloor(floor, {{point.position(), point.term()}, now});
   }
-  if (is_active) RaiseFloor(floor, active_floor_);
+  if (is_active) RaiseFloor(floor, active_floor);
   floor.pin.confirmation_time =
       std::max(floor.pin.confirmation_time, status_->FindConfirmationTime(floor.pin.position));
-  if (is_active) RaiseFloor(active_floor_, floor);
+  if (is_active) RaiseFloor(active_floor, floor);
   return floor.pin;
 }
 

@@ -38,8 +38,8 @@ class SharedPins {
   void RetainVersions(const internal::RoutingTable& table);
 
   // Raises the version's pin to `point`, and returns it. The active version's pin is also at least
-  // that of the versions that were active before.
-  LogPin RaisePin(const std::string& manifest_digest, bool is_active,
+  // that of the versions that were active before in its alias.
+  LogPin RaisePin(const internal::VersionEntry& version, bool is_active,
                   const internal::LogPoint& point, TimePoint now);
 
   // No query may be pinned below this position, in any version.
@@ -64,7 +64,8 @@ class SharedPins {
       std::make_shared<const change_log::FollowerStatus>();
   // By manifest digest.
   std::map<std::string, Floor> floors_ ABSL_GUARDED_BY(mutex_);
-  Floor active_floor_ ABSL_GUARDED_BY(mutex_);
+  // By alias.
+  std::map<std::string, Floor> active_floors_ ABSL_GUARDED_BY(mutex_);
   TimePoint visible_raise_time_ ABSL_GUARDED_BY(mutex_);
 };
 

@@ -1,5 +1,6 @@
 // The correctness of one query's answer: rounds, coverage and failed replicas.
 
+#include "cluster/testing/default_alias.h"
 #include "common/testing/assertions.h"
 #include "router/testing/fake_cluster.h"
 
@@ -97,7 +98,7 @@ TEST_F(QueryRunnerTest, SearchesByItemIdAndOmitsTheItem) {
 
 TEST_F(QueryRunnerTest, AsksAgainIfABlockedHitMayHaveDisplacedItsGroup) {
   internal::AttributeSchema& attribute =
-      *cluster_.table.mutable_active()->mutable_columns()->add_attributes();
+      *EditActive(cluster_.table).mutable_columns()->add_attributes();
   attribute.set_name("seller");
   attribute.set_type("string");
   const uint64_t blocked_id = cluster_.SearchByBruteForce("v1", 1)[0];
@@ -122,7 +123,7 @@ TEST_F(QueryRunnerTest, AsksAgainIfABlockedHitMayHaveDisplacedItsGroup) {
 
 TEST_F(QueryRunnerTest, ListsAShardThatAnswersOnlyTheFirstPassAndKeepsItsHit) {
   internal::AttributeSchema& attribute =
-      *cluster_.table.mutable_active()->mutable_columns()->add_attributes();
+      *EditActive(cluster_.table).mutable_columns()->add_attributes();
   attribute.set_name("seller");
   attribute.set_type("string");
   for (index::Hit& item : cluster_.items["v1"][5]) item.score += 1000;

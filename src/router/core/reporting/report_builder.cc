@@ -13,7 +13,7 @@ constexpr size_t kMaxFailureBytes = 300;
 }  // namespace
 
 ReportBuilder::ReportBuilder(size_t engine_count, TimePoint now)
-    : statuses_(engine_count), fallback_time_(now), window_start_(now) {}
+    : statuses_(engine_count), window_start_(now) {}
 
 void ReportBuilder::SetStatus(size_t engine_index, EngineStatus status) {
   statuses_[engine_index] = std::move(status);
@@ -31,21 +31,16 @@ void ReportBuilder::AddStatistics(const Statistics& statistics, TimePoint now) {
   }
   window_ordinary_count_ += statistics.all_stages.query_count;
   window_errors_.last_failure.Update(statistics.observations.last_failure);
-  if (statistics.fallback_count == 0 && !statistics.has_previous_version_request) return;
   window_fallback_count_ += statistics.fallback_count;
-  fallback_time_ = now;
-  report_.set_fallback_idle_seconds(0);
+  for (const uint64_t epoch : statistics.requested_previous_epochs) last_uses_[epoch] = {now};
 }
 
 const internal::RouterReport& ReportBuilder::BuildReport(const internal::RoutingTable& table,
                                                          const internal::LogReport& log,
                                                          TimePoint now) {
-  if (std::exchange(epoch_, table.epoch()) != table.epoch()) {
-    fallback_time_ = now;
-    report_.set_fallback_idle_seconds(0);
-  }
   const bool ends_window = now - window_start_ >= kWindow;
   if (ends_window) FinishWindow(now);
+  ReportPreviousVersions(table, now);
   // Each report is a write to etcd, so a new position alone does not cause one at once.
   if (ends_window || log.is_caught_up() != report_.log().is_caught_up() ||
       log.is_diverged() != report_.log().is_diverged()) {
@@ -70,6 +65,21 @@ bool ReportBuilder::HasReachableNode() const {
   return std::ranges::all_of(statuses_, &EngineStatus::has_reachable_node);
 }
 
+void ReportBuilder::ReportPreviousVersions(const internal::RoutingTable& table, TimePoint now) {
+  const auto& versions = table.previous_versions();
+  std::erase_if(last_uses_, [&](const auto& entry) {
+    return std::ranges::count(versions, entry.first, &internal::VersionEntry::activation_epoch) ==
+           0;
+  });
+  report_.clear_previous_versions();
+  for (const internal::VersionEntry& version : versions) {
+    const auto last_use = last_uses_.try_emplace(version.activation_epoch(), VersionUse{now}).first;
+    internal::PreviousVersionUse& use = *report_.add_previous_versions();
+    use.set_activation_epoch(version.activation_epoch());
+    use.set_idle_seconds(last_use->second.idle_seconds);
+  }
+}
+
 void ReportBuilder::FinishWindow(TimePoint now) {
   const double seconds = ToSeconds(now - std::exchange(window_start_, now));
   std::vector<float>& latencies = window_latency_seconds_;
@@ -89,7 +99,7 @@ void ReportBuilder::FinishWindow(TimePoint now) {
   const auto p99 = latencies.begin() + std::ssize(latencies) * 99 / 100;
   std::ranges::nth_element(latencies, p99);
   report_.set_p99_seconds(latencies.empty() ? 0 : *p99);
-  report_.set_fallback_idle_seconds(ToSeconds(now - fallback_time_));
+  for (auto& [epoch, use] : last_uses_) use.idle_seconds = ToSeconds(now - use.time);
   latencies.clear();
 }
 

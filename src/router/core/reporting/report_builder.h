@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "lockstep/internal/reports.pb.h"
@@ -33,12 +34,19 @@ class ReportBuilder {
     absl::Status last_failure;
   };
 
+  struct VersionUse {
+    TimePoint time;
+    // As of the end of the last window.
+    double idle_seconds = 0;
+  };
+
+  void ReportPreviousVersions(const internal::RoutingTable& table, TimePoint now);
   void FinishWindow(TimePoint now);
 
   internal::RouterReport report_;
   std::vector<EngineStatus> statuses_;
-  uint64_t epoch_ = 0;
-  TimePoint fallback_time_;
+  // By the activation epoch of a previous version.
+  std::map<uint64_t, VersionUse> last_uses_;
   TimePoint window_start_;
   uint64_t window_ordinary_count_ = 0;
   uint64_t window_fallback_count_ = 0;

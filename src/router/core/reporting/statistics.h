@@ -27,8 +27,8 @@ struct Statistics {
   std::vector<QueryTrace> slow_queries;
   QueryObservations observations;
   uint64_t fallback_count = 0;
-  // A call asked for the previous version, whatever its outcome.
-  bool has_previous_version_request = false;
+  // The activation epochs of the previous versions that calls asked for, whatever the outcome.
+  std::vector<uint64_t> requested_previous_epochs;
   uint64_t forwarded_count = 0;
   uint64_t partial_count = 0;
   uint64_t restart_count = 0;
