@@ -1,2 +1,2 @@
 add_executable(scatter_model scatter_model.cc)
-target_link_libraries(scatter_model PRIVATE lockstep_router_testing)
+target_link_libraries(scatter_model PRIVATE lockstep_router_testing lockstep_client)

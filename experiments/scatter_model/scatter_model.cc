@@ -1,11 +1,13 @@
-// Simulates all servers of a cluster with three copies at 80,000 QPS, in virtual time: the real
-// engines, nodes with a circular scan, 1% stragglers, and hosts that stall. Prints the latency at
-// the client. To judge a rule, remove it and compare the output. See journal/scatter-in-batches.md.
+// Simulates the main job in virtual time: the real engines of all servers, the real choice of
+// routers in 16 clients, nodes with a circular scan, 1% stragglers, and hosts whose stalls come in
+// periods of seconds. Prints the latency at the client. To judge a rule, remove it and compare the
+// output. See journal/noisy-hosts.md.
 //
 //   cmake --build --preset release --target scatter_model && build/release/scatter_model [NAME]
 
 #include <algorithm>
 
+#include "client/attempt_policy.h"
 #include "cluster/testing/default_alias.h"
 #include "router/testing/fake_cluster.h"
 
@@ -15,232 +17,313 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr uint32_t kShardCount = 48;
-// Each simulated query stands for 8, of 80,000 a second. A client sends 16 of those in one packet,
-// on average.
-constexpr double kQps = 10'000;
-constexpr double kGroupSize = 2;
-constexpr Duration kStep = 200us;
-constexpr Duration kWarmUpTime = 1500ms;
-constexpr Duration kEndTime = kWarmUpTime + 6s;
-constexpr Duration kMinRevolutionTime = 3ms;
-constexpr size_t kClientCount = 8;
+constexpr uint32_t kSetCount = 8;
+constexpr uint32_t kServerCount = 3 * kSetCount;
+constexpr size_t kLoopsPerServer = 2;
+constexpr size_t kClientCount = 16;
+// One simulated query stands for a client's group of calls.
+constexpr int kGroupSize = 8;
+constexpr Duration kGroupInterval = 1600us;
+constexpr Duration kStep = 100us;
+constexpr Duration kWarmUpTime = 1s;
+constexpr Duration kEndTime = kWarmUpTime + 5s;
+
+enum class Cuts : uint8_t {
+  kEqual,
+  // In each set, one host has all shards, one has two thirds, and one the rest.
+  kRollout,
+  // A node shares two thirds of its shards with one node of the next zone.
+  kUnequal,
+};
 
 struct Scenario {
   const char* name;
-  uint32_t group_count;
-  // The busy fraction of a node at kQps and three copies, without the fixed cost of a revolution.
-  double utilization;
-  double stalls_per_second = 3;
-  uint32_t copy_count = 3;
+  // The median fraction of its time in which a server's host is stalled.
+  double stalled_fraction = 0.008;
+  // The busy fraction of an average node with equal cuts, outside the bursts.
+  double utilization = 0.3;
+  Cuts cuts = Cuts::kEqual;
   // The last server stops answering after the warm-up, and its connections stay open.
   bool loses_host = false;
-  bool has_equal_cuts = true;
-  // The slowest host takes this many times as long as the fastest.
-  double speed_ratio = 1;
 };
 
-constexpr std::array<Scenario, 13> kScenarios = {{
-    {"12 servers", 4, 0.4},
-    {"24 servers", 8, 0.3},
-    {"12 servers, quiet", 4, 0.4, 0.5},
-    {"24 servers, noisy", 8, 0.3, 7},
-    {"12 servers, busy", 4, 0.55},
-    {"24 servers, two copies", 8, 0.3, 3, 2},
-    {"12 servers, dead host", 4, 0.38, 3, 3, true},
-    {"24 servers, two copies, dead host", 8, 0.19, 3, 2, true},
-    {"12 servers, unequal cuts", 4, 0.4, 3, 3, false, false},
-    {"24 servers, unequal cuts", 8, 0.3, 3, 3, false, false},
-    {"12 servers, unequal cuts, dead host", 4, 0.38, 3, 3, true, false},
-    {"24 servers, unequal hosts", 8, 0.4, 7, 3, false, true, 2},
-    {"24 servers, unequal cuts and hosts", 8, 0.4, 7, 3, false, false, 2},
+constexpr std::array<Scenario, 9> kScenarios = {{
+    {"quiet", 0.002},
+    {"usual"},
+    {"noisy", 0.025, 0.25},
+    {"busy", 0.008, 0.42},
+    {"dead host", 0.008, 0.28, Cuts::kEqual, true},
+    {"rollout", 0.008, 0.22, Cuts::kRollout},
+    {"rollout, busy", 0.004, 0.33, Cuts::kRollout},
+    {"rollout, dead host", 0.008, 0.15, Cuts::kRollout, true},
+    {"unequal cuts", 0.008, 0.3, Cuts::kUnequal},
 }};
+
+Duration DrawLogNormal(Duration median, double sigma, std::mt19937_64& random) {
+  return FromSeconds(std::lognormal_distribution(std::log(ToSeconds(median)), sigma)(random));
+}
+
+// The index of the loop, and its request id.
+using BatchId = std::pair<size_t, uint64_t>;
 
 class Host {
  public:
-  Host(double stalls_per_second, TimePoint time, std::mt19937_64& random) {
-    for (const TimePoint end = time + kEndTime + 5s; time < end;) {
-      time += FromSeconds(std::exponential_distribution(stalls_per_second)(random));
-      const TimePoint start = time;
-      time += FromSeconds(std::exponential_distribution(1 / 0.005)(random));
-      stall_starts_[time] = start;
+  // The logarithm of the odds of being stalled is a random walk that forgets in two seconds.
+  Host(double stalled_fraction, TimePoint time, std::mt19937_64& random) {
+    constexpr double kSigma = 1.7;
+    constexpr Duration kTick = 1ms;
+    const double memory = std::exp(-ToSeconds(kTick) / 2);
+    std::normal_distribution normal(0.0, kSigma);
+    double level = normal(random);
+    TimePoint stall_end;
+    for (const TimePoint end = time + kEndTime + 5s; time < end; time += kTick) {
+      level = level * memory + normal(random) * std::sqrt(1 - memory * memory);
+      const double odds = std::min(3.0, stalled_fraction * std::exp(level));
+      const Duration median = FromSeconds(0.003 + 0.006 * odds / (1 + odds));
+      const double probability = odds * ToSeconds(kTick) / (1.4 * ToSeconds(median));
+      if (time < stall_end || !std::bernoulli_distribution(probability)(random)) continue;
+      stall_end = time + DrawLogNormal(median, 0.8, random);
+      stall_starts_[stall_end] = time;
     }
   }
 
-  // Returns the first time from `time` on at which the host is not stalled.
-  TimePoint FindRunningTime(TimePoint time) const {
-    const auto stall = stall_starts_.upper_bound(time);
-    return stall != stall_starts_.end() && stall->second <= time ? stall->first : time;
+  // Returns when the host has run for `duration` from `time` on.
+  TimePoint Run(TimePoint time, Duration duration) const {
+    for (auto stall = stall_starts_.upper_bound(time);
+         stall != stall_starts_.end() && stall->second < time + duration; ++stall) {
+      duration -= std::max(Duration(), stall->second - time);
+      time = stall->first;
+    }
+    return time + duration;
   }
 
-  // Adds `work`, and returns the time of its revolution. That grows with the work in the scan.
-  Duration ScanBatch(Duration work, TimePoint now) {
-    constexpr Duration kFixedTime = 2ms;
-    active_work_.erase(active_work_.begin(), active_work_.upper_bound(now));
+  // Adds `work`, and returns its time in the node. That grows with the work in the scan.
+  Duration ScanBatch(BatchId id, Duration work, Duration min_time, TimePoint now) {
+    constexpr Duration kFixedTime = 1ms;
+    constexpr Duration kMaxRevolutionTime = 8ms;
+    std::erase_if(batches_, [&](const Batch& batch) { return batch.end_time <= now; });
     Duration time = kFixedTime + work;
-    for (const auto& [end, other_work] : active_work_) time += other_work;
-    time = std::max(time, kMinRevolutionTime);
-    active_work_.emplace(now + time, work);
-    return FindRunningTime(now + time) - now;
+    for (const Batch& batch : batches_) time += batch.work;
+    const TimePoint start_time = std::max(backlog_end_, now);
+    backlog_end_ = Run(start_time, work);
+    const TimePoint end_time =
+        Run(start_time, std::max(min_time, std::min(time, kMaxRevolutionTime)));
+    batches_.push_back({id, work, start_time, end_time});
+    return end_time - now;
+  }
+
+  // Only later batches gain from it.
+  void CancelBatch(BatchId id, TimePoint now) {
+    const auto batch = std::ranges::find(batches_, id, &Batch::id);
+    if (batch == batches_.end()) return;
+    if (batch->start_time > now) backlog_end_ -= batch->work;
+    batches_.erase(batch);
   }
 
  private:
+  struct Batch {
+    BatchId id;
+    Duration work{};
+    TimePoint start_time;
+    TimePoint end_time;
+  };
+
   // By the end of the stall.
   std::map<TimePoint, TimePoint> stall_starts_;
-  std::multimap<TimePoint, Duration> active_work_;
+  std::vector<Batch> batches_;
+  TimePoint backlog_end_;
 };
+
+struct Results {
+  // Of the answered queries.
+  std::vector<Duration> latencies;
+  std::vector<Duration> round_trips;
+  double failure_count = 0;
+  double sub_query_count = 0;
+  double hedge_count = 0;
+  Duration deferral{};
+};
+
+bool HoldsShard(Cuts cuts, uint32_t node, uint32_t shard) {
+  const uint32_t zone = node / kSetCount;
+  const bool is_in_small_part = shard / kSetCount % 3 == 0;
+  if (cuts == Cuts::kUnequal && is_in_small_part) shard += zone;
+  if (cuts == Cuts::kRollout && zone > 0 && is_in_small_part != (zone == 2)) return false;
+  return shard % kSetCount == node % kSetCount;
+}
 
 class Model {
  public:
-  explicit Model(const Scenario& scenario) : scenario_(scenario) {
-    const uint32_t server_count = 3 * scenario.group_count;
-    for (uint32_t server = 0; server < server_count; ++server) {
-      clusters_.emplace_back(FakeCluster::Layout{.shard_count = kShardCount,
-                                                 .nodes_per_zone = scenario.group_count,
-                                                 .rows_per_shard = 1,
-                                                 .is_server = true,
-                                                 .local_node = server},
-                             EngineOptions{.seed = server + 1});
+  Model(const Scenario& scenario, uint64_t seed, Results& results)
+      : scenario_(scenario), results_(results), random_(seed) {
+    for (uint32_t loop = 0; loop < kServerCount * kLoopsPerServer; ++loop) {
+      loops_.emplace_back(FakeCluster::Layout{.shard_count = kShardCount,
+                                              .nodes_per_zone = kSetCount,
+                                              .rows_per_shard = 1,
+                                              .is_server = true,
+                                              .local_node = loop % kServerCount},
+                          EngineOptions{.seed = seed * 100 + loop});
     }
-    while (hosts_.size() < server_count + kClientCount) {
-      hosts_.emplace_back(scenario.stalls_per_second, clusters_[0].GetTime(), random_);
+    while (hosts_.size() < kServerCount + kClientCount) {
+      // The clients' hosts have less to do.
+      hosts_.emplace_back(scenario.stalled_fraction / (hosts_.size() < kServerCount ? 1 : 4),
+                          GetTime() + kSlowStartDuration, random_);
     }
-    for (uint32_t server = 0; server < server_count; ++server) ConnectServer(server);
+    for (size_t loop = 0; loop < loops_.size(); ++loop) ConnectLoop(loop);
   }
 
-  std::string Run() {
-    for (FakeCluster& cluster : clusters_) cluster.AdvanceTime(kSlowStartDuration);
-    for (Duration time{}; time < kEndTime; time += kStep) {
-      if (time == kWarmUpTime) EndWarmUp();
-      // A burst of 1.5 times the rate takes a tenth of each second.
-      const double qps = kQps * (time % 1s < 100ms ? 1.5 : 0.945);
-      for (int count = std::poisson_distribution(qps / kGroupSize * ToSeconds(kStep))(random_);
-           count > 0; --count) {
-        SendGroup(time >= kWarmUpTime);
-      }
-      for (FakeCluster& cluster : clusters_) cluster.AdvanceTime(kStep);
+  void Run() {
+    for (FakeCluster& loop : loops_) loop.AdvanceTime(kSlowStartDuration);
+    for (; time_ < kEndTime; time_ += kStep) {
+      if (time_ == kWarmUpTime) EndWarmUp();
+      SendGroup(time_ / kStep % kClientCount);
+      for (FakeCluster& loop : loops_) loop.AdvanceTime(kStep);
     }
-    for (FakeCluster& cluster : clusters_) cluster.AdvanceTime(2s);
-    return DescribeResults();
+    for (FakeCluster& loop : loops_) {
+      loop.AdvanceTime(2s);
+      const Statistics statistics = loop.engine.TakeStatistics();
+      results_.sub_query_count += statistics.sub_query_count;
+      results_.hedge_count += statistics.hedge_count;
+      results_.deferral += statistics.all_stages.times.wait;
+    }
   }
 
  private:
-  struct Call {
-    size_t server = 0;
-    size_t client = 0;
-    TimePoint send_time;
-    TimePoint arrival_time;
-    const CallResult* result = nullptr;
-  };
+  static_assert(kStep * kClientCount == kGroupInterval);
 
-  TimePoint Transmit(size_t source, size_t target, TimePoint now) {
-    if (source == target) return hosts_[source].FindRunningTime(now);
-    const Duration delay = FromSeconds(std::lognormal_distribution(std::log(0.0015), 0.4)(random_));
-    return hosts_[target].FindRunningTime(hosts_[source].FindRunningTime(now) + delay);
+  TimePoint GetTime() const { return loops_.front().GetTime(); }
+  bool IsDead(size_t server) const {
+    return scenario_.loses_host && server == kServerCount - 1 && time_ >= kWarmUpTime;
   }
 
-  void ConnectServer(size_t server) {
-    FakeCluster& cluster = clusters_[server];
-    const uint32_t group_count = scenario_.group_count;
-    for (uint32_t node = 0; node < cluster.nodes.size(); ++node) {
-      // The first zone has no copy while it stages.
-      const uint32_t zone = node / group_count;
-      auto& assignments = *cluster.table.mutable_nodes(node)->mutable_assignments();
+  TimePoint Transmit(size_t source, size_t target, TimePoint now) {
+    constexpr Duration kHostTime = 150us;
+    now = hosts_[source].Run(now, kHostTime);
+    if (source == target) return now;
+    return hosts_[target].Run(now + DrawLogNormal(900us, 0.7, random_), kHostTime);
+  }
+
+  void ConnectLoop(size_t index) {
+    FakeCluster& loop = loops_[index];
+    for (uint32_t node = 0; node < kServerCount; ++node) {
+      auto& assignments = *loop.table.mutable_nodes(node)->mutable_assignments();
       assignments.Clear();
-      for (uint32_t shard = 0; shard < kShardCount && zone >= 3 - scenario_.copy_count; ++shard) {
-        // With unequal cuts, a node shares two thirds of its shards with one node of the next zone.
-        const uint32_t shift = !scenario_.has_equal_cuts && shard / group_count % 3 == 0 ? zone : 0;
-        if ((shard + shift) % group_count != node % group_count) continue;
-        assignments.Add()->set_segment_digest(GetActive(cluster.table).segments(shard).digest());
+      for (uint32_t shard = 0; shard < kShardCount; ++shard) {
+        if (!HoldsShard(scenario_.cuts, node, shard)) continue;
+        assignments.Add()->set_segment_digest(GetActive(loop.table).segments(shard).digest());
         assignments.rbegin()->set_routable(true);
       }
-      const double slowness = std::pow(scenario_.speed_ratio, node * 7 % 11 / 10.0 - 0.5);
-      const Duration query_time = FromSeconds(3 * scenario_.utilization * slowness / kQps);
-      cluster.nodes[node].straggler_probability = 0.01;
-      cluster.nodes[node].scan_batch = [=, this, &cluster](const internal::RequestFrame& frame) {
-        cluster.nodes[node].received_queries.clear();
-        return hosts_[node].ScanBatch(query_time * frame.queries_size(), cluster.GetTime());
+      // The slowest host takes 1.7 times as long as the fastest.
+      const double slowness = std::pow(1.7, node * 7 % 11 / 10.0 - 0.5);
+      const double seconds = 3 * scenario_.utilization * slowness * ToSeconds(kStep);
+      loop.nodes[node].straggler_probability = 0.01;
+      loop.nodes[node].scan_batch = [=, this, &loop](const internal::RequestFrame& frame) {
+        loop.nodes[node].received_queries.clear();
+        // A burst of 1.5 times the rate takes a tenth of each second.
+        const double size = frame.queries_size() * (time_ % 1s >= 900ms ? 1.5 : 0.945);
+        return hosts_[node].ScanBatch({index, frame.request_id()},
+                                      FromSeconds(seconds * size * (2 + frame.shards_size()) / 8),
+                                      DrawLogNormal(2300us, 0.25, random_), loop.GetTime());
+      };
+      loop.nodes[node].cancel_batch = [=, this, &loop](uint64_t request_id) {
+        hosts_[node].CancelBatch({index, request_id}, loop.GetTime());
+      };
+      loop.nodes[node].edit_frame = [](const internal::RequestFrame&, internal::ReplyFrame& reply) {
+        reply.set_queue_microseconds(std::max(8000U, reply.search_microseconds()) - 8000);
+        reply.set_search_microseconds(reply.search_microseconds() - reply.queue_microseconds());
       };
     }
-    cluster.PublishTable();
-    cluster.transmit_frame = [server, this](NodeIndex node, bool is_reply, TimePoint now) {
+    loop.PublishTable();
+    loop.transmit_frame = [server = index % kServerCount, this](NodeIndex node, bool is_reply,
+                                                                TimePoint now) {
       return is_reply ? Transmit(node, server, now) : Transmit(server, node, now);
     };
   }
 
   void EndWarmUp() {
-    for (FakeCluster& cluster : clusters_) {
-      cluster.engine.TakeStatistics();
-      if (scenario_.loses_host) cluster.nodes.back().state = FakeNode::State::kPaused;
+    for (FakeCluster& loop : loops_) {
+      loop.engine.TakeStatistics();
+      if (scenario_.loses_host) loop.nodes.back().state = FakeNode::State::kPaused;
     }
   }
 
-  void SendGroup(bool is_measured) {
-    const size_t server = random_() % (clusters_.size() - (scenario_.loses_host ? 1 : 0));
-    const size_t client = clusters_.size() + random_() % kClientCount;
-    FakeCluster& cluster = clusters_[server];
-    const Call call = {server, client, cluster.GetTime(),
-                       Transmit(client, server, cluster.GetTime())};
-    const int count = std::poisson_distribution(kGroupSize)(random_);
-    cluster.ScheduleEvent(call.arrival_time - call.send_time, [=, this, &cluster] {
-      for (const CallResult* result : cluster.StartCalls(MakeRequest(1), count)) {
-        if (is_measured) calls_.emplace_back(call).result = result;
+  void SendGroup(size_t client) {
+    const TimePoint now = GetTime();
+    const size_t host = kServerCount + client;
+    const size_t server = clients_[client].ChooseFirstRouter(now, kGroupSize);
+    for (int call = 0; call < kGroupSize; ++call) clients_[client].RecordAttemptStart(server, now);
+    // The model has no hedges of clients, which would answer these few calls.
+    if (IsDead(server)) return;
+    const bool is_measured = time_ >= kWarmUpTime;
+    if (const size_t probed = random_() % kServerCount; is_measured) {
+      results_.round_trips.push_back(Transmit(probed, host, Transmit(host, probed, now)) - now);
+    }
+    FakeCluster& loop = loops_[server + kServerCount * (client % kLoopsPerServer)];
+    const auto receive_response = [=, this, &loop](absl::StatusCode code) {
+      const Duration latency = loop.GetTime() - now;
+      for (int call = 0; call < kGroupSize; ++call) {
+        clients_[client].RecordAttemptResult(server, code, latency, loop.GetTime());
+        if (code == absl::StatusCode::kOk) clients_[client].RecordCallLatency(latency);
       }
+      if (!is_measured) return;
+      if (code != absl::StatusCode::kOk) {
+        ++results_.failure_count;
+      } else {
+        results_.latencies.push_back(latency + kGroupInterval * (random_() % 100) / 100);
+      }
+    };
+    loop.ScheduleEvent(Transmit(host, server, now) - now, [=, this, &loop] {
+      SearchCall call = {.arrival_time = loop.GetTime()};
+      *call.batch.add_requests() = MakeRequest(1);
+      call.on_finish = [=, this, &loop](const absl::Status& status, v1::BatchSearchResponse&) {
+        loop.ScheduleEvent(Transmit(server, host, loop.GetTime()) - loop.GetTime(),
+                           std::bind_front(receive_response, status.code()));
+      };
+      loop.engine.StartCall(std::move(call), loop.GetTime());
     });
   }
 
-  std::string DescribeResults() {
-    // The mean wait for a group in the client.
-    constexpr Duration kGatherTime = 800us;
-    std::vector<Duration> latencies;
-    std::vector<Duration> round_trips;
-    size_t failure_count = 0;
-    for (const Call& call : calls_) {
-      if (!call.result->status.ok()) ++failure_count;
-      latencies.push_back(
-          kGatherTime +
-          Transmit(call.server, call.client, call.arrival_time + call.result->latency) -
-          call.send_time);
-      round_trips.push_back(Transmit(call.server, call.client, call.arrival_time) - call.send_time);
-    }
-    const auto get_quantile = [](std::vector<Duration>& values, double fraction) {
-      const auto position = values.begin() + std::lround(fraction * values.size());
-      std::ranges::nth_element(values, position);
-      return 1e3 * ToSeconds(*position);
-    };
-    Statistics total;
-    for (FakeCluster& cluster : clusters_) {
-      const Statistics statistics = cluster.engine.TakeStatistics();
-      total.sub_query_count += statistics.sub_query_count;
-      total.hedge_count += statistics.hedge_count;
-    }
-    const double first_count = total.sub_query_count - total.hedge_count;
-    const double late_count =
-        std::ranges::count_if(latencies, [](Duration time) { return time > 30ms; });
-    return fmt::format(
-        "{:36} round trip p99 {:4.1f}; p50 {:4.1f}, p99 {:5.1f}, p99.9 {:5.1f} ms; {:5.2f}% late; "
-        "{:.2f} nodes; {:4.1f}% hedges; {} failed",
-        scenario_.name, get_quantile(round_trips, 0.99), get_quantile(latencies, 0.5),
-        get_quantile(latencies, 0.99), get_quantile(latencies, 0.999),
-        100 * late_count / calls_.size(), first_count / calls_.size(),
-        100 * total.hedge_count / first_count, failure_count);
-  }
-
   const Scenario scenario_;
-  std::mt19937_64 random_{1};
-  // One per server.
-  std::deque<FakeCluster> clusters_;
+  Results& results_;
+  std::mt19937_64 random_;
+  Duration time_{};
+  std::deque<FakeCluster> loops_;
   // The servers, and then the clients.
   std::vector<Host> hosts_;
-  std::vector<Call> calls_;
+  std::vector<client::AttemptPolicy> clients_{kClientCount, {kServerCount, {}}};
 };
+
+double FindQuantileMs(std::vector<Duration>& values, double fraction) {
+  const auto position = values.begin() + std::lround(fraction * values.size());
+  std::ranges::nth_element(values, position);
+  return 1e3 * ToSeconds(*position);
+}
+
+void RunScenario(const Scenario& scenario) {
+  constexpr uint64_t kSeedCount = 2;
+  Results results;
+  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) Model(scenario, seed, results).Run();
+  std::vector<Duration>& latencies = results.latencies;
+  const double count = latencies.size();
+  const double late_count = std::ranges::count_if(latencies, [](auto time) { return time > 30ms; });
+  const double first_count = results.sub_query_count - results.hedge_count;
+  fmt::print(
+      "{:18} round trip p99 {:4.1f}; p50 {:4.1f}, p99 {:5.1f}, p99.9 {:5.1f} ms; {:5.2f}% late; "
+      "{:5.2f} nodes; {:4.1f}% hedges; deferral {:.2f} ms; {:.1f}% failed\n",
+      scenario.name, FindQuantileMs(results.round_trips, 0.99), FindQuantileMs(latencies, 0.5),
+      FindQuantileMs(latencies, 0.99), FindQuantileMs(latencies, 0.999), 100 * late_count / count,
+      first_count / count, 100 * results.hedge_count / first_count,
+      1e3 * ToSeconds(results.deferral) / count,
+      100 * results.failure_count / (count + results.failure_count));
+}
 
 }  // namespace
 }  // namespace lockstep::router
 
 int main(int argument_count, char** arguments) {
-  using namespace lockstep::router;
-  for (const Scenario& scenario : kScenarios) {
-    if (argument_count > 1 && !std::string_view(scenario.name).starts_with(arguments[1])) continue;
-    fmt::print("{}\n", Model(scenario).Run());
+  for (const auto& scenario : lockstep::router::kScenarios) {
+    if (argument_count == 1 || std::string_view(scenario.name) == arguments[1]) {
+      lockstep::router::RunScenario(scenario);
+    }
   }
 }

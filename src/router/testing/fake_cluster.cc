@@ -179,6 +179,7 @@ void FakeCluster::ReceiveFrame(NodeIndex node, const internal::RequestFrame& fra
   }
   state.cancelled_request_ids.insert(frame.cancelled_request_ids().begin(),
                                      frame.cancelled_request_ids().end());
+  if (state.cancel_batch) std::ranges::for_each(frame.cancelled_request_ids(), state.cancel_batch);
   if (!frame.queries().empty()) AnswerBatch(node, frame);
 }
 

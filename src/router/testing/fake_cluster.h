@@ -22,6 +22,8 @@ struct FakeNode {
   Duration shard_time = std::chrono::microseconds(10);
   // If set, replaces that queue: returns how long a batch that arrives now is searched.
   std::function<Duration(const internal::RequestFrame&)> scan_batch;
+  // Receives the request id of each cancelled batch. Optional.
+  std::function<void(uint64_t)> cancel_batch;
   // A batch that would wait longer is refused.
   Duration max_queue_delay = Duration::max();
   double straggler_probability = 0;
