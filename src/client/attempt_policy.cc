@@ -14,8 +14,9 @@ constexpr Duration kProbeInterval = std::chrono::milliseconds(100);
 constexpr double kRisingSmoothing = 1.0 / 8;
 constexpr double kFallingSmoothing = 1.0 / 16;
 constexpr double kMeanSmoothing = 1.0 / 32;
-// Without new samples an estimate returns to the mean, so that a slow router is tried again.
-constexpr double kEstimateHalfLifeSeconds = 0.1;
+// Without new samples an estimate returns to the mean, so that a slow router is tried again. A
+// host that stalls does so for seconds. See journal/noisy-hosts.md.
+constexpr double kEstimateHalfLifeSeconds = 1;
 // When all queues grow, the mean follows sooner than the quantile does, and hedges would only
 // lengthen them. The hedge delay is therefore at least this multiple of the mean.
 constexpr double kMinDelayPerMeanLatency = 2;

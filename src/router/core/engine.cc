@@ -280,7 +280,7 @@ void Engine::RunDueWork(TimePoint now) {
   }
   tracker_.CatchUpWithNodes(!waiting_calls_.empty(), now);
   for (const NodeIndex node : monitor_.TakePings()) outbox_.SendPing(node);
-  outbox_.FlushCancellations(now);
+  outbox_.FlushCancellations();
 }
 
 void Engine::HandleOutcome(const QueryOutcome& outcome, TimePoint now) {
@@ -497,10 +497,9 @@ void Engine::FailCalls(const absl::Status& status, TimePoint now) {
 }
 
 TimePoint Engine::GetWakeTime() {
-  return std::min({runner_.GetWakeTime(), monitor_.GetCheckTime(), outbox_.GetFlushTime(),
-                   wait_end_, tracker_.GetWakeTime(), bulk_window_.GetWakeTime(),
-                   admission_.GetWakeTime(), reply_window_.GetWakeTime(), watch_check_time_,
-                   pin_announcement_time_});
+  return std::min({runner_.GetWakeTime(), monitor_.GetCheckTime(), wait_end_,
+                   tracker_.GetWakeTime(), bulk_window_.GetWakeTime(), admission_.GetWakeTime(),
+                   reply_window_.GetWakeTime(), watch_check_time_, pin_announcement_time_});
 }
 
 EngineStatus Engine::GetStatus() const {

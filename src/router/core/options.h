@@ -20,7 +20,7 @@ enum class HedgingMode : uint8_t {
 struct EngineOptions {
   HedgingMode hedging = HedgingMode::kAdaptive;
   // The shards searched by hedges, as a fraction of the shards searched by first attempts.
-  double hedge_budget = 0.08;
+  double hedge_budget = 0.12;
   // A node is asked for its expected share of k plus this many standard deviations, or more among
   // many nodes.
   double truncation_margin = 3;

@@ -20,8 +20,21 @@ constexpr Duration kBulkHedgeDelay = std::chrono::milliseconds(250);
 // left, those are late after this multiple of their age. See journal/hedging.md.
 constexpr uint32_t kEarlyHedgeDivisor = 8;
 constexpr double kEarlyHedgeAgeFactor = 1.25;
+// A frame is late after the round trip's limit and these multiples of the mean times in all nodes,
+// so a slow node gets no more time than the others. Queues vary much more than searches do. See
+// journal/noisy-hosts.md.
+constexpr double kLateSearchFactor = 1.25;
+constexpr double kLateQueueFactor = 3;
+// Few frames need a second hedge, and their queries have little time left.
+constexpr double kSecondHedgeDelayFactor = 0.6;
+// A hedge waits for this multiple of its target's recent time, so busy replicas get few.
+constexpr double kTargetProcessingFactor = 2.5;
 // Scheduling noise alone produces delays of this size, on any replica.
 constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(2);
+
+Duration ScaleDuration(double factor, Duration duration) {
+  return FromSeconds(factor * ToSeconds(duration));
+}
 
 // Leaves with different keys cannot share a frame. The key has no pointer, so that the order is the
 // same in every run of a simulation.
@@ -44,14 +57,10 @@ Dispatcher::Dispatcher(const EngineOptions& options, NodeMonitor& monitor, Outbo
       chooser_(options.seed, monitor),
       hedge_budget_(options.hedge_budget) {}
 
-Duration Dispatcher::GetHedgeDelay() const {
-  return std::max(kMinHedgeDelay, round_trips_.GetLimit() + processing_limit_);
-}
-
 Duration Dispatcher::GetHedgeDelay(NodeIndex node) const {
   const Duration round_trip =
       node == monitor_.GetLocalNode() ? Duration() : round_trips_.GetLimit();
-  return std::max(kMinHedgeDelay, round_trip + monitor_.GetProcessingLimit(node));
+  return std::max(kMinHedgeDelay, round_trip + processing_limit_);
 }
 
 void Dispatcher::SendLeaves(std::span<AttemptReference> leaves, TimePoint now) {
@@ -161,6 +170,9 @@ Dispatcher::SentFrame& Dispatcher::SendFrame(std::span<const AttemptReference> l
   request_.mutable_shards()->Assign(shards.begin(), shards.end());
   request_.clear_limits();
   Duration delay = GetHedgeDelay(frame.node);
+  if (!pending_nodes_.empty()) {
+    frame.early_hedge_age = delay = ScaleDuration(kSecondHedgeDelayFactor, delay);
+  }
   uint32_t last_k = 0;
   uint32_t limit = 0;
   frame.attempts.reserve(leaves.size());
@@ -252,18 +264,17 @@ bool Dispatcher::PermitsHedge(const AttemptReference& leaf, const ReplicaChoice&
     ++statistics_.denied_hedge_count;
     return false;
   }
-  // The replicas of a hot shard are all slower than the other nodes, and hedges among them would
-  // lengthen their queues. Nor is a frame late while its node takes as long for all others.
-  Duration min_age = monitor_.GetProcessingLimit(attempt.node);
+  Duration min_age{};
   // A node's search of some of its shards costs about as much as one of all.
   size_t shard_count = 0;
   for (const ReplicaChoice::Group& group : choice.groups) {
     if (group.node == kNoNode) continue;
-    min_age = std::max(min_age, monitor_.GetProcessingLimit(group.node));
+    min_age = std::max(
+        min_age, ScaleDuration(kTargetProcessingFactor, monitor_.GetProcessingTime(group.node)));
     shard_count += leaf.query->task.version->nodes[group.node].shards.size();
   }
   if (const double factor = hedge_budget_.GetDelayFactor(); factor > 1) {
-    min_age = std::max(min_age, FromSeconds(factor * ToSeconds(GetHedgeDelay(attempt.node))));
+    min_age = std::max(min_age, ScaleDuration(factor, GetHedgeDelay(attempt.node)));
   }
   if (age < min_age) {
     ScheduleCheck(attempt.request_id, frames_.at(attempt.request_id), attempt.send_time + min_age);
@@ -278,14 +289,11 @@ void Dispatcher::ScheduleEarlyHedges(const SentFrame& answered, TimePoint now) {
       --*answered.unanswered_count != answered.sibling_count / kEarlyHedgeDivisor) {
     return;
   }
-  const Duration late_age = FromSeconds(kEarlyHedgeAgeFactor * ToSeconds(now - answered.send_time));
+  const Duration age =
+      std::max(kMinHedgeDelay, ScaleDuration(kEarlyHedgeAgeFactor, now - answered.send_time));
   for (uint32_t offset = 0; offset < answered.sibling_count; ++offset) {
     const auto sibling = frames_.find(answered.first_sibling_id + offset);
     if (sibling == frames_.end() || !sibling->second.is_timed) continue;
-    // A node that takes longer for every batch is not late.
-    const Duration extra_time = monitor_.GetProcessingLimit(sibling->second.node) -
-                                monitor_.GetProcessingLimit(answered.node);
-    const Duration age = std::max(kMinHedgeDelay, late_age + std::max(Duration(), extra_time));
     sibling->second.early_hedge_age = age;
     ScheduleCheck(sibling->first, sibling->second, answered.send_time + age);
   }
@@ -313,8 +321,12 @@ bool Dispatcher::RecordReply(NodeIndex node, const internal::ReplyFrame& reply, 
   }
   if (reply.replies().empty()) frame.is_timed = false;
   if (frame.is_timed && reply.replies(0).code() == internal::SUB_REPLY_CODE_OK) {
-    const Duration node_time = std::chrono::microseconds(uint64_t{reply.queue_microseconds()} +
-                                                         reply.search_microseconds());
+    const Duration queue_time = std::chrono::microseconds(reply.queue_microseconds());
+    const Duration search_time = std::chrono::microseconds(reply.search_microseconds());
+    const Duration limit =
+        ScaleDuration(kLateQueueFactor, queue_time) + ScaleDuration(kLateSearchFactor, search_time);
+    processing_limit_ += (limit - processing_limit_) / (processing_limit_ == Duration() ? 1 : 32);
+    const Duration node_time = queue_time + search_time;
     monitor_.RecordProcessingTime(node, node_time);
     RecordLatency(frame, now - frame.send_time, node_time, now);
     ScheduleEarlyHedges(frame, now);
@@ -328,7 +340,6 @@ void Dispatcher::RecordLatency(SentFrame& frame, Duration latency, Duration node
   monitor_.RecordLatency(frame.node, latency, now);
   if (frame.node == monitor_.GetLocalNode()) return;
   round_trips_.RecordRoundTrip(latency - std::min(latency, node_time), now);
-  processing_limit_ += (monitor_.GetProcessingLimit(frame.node) - processing_limit_) / 8;
 }
 
 std::optional<AttemptReference> Dispatcher::FindAttempt(uint64_t request_id,
@@ -366,13 +377,12 @@ void Dispatcher::FinishAttempt(Attempt& attempt, TimePoint now) {
   if (--frame.open_count > 0) return;
   if (!frame.is_costly) monitor_.RemoveFrame(frame.node);
   if (frame.has_cancelled_attempt) {
-    outbox_.AddCancellation(frame.node, attempt.request_id, now);
+    outbox_.AddCancellation(frame.node, attempt.request_id);
     // A late frame is assumed to need as long again. Without this sample, a node that always loses
     // to its hedges would never appear slow.
     if (const Duration age = now - frame.send_time;
         frame.is_timed && age >= GetHedgeDelay(frame.node)) {
-      RecordLatency(frame, 2 * age, FromSeconds(monitor_.GetState(frame.node).processing_seconds),
-                    now);
+      RecordLatency(frame, 2 * age, monitor_.GetProcessingTime(frame.node), now);
     }
   }
   frames_.erase(found);

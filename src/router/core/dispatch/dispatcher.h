@@ -61,8 +61,8 @@ class Dispatcher {
   Duration GetSilenceThreshold(const Query& query) const {
     return std::min(GetHedgeDelay(), query.max_hedge_delay);
   }
-  // For a frame that crosses the network to an average node.
-  Duration GetHedgeDelay() const;
+  // Without `node`, for a frame that crosses the network.
+  Duration GetHedgeDelay(NodeIndex node = kNoNode) const;
 
  private:
   // A batch on one node.
@@ -88,7 +88,6 @@ class Dispatcher {
   };
   using Timer = std::pair<TimePoint, uint64_t>;
 
-  Duration GetHedgeDelay(NodeIndex node) const;
   bool CanShareBatch(const AttemptReference& first, const AttemptReference& other, TimePoint now);
   // Returns how many of `leaves` it has sent or refused.
   size_t SendBatch(std::span<const AttemptReference> leaves, TimePoint now);
@@ -108,7 +107,7 @@ class Dispatcher {
   Statistics& statistics_;
   ReplicaChooser chooser_;
   RoundTripTracker round_trips_;
-  // A moving average of NodeMonitor::GetProcessingLimit.
+  // The time in any node after which a frame is late. A moving average.
   Duration processing_limit_{};
   HedgeBudget hedge_budget_;
   uint64_t last_request_id_ = 0;

@@ -147,7 +147,9 @@ TEST_F(DispatcherTest, HedgesALateFrameAsOneFrame) {
   for (FakeNode& node : cluster.nodes) node.straggler_probability = 0;
   for (const CallResult* result : results) EXPECT_LT(cluster.WaitForCall(*result).latency, 15ms);
   const Statistics statistics = cluster.engine.TakeStatistics();
-  EXPECT_EQ(statistics.frame_count, 2);
+  // The third cancels the first.
+  EXPECT_EQ(statistics.frame_count, 3);
+  EXPECT_EQ(statistics.sub_query_count, 40);
   EXPECT_EQ(statistics.hedge_win_count, 20);
 }
 
@@ -233,12 +235,14 @@ TEST_F(DispatcherTest, AsksTheOnlyReplicaAgainAndCancelsTheLoser) {
 }
 
 TEST_F(DispatcherTest, BudgetBoundsTheExtraWork) {
-  FakeCluster& cluster = StartCluster();
-  for (FakeNode& node : cluster.nodes) node.straggler_probability = 0.3;
-  EXPECT_EQ(CountFailures(RunLoad(1000, 2s)), 0);
-  const Statistics statistics = cluster.engine.TakeStatistics();
-  EXPECT_LT(GetExtraWork(statistics), 0.1);
-  EXPECT_GT(statistics.denied_hedge_count, 0);
+  for (const double budget : {0.08, EngineOptions().hedge_budget}) {
+    FakeCluster& cluster = StartCluster({.hedge_budget = budget});
+    for (FakeNode& node : cluster.nodes) node.straggler_probability = 0.3;
+    EXPECT_EQ(CountFailures(RunLoad(1000, 2s)), 0);
+    const Statistics statistics = cluster.engine.TakeStatistics();
+    EXPECT_LT(GetExtraWork(statistics), budget + 0.02);
+    EXPECT_GT(statistics.denied_hedge_count, 0);
+  }
 }
 
 TEST_F(DispatcherTest, OneFailedNodeDelaysFewQueries) {

@@ -13,7 +13,9 @@ constexpr uint64_t kUpdateSampleCount = 32;
 // these bounds. The histogram therefore holds from 64 to 2,000 samples.
 constexpr double kMinKeptWeight = kUpdateSampleCount;
 constexpr double kMaxDecay = 1 - 1.0 / 64;
-constexpr double kLateQuantile = 0.93;
+constexpr double kLateQuantile = 0.85;
+// A hedge needs a round trip itself, so on a steady network it could not overtake the frame.
+constexpr double kMinMedianRatio = 1.5;
 // Limits the result while stragglers or a failure make more round trips late than the quantile.
 constexpr int kMaxMedianRatio = 3;
 
@@ -26,7 +28,9 @@ void RoundTripTracker::RecordRoundTrip(Duration time, TimePoint now) {
   total_weight_ += 1;
   if (++sample_count_ % kUpdateSampleCount != 0) return;
 
-  limit_ = std::min(FindQuantile(kLateQuantile), FindQuantile(0.5) * kMaxMedianRatio);
+  const Duration median = FindQuantile(0.5);
+  limit_ = std::clamp(FindQuantile(kLateQuantile), FromSeconds(kMinMedianRatio * ToSeconds(median)),
+                      median * kMaxMedianRatio);
   const double elapsed_seconds = ToSeconds(now - std::exchange(update_time_, now));
   const auto decay = static_cast<float>(
       std::min(std::max(std::exp2(-elapsed_seconds), kMinKeptWeight / total_weight_), kMaxDecay));

@@ -17,6 +17,9 @@ constexpr float kMaxSampleRatio = 4;
 constexpr float kMeanNoiseRatio = 2;
 // The age at which an estimate is halfway back to the mean.
 constexpr float kEstimateHalfLifeSeconds = 0.25F;
+// A thread has only a few replies of each node during a burst.
+constexpr float kRisingProcessingSmoothing = 0.5F;
+constexpr float kFallingProcessingSmoothing = 0.25F;
 
 }  // namespace
 
@@ -109,7 +112,8 @@ void NodeMonitor::RecordLatency(NodeIndex node, Duration latency, TimePoint now)
 
 void NodeMonitor::RecordProcessingTime(NodeIndex node, Duration time) {
   float& seconds = nodes_[node].processing_seconds;
-  seconds += (static_cast<float>(ToSeconds(time)) - seconds) * (seconds == 0 ? 1 : kNodeSmoothing);
+  const float change = static_cast<float>(ToSeconds(time)) - seconds;
+  seconds += change * (change > 0 ? kRisingProcessingSmoothing : kFallingProcessingSmoothing);
 }
 
 void NodeMonitor::StartProbation(NodeIndex node, TimePoint now) {

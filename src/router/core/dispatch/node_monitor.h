@@ -77,10 +77,9 @@ class NodeMonitor {
   // was slow is tried again.
   float EstimateLatency(NodeIndex node, TimePoint now) const;
 
-  // Returns the time in the node after which a batch is late. When queues grow, a quantile would
-  // lag, and the hedges would lengthen them further.
-  Duration GetProcessingLimit(NodeIndex node) const {
-    return FromSeconds(2 * nodes_[node].processing_seconds);
+  // The recent queue and search time of the node.
+  Duration GetProcessingTime(NodeIndex node) const {
+    return FromSeconds(nodes_[node].processing_seconds);
   }
 
   // In seconds, over the last few dozen sub-queries of all nodes.

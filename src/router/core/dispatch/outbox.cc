@@ -1,15 +1,8 @@
 #include "router/core/dispatch/outbox.h"
 
-#include <algorithm>
-
 #include "cluster/cluster_hash.h"
 
 namespace lockstep::router {
-namespace {
-
-constexpr Duration kMaxCancellationDelay = std::chrono::milliseconds(10);
-
-}  // namespace
 
 void Outbox::SetRoutes(const Routes& routes) {
   table_number_ = routes.table->number();
@@ -21,7 +14,6 @@ void Outbox::SendBatch(NodeIndex node, internal::RequestFrame& frame) {
   if (const auto pending = cancellations_.extract(node)) {
     frame.mutable_cancelled_request_ids()->Add(pending.mapped().begin(), pending.mapped().end());
   }
-  if (cancellations_.empty()) flush_time_ = TimePoint::max();
   ++statistics_.frame_count;
   SendFrame(node, frame);
 }
@@ -40,14 +32,7 @@ void Outbox::SendFrame(NodeIndex node, internal::RequestFrame& frame) {
   transport_.SendFrame(node, frame);
 }
 
-void Outbox::AddCancellation(NodeIndex node, uint64_t request_id, TimePoint now) {
-  cancellations_[node].push_back(request_id);
-  flush_time_ = std::min(flush_time_, now + kMaxCancellationDelay);
-}
-
-void Outbox::FlushCancellations(TimePoint now) {
-  if (now < flush_time_) return;
-  flush_time_ = TimePoint::max();
+void Outbox::FlushCancellations() {
   internal::RequestFrame frame;
   while (!cancellations_.empty()) SendBatch(cancellations_.begin()->first, frame);
 }

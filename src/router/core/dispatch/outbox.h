@@ -41,11 +41,12 @@ class Outbox {
   void SendBatch(NodeIndex node, internal::RequestFrame& frame);
   void SendPing(NodeIndex node, const std::string& requested_manifest_digest = "");
 
-  // A cancellation waits a few milliseconds for a batch to the same node, which saves a packet.
-  void AddCancellation(NodeIndex node, uint64_t request_id, TimePoint now);
+  // The cancellation joins a batch to the same node, if one precedes the next FlushCancellations.
+  void AddCancellation(NodeIndex node, uint64_t request_id) {
+    cancellations_[node].push_back(request_id);
+  }
   void DiscardCancellations(NodeIndex node) { cancellations_.erase(node); }
-  void FlushCancellations(TimePoint now);
-  TimePoint GetFlushTime() const { return flush_time_; }
+  void FlushCancellations();
 
  private:
   void SendFrame(NodeIndex node, internal::RequestFrame& frame);
@@ -56,7 +57,6 @@ class Outbox {
   uint64_t cluster_hash_ = 0;
   std::optional<uint64_t> oldest_pin_;
   std::map<NodeIndex, std::vector<uint64_t>> cancellations_;
-  TimePoint flush_time_ = TimePoint::max();
 };
 
 }  // namespace lockstep::router

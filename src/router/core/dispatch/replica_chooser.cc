@@ -53,9 +53,10 @@ const ReplicaChoice& ReplicaChooser::ChooseReplicas(const VersionRoutes& version
   ++score_generation_;
   load_scores_.resize(version.nodes.size());
   is_uncovered_.resize(version.replicas.size());
-  // This cover is the best one if all zones cut the catalog alike, or if no zone has a whole copy.
+  has_overlap_ = false;
   float cost = BuildCover(request, kNoNode, choice_);
-  if (version.max_shard_count == 1) return choice_;
+  // Without overlaps, the nodes cut the catalog alike, and each part has its best replica.
+  if (!has_overlap_) return choice_;
   // Otherwise a copy is a zone, and each replica of any shard leads to one.
   const uint32_t shard = shards[random_() % shards.size()];
   first_nodes_ = version.replicas[shard];
@@ -93,8 +94,14 @@ float ReplicaChooser::BuildCover(const Request& request, NodeIndex first_node,
     TakeShards(request, node, choice);
   };
   take_node(first_node);
-  for (const uint32_t shard : request.shards) {
-    if (is_uncovered_[shard] != 0) take_node(ChooseNode(request, shard, first_node));
+  // A node competes with the other replicas of the first shard that it could take, so the order
+  // varies.
+  const auto start = request.shards.begin() + random_() % request.shards.size();
+  for (const auto part :
+       {std::span(start, request.shards.end()), std::span(request.shards.begin(), start)}) {
+    for (const uint32_t shard : part) {
+      if (is_uncovered_[shard] != 0) take_node(ChooseNode(request, shard, first_node));
+    }
   }
   // A shard that several chosen nodes hold goes to the cheapest. This costs no further frame, and
   // relieves a node that every query needs because it has a shard's only replica.
@@ -141,6 +148,7 @@ NodeIndex ReplicaChooser::ChooseNode(const Request& request, uint32_t shard, Nod
     for (const uint32_t held : held_shards) covered_count += is_uncovered_[held];
     // A node whose shards are partly covered belongs to another copy, and leads to further nodes.
     const float overlap = static_cast<float>(held_shards.size()) / covered_count;
+    has_overlap_ |= overlap > 1;
     float cost = GetLoadScore(request, node) / covered_count * overlap;
     if (first_node != kNoNode &&
         request.version.nodes[node].zone_index != request.version.nodes[first_node].zone_index) {
