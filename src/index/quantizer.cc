@@ -45,6 +45,13 @@ void Quantizer::SetModel(IvfModel model) {
     model_.ComputeCenter(cell, {&centers[cell * dimension], dimension});
   }
   centers_ = std::make_shared<const std::vector<float>>(std::move(centers));
+  list_sizes_ = model_.list_fractions;
+  for (BandValues& sizes : list_sizes_) {
+    for (float& size : sizes) size *= model_.row_count;
+  }
+  // The outlier cell.
+  list_sizes_.emplace_back();
+  list_sizes_view_ = list_sizes_;
 }
 
 absl::Status Quantizer::CheckSegment(const Segment& segment) const {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -40,6 +41,10 @@ class Quantizer {
   const VectorTransform& GetTransform() const { return tables_->transform; }
   // Row-major: IvfModel::ComputeCenter of each cell. Merged lists may keep them for longer.
   const std::shared_ptr<const std::vector<float>>& GetCenters() const { return centers_; }
+  // The estimated PlannerInput::list_sizes of the catalog that the model was trained for.
+  std::span<const std::span<const BandValues>> GetListSizes() const {
+    return {&list_sizes_view_, 1};
+  }
   // Built on first use, because only builders need it.
   const CellAssigner& GetAssigner() const;
 
@@ -60,6 +65,8 @@ class Quantizer {
   IvfModel model_;
   std::unique_ptr<const Tables> tables_;
   std::shared_ptr<const std::vector<float>> centers_;
+  std::vector<BandValues> list_sizes_;
+  std::span<const BandValues> list_sizes_view_;
   mutable std::once_flag assigner_flag_;
   mutable std::optional<CellAssigner> assigner_;
 };

@@ -91,13 +91,13 @@ void SetFeatureRanges(const Quantizer& quantizer, MatrixView queries, RequestPar
   std::vector<float> norms;
   std::vector<float> distances;
   QueryTerms terms;
-  CellDistributions cells;
+  HitModel model;
   for (size_t row = 0; row < queries.GetRowCount(); ++row) {
     quantizer.GetTransform().TransformQuery(queries.GetRow(row), terms);
-    quantizer.GetCentroidTable().ScoreCells(GetInstructionSet(), terms, cells);
+    model.StartQuery(GetInstructionSet(), quantizer, terms, {}, 0, 1, 1);
     alphas.push_back(terms.alpha);
     norms.push_back(terms.norm);
-    distances.push_back(cells.distance);
+    distances.push_back(model.GetCentroidDistance());
   }
   std::ranges::sort(alphas);
   std::ranges::sort(norms);

@@ -61,13 +61,8 @@ class CatalogModel {
   CatalogModel(const Quantizer& quantizer, const TestQuery& query, size_t level)
       : parameters_(query.parameters->levels[level]) {
     quantizer.GetTransform().TransformQuery(query.vector, terms_);
-    const IvfModel& model = quantizer.GetModel();
-    std::vector<BandValues> sizes = model.list_fractions;
-    for (BandValues& values : sizes)
-      StoreFloats(model.row_count * LoadFloats(values.data()), values.data());
-    const std::span<const BandValues> list_sizes = sizes;
-    model_.StartQuery(GetInstructionSet(), quantizer, terms_, {&list_sizes, 1}, 1,
-                      parameters_.spread_factor);
+    model_.StartQuery(GetInstructionSet(), quantizer, terms_, quantizer.GetListSizes(),
+                      quantizer.GetModel().row_count, 1, parameters_.spread_factor);
     last_score_ = query.catalog_scores[level].value_or(static_cast<float>(terms_.RestoreScore(
         model_.PredictScore(static_cast<float>(kCalibratedKs[level]), {}).score)));
   }

@@ -47,7 +47,8 @@ double GetAllowedMiss(const RecallGates& gates) { return std::max(1 - gates.mean
 double EstimateSearchCost(const Quantizer& quantizer, const SearchWork& work) {
   const IvfModel& model = quantizer.GetModel();
   return (0.375 * work.scanned_row_count + 7.5 * work.refined_row_count +
-          130 * work.rescored_row_count + 4.0 * model.GetCellCount()) *
+          130 * work.rescored_row_count +
+          4.0 * std::min<size_t>(model.GetCellCount(), kMaxUnrankedCellCount)) *
              model.centroids.dimension / 128 +
          60 * work.probed_cell_count;
 }
@@ -100,9 +101,15 @@ class DepthFitter {
 
   SearchParameters FitParameters() {
     // The first measurement gives the typical rows of a search.
-    MeasureDepth(0);
+    const Fit without_minimum = MeasureDepth(0);
     base_scanned_fraction_ = parameters_.scanned_fraction;
-    return FitDepth(FitCoarseMargin()).parameters;
+    Fit fit = MeasureDepth(0);
+    // In tight clusters, the minimum of rows only adds lists without hits.
+    if (without_minimum.meets_gates && !IsWorthItsCost(without_minimum, fit)) {
+      base_scanned_fraction_ = 0;
+      fit = without_minimum;
+    }
+    return FitDepth(FitCoarseMargin(fit)).parameters;
   }
 
  private:
@@ -166,19 +173,23 @@ class DepthFitter {
             gates_.IsMet(measurement)};
   }
 
-  // Raises the coarse margin until more lists are the cheaper way to raise the recall. Returns the
-  // fit at a depth of 0.
-  Fit FitCoarseMargin() {
-    constexpr double kStep = 0.25;
-    constexpr int kMaxStepCount = 8;
+  // Returns whether the step from `last` to `next` raises the recall more cheaply than more lists.
+  bool IsWorthItsCost(const Fit& last, const Fit& next) const {
     // More lists find this part of the allowed miss for each part of the cost that they add.
     constexpr double kListGainPerCost = 2;
-    Fit last = MeasureDepth(0);
+    const double min_gain = kListGainPerCost * std::max(next.cost / last.cost - 1, 0.005);
+    return next.mean_recall - last.mean_recall > min_gain * GetAllowedMiss(gates_);
+  }
+
+  // Raises the coarse margin while that is worth its cost. `last` and the result are fits at a
+  // depth of 0.
+  Fit FitCoarseMargin(Fit last) {
+    constexpr double kStep = 0.25;
+    constexpr int kMaxStepCount = 8;
     for (int step = 0; step < kMaxStepCount; ++step) {
       coarse_margin_ += kStep;
       const Fit next = MeasureDepth(0);
-      const double min_gain = kListGainPerCost * std::max(next.cost / last.cost - 1, 0.005);
-      if (next.mean_recall - last.mean_recall <= min_gain * GetAllowedMiss(gates_)) {
+      if (!IsWorthItsCost(last, next)) {
         coarse_margin_ -= kStep;
         break;
       }

@@ -131,14 +131,21 @@ void RecallMeter::FindTrueHits(const SearchedSegments& searched, uint32_t max_k)
 std::vector<float> RecallMeter::PredictHitCounts(const SearchedSegments& searched, uint32_t k,
                                                  float spread_factor, size_t query_count) const {
   std::vector<std::span<const BandValues>> list_sizes;
-  for (const auto& lists : searched.merged_lists) list_sizes.push_back(lists->GetListSizes());
+  float row_count = 0;
+  for (const auto& lists : searched.merged_lists) {
+    if (lists->GetListSizes().empty()) continue;
+    list_sizes.push_back(lists->GetListSizes());
+    row_count += static_cast<float>(lists->GetRowCount());
+  }
   std::vector<float> counts(std::min(query_count, true_hits_.size()), -1);
   tbb::parallel_for(size_t{0}, counts.size(), [&](size_t i) {
     if (true_hits_[i].size() < k) return;
     QueryTerms terms;
     searched.quantizer->GetTransform().TransformQuery(queries_.GetRow(i), terms);
     HitModel model;
-    model.StartQuery(GetInstructionSet(), *searched.quantizer, terms, list_sizes, 1, spread_factor);
+    model.StartQuery(GetInstructionSet(), *searched.quantizer, terms, list_sizes, row_count, 1,
+                     spread_factor);
+    model.PredictScore(static_cast<float>(k), {});
     counts[i] = model.PredictHits(terms.ScaleScore(true_hits_[i][k - 1].score), {}).GetHitCount();
   });
   std::erase_if(counts, [](float count) { return !(count >= 0); });

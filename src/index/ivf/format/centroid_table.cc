@@ -21,6 +21,12 @@ namespace {
 constexpr float kRoundingError = 1e-5F;
 // Of the distances of a query and of a typical row from the centroid.
 constexpr float kMaxEnclosedRatio = 1.25F;
+// Ranking and scoring one cell costs as much as scoring this many in sequence.
+constexpr size_t kRankedCellCost = 5;
+// The nearest cells are among this many with the highest keys.
+constexpr size_t kNearestCandidateCount = 64;
+
+size_t PadToLanes(size_t count) { return (count + kLaneCount - 1) / kLaneCount * kLaneCount; }
 
 // Each writes the products of a chunk's cells with `factors`, in which each group of 4 has the
 // order 0, 2, 1, 3.
@@ -87,11 +93,11 @@ LOCKSTEP_TARGET_AVX512 void MultiplyAvx512(const int8_t* chunk, std::span<const 
 
 CentroidTable::CentroidTable(const IvfModel& model)
     : model_(model),
-      padded_cell_count_((model.GetCellCount() + kLaneCount - 1) / kLaneCount * kLaneCount),
-      codes_(GetChunkCount(padded_cell_count_) * kChunkCellCount * model.centroids.dimension) {
+      codes_(GetChunkCount(model.GetCellCount()) * kChunkCellCount * model.centroids.dimension) {
   const uint32_t dimension = model.centroids.dimension;
+  const size_t padded_cell_count = PadToLanes(model.GetCellCount());
   std::vector<float> centroid(dimension);
-  for (size_t lane = 0; lane < padded_cell_count_; ++lane) {
+  for (size_t lane = 0; lane < padded_cell_count; ++lane) {
     const size_t cell = std::min<size_t>(lane, model.GetCellCount() - 1);
     for (size_t axis = 0; axis < dimension; ++axis) {
       codes_.GetData()[GetChunkedOffset(lane, axis, dimension)] =
@@ -99,45 +105,70 @@ CentroidTable::CentroidTable(const IvfModel& model)
     }
     model.centroids.DecodeRow(cell, centroid);
     scales_.push_back(model.centroids.scales[cell]);
-    means_.push_back(model.cells[cell].mean);
-    deviations_.push_back(model.cells[cell].deviation);
-    residual_norms_.push_back(model.cells[cell].residual_norm);
-    squared_norms_.push_back(static_cast<float>(std::pow(ComputeNorm(centroid), 2)));
-    mean_residual_norm_ += model.cells[cell].residual_norm / static_cast<float>(padded_cell_count_);
+    columns_.cells.push_back(cell);
+    columns_.means.push_back(model.cells[cell].mean);
+    columns_.deviations.push_back(model.cells[cell].deviation);
+    columns_.residual_norms.push_back(model.cells[cell].residual_norm);
+    columns_.squared_norms.push_back(static_cast<float>(std::pow(ComputeNorm(centroid), 2)));
+    mean_residual_norm_ += model.cells[cell].residual_norm / static_cast<float>(padded_cell_count);
   }
   const double norm = ComputeNorm(model.axis_deviations);
   for (const float deviation : model.axis_deviations) {
     axis_shares_.push_back(static_cast<float>(norm > 0 ? std::pow(deviation / norm, 2) : 0));
     residual_variance_ += axis_shares_.back() * axis_shares_.back();
   }
+  if (model.GetCellCount() <= kMaxUnrankedCellCount) return;
+  // The terms of a key besides the product with the center. For l2, they are those of a query that
+  // is as far from the centroid as a typical row.
+  std::vector<float> biases = columns_.residual_norms;
+  for (size_t i = 0; model.metric == Metric::kL2 && i < biases.size(); ++i) {
+    const float lateral = 2 * mean_residual_norm_ * biases[i] * std::sqrt(residual_variance_);
+    biases[i] = columns_.means[i] - columns_.squared_norms[i] +
+                kKeyDeviationCount * std::hypot(columns_.deviations[i], lateral);
+  }
+  ranking_codes_.emplace(model, biases);
+}
+
+void CentroidTable::AddBestCells(InstructionSet instruction_set, std::span<const float> vector,
+                                 size_t count, std::vector<uint32_t>& cells) const {
+  if (!ranking_codes_.has_value() || count >= model_.GetCellCount() / kRankedCellCost)
+    return cells.clear();
+  const float bias_weight = model_.metric == Metric::kL2
+                                ? 1
+                                : kKeyDeviationCount * std::sqrt(ComputeResidualVariance(vector));
+  ranking_codes_->AddBestCells(instruction_set, vector, bias_weight, count, cells);
+  if (cells.size() >= model_.GetCellCount() / kRankedCellCost) cells.clear();
 }
 
 void CentroidTable::ScoreCells(InstructionSet instruction_set, const QueryTerms& query,
-                               CellDistributions& cells) const {
-  cells.means.resize(padded_cell_count_);
-  cells.deviations.resize(padded_cell_count_);
-  cells.enclosing_cell.reset();
+                               std::span<const uint32_t> cells,
+                               CellDistributions& distributions) const {
+  const Columns& columns =
+      MultiplyCentroids(instruction_set, query.vector, cells, distributions.means);
+  distributions.deviations.resize(distributions.means.size());
+  distributions.enclosing_index.reset();
   CallVectorized(instruction_set, [&] {
-    MultiplyCentroids(instruction_set, query.vector, cells.means);
-    model_.metric == Metric::kL2 ? FitDistances(query, cells) : FitDirections(query, cells);
+    model_.metric == Metric::kL2 ? FitDistances(query, columns, distributions)
+                                 : FitDirections(query, columns, distributions);
   });
 }
 
 void CentroidTable::FindUpperBounds(InstructionSet instruction_set, const QueryTerms& query,
+                                    std::span<const uint32_t> cells,
                                     std::vector<float>& bounds) const {
-  bounds.resize(padded_cell_count_);
+  const Columns& columns = MultiplyCentroids(instruction_set, query.vector, cells, bounds);
   const float squared_norm = query.norm * query.norm;
   const auto compute_roots = [](const Floats& values) {
     return __builtin_elementwise_sqrt(values > 0 ? values : 0);
   };
   CallVectorized(instruction_set, [&] {
-    MultiplyCentroids(instruction_set, query.vector, bounds);
-    for (size_t cell = 0; cell < padded_cell_count_; cell += kLaneCount) {
+    for (size_t cell = 0; cell < bounds.size(); cell += kLaneCount) {
       const Floats products = LoadFloats(&bounds[cell]);
-      const Floats radii = model_.max_residual_ratio * LoadFloats(&residual_norms_[cell]);
+      const Floats radii = model_.max_residual_ratio * LoadFloats(&columns.residual_norms[cell]);
       if (model_.metric == Metric::kL2) {
         const Floats gaps =
-            compute_roots(squared_norm / 4 - products + LoadFloats(&squared_norms_[cell])) - radii;
+            compute_roots(squared_norm / 4 - products + LoadFloats(&columns.squared_norms[cell])) -
+            radii;
         StoreFloats(squared_norm / 4 - (gaps > 0 ? gaps * gaps : 0), &bounds[cell]);
         continue;
       }
@@ -153,10 +184,12 @@ void CentroidTable::FindUpperBounds(InstructionSet instruction_set, const QueryT
 
 void CentroidTable::FindNearestCells(InstructionSet instruction_set, std::span<const float> point,
                                      std::span<uint32_t> cells) const {
+  thread_local std::vector<uint32_t> candidates;
   thread_local std::vector<float> products;
-  products.resize(padded_cell_count_);
+  candidates.clear();
+  AddBestCells(instruction_set, point, kNearestCandidateCount, candidates);
+  const Columns& columns = MultiplyCentroids(instruction_set, point, candidates, products);
   CallVectorized(instruction_set, [&] {
-    MultiplyCentroids(instruction_set, point, products);
     const std::span<float> values = products;
     for (uint32_t& cell : cells) {
       Floats maxima = LoadFloats(values.data());
@@ -169,15 +202,57 @@ void CentroidTable::FindNearestCells(InstructionSet instruction_set, std::span<c
         first += kLaneCount;
       const size_t lane =
           first + std::countr_zero(GetLaneBits(LoadFloats(&values[first]) == maximum)) % kLaneCount;
-      cell = std::min<size_t>(lane, model_.GetCellCount() - 1);
+      cell = columns.cells[lane];
       values[lane] = -std::numeric_limits<float>::infinity();
     }
   });
   std::ranges::sort(cells);
 }
 
-void CentroidTable::MultiplyCentroids(InstructionSet instruction_set, std::span<const float> vector,
-                                      std::span<float> products) const {
+const CentroidTable::Columns& CentroidTable::MultiplyCentroids(InstructionSet instruction_set,
+                                                               std::span<const float> vector,
+                                                               std::span<const uint32_t> cells,
+                                                               std::vector<float>& products) const {
+  if (cells.empty()) {
+    products.resize(scales_.size());
+    CallVectorized(instruction_set,
+                   [&] { MultiplyAllCentroids(instruction_set, vector, products); });
+    return columns_;
+  }
+  thread_local Columns gathered;
+  Columns& columns = gathered;
+  columns.cells.assign(cells.begin(), cells.end());
+  columns.cells.resize(PadToLanes(cells.size()), cells.back());
+  for (std::vector<float>* values : {&products, &columns.means, &columns.deviations,
+                                     &columns.residual_norms, &columns.squared_norms}) {
+    values->resize(columns.cells.size());
+  }
+  for (size_t i = 0; i < products.size(); ++i) {
+    const uint32_t cell = columns.cells[i];
+    const std::span<const int8_t> codes = model_.centroids.GetCodes(cell);
+    for (size_t axis = 0; axis < codes.size(); axis += 64) __builtin_prefetch(&codes[axis]);
+    __builtin_prefetch(&codes.back());
+    products[i] = scales_[cell];
+    columns.means[i] = model_.cells[cell].mean;
+    columns.deviations[i] = model_.cells[cell].deviation;
+    columns.residual_norms[i] = model_.cells[cell].residual_norm;
+    columns.squared_norms[i] = model_.metric == Metric::kL2 ? columns_.squared_norms[cell] : 1;
+  }
+  CallVectorized(instruction_set, [&] {
+    for (size_t i = 0; i < products.size(); ++i) {
+      const std::span<const int8_t> codes = model_.centroids.GetCodes(columns.cells[i]);
+      Floats sums = 0;
+      for (size_t axis = 0; axis < vector.size(); axis += kLaneCount)
+        sums += LoadFloats(&codes[axis]) * LoadFloats(&vector[axis]);
+      products[i] *= SumLanes(sums);
+    }
+  });
+  return columns;
+}
+
+void CentroidTable::MultiplyAllCentroids(InstructionSet instruction_set,
+                                         std::span<const float> vector,
+                                         std::span<float> products) const {
   Floats maxima = 0;
   Floats sums = 0;
   for (size_t i = 0; i < vector.size(); i += kLaneCount) {
@@ -199,7 +274,7 @@ void CentroidTable::MultiplyCentroids(InstructionSet instruction_set, std::span<
   const auto multiply_chunk =
       SelectKernel(instruction_set, MultiplyPortable, MultiplyAvx2, MultiplyAvx512);
   std::array<int32_t, kChunkCellCount> chunk_sums;
-  for (size_t cell = 0; cell < padded_cell_count_; cell += kLaneCount) {
+  for (size_t cell = 0; cell < products.size(); cell += kLaneCount) {
     if (cell % kChunkCellCount == 0) {
       multiply_chunk(codes_.GetData() + cell * vector.size(), {factors.data(), vector.size()},
                      chunk_sums.data());
@@ -216,19 +291,20 @@ float CentroidTable::ComputeResidualVariance(std::span<const float> vector) cons
   return SumLanes(sums);
 }
 
-void CentroidTable::FitDirections(const QueryTerms& query, CellDistributions& cells) const {
+void CentroidTable::FitDirections(const QueryTerms& query, const Columns& columns,
+                                  CellDistributions& cells) const {
   const float squared_norm = std::max(query.norm * query.norm, 1e-30F);
   const float variance = ComputeResidualVariance(query.vector) / squared_norm;
   Floats best_products = -std::numeric_limits<float>::infinity();
   Integers best_cells = 0;
-  for (size_t cell = 0; cell < padded_cell_count_; cell += kLaneCount) {
+  for (size_t cell = 0; cell < cells.means.size(); cell += kLaneCount) {
     const Floats products = LoadFloats(&cells.means[cell]);
     best_cells = products > best_products ? static_cast<int32_t>(cell) : best_cells;
     best_products = products > best_products ? products : best_products;
-    const Floats axial = products * LoadFloats(&deviations_[cell]);
-    const Floats radii = LoadFloats(&residual_norms_[cell]);
+    const Floats axial = products * LoadFloats(&columns.deviations[cell]);
+    const Floats radii = LoadFloats(&columns.residual_norms[cell]);
     const Floats lateral = __builtin_elementwise_max(squared_norm - products * products, Floats(0));
-    StoreFloats(products * LoadFloats(&means_[cell]), &cells.means[cell]);
+    StoreFloats(products * LoadFloats(&columns.means[cell]), &cells.means[cell]);
     StoreFloats(__builtin_elementwise_sqrt(axial * axial + variance * lateral * radii * radii) +
                     kRoundingError * query.norm,
                 &cells.deviations[cell]);
@@ -242,22 +318,24 @@ void CentroidTable::FitDirections(const QueryTerms& query, CellDistributions& ce
           : std::numeric_limits<float>::infinity();
   const int lane = std::countr_zero(GetLaneBits(best_products == best_product)) % kLaneCount;
   const uint32_t cell = best_cells[lane] + lane;
-  if (cells.distance * means_[cell] <= kMaxEnclosedRatio * residual_norms_[cell])
-    cells.enclosing_cell = cell;
+  if (cells.distance * columns.means[cell] <= kMaxEnclosedRatio * columns.residual_norms[cell])
+    cells.enclosing_index = cell;
 }
 
 // With p the query's vector, c a centroid and r a residual, a score is
 //   p . c - |c|^2 - |r|^2 + (p - 2 c) . r.
-void CentroidTable::FitDistances(const QueryTerms& query, CellDistributions& cells) const {
+void CentroidTable::FitDistances(const QueryTerms& query, const Columns& columns,
+                                 CellDistributions& cells) const {
   Floats best_scores = -std::numeric_limits<float>::infinity();
-  for (size_t cell = 0; cell < padded_cell_count_; cell += kLaneCount) {
-    const Floats scores = LoadFloats(&cells.means[cell]) - LoadFloats(&squared_norms_[cell]);
+  for (size_t cell = 0; cell < cells.means.size(); cell += kLaneCount) {
+    const Floats scores = LoadFloats(&cells.means[cell]) - LoadFloats(&columns.squared_norms[cell]);
     best_scores = __builtin_elementwise_max(best_scores, scores);
     StoreFloats(scores, &cells.means[cell]);
   }
   cells.origin = __builtin_reduce_max(best_scores);
-  const size_t best_cell = std::min<size_t>(
-      std::ranges::find(cells.means, cells.origin) - cells.means.begin(), model_.GetOutlierCell());
+  const size_t index = std::ranges::find(cells.means, cells.origin) - cells.means.begin();
+  const size_t best_cell =
+      index < cells.means.size() ? columns.cells[index] : model_.GetOutlierCell();
   std::array<float, kMaxDimension> buffer;
   const std::span<float> offset = std::span(buffer).first(query.vector.size());
   model_.centroids.DecodeRow(best_cell, offset);
@@ -270,15 +348,15 @@ void CentroidTable::FitDistances(const QueryTerms& query, CellDistributions& cel
   const float factor = 1 / cells.unit;
   for (float& value : offset) value /= length;
   const float best_variance = ComputeResidualVariance(offset);
-  for (size_t cell = 0; cell < padded_cell_count_; cell += kLaneCount) {
+  for (size_t cell = 0; cell < cells.means.size(); cell += kLaneCount) {
     const Floats gaps = cells.origin - LoadFloats(&cells.means[cell]);
     // The offsets of the other centroids from the best one are distributed like residuals.
     const Floats variances = best_variance + gaps * (4 * residual_variance_ / (length * length));
-    const Floats radii = LoadFloats(&residual_norms_[cell]) * (length * factor);
-    const Floats radial = LoadFloats(&deviations_[cell]) * factor;
-    StoreFloats((LoadFloats(&means_[cell]) - gaps) * factor, &cells.means[cell]);
+    const Floats radii = LoadFloats(&columns.residual_norms[cell]) * (length * factor);
+    const Floats radial = LoadFloats(&columns.deviations[cell]) * factor;
+    StoreFloats((LoadFloats(&columns.means[cell]) - gaps) * factor, &cells.means[cell]);
     StoreFloats(__builtin_elementwise_sqrt(radial * radial + variances * radii * radii) +
-                    kRoundingError * factor * LoadFloats(&squared_norms_[cell]),
+                    kRoundingError * factor * LoadFloats(&columns.squared_norms[cell]),
                 &cells.deviations[cell]);
   }
 }

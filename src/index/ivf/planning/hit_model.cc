@@ -11,8 +11,12 @@
 namespace lockstep::index {
 namespace {
 
-// The key of a cell is its mean plus this many deviations, near which a selection ends.
-constexpr float kKeyDeviationCount = 3;
+// The cells that are ranked first, and the factor of each later step.
+constexpr size_t kFirstRankedCellCount = 80;
+constexpr size_t kRankingGrowthFactor = 5;
+// The unranked cells may have this part of a prediction's hits, and of a goal's missed ones.
+constexpr float kMaxUnrankedHitFraction = 0.05F;
+constexpr float kMaxUnrankedMissFraction = 0.5F;
 // Bins have equal widths up to about this many deviations from the best key, and then grow
 // geometrically.
 constexpr float kLinearDeviationCount = 2;
@@ -111,31 +115,86 @@ struct ClassTerms {
 
 void HitModel::StartQuery(InstructionSet instruction_set, const Quantizer& quantizer,
                           const QueryTerms& query,
-                          std::span<const std::span<const BandValues>> list_sizes,
+                          std::span<const std::span<const BandValues>> list_sizes, float row_count,
                           float row_fraction, float spread_factor) {
-  thread_local CellDistributions cells;
-  quantizer.GetCentroidTable().ScoreCells(instruction_set, query, cells);
   instruction_set_ = instruction_set;
   model_ = &quantizer.GetModel();
   centroids_ = &quantizer.GetCentroidTable();
   query_ = &query;
+  list_sizes_ = list_sizes;
+  spread_factor_ = spread_factor;
   class_count_ = std::ranges::count_if(
       model_->profile.classes, [](const auto& rows) { return rows.fractions != BandValues(); });
-  origin_ = cells.origin;
-  unit_ = cells.unit * model_->profile.unit;
   alpha_ = query.alpha;
-  centroid_distance_ = cells.distance;
-  enclosing_cell_ = cells.enclosing_cell;
   row_fraction_ = row_fraction;
-  scanned_row_count_ = 0;
+  row_count_ = row_count;
+  if (cells_.size() > kMaxUnrankedCellCount) {
+    cells_ = std::vector<CellSelection>();
+    bin_indexes_ = std::vector<uint8_t>();
+  }
+  cells_.clear();
+  ranked_cells_.clear();
   unreachable_cells_.clear();
-  CallVectorized(instruction_set, [&] { FillBins(cells, list_sizes, spread_factor); });
+  RankCells(kFirstRankedCellCount);
 }
 
-void HitModel::FillBins(const CellDistributions& cells,
-                        std::span<const std::span<const BandValues>> list_sizes,
-                        float spread_factor) {
-  const float key_factor = kKeyDeviationCount * spread_factor;
+[[gnu::always_inline]] inline float HitModel::MarkScanned(Bin& bin, const Integers& lanes) {
+  const float row_count = SumLanes((lanes & ~GetLanes(bin.scanned_bands)) ? bin.row_counts : 0);
+  scanned_bands_[bin.index] = bin.scanned_bands |= GetLaneBits(lanes);
+  scanned_row_count_ += row_count;
+  return row_count;
+}
+
+void HitModel::RankCells(size_t count) {
+  thread_local CellDistributions distributions;
+  std::vector<CellSelection> scanned_cells;
+  for (size_t i = 0; i < cells_.size(); ++i) {
+    cells_[i].bands |= scanned_bands_[bin_indexes_[i]];
+    if (cells_[i].bands != 0) scanned_cells.push_back(cells_[i]);
+  }
+  requested_cell_count_ = count;
+  centroids_->AddBestCells(instruction_set_, query_->vector, count, ranked_cells_);
+  for (const std::span<const BandValues> sizes : list_sizes_) {
+    for (const uint32_t cell : ranked_cells_) {
+      __builtin_prefetch(&sizes[cell].front());
+      __builtin_prefetch(&sizes[cell].back());
+    }
+  }
+  centroids_->ScoreCells(instruction_set_, *query_, ranked_cells_, distributions);
+  origin_ = distributions.origin;
+  unit_ = distributions.unit * model_->profile.unit;
+  centroid_distance_ = distributions.distance;
+  enclosing_index_ = distributions.enclosing_index;
+  cells_.resize(HasUnrankedCells() ? ranked_cells_.size() : model_->GetCellCount());
+  for (uint32_t i = 0; i < cells_.size(); ++i)
+    cells_[i] = {HasUnrankedCells() ? ranked_cells_[i] : i};
+  CallVectorized(instruction_set_, [&] { FillBins(distributions); });
+  scanned_row_count_ = 0;
+  scanned_bands_.fill(0);
+  if (scanned_cells.empty()) return;
+
+  for (const CellSelection& cell : scanned_cells) cells_[FindCell(cell.cell)] = cell;
+  std::array<uint16_t, kMaxBinCount> unscanned_bands = {};
+  for (size_t i = 0; i < cells_.size(); ++i) unscanned_bands[bin_indexes_[i]] |= ~cells_[i].bands;
+  CallVectorized(instruction_set_, [&] {
+    for (Bin& bin : bins_) MarkScanned(bin, ~GetLanes(unscanned_bands[bin.index]));
+  });
+}
+
+void HitModel::RankMoreCells() {
+  RankCells(kRankingGrowthFactor * std::max(requested_cell_count_, cells_.size()));
+  PredictHits(last_score_, last_offsets_, last_tail_factor_);
+}
+
+size_t HitModel::FindCell(uint32_t cell) const {
+  if (!HasUnrankedCells()) return std::min<size_t>(cell, cells_.size());
+  const auto found = std::ranges::lower_bound(ranked_cells_, cell);
+  return found != ranked_cells_.end() && *found == cell ? found - ranked_cells_.begin()
+                                                        : cells_.size();
+}
+
+void HitModel::FillBins(const CellDistributions& cells) {
+  const float key_factor = kKeyDeviationCount * spread_factor_;
   const auto load_keys = [&](size_t cell) {
     return LoadFloats(&cells.means[cell]) + key_factor * LoadFloats(&cells.deviations[cell]);
   };
@@ -170,35 +229,43 @@ void HitModel::FillBins(const CellDistributions& cells,
   using Moments = float __attribute__((ext_vector_type(4)));
   std::array<Moments, kMaxBinCount> moments = {};
   std::array<Floats, kMaxBinCount> row_counts = {};
-  const std::span<const uint8_t> indexes = std::span(bin_indexes_).first(model_->GetCellCount());
+  const std::span<const uint8_t> indexes = std::span(bin_indexes_).first(cells_.size());
   for (size_t cell = 0; cell < indexes.size(); ++cell) {
     const float gap = best_key - (cells.means[cell] + key_factor * cells.deviations[cell]);
     moments[indexes[cell]] += Moments{1, gap, gap * gap, cells.deviations[cell]};
   }
-  for (const std::span<const BandValues> sizes : list_sizes) {
+  for (const std::span<const BandValues> sizes : list_sizes_) {
     for (size_t cell = 0; cell < indexes.size(); ++cell)
-      row_counts[indexes[cell]] += LoadFloats(sizes[cell].data());
+      row_counts[indexes[cell]] += LoadFloats(sizes[cells_[cell].cell].data());
   }
   bins_.clear();
   bin_positions_.fill(0);
-  row_count_ = 0;
+  ranked_row_count_ = 0;
+  // Positive in the worse half of the ranked cells, if there are others.
+  float outer_cell_count = -static_cast<float>(cells_.size()) / (HasUnrankedCells() ? 2 : 1);
   for (uint8_t index = 0; index < kMaxBinCount; ++index) {
     const float row_count = SumLanes(row_counts[index]);
+    outer_cell_count += moments[index].x;
     if (row_count == 0) continue;
-    row_count_ += row_count;
+    ranked_row_count_ += row_count;
     bin_positions_[index] = static_cast<uint8_t>(bins_.size());
     const Moments means = moments[index] / moments[index].x;
-    const float spread = spread_factor * means.w;
+    const float spread = spread_factor_ * means.w;
     bins_.push_back({.row_counts = row_counts[index],
                      .mean = best_key - means.y - key_factor * means.w,
                      .deviation = spread,
                      .variance = spread * spread + std::max(means.z - means.y * means.y, 0.0F) / 4,
                      .cell_count = moments[index].x,
+                     .outer_fraction = std::clamp(outer_cell_count / moments[index].x, 0.0F, 1.0F),
                      .index = index});
   }
+  if (!HasUnrankedCells()) row_count_ = ranked_row_count_;
 }
 
 HitModel::Prediction HitModel::PredictHits(float score, Offsets offsets, float tail_factor) {
+  last_score_ = score;
+  last_offsets_ = offsets;
+  last_tail_factor_ = tail_factor;
   const float scanned_score = (score - origin_ - offsets.scanned) / unit_;
   const float unscanned_score = (score - origin_ - offsets.unscanned) / unit_;
   return CallVectorized(instruction_set_, [&] {
@@ -238,19 +305,22 @@ HitModel::Prediction HitModel::PredictHits(float score, Offsets offsets, float t
     }
     Floats scanned = 0;
     Floats unscanned = 0;
+    Floats unranked = 0;
     for (const Bin& bin : bins_) {
       const Floats hit_counts = bin.probabilities * bin.row_counts;
       const Integers lanes = GetLanes(bin.scanned_bands);
       scanned += lanes ? hit_counts : 0;
       unscanned += lanes ? 0 : hit_counts;
+      unranked += bin.outer_fraction * hit_counts;
     }
+    unranked_hit_count_ = offsets.unscanned > -kInfinity ? row_fraction_ * SumLanes(unranked) : 0;
     const float hit_count = SumLanes(scanned + unscanned) + 1e-37F;
     const float precision_sum = SumLanes(precision_sums) + 1e-37F;
     const float distance = SumLanes(distance_sums) / precision_sum;
     return Prediction{
         .score = score,
         .scanned_hit_count = row_fraction_ * SumLanes(scanned),
-        .unscanned_hit_count = row_fraction_ * SumLanes(unscanned),
+        .unscanned_hit_count = row_fraction_ * SumLanes(unscanned) + unranked_hit_count_,
         .deviation = unit_ * (SumLanes(deviation_sums) / precision_sum),
         .slope = GetTailSlope(std::max(distance, 0.0F)) * precision_sum / hit_count / unit_,
         .distance = SumLanes(tail_counts) > kMinSmoothFraction * hit_count ? distance : 0};
@@ -268,12 +338,25 @@ HitModel::Prediction HitModel::GuessScore(Offsets offsets) {
                      offsets);
 }
 
+HitModel::Prediction HitModel::PredictScore(float hit_count, Offsets offsets,
+                                            const Prediction* start) {
+  for (;; RankMoreCells()) {
+    const Prediction prediction = SolveScore(hit_count, offsets, start);
+    // Without the unranked cells, a second score is only lower than necessary.
+    if (!HasUnrankedCells() || start != nullptr || offsets.unscanned == -kInfinity ||
+        (prediction.score > kNoThreshold &&
+         unranked_hit_count_ <= kMaxUnrankedHitFraction * hit_count)) {
+      return prediction;
+    }
+  }
+}
+
 // Newton's method on the logarithm of the count, whose last step needs no evaluation where that is
 // smooth. Tight clusters make it a step function, for which the steps grow until they enclose the
 // result, and then bisect.
-HitModel::Prediction HitModel::PredictScore(float hit_count, Offsets offsets,
-                                            const Prediction* start) {
-  const float row_count = offsets.unscanned > -kInfinity ? row_count_ : scanned_row_count_;
+HitModel::Prediction HitModel::SolveScore(float hit_count, Offsets offsets,
+                                          const Prediction* start) {
+  const float row_count = offsets.unscanned > -kInfinity ? ranked_row_count_ : scanned_row_count_;
   if (hit_count * kMaxCountRatio >= row_fraction_ * row_count)
     return PredictHits(kNoThreshold, offsets);
   Prediction last = start != nullptr ? *start : GuessScore(offsets);
@@ -312,11 +395,14 @@ HitModel::Prediction HitModel::PredictScore(float hit_count, Offsets offsets,
 }
 
 bool HitModel::HasHitsInOuterHalf(std::span<const uint32_t> list_keys, float max_hit_count) const {
+  if (bins_.empty()) return false;
   thread_local std::vector<float> probabilities;
   probabilities.clear();
   for (const uint32_t key : list_keys) {
     if (key / kBandCount >= model_->GetCellCount()) continue;
-    const Bin& bin = bins_[bin_positions_[bin_indexes_[key / kBandCount]]];
+    const size_t index = FindCell(key / kBandCount);
+    const Bin& bin =
+        index < cells_.size() ? bins_[bin_positions_[bin_indexes_[index]]] : bins_.back();
     probabilities.push_back(bin.probabilities[key % kBandCount]);
   }
   if (static_cast<float>(probabilities.size()) <= max_hit_count) return false;
@@ -331,14 +417,12 @@ bool HitModel::HasHitsInOuterHalf(std::span<const uint32_t> list_keys, float max
   });
 }
 
-[[gnu::always_inline]] inline float HitModel::MarkScanned(Bin& bin, const Integers& lanes) {
-  const float row_count = SumLanes((lanes & ~GetLanes(bin.scanned_bands)) ? bin.row_counts : 0);
-  bin.scanned_bands |= GetLaneBits(lanes);
-  scanned_row_count_ += row_count;
-  return row_count;
-}
-
 float HitModel::SelectLists(const Goal& goal) {
+  while (HasUnrankedCells() &&
+         (2 * (scanned_row_count_ + goal.min_row_count) > ranked_row_count_ ||
+          unranked_hit_count_ > kMaxUnrankedMissFraction * goal.max_missed_hit_count)) {
+    RankMoreCells();
+  }
   return CallVectorized(instruction_set_, [&] {
     // Of the unscanned lists.
     struct Lists {
@@ -403,8 +487,8 @@ float HitModel::SelectLists(const Goal& goal) {
 }
 
 float HitModel::SelectEnclosingCell(float score) {
-  if (!enclosing_cell_.has_value() || bins_.empty()) return 0;
-  const uint8_t index = bin_indexes_[*enclosing_cell_];
+  if (!enclosing_index_.has_value() || bins_.empty()) return 0;
+  const uint8_t index = bin_indexes_[*enclosing_index_];
   Bin& bin = bins_[bin_positions_[index]];
   if (bin.index != index) return 0;
   return CallVectorized(instruction_set_,
@@ -413,11 +497,12 @@ float HitModel::SelectEnclosingCell(float score) {
 
 float HitModel::SelectReachableLists(size_t cell_count, float max_row_count, float score) {
   thread_local std::vector<float> cell_bounds;
-  centroids_->FindUpperBounds(instruction_set_, *query_, cell_bounds);
+  if (cell_count == SIZE_MAX && HasUnrankedCells()) RankCells(SIZE_MAX);
+  centroids_->FindUpperBounds(instruction_set_, *query_, ranked_cells_, cell_bounds);
   std::array<float, kMaxBinCount> bounds;
   bounds.fill(-kInfinity);
   unreachable_cells_.clear();
-  for (size_t cell = 0; cell < model_->GetCellCount(); ++cell)
+  for (size_t cell = 0; cell < cells_.size(); ++cell)
     bounds[bin_indexes_[cell]] = std::max(bounds[bin_indexes_[cell]], cell_bounds[cell]);
   return CallVectorized(instruction_set_, [&] {
     float row_count = 0;
@@ -437,22 +522,18 @@ float HitModel::SelectReachableLists(size_t cell_count, float max_row_count, flo
 }
 
 void HitModel::TakeSelection(bool repeats_lists, std::vector<CellSelection>& cells) {
-  // By Bin::index, without a cell.
-  std::array<CellSelection, kMaxBinCount> selections = {};
-  size_t selected_count = 0;
-  for (Bin& bin : bins_) {
-    const uint16_t old_bands = repeats_lists ? 0 : bin.taken_bands;
-    selections[bin.index] = {0, static_cast<uint16_t>(bin.scanned_bands & ~old_bands), old_bands};
-    selected_count += bin.scanned_bands != old_bands ? static_cast<size_t>(bin.cell_count) : 0;
-    bin.taken_bands = bin.scanned_bands;
+  thread_local std::vector<CellSelection> buffer;
+  buffer.resize(std::max(buffer.size(), cells_.size()));
+  CellSelection* output = buffer.data();
+  const uint8_t* bin_index = bin_indexes_.data();
+  for (CellSelection& cell : cells_) {
+    const uint16_t old_bands = repeats_lists ? 0 : cell.scanned_bands;
+    const uint16_t bands = cell.bands | scanned_bands_[*bin_index++];
+    *output = {cell.cell, static_cast<uint16_t>(bands & ~old_bands), old_bands};
+    output += bands != old_bands ? 1 : 0;
+    cell.scanned_bands = bands;
   }
-  cells.resize(selected_count);
-  CellSelection* output = cells.data();
-  for (uint32_t cell = 0; output != cells.data() + selected_count; ++cell) {
-    const CellSelection& selection = selections[bin_indexes_[cell]];
-    *output = {cell, selection.bands, selection.scanned_bands};
-    output += selection.bands != 0 ? 1 : 0;
-  }
+  cells.assign(buffer.data(), output);
   if (unreachable_cells_.empty()) return;
   std::erase_if(cells, [&](const CellSelection& selection) {
     return std::ranges::binary_search(unreachable_cells_, selection.cell);

@@ -29,7 +29,9 @@ struct CellSelection {
 };
 
 // Cells with similar scores share a bin, so that a prediction costs the same for any number of
-// cells. Each list is either scanned or unscanned. Not thread-safe; its memory can be reused.
+// cells. Of many cells, only the best are ranked, and the worse half of those stands for the rest.
+// PredictScore and the selections rank more cells where those would matter.
+// Each list is either scanned or unscanned. Not thread-safe; its memory can be reused.
 class HitModel {
  public:
   // The rows of both kinds of list score this much higher than the model has it. An offset of minus
@@ -63,18 +65,19 @@ class HitModel {
     float max_missed_hit_count = 0;
   };
 
-  // `list_sizes` is that of PlannerInput, and `row_fraction` the part of those rows that can be
-  // hits. `spread_factor` multiplies the cells' deviations. `quantizer` and `query` outlive the
-  // following calls.
+  // `list_sizes` and `row_count` are those of PlannerInput, and `row_fraction` is the part of those
+  // rows that can be hits. `spread_factor` multiplies the cells' deviations. `quantizer`, `query`
+  // and `list_sizes` outlive the following calls.
   void StartQuery(InstructionSet instruction_set, const Quantizer& quantizer,
                   const QueryTerms& query, std::span<const std::span<const BandValues>> list_sizes,
-                  float row_fraction, float spread_factor);
+                  float row_count, float row_fraction, float spread_factor);
 
   // See CellDistributions.
   float GetCentroidDistance() const { return centroid_distance_; }
   // Without the outlier cell.
   float GetScannedRowCount() const { return scanned_row_count_; }
   float GetRowCount() const { return row_count_; }
+  size_t GetRankedCellCount() const { return cells_.size(); }
 
   // `tail_factor` multiplies all deviations.
   Prediction PredictHits(float score, Offsets offsets, float tail_factor = 1);
@@ -113,13 +116,22 @@ class HitModel {
     // With that of the means.
     float variance;
     float cell_count;
+    // The part of its cells that stands for the unranked ones.
+    float outer_fraction;
     uint16_t scanned_bands;
-    uint16_t taken_bands;
     uint8_t index;
   };
 
-  void FillBins(const CellDistributions& cells,
-                std::span<const std::span<const BandValues>> list_sizes, float spread_factor);
+  bool HasUnrankedCells() const { return !ranked_cells_.empty(); }
+  // Ranks about `count` cells, and replaces the bins. A list of a bin stays scanned if it is so in
+  // all of the bin's cells.
+  void RankCells(size_t count);
+  // Also repeats the last prediction.
+  void RankMoreCells();
+  // Returns the index in `cells_`, or its size if `cell` is not ranked.
+  size_t FindCell(uint32_t cell) const;
+  void FillBins(const CellDistributions& cells);
+  Prediction SolveScore(float hit_count, Offsets offsets, const Prediction* start);
   Prediction GuessScore(Offsets offsets);
   // `bound` is from CentroidTable::FindUpperBounds.
   Integers FindReachableBands(float bound, float score) const;
@@ -130,24 +142,41 @@ class HitModel {
   const IvfModel* model_ = nullptr;
   const CentroidTable* centroids_ = nullptr;
   const QueryTerms* query_ = nullptr;
+  std::span<const std::span<const BandValues>> list_sizes_;
+  float spread_factor_ = 1;
   size_t class_count_ = 0;
   // A score is `origin_` plus `unit_` times the value that the bins and the profile give.
   float origin_ = 0;
   float unit_ = 1;
   float alpha_ = 0;
   float centroid_distance_ = 0;
-  std::optional<uint32_t> enclosing_cell_;
+  std::optional<uint32_t> enclosing_index_;
   float row_fraction_ = 1;
   float row_count_ = 0;
+  float ranked_row_count_ = 0;
   float scanned_row_count_ = 0;
   // Those with rows, best first.
   std::vector<Bin> bins_;
-  // By cell: Bin::index.
+  // The arguments of the last PredictHits, and its hits in the unranked cells.
+  float last_score_ = 0;
+  Offsets last_offsets_;
+  float last_tail_factor_ = 1;
+  float unranked_hit_count_ = 0;
+  // The argument of the last RankCells, which may have found far fewer.
+  size_t requested_cell_count_ = 0;
+  // Ascending; empty if all cells are ranked.
+  std::vector<uint32_t> ranked_cells_;
+  // The ranked cells, ascending. `scanned_bands` are those that TakeSelection has written, and
+  // `bands` those that were scanned in earlier bins.
+  std::vector<CellSelection> cells_;
+  // By element of `cells_`: Bin::index.
   std::vector<uint8_t> bin_indexes_;
   // Ascending. They count as scanned, but TakeSelection omits them.
   std::vector<uint32_t> unreachable_cells_;
   // By Bin::index: the position in `bins_`.
   std::array<uint8_t, kMaxBinCount> bin_positions_ = {};
+  // By Bin::index: a copy of Bin::scanned_bands.
+  std::array<uint16_t, kMaxBinCount> scanned_bands_ = {};
 };
 
 }  // namespace lockstep::index

@@ -81,8 +81,8 @@ void SearchPlanner::StartQuery(InstructionSet instruction_set, const PlannerInpu
   const RequestParameters& calibration = GetRequestParameters(input);
   parameters_ = calibrated_ = ChooseLevel(calibration, input.k);
   const float row_fraction = std::max(input.named_fraction * input.passing_fraction, 1e-9F);
-  model_.StartQuery(instruction_set, *input.quantizer, *input.query, input.list_sizes, row_fraction,
-                    parameters_.spread_factor);
+  model_.StartQuery(instruction_set, *input.quantizer, *input.query, input.list_sizes,
+                    input.row_count, row_fraction, parameters_.spread_factor);
   const auto limit = static_cast<float>(input.limit);
   const float catalog_fraction =
       input.named_fraction * model_.GetRowCount() / input.quantizer->GetModel().row_count;

@@ -31,6 +31,8 @@ struct PlannerInput {
   // For each table that is searched, the row counts of its lists by cell, the outlier cell
   // included.
   std::span<const std::span<const BandValues>> list_sizes;
+  // About their sum.
+  float row_count = 0;
   // The fractions of those rows that belong to the query's segments, and of these the estimated
   // fraction that passes its filter and is neither deleted nor blocked.
   float named_fraction = 1;

@@ -76,6 +76,7 @@ class SearchPlannerTest : public ::testing::TestWithParam<Metric> {
     input.calibration = &version_.parameters;
     input.query = &terms;
     input.list_sizes = {&list_sizes, 1};
+    input.row_count = kItemCount;
     input.limit = input.k;
 
     SimulatedSearch search;
@@ -176,7 +177,7 @@ TEST_P(SearchPlannerTest, NoRowExceedsTheBoundOfItsCell) {
   QueryTerms query;
   quantizer.GetTransform().TransformQuery(queries_[0].vector, query);
   std::vector<float> bounds;
-  quantizer.GetCentroidTable().FindUpperBounds(GetInstructionSet(), query, bounds);
+  quantizer.GetCentroidTable().FindUpperBounds(GetInstructionSet(), query, {}, bounds);
   // The value of the query itself.
   const float max_value = GetParam() == Metric::kL2 ? query.norm * query.norm / 4 : query.norm;
   EXPECT_LT(std::ranges::min(bounds), 0.9 * max_value);
@@ -195,7 +196,8 @@ TEST_P(SearchPlannerTest, CountsTheHitsInTheOuterHalfOfTheScannedRows) {
   version_.quantizer->GetTransform().TransformQuery(queries_[0].vector, query);
   const std::span<const BandValues> list_sizes = list_sizes_;
   HitModel model;
-  model.StartQuery(GetInstructionSet(), *version_.quantizer, query, {&list_sizes, 1}, 1, 1);
+  model.StartQuery(GetInstructionSet(), *version_.quantizer, query, {&list_sizes, 1}, kItemCount, 1,
+                   1);
   model.PredictHits(model.PredictScore(100, {}).score, {});
   // Returns the list of each further row.
   const auto select_rows = [&](float row_count) {

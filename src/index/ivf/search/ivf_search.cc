@@ -48,6 +48,7 @@ IvfSearch::Status IvfSearch::StartQuery(const SearchQuery& query, const Quantize
                        .calibration = query.calibration,
                        .query = &terms_,
                        .list_sizes = rows_.GetListSizes(),
+                       .row_count = static_cast<float>(rows_.GetListedRowCount()),
                        .named_fraction = rows_.GetNamedFraction(),
                        .passing_fraction = rows_.EstimatePassingFraction(),
                        .has_filter = rows_.HasFilter(),

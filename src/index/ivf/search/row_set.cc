@@ -37,7 +37,7 @@ void RowSet::StartQuery(const SearchQuery& query, const IvfModel& model) {
   cached_ids_ = blocked_fraction_ >= kMinCachedFraction ? query.blocked_id_set : nullptr;
   masked_ids_ = blocked_fraction_ >= kMinMaskedFraction ? query.blocked_id_set : nullptr;
   table_count_ = slot_count_ = row_count_ = named_row_count_ = live_row_count_ = 0;
-  max_passing_count_ = 0;
+  max_passing_count_ = listed_row_count_ = 0;
   list_sizes_.clear();
   segment_list_sizes_.clear();
   segments_.clear();
@@ -91,7 +91,9 @@ void RowSet::AddMergedLists(const MergedLists& merged, uint32_t outlier_cell) {
   if (has_conditions_ || masks_deleted_rows_) StartSegmentMatchers(table);
   if (!table.has_changes) max_passing_count_ += table.matcher.GetMaxPassingCount();
   row_count_ += merged.GetRowCount();
-  if (!merged.GetListSizes().empty()) list_sizes_.push_back(merged.GetListSizes());
+  if (merged.GetListSizes().empty()) return;
+  list_sizes_.push_back(merged.GetListSizes());
+  listed_row_count_ += merged.GetRowCount();
 }
 
 void RowSet::AddSegment(const Segment& segment, uint32_t list_count) {
@@ -99,6 +101,7 @@ void RowSet::AddSegment(const Segment& segment, uint32_t list_count) {
   segments_.push_back(&segment);
   max_passing_count_ += table.matcher.GetMaxPassingCount();
   row_count_ += segment.GetRowCount();
+  listed_row_count_ += segment.GetRowCount();
   segment_list_sizes_.resize(list_count);
   const ListDirectory& lists = segment.GetLists();
   for (uint32_t cell = 0; cell < list_count; ++cell) {

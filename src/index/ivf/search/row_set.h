@@ -56,6 +56,7 @@ class RowSet {
   std::span<const Table> GetTables() const { return std::span(tables_).first(table_count_); }
   // For PlannerInput.
   std::span<const std::span<const BandValues>> GetListSizes() const { return list_sizes_; }
+  size_t GetListedRowCount() const { return listed_row_count_; }
   // A blocklist of much of the catalog counts as a filter, and so do as many deleted rows.
   bool HasFilter() const {
     return has_conditions_ || masked_ids_ != nullptr || masks_deleted_rows_;
@@ -128,6 +129,7 @@ class RowSet {
   size_t slot_count_ = 0;
   RowInterval written_rows_;
   size_t row_count_ = 0;
+  size_t listed_row_count_ = 0;
   size_t named_row_count_ = 0;
   // Those of them that are not deleted.
   size_t live_row_count_ = 0;

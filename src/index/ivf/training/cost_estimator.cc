@@ -9,6 +9,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "index/ivf/format/centroid_table.h"
 #include "index/kernels/cell_assigner.h"
 #include "index/kernels/float_matrix.h"
 #include "index/kernels/score.h"
@@ -18,22 +19,31 @@ namespace {
 
 constexpr size_t kMaxSearchedRowCount = 1'000'000;
 constexpr size_t kMaxQueryCount = 512;
-constexpr size_t kCellCountingQueryCount = 64;
 constexpr size_t kMinHitCount = 8;
 constexpr double kHitCount = 300;
 constexpr double kRecall = 0.95;
+// Each query scans deep enough for this, which costs most where a few queries have no cluster.
+constexpr double kMinRecall = 0.75;
 // The scanned rows are counted in a sample of this many per cell, and at least of the second.
 constexpr size_t kCountedRowsPerCell = 16;
 constexpr size_t kMinCountedRowCount = 50'000;
 
-// A catalog is taken to be spread over one node per this many rows. Each node scores all cells, and
-// visits every cell that a query scans.
+// A catalog is taken to be spread over one node per this many rows. Each node visits every cell
+// that a query scans, but only the router ranks them.
 constexpr double kRowsPerNode = 6e6;
 constexpr double kMinNodeCount = 2;
-// At 128 dimensions (journal/ivf-learned-basis.md). A scanned row includes its share of refining.
+// At 128 dimensions (journal/ivf-many-cells.md). A scanned row includes its share of refining.
 constexpr double kRowNanoseconds = 0.6;
-constexpr double kScoredCellNanoseconds = 10;
+constexpr double kScoredCellNanoseconds = 5;
 constexpr double kVisitedCellNanoseconds = 60;
+// Reading them from memory adds this, for all queries of a batch together.
+constexpr double kLoadedRowNanoseconds = 0.9;
+constexpr double kLoadedCellNanoseconds = 180;
+constexpr double kBatchSize = 64;
+// Above kMaxUnrankedCellCount, codes estimate all cells, and this many per visited cell are scored.
+constexpr double kEstimatedCellNanoseconds = 0.6;
+constexpr double kRankedCellNanoseconds = 25;
+constexpr double kRankedCellsPerVisit = 6;
 constexpr double kRescoringNanoseconds = 50'000;
 
 // The distribution of a query's products with the points of one cell, or for l2 of its scores.
@@ -168,14 +178,18 @@ CostEstimate CostEstimator::EstimateCost(const IvfModel& model) const {
     }
     std::partial_sum(counts.begin(), counts.end(), counts.begin());
   });
+  std::vector<uint32_t> query_depths;
+  for (size_t first = 0; first < depths.size(); first += hit_count)
+    query_depths.push_back(depths[first + static_cast<size_t>(kMinRecall * (hit_count - 1))]);
   const auto last_hit = depths.begin() + static_cast<ptrdiff_t>(kRecall * depths.size());
   std::ranges::nth_element(depths, last_hit);
-  const uint32_t depth = std::max(*last_hit, 1U);
+  for (uint32_t& depth : query_depths) depth = std::max({depth, *last_hit, 1U});
 
-  const size_t query_count = std::min(true_hits_.size(), kCellCountingQueryCount);
+  const size_t query_count = true_hits_.size();
   std::atomic<size_t> cell_sum = 0;
   tbb::parallel_for(size_t{0}, query_count, [&](size_t query) {
     const std::vector<float> ranks = rank_rows(query, rows, cells);
+    const uint32_t depth = query_depths[query];
     std::vector<float> ordered_ranks = ranks;
     std::ranges::nth_element(ordered_ranks, ordered_ranks.begin() + depth - 1);
     std::vector<bool> is_visited(cell_count);
@@ -186,15 +200,26 @@ CostEstimate CostEstimator::EstimateCost(const IvfModel& model) const {
   });
 
   const auto total_row_count = static_cast<double>(sample_.total_row_count);
-  const double row_count = depth * total_row_count / rows.size();
+  const double row_count = std::accumulate(query_depths.begin(), query_depths.end(), 0.0) /
+                           query_count * total_row_count / rows.size();
   const double visited_count = static_cast<double>(cell_sum) / query_count;
   const double node_count = std::max(total_row_count / kRowsPerNode, kMinNodeCount);
   const double scale = points.dimension / 128.0;
-  const double scan_nanoseconds = scale * kRowNanoseconds * row_count;
+  const double loaded_fraction = 1 / (1 + kBatchSize * visited_count / cell_count);
+  const double visit_nanoseconds =
+      kVisitedCellNanoseconds + loaded_fraction * kLoadedCellNanoseconds;
+  const double scan_nanoseconds =
+      scale * (kRowNanoseconds + loaded_fraction * kLoadedRowNanoseconds) * row_count;
+  double ranking_nanoseconds = kScoredCellNanoseconds * cell_count;
+  if (cell_count > kMaxUnrankedCellCount) {
+    ranking_nanoseconds =
+        kEstimatedCellNanoseconds * cell_count +
+        std::clamp(kRankedCellNanoseconds * kRankedCellsPerVisit * visited_count,
+                   kScoredCellNanoseconds * kMaxUnrankedCellCount, ranking_nanoseconds);
+  }
   const double nanoseconds =
-      scan_nanoseconds +
-      scale * (kRescoringNanoseconds + node_count * (kScoredCellNanoseconds * cell_count +
-                                                     kVisitedCellNanoseconds * visited_count));
+      scan_nanoseconds + scale * (kRescoringNanoseconds + ranking_nanoseconds +
+                                  node_count * visit_nanoseconds * visited_count);
   spdlog::info("{} cells: a query would scan {:.0f} rows in {:.0f} cells, in about {:.0f} us",
                cell_count, row_count, visited_count, nanoseconds / 1000);
   return {nanoseconds, row_count, scan_nanoseconds};

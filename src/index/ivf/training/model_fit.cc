@@ -23,6 +23,8 @@ namespace {
 constexpr int kMaxCode = 127;
 // Of an average list. A search reads whole blocks, and a shorter list would only add to its probes.
 constexpr double kMinListRowCount = 12;
+// Keeps the estimated size of a list above 0.
+constexpr float kMinTypicalListWeight = 0.03F;
 // A row's chance of being a hit is about inversely proportional to its rank fraction plus this.
 constexpr float kMinRankOffset = 0.02F;
 // The statistics of a cell must not rest on few points, so the offset is at least this many of
@@ -160,13 +162,25 @@ void SmoothStatistics(std::span<const std::vector<uint32_t>> members, size_t poi
   }
   const uint32_t band_count = model.bands.FindBand(0) + 1;
   const auto total_count = static_cast<float>(point_count);
-  for (uint32_t cell = 0; cell < model.GetCellCount(); ++cell) {
-    const auto count = static_cast<float>(members[cell].size());
-    for (uint32_t band = 0; band < band_count; ++band) {
-      constexpr float kPriorWeight = 0.2F;
+  for (uint32_t band = 0; band < band_count; ++band) {
+    const auto get_typical_count = [&](uint32_t cell) {
+      return static_cast<float>(members[cell].size()) * std::max(band_counts[band], 1.0F) /
+             total_count;
+    };
+    // The variance of the lists' relative sizes, without that of sampling.
+    double excess_sum = 0;
+    double square_sum = 0;
+    for (uint32_t cell = 0; cell < model.GetCellCount(); ++cell) {
+      const double count = model.list_fractions[cell][band];
+      excess_sum += std::pow(count - get_typical_count(cell), 2) - count;
+      square_sum += std::pow(get_typical_count(cell), 2);
+    }
+    const auto variance = static_cast<float>(std::max(excess_sum / square_sum, 0.0));
+    for (uint32_t cell = 0; cell < model.GetCellCount(); ++cell) {
+      const float typical_count = get_typical_count(cell);
+      const float weight = std::max(1 / (1 + variance * typical_count), kMinTypicalListWeight);
       float& fraction = model.list_fractions[cell][band];
-      const float prior_count = count * std::max(band_counts[band], 1.0F) / total_count;
-      fraction = std::lerp(fraction, prior_count, kPriorWeight) / total_count;
+      fraction = std::lerp(fraction, typical_count, weight) / total_count;
     }
   }
 }
