@@ -315,6 +315,7 @@ uint32_t MergedLists::CountExtraBlocks(size_t list, const QueryTerms& query,
 }
 
 std::optional<uint32_t> MergedLists::FindSegment(const Segment& segment) const {
+  if (!segment.HasLists()) return std::nullopt;
   const auto entry = segment_indexes_.find(segment.GetLists().GetSerialNumber());
   if (entry == segment_indexes_.end()) return std::nullopt;
   return entry->second;
