@@ -1,5 +1,6 @@
 // Measures the recall, the work and the CPU time of ivf searches without a service. For each number
-// of parts and each batch size, it prints the CPU time of a query on one part, by step.
+// of parts and each batch size, it prints the CPU time of a query on one part, by step, and that of
+// the router's plan. A query whose plan fails is searched twice, as in the service.
 //
 //   build/release/ivf_benchmark DIRECTORY --float16 --parts 1 8 --batch 1 32 256 [--filters] ...
 //
@@ -24,6 +25,7 @@
 #include "common/file.h"
 #include "common/process.h"
 #include "index/binary_format.h"
+#include "index/catalog_planner.h"
 #include "index/filter/id_set.h"
 #include "index/ivf/calibration/calibration.h"
 #include "index/ivf/planning/search_parameters.h"
@@ -50,12 +52,21 @@ struct Options {
   size_t repetition_count = 1;
   size_t calibrated_shard_count = 48;
   bool measures_unusual_queries = false;
+  bool plans_in_each_part = false;
+  // The plans have the cells for written rows, as in a cluster with a change log.
+  bool plans_for_written_rows = false;
 };
 
 // The shards of one node.
 struct Part {
   std::span<const index::Segment* const> segments;
   std::shared_ptr<const index::MergedLists> lists;
+};
+
+// What the router sends to all parts.
+struct Request {
+  size_t query_index = 0;
+  std::string plan;
 };
 
 // Sums over searches.
@@ -126,6 +137,7 @@ class Benchmark {
     fmt::print("{} k={}", name, query.k);
     if (options_.checked_count > 0) PrintRecall(name, query);
     fmt::print("\n");
+    PlanTimedQueries(query);
     for (size_t i = 0; i < options_.repetition_count; ++i) {
       for (const size_t batch_size : options_.batch_sizes) PrintTime(query, batch_size);
     }
@@ -142,12 +154,76 @@ class Benchmark {
   index::SearchQuery MakeSubQuery(index::SearchQuery query, size_t query_index,
                                   const Part& part) const {
     const index::MatrixView queries = {queries_, catalog_.schema.dimension};
-    const double hit_count = GetShare(part.segments.size()) * query.k;
     query.vector = queries.GetRow(query_index % queries.GetRowCount());
-    query.limit = std::min<uint32_t>(query.k, hit_count + 3 * std::sqrt(hit_count) + 2);
+    // About that of router::ComputeLimit.
+    const double hit_count = GetShare(part.segments.size()) * query.k;
+    query.limit = std::min<uint32_t>(query.k, hit_count + 3.4 * std::sqrt(hit_count) + 5);
     query.segments = part.segments;
     query.merged_lists = {&part.lists, 1};
     return query;
+  }
+
+  bool PlanQuery(const index::SearchQuery& conditions, size_t query_index,
+                 index::CatalogPlanner& planner) const {
+    const index::Quantizer& quantizer = *catalog_.quantizer;
+    return !options_.plans_in_each_part && GetShare(parts_[0].segments.size()) < 0.99 &&
+           conditions.filter == nullptr &&
+           conditions.blocked_ids.size() <= catalog_.row_count * 0.11 &&
+           planner.PlanQuery({&quantizer, static_cast<uint64_t>(quantizer.GetModel().row_count),
+                              options_.plans_for_written_rows},
+                             MakeSubQuery(conditions, query_index, parts_[0]));
+  }
+
+  // Returns the best k hits of all parts.
+  std::vector<index::Hit> SearchParts(const index::SearchQuery& conditions,
+                                      const Request& request) const {
+    thread_local index::Searcher searcher;
+    std::vector<index::Hit> hits;
+    for (const Part& part : parts_) {
+      index::SearchQuery query = MakeSubQuery(conditions, request.query_index, part);
+      query.plan = request.plan;
+      const auto results = searcher.Search({&query, 1}, catalog_.quantizer.get());
+      std::ranges::copy(results[0].value().hits, std::back_inserter(hits));
+    }
+    std::ranges::sort(hits, index::RanksBefore);
+    hits.resize(std::min<size_t>(hits.size(), conditions.k));
+    return hits;
+  }
+
+  // Returns the requests of one query; only the last has the answer. A plan cannot be checked
+  // without all shards, and is then accepted.
+  std::vector<Request> ListRequests(const index::SearchQuery& conditions,
+                                    size_t query_index) const {
+    thread_local index::CatalogPlanner planner;
+    if (!PlanQuery(conditions, query_index, planner)) return {{query_index}};
+    const Request request = {query_index, std::string(planner.GetPlan())};
+    if (GetShare(catalog_.segments.size()) < 0.99 ||
+        planner.AcceptsHits(SearchParts(conditions, request)))
+      return {request};
+    return {request, {query_index, std::string(index::kFailedPlan)}};
+  }
+
+  void PlanTimedQueries(const index::SearchQuery& conditions) {
+    std::vector<std::vector<Request>> requests(options_.timed_count);
+    tbb::parallel_for(size_t{0}, requests.size(),
+                      [&](size_t i) { requests[i] = ListRequests(conditions, i); });
+    requests_.clear();
+    for (const auto& query_requests : requests)
+      std::ranges::copy(query_requests, std::back_inserter(requests_));
+    index::CatalogPlanner planner;
+    size_t plan_count = 0;
+    size_t plan_bytes = 0;
+    const Duration start_time = GetThreadCpuTime();
+    for (size_t i = 0; i < requests.size(); ++i) {
+      if (!PlanQuery(conditions, i, planner)) continue;
+      ++plan_count;
+      plan_bytes += planner.GetPlan().size();
+    }
+    if (plan_count == 0) return;
+    const auto count = static_cast<double>(requests.size());
+    fmt::print("  router: {:.1f} us; planned {:.4f}, failed {:.4f}, {} bytes\n",
+               1e6 * ToSeconds(GetThreadCpuTime() - start_time) / count, plan_count / count,
+               requests_.size() / count - 1, plan_bytes / plan_count);
   }
 
   // Returns the ids of the true hits in the loaded shards, by checked query.
@@ -201,15 +277,9 @@ class Benchmark {
     const std::vector<std::vector<uint32_t>> true_hits = FindTrueHits(name, conditions);
     std::vector<double> recalls(true_hits.size());
     tbb::parallel_for(size_t{0}, recalls.size(), [&](size_t i) {
-      index::Searcher searcher;
       size_t missed_count = true_hits[i].size();
-      for (const Part& part : parts_) {
-        const index::SearchQuery query = MakeSubQuery(conditions, i, part);
-        const auto results = searcher.Search({&query, 1}, catalog_.quantizer.get());
-        for (const index::Hit& hit : results[0].value().hits) {
-          missed_count -= std::ranges::count(true_hits[i], hit.id);
-        }
-      }
+      for (const index::Hit& hit : SearchParts(conditions, ListRequests(conditions, i).back()))
+        missed_count -= std::ranges::count(true_hits[i], hit.id);
       recalls[i] = 1 - static_cast<double>(missed_count) / std::max<double>(true_hits[i].size(), 1);
     });
     std::ranges::sort(recalls);
@@ -218,9 +288,9 @@ class Benchmark {
                recalls[recalls.size() / 100]);
   }
 
-  // Keeps all `searches` of `part` in progress, as a node does, from `query_index` on and in
+  // Keeps all `searches` of `part` in progress, as a node does, from `request_index` on and in
   // steps of the thread count.
-  void RunQueries(const index::SearchQuery& conditions, const Part& part, size_t query_index,
+  void RunQueries(const index::SearchQuery& conditions, const Part& part, size_t request_index,
                   std::span<index::QuerySearch> searches, index::SearchScratch& scratch,
                   Measurement& measurement) const {
     std::vector<index::QuerySearch*> idle_searches;
@@ -231,15 +301,16 @@ class Benchmark {
       const Duration time = GetThreadCpuTime();
       sum += time - std::exchange(last_time, time);
     };
-    while (query_index < options_.timed_count || !running_searches.empty()) {
-      for (; !idle_searches.empty() && query_index < options_.timed_count;
-           query_index += options_.thread_count) {
+    while (request_index < requests_.size() || !running_searches.empty()) {
+      for (; !idle_searches.empty() && request_index < requests_.size();
+           request_index += options_.thread_count) {
         running_searches.push_back(idle_searches.back());
         idle_searches.pop_back();
-        LOCKSTEP_CHECK(running_searches.back()
-                           ->StartSearch(MakeSubQuery(conditions, query_index, part),
-                                         catalog_.quantizer.get(), scratch)
-                           .ok());
+        index::SearchQuery query =
+            MakeSubQuery(conditions, requests_[request_index].query_index, part);
+        query.plan = requests_[request_index].plan;
+        LOCKSTEP_CHECK(
+            running_searches.back()->StartSearch(query, catalog_.quantizer.get(), scratch).ok());
       }
       add_time(measurement.start_time);
       std::vector<index::QuerySearch*> scanning_searches = running_searches;
@@ -301,6 +372,8 @@ class Benchmark {
   const Options& options_;
   const Catalog& catalog_;
   index::CalibratedParameters calibration_;
+  // Of the timed queries.
+  std::vector<Request> requests_;
   std::vector<Part> parts_;
   std::vector<float> queries_;
   bool are_items_ = false;
@@ -313,7 +386,7 @@ void MeasureFilters(const Catalog& catalog, uint32_t k, Benchmark& benchmark) {
       benchmark.MeasureCase(filter.all_of.front(), {.limit = k, .filter = &filter});
     }
   }
-  for (const uint64_t percentage : {20, 90}) {
+  for (const uint64_t percentage : {10, 20, 90}) {
     std::vector<uint64_t> blocked_ids;
     for (uint64_t id = 0; id < catalog.row_count; ++id) {
       if (manifest::GetSamplingHash(id + 1) % 100 < percentage) blocked_ids.push_back(id);
@@ -369,6 +442,8 @@ int RunBenchmark(int argc, char** argv) {
   app.add_option("--checked-queries", options.checked_count);
   app.add_option("--timed-queries", options.timed_count);
   app.add_flag("--filters", options.catalog.has_tags);
+  app.add_flag("--plan-in-each-part", options.plans_in_each_part);
+  app.add_flag("--plan-for-written-rows", options.plans_for_written_rows);
   app.add_flag("--unusual-queries", options.measures_unusual_queries);
   app.add_flag_callback(
       "--verbose", [] { spdlog::set_level(spdlog::level::debug); },

@@ -166,6 +166,8 @@ absl::Status QuerySearch::State::StartVector(const SearchQuery& new_query,
   query = new_query;
   query.segments = {segments.begin(), first_list_segment};
   quantizer = new_quantizer;
+  if (!list_segments.empty())
+    query.minimum_score = std::max(query.minimum_score, ivf.LoadPlan(query, *quantizer));
   if (query.segments.empty()) {
     StartIvfStage(scratch);
   } else {
@@ -183,6 +185,7 @@ absl::Status QuerySearch::StartSearch(const SearchQuery& query, const Quantizer*
     return absl::InvalidArgumentError("further_vectors has an incomplete vector");
   }
   SearchQuery part = query;
+  part.plan = {};
   State* last = state_.get();
   for (size_t offset = 0; offset < query.further_vectors.size(); offset += dimension) {
     if (last->next_storage == nullptr) last->next_storage = std::make_unique<State>();

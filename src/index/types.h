@@ -149,6 +149,9 @@ struct SearchQuery {
   // `group_attribute`.
   uint32_t max_group_count = 0;
   std::string_view group_attribute;
+  // Empty, or from a CatalogPlanner for this `vector`. An `ivf` search then has one pass, and omits
+  // the hits below the plan's floor. It ignores a plan that is not valid for its quantizer.
+  std::string_view plan;
   // The codes of `ivf` segments. A segment that none of them holds costs about 16 times as much.
   std::span<const std::shared_ptr<const MergedLists>> merged_lists;
   // Scores every row that passes, whatever the index type: the true hits, for measuring recall.

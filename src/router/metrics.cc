@@ -23,6 +23,8 @@ std::vector<BoundCounter> BindCounters() {
       bind_counter(&S::partial_count, "partial_answers", "Answers with missing shards."),
       bind_counter(&S::restart_count, "restarts", "Calls restarted for a newer table."),
       bind_counter(&S::replan_count, "replans", "Further passes for group limits and string ids."),
+      bind_counter(&S::plan_count, "plans", "Searches that the router planned for all nodes."),
+      bind_counter(&S::failed_plan_count, "failed_plans", "Searches repeated without their plan."),
       bind_counter(&S::catch_up_count, "catch_ups", "Requests to a node for its newer table."),
       bind_counter(&S::frame_count, "frames", "Frames with sub-queries or cancellations."),
       bind_counter(&S::sub_query_count, "sub_queries", "Sub-queries sent, including hedges."),

@@ -7,13 +7,16 @@
 #include "cluster/membership/member.h"
 #include "common/metrics.h"
 #include "common/process.h"
+#include "index/quantizer.h"
 #include "manifest/manifest.h"
+#include "router/core/queries/query_planning.h"
 
 namespace lockstep::router {
 namespace {
 
 // Space for the manifest of the retired version, which a rollback needs.
 constexpr uint64_t kSpareCacheBytes = 64 << 20;
+constexpr Duration kModelRetryDelay = std::chrono::seconds(2);
 
 absl::Status MakeLoadingError(const VersionRoutes& version) {
   return absl::UnavailableError(
@@ -29,6 +32,18 @@ absl::Status CheckActiveVersions(const Routes& routes) {
   return absl::OkStatus();
 }
 
+absl::StatusOr<std::shared_ptr<const PlanningModel>> LoadPlanningModel(
+    cluster::BlobCache& cache, const internal::VersionEntry& entry,
+    const internal::RoutingTable& table) {
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const std::shared_ptr<const cluster::LoadedManifest> loaded,
+      cluster::LoadManifest(cache, entry.manifest(), cluster::ChoosePeers(table, "")));
+  LOCKSTEP_RETURN_IF_ERROR(index::CheckQuantizer(loaded->quantizer.get(), loaded->schema));
+  LOCKSTEP_ASSIGN_OR_RETURN(const index::CalibratedParameters calibration,
+                            index::ParseCalibration(loaded->manifest.calibration()));
+  return std::make_shared<const PlanningModel>(loaded->quantizer, calibration);
+}
+
 }  // namespace
 
 RoutesSource::RoutesSource(cluster::BlobCache& cache, bool trims_cache,
@@ -36,9 +51,16 @@ RoutesSource::RoutesSource(cluster::BlobCache& cache, bool trims_cache,
     : cache_(cache),
       trims_cache_(trims_cache),
       on_change_(std::move(on_change)),
+      model_loader_([this](const cluster::TablePointer& table, const std::stop_token& stop_token) {
+        if (stop_token.stop_requested() || LoadPlanningModels(*table)) return;
+        if (SleepFor(kModelRetryDelay, stop_token)) model_loader_.RetryValue(table);
+      }),
       version_loader_(
           [this](const cluster::TablePointer& table, const std::stop_token& stop_token) {
-            if (stop_token.stop_requested() || LoadVersions(*table)) return backoff_.Reset();
+            if (stop_token.stop_requested()) return;
+            const bool has_loaded_all = LoadVersions(*table);
+            model_loader_.SubmitValue(table);
+            if (has_loaded_all) return backoff_.Reset();
             if (SleepFor(backoff_.TakeDelay(), stop_token)) version_loader_.RetryValue(table);
           }) {}
 
@@ -150,11 +172,43 @@ absl::StatusOr<PreparedVersion> RoutesSource::LoadVersion(const internal::Versio
                             cache_.LoadBlob({entry.manifest(), cluster::ChoosePeers(table, "")}));
   LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest manifest,
                             manifest::ParseManifest(bytes.buffer.GetStringView()));
-  PreparedVersion prepared;
+  PreparedVersion prepared = {.has_quantizer = manifest.has_quantizer()};
   for (const internal::SegmentReference& segment : manifest.segments()) {
     prepared.row_counts.push_back(segment.row_count());
   }
   return prepared;
+}
+
+bool RoutesSource::LoadPlanningModels(const internal::RoutingTable& table) {
+  bool has_loaded_all = true;
+  for (const internal::VersionEntry* entry : cluster::ListVersions(table)) {
+    const std::string& digest = entry->manifest().digest();
+    {
+      const absl::MutexLock lock(&mutex_);
+      const auto found = prepared_versions_.find(digest);
+      if (found == prepared_versions_.end() || !found->second->has_quantizer ||
+          found->second->planning_model != nullptr) {
+        continue;
+      }
+    }
+    const auto model = LoadPlanningModel(cache_, *entry, table);
+    if (!model.ok()) {
+      spdlog::warn(
+          "the nodes plan the queries of version {:?}, because the router cannot load its "
+          "quantizer: {}",
+          entry->name(), model.status());
+      has_loaded_all = false;
+      continue;
+    }
+    UpdateRoutes([&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+      const auto found = prepared_versions_.find(digest);
+      if (found == prepared_versions_.end()) return;
+      auto prepared = std::make_shared<PreparedVersion>(*found->second);
+      prepared->planning_model = *model;
+      found->second = std::move(prepared);
+    });
+  }
+  return has_loaded_all;
 }
 
 void RoutesSource::TrimCache() {

@@ -15,8 +15,8 @@
 
 namespace lockstep::router {
 
-// Turns each routing table into Routes at once, and again when the manifests that it names have
-// been loaded in the background. Thread-safe.
+// Turns each routing table into Routes at once, and again when the manifests that it names, and
+// then their quantizers, have been loaded in the background. Thread-safe.
 class RoutesSource {
  public:
   struct Snapshot {
@@ -55,6 +55,8 @@ class RoutesSource {
   absl::StatusOr<PreparedVersion> LoadVersion(const internal::VersionEntry& entry,
                                               const internal::RoutingTable& table);
   void TrimCache();
+  // Returns false if a load failed.
+  bool LoadPlanningModels(const internal::RoutingTable& table);
 
   cluster::BlobCache& cache_;
   const bool trims_cache_;
@@ -73,6 +75,8 @@ class RoutesSource {
   std::set<std::string> cached_digests_;
   Backoff backoff_{std::chrono::milliseconds(100), std::chrono::milliseconds(400)};
 
+  // Queries need no quantizer, so its load must not delay that of a later manifest.
+  cluster::LatestValueWorker<cluster::TablePointer> model_loader_;
   cluster::LatestValueWorker<cluster::TablePointer> version_loader_;
 };
 

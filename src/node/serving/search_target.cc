@@ -2,10 +2,15 @@
 
 #include <algorithm>
 
+#include "index/quantizer.h"
+
 namespace lockstep::node {
 namespace {
 
 constexpr Duration kUseTimeResolution = std::chrono::milliseconds(10);
+// The items that can be hits over those of the manifest, for which a router's plan is valid.
+constexpr double kMinPlannedItemRatio = 0.9;
+constexpr double kMaxPlannedItemRatio = 1.25;
 
 // A repeated shard would return its hits twice.
 bool AreShardsValid(std::span<const uint32_t> shards, size_t shard_count) {
@@ -16,7 +21,23 @@ bool AreShardsValid(std::span<const uint32_t> shards, size_t shard_count) {
   return std::ranges::adjacent_find(sorted_shards) == sorted_shards.end();
 }
 
-// Sets `snapshot` and `segments`.
+bool HasPlannedItemCount(const SearchTarget& target) {
+  const LoadedVersion& version = *target.version->loaded;
+  if (version.quantizer == nullptr) return false;
+  double item_count = 0;
+  double built_count = 0;
+  for (const uint32_t shard : target.shards) {
+    item_count += static_cast<double>(target.snapshot->shards[shard]->item_count);
+    built_count += static_cast<double>(version.manifest.segments(shard).row_count());
+  }
+  // The blocklist may name items that the catalog lacks.
+  const double blocked_fraction = static_cast<double>(target.catalog->blocklist->CountEntries()) /
+                                  version.quantizer->GetModel().row_count;
+  return (1 - blocked_fraction) * item_count >= kMinPlannedItemRatio * built_count &&
+         item_count <= kMaxPlannedItemRatio * built_count;
+}
+
+// Sets `snapshot`, `segments` and `accepts_plans`.
 internal::SubReplyCode FindSegments(SearchTarget& target) {
   const LogWindow& log = target.catalog->log;
   if (!log.can_answer) return internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE;
@@ -37,6 +58,7 @@ internal::SubReplyCode FindSegments(SearchTarget& target) {
     if (state == nullptr) return internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE;
     target.segments.insert(target.segments.end(), state->segments.begin(), state->segments.end());
   }
+  target.accepts_plans = HasPlannedItemCount(target);
   return internal::SUB_REPLY_CODE_OK;
 }
 

@@ -24,6 +24,8 @@ struct SearchTarget {
   std::shared_ptr<const VersionSnapshot> snapshot;
   // Those of `shards` in `snapshot`.
   std::vector<const index::Segment*> segments;
+  // The shards have about as many items as their manifest says, which a router's plan assumes.
+  bool accepts_plans = false;
 
   bool IsResident(uint32_t shard) const {
     return version != nullptr && shard < version->replicas.size() && version->replicas[shard];

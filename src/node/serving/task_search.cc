@@ -51,6 +51,7 @@ index::SearchQuery MakeSearchQuery(SearchTask& task) {
     ExcludeStringIds(query.attribute_query().excluded_string_ids(), search);
   }
   search.rank_order = task.target->GetRankOrder();
+  if (task.target->accepts_plans) search.plan = query.plan();
   search.merged_lists = task.target->version->merged_lists;
   search.is_brute_force = task.is_brute_force;
   if (const auto& attributes = query.attribute_query(); attributes.returned_attributes_size() > 0) {

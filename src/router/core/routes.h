@@ -24,10 +24,15 @@ using NodeIndex = uint32_t;
 // The time over which a new replica, or a node that has recovered, rises to its full share.
 inline constexpr Duration kSlowStartDuration = std::chrono::seconds(2);
 
+struct PlanningModel;
+
 // What the router needs of a manifest. Immutable.
 struct PreparedVersion {
   // Indexed by shard.
   std::vector<uint64_t> row_counts;
+  bool has_quantizer = false;
+  // Null until that has been loaded.
+  std::shared_ptr<const PlanningModel> planning_model;
 };
 
 // Keyed by manifest digest.

@@ -143,6 +143,7 @@ class Calibrator {
     meter_.FindTrueHits(searched_, GetSearchedK(kCalibratedKs.size() - 1));
     for (size_t level = 0; level < kCalibratedKs.size(); ++level) {
       const uint32_t k = GetSearchedK(level);
+      meter_.SetCatalogK(kCalibratedKs[level]);
       const RecallGates gates = GetGates(level).AddMargin(miss_factor);
       SearchParameters& parameters = request.levels[level];
       if (base == nullptr ||

@@ -4,12 +4,15 @@
 #include <oneapi/tbb/parallel_for.h>
 
 #include <algorithm>
+#include <array>
 #include <limits>
 #include <numeric>
 
 #include "absl/synchronization/mutex.h"
+#include "index/catalog_planner.h"
 #include "index/ivf/planning/hit_model.h"
 #include "index/merged_lists.h"
+#include "index/rescorer.h"
 #include "index/searcher.h"
 #include "index/segment/segment.h"
 #include "index/segment/segment_builder.h"
@@ -80,17 +83,31 @@ std::vector<SearchResult> RecallMeter::SearchQueries(const SearchedSegments& sea
   calibration.vector_queries.levels.fill(parameters);
   calibration.vector_queries.allowed_miss = allowed_miss_;
   calibration.vector_queries.distances = distances_;
+  PlannedCatalog catalog = {.quantizer = searched.quantizer, .represented_k = catalog_k_};
+  for (const Segment* segment : searched.segments) catalog.row_count += segment->GetRowCount();
   tbb::enumerable_thread_specific<Searcher> searchers;
+  tbb::enumerable_thread_specific<std::array<CatalogPlanner, kBatchSize>> thread_planners;
   tbb::parallel_for(size_t{0}, results.size(), kBatchSize, [&](size_t first) {
+    Searcher& searcher = searchers.local();
+    std::array<CatalogPlanner, kBatchSize>& planners = thread_planners.local();
     std::vector<SearchQuery> queries;
     for (size_t i = first; i < std::min(first + kBatchSize, results.size()); ++i) {
       SearchQuery& query = queries.emplace_back(MakeQuery(query_indexes[i], k));
       query.calibration = &calibration;
       query.segments = searched.segments;
       query.merged_lists = searched.merged_lists;
+      query.k = k;
+      if (catalog_k_ > 0 && planners[i - first].PlanQuery(catalog, query))
+        query.plan = planners[i - first].GetPlan();
     }
-    for (auto& result : searchers.local().Search(queries, searched.quantizer)) {
-      results[first++] = std::move(result).value();
+    auto batch_results = searcher.Search(queries, searched.quantizer);
+    for (size_t i = 0; i < queries.size(); ++i) {
+      SearchResult& result = results[first + i] = std::move(batch_results[i]).value();
+      if (queries[i].plan.empty() || planners[i].AcceptsHits(result.hits)) continue;
+      queries[i].plan = kFailedPlan;
+      result.hits.clear();
+      MergeResults(queries[i], searcher.Search({&queries[i], 1}, searched.quantizer)[0].value(),
+                   result);
     }
   });
   return results;

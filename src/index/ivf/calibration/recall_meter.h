@@ -65,6 +65,9 @@ class RecallMeter {
 
   // Queries outside `distances` are then searched as unusual ones, as a node does.
   void SetDistanceRange(FeatureRange distances) { distances_ = distances; }
+  // The following searches stand for ones of the whole catalog with `catalog_k`, and are planned
+  // and checked as a router does.
+  void SetCatalogK(uint32_t catalog_k) { catalog_k_ = catalog_k; }
   // Finds them with an exact search. A search of the lists only gives it a starting threshold.
   void FindTrueHits(const SearchedSegments& searched, uint32_t max_k);
 
@@ -94,6 +97,7 @@ class RecallMeter {
   std::vector<uint64_t> excluded_ids_;
   float allowed_miss_;
   FeatureRange distances_;
+  uint32_t catalog_k_ = 0;
   // By query, best first.
   std::vector<std::vector<TrueHit>> true_hits_;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
+#include <ranges>
 #include <utility>
 
 #include "index/ivf/format/list_directory.h"
@@ -76,19 +77,62 @@ const RequestParameters& GetRequestParameters(const PlannerInput& input) {
 
 float AddCountMargin(float count) { return count + kCountDeviationCount * (std::sqrt(count) + 1); }
 
+float EstimateHitCount(uint32_t k, uint32_t limit, float catalog_fraction) {
+  const auto max_count = static_cast<float>(limit);
+  if (limit >= k) return max_count;
+  return std::clamp(catalog_fraction * static_cast<float>(k), kMinLimitFraction * max_count,
+                    max_count);
+}
+
+void PassPlan::ReduceFineMargin(float limit, float hit_count) {
+  if (!(rank_error > 0)) return;
+  const float spare_margin = std::log(limit / hit_count) / rank_error;
+  fine_margin =
+      std::max(fine_margin - kSpareHitWeight * spare_margin, std::min(fine_margin, kMinFineMargin));
+}
+
 void SearchPlanner::StartQuery(InstructionSet instruction_set, const PlannerInput& input) {
+  StartModel(instruction_set, input);
+  PlanPass({});
+}
+
+bool SearchPlanner::StartSinglePass(InstructionSet instruction_set, const PlannerInput& input) {
+  // These cases need no ranking of the cells.
+  if (input.k > kCalibratedKs.back() ||
+      ChooseLevel(GetRequestParameters(input), input.k).max_count_error > kMaxUnprobedCountError) {
+    return false;
+  }
+  StartModel(instruction_set, input);
+  return !NeedsShortFirstPass() && PlanPass({}) && !is_partial_ && pass_.floor > kNoThreshold;
+}
+
+bool SearchPlanner::AcceptsScores(size_t hit_count, absl::FunctionRef<float(size_t)> get_score) {
+  const auto find_score = [&](size_t rank) {
+    return rank <= hit_count ? get_score(rank - 1) : kNoThreshold;
+  };
+  const auto count_scores = [&](float score) {
+    const auto indexes = std::views::iota(size_t{0}, hit_count);
+    return std::ranges::upper_bound(indexes, score, std::greater(), get_score) - indexes.begin();
+  };
+  Evidence evidence;
+  return CheckScores(find_score, count_scores, 0, evidence);
+}
+
+bool SearchPlanner::NeedsShortFirstPass() const {
+  return input_.rejects_best_rows || trust_ < 1 ||
+         parameters_.max_count_error > kMaxUnprobedCountError;
+}
+
+void SearchPlanner::StartModel(InstructionSet instruction_set, const PlannerInput& input) {
   input_ = input;
   const RequestParameters& calibration = GetRequestParameters(input);
   parameters_ = calibrated_ = ChooseLevel(calibration, input.k);
   const float row_fraction = std::max(input.named_fraction * input.passing_fraction, 1e-9F);
   model_.StartQuery(instruction_set, *input.quantizer, *input.query, input.list_sizes,
                     input.row_count, row_fraction, parameters_.spread_factor);
-  const auto limit = static_cast<float>(input.limit);
   const float catalog_fraction =
       input.named_fraction * model_.GetRowCount() / input.quantizer->GetModel().row_count;
-  hit_count_ = input.limit >= input.k ? limit
-                                      : std::clamp(catalog_fraction * static_cast<float>(input.k),
-                                                   kMinLimitFraction * limit, limit);
+  hit_count_ = EstimateHitCount(input.k, input.limit, catalog_fraction);
   const float distance = model_.GetCentroidDistance();
   is_distant_ = distance > kMaxDistanceRatio * calibration.distances.max;
   trust_ = 1;
@@ -102,7 +146,6 @@ void SearchPlanner::StartQuery(InstructionSet instruction_set, const PlannerInpu
   floor_factor_ = 1;
   pass_count_ = 0;
   has_scanned_outliers_ = false;
-  PlanPass({});
 }
 
 void SearchPlanner::LimitTrust(float max_trust) {
@@ -147,36 +190,30 @@ bool SearchPlanner::AreMostOutliers(std::span<const uint32_t> list_keys) const {
   return static_cast<float>(count) > kMinOutlierShare * static_cast<float>(list_keys.size());
 }
 
-bool SearchPlanner::PlanNextPass(std::span<float> scores, ListKeyFinder find_list_keys,
-                                 size_t rescored_row_count) {
-  const auto find_score = [&](size_t rank) {
-    if (rank > scores.size() || rank == 0) return kNoThreshold;
-    std::ranges::nth_element(scores, scores.begin() + static_cast<ptrdiff_t>(rank - 1),
-                             std::greater());
-    return scores[rank - 1];
-  };
-  Evidence evidence = {.limit_score = find_score(input_.limit)};
+bool SearchPlanner::CheckScores(absl::FunctionRef<float(size_t)> find_score,
+                                absl::FunctionRef<size_t(float)> count_scores,
+                                size_t rescored_row_count, Evidence& evidence) {
+  evidence.limit_score = find_score(input_.limit);
   evidence.is_filled = evidence.limit_score >= floor_ || floor_ <= input_.minimum_score;
   // Rows below the threshold are found less reliably, so they must not be nearly all of the hits,
   // as they are if the best rows were deleted or blocked.
   if (evidence.is_filled && !pass_.is_probe && pass_.threshold > floor_ &&
       evidence.limit_score < pass_.threshold &&
       static_cast<float>(rescored_row_count) < model_.GetScannedRowCount() &&
-      AddCountMargin(static_cast<float>(std::ranges::count_if(
-          scores, [&](float observed) { return observed >= pass_.threshold; }))) <
+      AddCountMargin(static_cast<float>(count_scores(pass_.threshold))) <
           kMinShareAboveThreshold * hit_count_) {
     input_.rejects_best_rows = true;
     evidence.is_filled = false;
     evidence.needs_restart = true;
   }
-  // The lowest score down to which the rows are complete.
-  const float score =
+  const float score = evidence.complete_score =
       std::max(pass_.is_probe ? find_score(kProbedHitCount) : evidence.limit_score, floor_);
-  const auto row_count = static_cast<float>(
-      std::ranges::count_if(scores, [&](float observed) { return observed >= score; }));
+  evidence.complete_row_count = static_cast<float>(count_scores(score));
   const bool is_as_planned = !is_partial_ && evidence.is_filled && score <= last_hit_.score;
-  if (trust_ > 0 && score > kNoThreshold && !is_as_planned && !IsPredicted(score, row_count))
+  if (trust_ > 0 && score > kNoThreshold && !is_as_planned &&
+      !IsPredicted(score, evidence.complete_row_count)) {
     LimitTrust(0);
+  }
   if (trust_ > 0) {
     // A few rows that the model does not describe hardly move the last hit.
     const float top_score = find_score(kTopHitCount);
@@ -186,10 +223,23 @@ bool SearchPlanner::PlanNextPass(std::span<float> scores, ListKeyFinder find_lis
       LimitTrust(0);
     }
   }
-  if (trust_ == 1 && !input_.rejects_best_rows && !is_partial_ && evidence.is_filled &&
-      evidence.limit_score > kNoThreshold) {
-    return false;
-  }
+  return trust_ == 1 && !input_.rejects_best_rows && !is_partial_ && evidence.is_filled &&
+         evidence.limit_score > kNoThreshold;
+}
+
+bool SearchPlanner::PlanNextPass(std::span<float> scores, ListKeyFinder find_list_keys,
+                                 size_t rescored_row_count) {
+  const auto find_score = [&](size_t rank) {
+    if (rank > scores.size() || rank == 0) return kNoThreshold;
+    std::ranges::nth_element(scores, scores.begin() + static_cast<ptrdiff_t>(rank - 1),
+                             std::greater());
+    return scores[rank - 1];
+  };
+  const auto count_scores = [&](float score) {
+    return std::ranges::count_if(scores, [&](float observed) { return observed >= score; });
+  };
+  Evidence evidence;
+  if (CheckScores(find_score, count_scores, rescored_row_count, evidence)) return false;
   if (trust_ < 1 && !is_partial_) {
     const std::span<const uint32_t> list_keys = find_list_keys();
     const float count = kMaxOuterShare * GetRequestParameters(input_).allowed_miss / (1 - trust_) *
@@ -199,7 +249,8 @@ bool SearchPlanner::PlanNextPass(std::span<float> scores, ListKeyFinder find_lis
   }
   evidence.is_outside_cells =
       evidence.limit_score > kNoThreshold && AreMostOutliers(find_list_keys());
-  if (score > input_.minimum_score) FitOffsets(score, row_count + 0.5F);
+  if (evidence.complete_score > input_.minimum_score)
+    FitOffsets(evidence.complete_score, evidence.complete_row_count + 0.5F);
   if (evidence.is_outside_cells && offsets_.scanned > 0) offsets_ = {};
   return PlanPass(evidence);
 }
@@ -228,8 +279,7 @@ HitModel::Prediction SearchPlanner::SelectLists(const Evidence& evidence) {
                        scanned_count,
       .max_row_count = std::max(kMaxPassRowCount, kMaxPassFactor * typical_row_count),
       .max_missed_hit_count = allowed_count};
-  const bool is_short = is_first && (input_.rejects_best_rows || trust_ < 1 ||
-                                     parameters_.max_count_error > kMaxUnprobedCountError);
+  const bool is_short = is_first && NeedsShortFirstPass();
   // The hits of a distant query may be outliers, whose true scores then spare it the cells.
   pass_.is_probe = is_short && !is_distant_;
   if (is_short) {
@@ -265,8 +315,9 @@ void SearchPlanner::ChooseThresholds(const HitModel::Prediction& last_hit, float
   const float count_error = pass_count_ == 0
                                 ? parameters_.max_count_error
                                 : std::min(parameters_.max_count_error, kMaxUnprobedCountError);
-  HitModel::Prediction floor =
-      model_.PredictScore(floor_factor_ * count_error * AddCountMargin(limit), offsets_, &last_hit);
+  const auto count = static_cast<float>(std::max(input_.limit, input_.represented_k));
+  HitModel::Prediction floor = model_.PredictScore(
+      floor_factor_ * count_error * AddCountMargin(count) * (limit / count), offsets_, &last_hit);
   if (pass_.is_probe) {
     const HitModel::Prediction probed_floor =
         model_.PredictScore(count_error * kProbedHitCount, {0, -kInfinity});
@@ -281,13 +332,10 @@ void SearchPlanner::ChooseThresholds(const HitModel::Prediction& last_hit, float
   // The caller may have a hit at that score already, and expect it again.
   if (pass_.threshold > kNoThreshold && pass_.threshold == input_.minimum_score)
     pass_.coarse_margin += kMinimumScoreMargin;
-  const float spare_margin =
-      std::log(limit / hit_count_) / (last_hit.slope * last_hit.deviation * kFineError);
   pass_.fine_margin = parameters_.fine_margin;
-  if (spare_margin > 0 && trust_ == 1 && last_hit.distance > 0) {
-    pass_.fine_margin = std::max(pass_.fine_margin - kSpareHitWeight * spare_margin,
-                                 std::min(pass_.fine_margin, kMinFineMargin));
-  }
+  pass_.rank_error =
+      trust_ == 1 && last_hit.distance > 0 ? last_hit.slope * last_hit.deviation * kFineError : 0;
+  pass_.ReduceFineMargin(limit, hit_count_);
   last_hit_ = last_hit;
 }
 

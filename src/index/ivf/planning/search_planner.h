@@ -43,12 +43,18 @@ struct PlannerInput {
   // The hits that the request asks of the whole catalog, and those that this search returns.
   uint32_t k = 0;
   uint32_t limit = 0;
+  // See PlannedCatalog.
+  uint32_t represented_k = 0;
   float minimum_score = kNoThreshold;
   float search_depth_factor = 1;
   bool is_item_vector = false;
 };
 
 struct PassPlan {
+  // A search of a part of the catalog returns `limit` hits of which only `hit_count` are expected
+  // to matter. The distance between the two replaces a part of `fine_margin`.
+  void ReduceFineMargin(float limit, float hit_count);
+
   // In ascending order of cell. The outlier cell is an ordinary entry.
   std::vector<CellSelection> cells;
   // The rows of those lists in all tables.
@@ -62,6 +68,8 @@ struct PassPlan {
   // A candidate is rescored if its fine estimate is within this many standard errors of the last
   // hit.
   float fine_margin = 0;
+  // Such an error changes the logarithm of a row's rank by this much. 0 if that is not known.
+  float rank_error = 0;
   // A short pass that only corrects the prediction. The fine estimates of its candidates may stand
   // for their scores, and nothing needs to be rescored.
   bool is_probe = false;
@@ -72,6 +80,8 @@ struct PassPlan {
 
 // Returns the expected count at which nearly every search has at least `count` rows.
 float AddCountMargin(float count);
+// Returns how many of the best `k` of the catalog a search of `catalog_fraction` of it plans for.
+float EstimateHitCount(uint32_t k, uint32_t limit, float catalog_fraction);
 
 // The state of one query; reusable. The plans are the same for every instruction set. Not
 // thread-safe.
@@ -82,6 +92,11 @@ class SearchPlanner {
 
   // Plans the first pass.
   void StartQuery(InstructionSet instruction_set, const PlannerInput& input);
+  // The same for a search that ends after that pass. Returns false if that is not expected.
+  bool StartSinglePass(InstructionSet instruction_set, const PlannerInput& input);
+  // Returns whether that pass completes the search. `get_score` returns the descending scores of
+  // its `hit_count` hits by index.
+  bool AcceptsScores(size_t hit_count, absl::FunctionRef<float(size_t)> get_score);
 
   const PassPlan& GetPass() const { return pass_; }
   // False once the query, or the scores that it has found, are unlike those of the calibration.
@@ -107,7 +122,10 @@ class SearchPlanner {
   struct Evidence {
     // That of the last hit, if there are `limit`.
     float limit_score = kNoThreshold;
-    // No row that reaches it has been dropped for the floor of a pass.
+    // The lowest score down to which the rows are complete, and the rows that reach it.
+    float complete_score = kNoThreshold;
+    float complete_row_count = 0;
+    // No row that reaches `limit_score` has been dropped for the floor of a pass.
     bool is_filled = false;
     // Too few of the hits reach the threshold of the last pass.
     bool needs_restart = false;
@@ -117,6 +135,14 @@ class SearchPlanner {
     bool is_outside_cells = false;
   };
 
+  // Sets all but the pass.
+  void StartModel(InstructionSet instruction_set, const PlannerInput& input);
+  // Fills the first members of `evidence`, and returns whether the search is complete without the
+  // others. `find_score` returns the score at a rank from 1, and `count_scores` how many reach one.
+  bool CheckScores(absl::FunctionRef<float(size_t)> find_score,
+                   absl::FunctionRef<size_t(float)> count_scores, size_t rescored_row_count,
+                   Evidence& evidence);
+  bool NeedsShortFirstPass() const;
   // Moves the parameters towards those that assume nothing about the query, unless they are nearer.
   void LimitTrust(float max_trust);
   // Returns whether the model predicts `row_count` scanned rows at `score` as precisely as it does

@@ -27,6 +27,15 @@ size_t GetRescoringBudget(const SearchQuery& query) {
 
 }  // namespace
 
+float IvfSearch::LoadPlan(const SearchQuery& query, const Quantizer& quantizer) {
+  quantizer.GetTransform().TransformQuery(query.vector, terms_);
+  nearest_cells_.reset();
+  is_plan_given_ = DecodePlan(query.plan, quantizer, given_pass_, nearest_cells_);
+  if (!is_plan_given_) return -kInfinity;
+  constexpr double kLimit = std::numeric_limits<float>::max();
+  return static_cast<float>(std::clamp(terms_.RestoreScore(given_pass_.floor), -kLimit, kLimit));
+}
+
 IvfSearch::Status IvfSearch::StartQuery(const SearchQuery& query, const Quantizer& quantizer,
                                         IvfScratch& scratch) {
   const IvfModel& model = quantizer.GetModel();
@@ -41,41 +50,53 @@ IvfSearch::Status IvfSearch::StartQuery(const SearchQuery& query, const Quantize
   is_declined_ = rows_.GetMaxPassingCount() <= kMaxUnscannedRowsPerHit * (size_t{query.limit} + 1);
   if (is_declined_) return Status::kDeclined;
 
-  quantizer.GetTransform().TransformQuery(query.vector, terms_);
+  is_plan_given_ ? AdaptGivenPass() : StartPlanner(scratch.instruction_set);
   tables_.BuildTables(model.codebook, terms_.alpha, terms_.vector);
-  planner_.StartQuery(scratch.instruction_set,
-                      {.quantizer = &quantizer,
-                       .calibration = query.calibration,
-                       .query = &terms_,
-                       .list_sizes = rows_.GetListSizes(),
-                       .row_count = static_cast<float>(rows_.GetListedRowCount()),
-                       .named_fraction = rows_.GetNamedFraction(),
-                       .passing_fraction = rows_.EstimatePassingFraction(),
-                       .has_filter = rows_.HasFilter(),
-                       .rejects_best_rows = RejectsBestRows(),
-                       .k = std::max(query.k, query.limit),
-                       // One more hit shows that the result is truncated.
-                       .limit = query.limit + 1,
-                       .minimum_score = terms_.ScaleScore(query.minimum_score),
-                       .search_depth_factor = query.search_depth_factor,
-                       .is_item_vector = query.is_item_vector});
   target_ = {.rows = &rows_, .terms = &terms_, .vector = query.vector, .sink = &candidates_};
   RestartPasses(scratch.instruction_set);
   return RunPasses(scratch);
+}
+
+void IvfSearch::AdaptGivenPass() {
+  given_pass_.floor = terms_.ScaleScore(query_->minimum_score);
+  const float catalog_fraction =
+      static_cast<float>(rows_.GetMaxPassingCount()) / quantizer_->GetModel().row_count;
+  const uint32_t limit = query_->limit + 1;
+  given_pass_.ReduceFineMargin(static_cast<float>(limit),
+                               EstimateHitCount(query_->k, limit, catalog_fraction));
+}
+
+void IvfSearch::StartPlanner(InstructionSet instruction_set) {
+  planner_.StartQuery(instruction_set, {.quantizer = quantizer_,
+                                        .calibration = query_->calibration,
+                                        .query = &terms_,
+                                        .list_sizes = rows_.GetListSizes(),
+                                        .row_count = static_cast<float>(rows_.GetListedRowCount()),
+                                        .named_fraction = rows_.GetNamedFraction(),
+                                        .passing_fraction = rows_.EstimatePassingFraction(),
+                                        .has_filter = rows_.HasFilter(),
+                                        .rejects_best_rows = RejectsBestRows(),
+                                        .k = std::max(query_->k, query_->limit),
+                                        // One more hit shows that the result is truncated.
+                                        .limit = query_->limit + 1,
+                                        .minimum_score = terms_.ScaleScore(query_->minimum_score),
+                                        .search_depth_factor = query_->search_depth_factor,
+                                        .is_item_vector = query_->is_item_vector});
 }
 
 void IvfSearch::RestartPasses(InstructionSet instruction_set) {
   const IvfModel& model = quantizer_->GetModel();
   candidates_.estimates.clear();
   rescored_estimates_.clear();
-  rescorer_.StartQuery(*query_, model.metric, instruction_set, planner_.GetObservedRowCount());
+  rescorer_.StartQuery(*query_, model.metric, instruction_set,
+                       is_plan_given_ ? 0 : planner_.GetObservedRowCount());
   pass_.StartQuery(rows_, terms_, model);
   extra_threshold_ = kInfinity;
 }
 
 IvfSearch::Status IvfSearch::RunPasses(IvfScratch& scratch) {
   while (PreparePass(scratch.instruction_set)) {
-    const bool is_probe = !is_plan_complete_ && planner_.GetPass().is_probe;
+    const bool is_probe = !is_plan_complete_ && GetPass().is_probe;
     if (!is_probe && pass_.GetSlotCount() > kMaxPrivateSlotCount) return Status::kNeedsPass;
     scratch.scanner.AddQuery(target_, pass_.GetRanges());
     scratch.scanner.ScanBatch();
@@ -86,7 +107,7 @@ IvfSearch::Status IvfSearch::RunPasses(IvfScratch& scratch) {
 }
 
 bool IvfSearch::PreparePass(InstructionSet instruction_set) {
-  const PassPlan& plan = planner_.GetPass();
+  const PassPlan& plan = GetPass();
   target_.limits = {.tables = &tables_,
                     .threshold = plan.threshold,
                     .coarse_margin = plan.coarse_margin,
@@ -131,14 +152,14 @@ IvfSearch::Status IvfSearch::FinishPass(IvfScratch& scratch) {
 }
 
 std::optional<IvfSearch::Status> IvfSearch::CheckPass(IvfScratch& scratch) {
-  if (planner_.GetPass().is_probe && !RejectsBestRows() && !is_rescoring_ && !is_plan_complete_) {
+  if (GetPass().is_probe && !RejectsBestRows() && !is_rescoring_ && !is_plan_complete_) {
     if (PlanNextPass(scratch)) return std::nullopt;
     // The estimates may be those of deleted rows, so only true hits can end the search.
   }
   is_rescoring_ = !RescoreCandidates(scratch);
   if (is_rescoring_) return Status::kNeedsPass;
   if (!is_plan_complete_) {
-    if (PlanNextPass(scratch)) return std::nullopt;
+    if (!is_plan_given_ && PlanNextPass(scratch)) return std::nullopt;
     is_plan_complete_ = true;
     scans_written_rows_ = NeedsAllWrittenRows();
     if (scans_written_rows_) return std::nullopt;
@@ -150,30 +171,25 @@ std::optional<IvfSearch::Status> IvfSearch::CheckPass(IvfScratch& scratch) {
 std::span<const uint32_t> IvfSearch::FindNearestCells(InstructionSet instruction_set) {
   // For l2, those are the cells that the plan has first.
   if (!pass_.HasWrittenCells() || quantizer_->GetModel().metric == Metric::kL2) return {};
-  thread_local std::vector<float> vector;
-  thread_local std::vector<float> point;
-  vector.assign(query_->vector.begin(), query_->vector.end());
-  point.resize(terms_.vector.size());
-  RowTerms terms;
-  quantizer_->GetTransform().TransformRows(vector, point, {&terms, 1});
-  quantizer_->GetCentroidTable().FindNearestCells(instruction_set, point, nearest_cells_);
-  return nearest_cells_;
+  if (!nearest_cells_.has_value())
+    nearest_cells_ = index::FindNearestCells(instruction_set, *quantizer_, query_->vector);
+  return *nearest_cells_;
 }
 
 bool IvfSearch::NeedsAllWrittenRows() const {
   const float fraction = rows_.GetWrittenFraction();
   const float expected_count = fraction * static_cast<float>(work_.rescored_row_count);
-  return fraction > 0 &&
-         (!planner_.IsTrusted() || static_cast<float>(rescored_written_count_) >
-                                       kMaxWrittenExcess * expected_count +
-                                           kCountDeviationCount * std::sqrt(expected_count + 1));
+  return fraction > 0 && (!(is_plan_given_ || planner_.IsTrusted()) ||
+                          static_cast<float>(rescored_written_count_) >
+                              kMaxWrittenExcess * expected_count +
+                                  kCountDeviationCount * std::sqrt(expected_count + 1));
 }
 
 bool IvfSearch::RescoreCandidates(IvfScratch& scratch) {
   std::vector<FineEstimate>& estimates = candidates_.estimates;
   // Which rows a group limit rejects depends on their order.
   if (query_->max_group_count > 0) std::ranges::sort(estimates, {}, &FineEstimate::slot);
-  const float margin = planner_.GetPass().fine_margin;
+  const float margin = GetPass().fine_margin;
   std::vector<SortKey>& keys = scratch.keys;
   keys.resize(estimates.size());
   CallVectorized(scratch.instruction_set, [&] {

@@ -1,10 +1,12 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
+#include "index/catalog_planner.h"
+#include "index/ivf/planning/plan_codec.h"
 #include "index/ivf/planning/search_planner.h"
 #include "index/ivf/search/batch_scanner.h"
 #include "index/ivf/search/row_set.h"
@@ -42,7 +44,11 @@ class IvfSearch {
     kDeclined,
   };
 
-  // `query` is valid, and outlives the search with all that it refers to.
+  // Precedes each StartQuery, for the same vector. Returns the lowest score that the search
+  // needs, or minus infinity if it will plan for itself.
+  float LoadPlan(const SearchQuery& query, const Quantizer& quantizer);
+  // `query` is valid, has at least that minimum score, and outlives the search with all that it
+  // refers to.
   Status StartQuery(const SearchQuery& query, const Quantizer& quantizer, IvfScratch& scratch);
 
   uint64_t GetPartitionMask() const { return is_rescoring_ ? 0 : pass_.GetPartitionMask(); }
@@ -66,6 +72,10 @@ class IvfSearch {
   SearchResult TakeResult();
 
  private:
+  const PassPlan& GetPass() const { return is_plan_given_ ? given_pass_ : planner_.GetPass(); }
+  // One of these sets the first pass.
+  void AdaptGivenPass();
+  void StartPlanner(InstructionSet instruction_set);
   // Drops all candidates and hits.
   void RestartPasses(InstructionSet instruction_set);
   // Runs the planned pass and further ones, until one is for the caller or the search ends.
@@ -82,8 +92,7 @@ class IvfSearch {
   void ObserveRows(IvfScratch& scratch) const;
   // See SearchPlanner::PlanNextPass.
   bool PlanNextPass(IvfScratch& scratch);
-  // Returns the cells that the query's vector would have as a row, or nothing unless written rows
-  // have cells. The rows of a new topic are there, however unlikely the model finds them.
+  // Returns the NearestCells, or nothing unless written rows have cells.
   std::span<const uint32_t> FindNearestCells(InstructionSet instruction_set);
   // Neither training nor calibration has seen the written rows, so the plan is valid for them only
   // while the query's hits are as it predicts.
@@ -91,7 +100,7 @@ class IvfSearch {
   // The request may reject many of the best rows. A search by id excludes only one.
   bool RejectsBestRows() const {
     return query_->exclude_ids.size() > 1 || query_->excludes_string_ids ||
-           query_->max_group_count > 0;
+           query_->max_group_count > 0 || query_->plan == kFailedPlan;
   }
 
   const SearchQuery* query_ = nullptr;
@@ -99,6 +108,9 @@ class IvfSearch {
   QueryTerms terms_;
   QueryTables tables_;
   RowSet rows_;
+  // If set, `given_pass_` is the only planned pass, and `planner_` is unused.
+  bool is_plan_given_ = false;
+  PassPlan given_pass_;
   SearchPlanner planner_;
   SearchPass pass_;
   ScanTarget target_;
@@ -110,7 +122,7 @@ class IvfSearch {
   float extra_threshold_ = 0;
   // The planner is satisfied, so only the extra lists may need a pass.
   bool is_plan_complete_ = false;
-  std::array<uint32_t, 3> nearest_cells_ = {};
+  std::optional<NearestCells> nearest_cells_;
   // A pass after the plan has had, or will have, all written rows.
   bool scans_written_rows_ = false;
   // The part of `work_.rescored_row_count` that is written rows.

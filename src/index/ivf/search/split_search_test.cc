@@ -6,6 +6,7 @@
 #include <cmath>
 #include <map>
 
+#include "index/catalog_planner.h"
 #include "index/searcher.h"
 #include "index/testing/test_ivf_version.h"
 
@@ -51,9 +52,29 @@ class SplitSearchTest : public ::testing::TestWithParam<Metric> {
     return hits;
   }
 
-  // Blocks every other one of each query's `blocked_depth` best items.
-  double MeasureRecall(uint32_t k, uint32_t blocked_depth = 0) const {
+  // Searches as a router does.
+  std::vector<Hit> SearchWithPlan(SearchQuery query) {
+    query.calibration = &GetVersion().parameters;
+    CatalogPlanner planner;
+    if (planner.PlanQuery({GetVersion().quantizer.get(), GetItems().size()}, query)) {
+      SearchQuery planned_query = query;
+      planned_query.plan = planner.GetPlan();
+      std::vector<Hit> hits = SearchNodes(planned_query);
+      hits.resize(std::min<size_t>(hits.size(), query.k));
+      if (planner.AcceptsHits(hits)) {
+        ++accepted_plan_count_;
+        return hits;
+      }
+      query.plan = kFailedPlan;
+    }
+    return SearchNodes(query);
+  }
+
+  // Blocks every other one of each query's `blocked_depth` best items. Returns the lower of the
+  // recalls with and without a router's plan.
+  double MeasureRecall(uint32_t k, uint32_t blocked_depth = 0) {
     size_t found_count = 0;
+    size_t planned_found_count = 0;
     for (const TestItem& item : queries_) {
       std::vector<uint64_t> blocked_ids;
       std::vector<Hit> expected;
@@ -69,20 +90,26 @@ class SplitSearchTest : public ::testing::TestWithParam<Metric> {
         }
       }
       std::ranges::sort(blocked_ids);
-      std::vector<Hit> found;
-      std::ranges::set_intersection(
-          SearchNodes({.vector = item.vector, .k = k, .blocked_ids = blocked_ids}), expected,
-          std::back_inserter(found), RanksBefore);
-      found_count += found.size();
+      const auto count_expected_hits = [&](const std::vector<Hit>& hits) {
+        std::vector<Hit> found;
+        std::ranges::set_intersection(hits, expected, std::back_inserter(found), RanksBefore);
+        return found.size();
+      };
+      const SearchQuery query = {.vector = item.vector, .k = k, .blocked_ids = blocked_ids};
+      found_count += count_expected_hits(SearchNodes(query));
+      planned_found_count += count_expected_hits(SearchWithPlan(query));
     }
-    return static_cast<double>(found_count) / static_cast<double>(k * queries_.size());
+    return static_cast<double>(std::min(found_count, planned_found_count)) /
+           static_cast<double>(k * queries_.size());
   }
 
   std::vector<TestItem> queries_ = MakeClusteredItems(60, kDimension, 3);
+  size_t accepted_plan_count_ = 0;
 };
 
 TEST_P(SplitSearchTest, MeetsTheTargetRecall) {
   for (const uint32_t k : {100, 200, 300, 1000}) EXPECT_GE(MeasureRecall(k), 0.95) << "k " << k;
+  EXPECT_GE(accepted_plan_count_, 3 * queries_.size());
 }
 
 TEST_P(SplitSearchTest, HoldsRecallForTheMeanOfTwoQueries) {

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "index/catalog_planner.h"
 #include "index/types.h"
 #include "lockstep/v1/search.pb.h"
 #include "router/core/queries/attempt_tree.h"
@@ -61,6 +62,11 @@ struct Query {
   bool has_filter = false;
   // Null unless the version has string ids or the request has catalog fields.
   std::unique_ptr<HitSelector> selector;
+  // The sub-queries have the plan of `planner`, which is otherwise null or unused.
+  bool has_plan = false;
+  // The hits have contradicted a plan, so the nodes plan for themselves.
+  bool has_failed_plan = false;
+  std::unique_ptr<index::CatalogPlanner> planner;
   // How often the query was planned again.
   int replan_count = 0;
 

@@ -7,12 +7,14 @@
 #include "router/core/calls/request_checks.h"
 #include "router/core/calls/search_call.h"
 #include "router/core/queries/query_errors.h"
+#include "router/core/queries/query_planning.h"
 #include "router/core/queries/query_setup.h"
 
 namespace lockstep::router {
 namespace {
 
-// Enough for a lookup and two more passes of a selector. Further passes are bulk work.
+// Enough for a lookup and two more passes of a selector, besides a failed plan. Further passes are
+// bulk work.
 constexpr int kMaxOrdinaryReplanCount = 3;
 constexpr Duration kMinPartialHedgeDelay = std::chrono::milliseconds(2);
 // Larger arrays are freed when their query ends, so that a burst does not keep its memory.
@@ -53,6 +55,7 @@ void QueryRunner::StartQuery(const QueryTask& task) {
   query.is_running = true;
   if (!task.is_bulk) ++ordinary_count_;
   query.replan_count = 0;
+  query.has_failed_plan = false;
   query.was_shed_by_node = false;
   query.was_position_refused = false;
   query.pin_deadline = TimePoint::max();
@@ -107,6 +110,8 @@ void QueryRunner::ScatterQuery(Query& query, TimePoint now) {
     query.stages.wait = now - query.task.start_time;
     planned_queries_.push_back(&query);
   }
+  query.has_plan = PlanSearch(query);
+  statistics_.plan_count += query.has_plan ? 1 : 0;
   query.hits.clear();
   query.attempts.ResetTree(query.task.version->replicas.size());
   query.first_attempt = AttemptTree::kRoot;
@@ -128,7 +133,8 @@ void QueryRunner::DemoteQuery(Query& query) {
 }
 
 void QueryRunner::ReplanQuery(Query& query, TimePoint now) {
-  if (++query.replan_count > kMaxOrdinaryReplanCount) DemoteQuery(query);
+  if (++query.replan_count > kMaxOrdinaryReplanCount + (query.has_failed_plan ? 1 : 0))
+    DemoteQuery(query);
   rounds_.CancelAttempts(query, now);
   unsent_queries_.push_back(&query);
 }
@@ -161,6 +167,10 @@ void QueryRunner::ConcludeRound(Query& query, absl::Status status, TimePoint now
     }
     ++statistics_.second_round_count;
     rounds_.QueueQuery(query);
+  } else if (query.has_plan && !query.planner->AcceptsHits(merger_.GetHits())) {
+    ++statistics_.failed_plan_count;
+    query.has_failed_plan = true;
+    ReplanQuery(query, now);
   } else if (query.selector != nullptr &&
              PrepareNextPass(query, merger_.GetHits(), missing_shards)) {
     ++statistics_.replan_count;

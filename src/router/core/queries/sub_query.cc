@@ -94,6 +94,8 @@ void WriteSubQuery(const Query& query, AttemptIndex leaf, TimePoint now,
   }
   message.set_k(query.GetK());
   message.set_is_item_vector(IsItemSearch(*task.request));
+  if (query.has_failed_plan) message.mutable_plan()->assign(index::kFailedPlan);
+  if (query.has_plan) message.mutable_plan()->assign(query.planner->GetPlan());
   if (attempt.minimum_score != kNoMinimumScore) message.set_minimum_score(attempt.minimum_score);
   if (query.has_filter) *message.mutable_filter() = task.request->filter();
   if (query.selector != nullptr)

@@ -33,6 +33,8 @@ struct Statistics {
   uint64_t partial_count = 0;
   uint64_t restart_count = 0;
   uint64_t replan_count = 0;
+  uint64_t plan_count = 0;
+  uint64_t failed_plan_count = 0;
   uint64_t catch_up_count = 0;
   uint64_t frame_count = 0;
   uint64_t sub_query_count = 0;

@@ -1,0 +1,56 @@
+// Plans an `ivf` search once for the whole catalog, so that the searches of its parts neither rank
+// cells nor check their hits (journal/ivf-plan-once.md):
+//
+//   if (planner.PlanQuery(catalog, query)) query.plan = planner.GetPlan();
+//   search each part with `query`, and merge the hits;
+//   if (!query.plan.empty() && !planner.AcceptsHits(hits)) repeat that with kFailedPlan;
+
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "index/types.h"
+
+namespace lockstep::index {
+
+class Quantizer;
+
+// As SearchQuery::plan: each part plans for itself, and observes its scores before it trusts their
+// prediction. A part has too few hits to notice what the check of all hits has.
+inline constexpr std::string_view kFailedPlan = "!";
+
+struct PlannedCatalog {
+  const Quantizer* quantizer = nullptr;
+  uint64_t row_count = 0;
+  // The parts may have rows that were written after the build.
+  bool has_written_rows = false;
+  // For calibration: the rows are a sample, and the query's k stands for this k of the catalog.
+  uint32_t represented_k = 0;
+};
+
+// The state of one query; reusable. Not thread-safe.
+class CatalogPlanner {
+ public:
+  CatalogPlanner();
+  ~CatalogPlanner();
+
+  // Returns false if the query needs more than one pass, such as a probe. Uses only the valid
+  // `vector`, `calibration`, `k`, `search_depth_factor` and `is_item_vector` of `query`, which has
+  // no filter. The quantizer and the calibration outlive AcceptsHits.
+  bool PlanQuery(const PlannedCatalog& catalog, const SearchQuery& query);
+  // The value of SearchQuery::plan.
+  std::string_view GetPlan() const;
+  // Returns whether `hits`, which are at most the best k of all parts in their rank order, agree
+  // with the plan.
+  bool AcceptsHits(std::span<const Hit> hits);
+
+ private:
+  struct State;
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace lockstep::index

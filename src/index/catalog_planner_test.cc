@@ -1,0 +1,132 @@
+#include "index/catalog_planner.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "index/ivf/planning/plan_codec.h"
+#include "index/searcher.h"
+#include "index/testing/test_ivf_version.h"
+
+namespace lockstep::index {
+namespace {
+
+constexpr uint32_t kDimension = 16;
+constexpr uint32_t kK = 100;
+
+class CatalogPlannerTest : public ::testing::Test {
+ protected:
+  static const TestIvfVersion& GetVersion() {
+    static const TestIvfVersion kVersion =
+        BuildTestIvfVersion(Metric::kDot, MakeClusteredItems(8000, kDimension, 1),
+                            MakeClusteredItems(150, kDimension, 2), 4, 0.95, 100);
+    return kVersion;
+  }
+
+  static std::vector<Hit> SearchHits(const SearchQuery& query) {
+    return GetValue(Searcher().Search({&query, 1}, GetVersion().quantizer.get())[0]).hits;
+  }
+
+  // Returns the first query that has a plan, and whose hits agree with it.
+  SearchQuery PlanQuery() {
+    for (const TestItem& item : queries_) {
+      SearchQuery query = {.segments = GetVersion().segments,
+                           .vector = item.vector,
+                           .calibration = &GetVersion().parameters,
+                           .k = kK,
+                           .limit = kK,
+                           .merged_lists = GetVersion().merged_lists};
+      if (!planner_.PlanQuery(catalog_, query)) continue;
+      query.plan = planner_.GetPlan();
+      if (planner_.AcceptsHits(SearchHits(query))) return query;
+    }
+    FailCheck("no query has an accepted plan");
+  }
+
+  const std::vector<TestItem> queries_ = MakeClusteredItems(10, kDimension, 3);
+  const PlannedCatalog catalog_ = {GetVersion().quantizer.get(), 8000, true};
+  CatalogPlanner planner_;
+};
+
+TEST_F(CatalogPlannerTest, RejectsHitsThatContradictThePlan) {
+  SearchQuery query = PlanQuery();
+  const std::vector<Hit> hits = SearchHits(query);
+  const auto accepts_hits = [&](std::span<const Hit> changed_hits) {
+    return planner_.PlanQuery(catalog_, query) && planner_.AcceptsHits(changed_hits);
+  };
+  EXPECT_TRUE(accepts_hits(hits));
+  EXPECT_FALSE(accepts_hits({}));
+  EXPECT_FALSE(accepts_hits(std::span(hits).first(kK - 1)));
+  for (const size_t raised_count : {3U, kK}) {
+    std::vector<Hit> raised_hits = hits;
+    for (Hit& hit : std::span(raised_hits).first(raised_count)) hit.score += 100 * hits[0].score;
+    EXPECT_FALSE(accepts_hits(raised_hits)) << raised_count;
+  }
+}
+
+TEST_F(CatalogPlannerTest, SearchOmitsTheHitsBelowTheFloor) {
+  SearchQuery query = PlanQuery();
+  query.limit = 2000;
+  EXPECT_LT(SearchHits(query).size(), 1000);
+  query.plan = {};
+  EXPECT_EQ(SearchHits(query).size(), 2000);
+}
+
+TEST_F(CatalogPlannerTest, SearchIgnoresAnInvalidPlan) {
+  SearchQuery query = PlanQuery();
+  query.limit = 2000;
+  std::string other_quantizer_plan(query.plan);
+  ++other_quantizer_plan[0];
+  const std::string_view short_plan = query.plan.substr(0, query.plan.size() - 1);
+  query.plan = {};
+  const std::vector<Hit> expected = SearchHits(query);
+  for (const std::string_view plan : {std::string_view(other_quantizer_plan), short_plan}) {
+    query.plan = plan;
+    EXPECT_EQ(SearchHits(query), expected);
+  }
+}
+
+TEST_F(CatalogPlannerTest, PlansNoQueryThatNeedsSeveralPasses) {
+  const SearchQuery query = PlanQuery();
+  SearchQuery deep_query = query;
+  deep_query.k = kCalibratedKs.back() + 1;
+  EXPECT_FALSE(planner_.PlanQuery(catalog_, deep_query));
+  const std::vector<float> zero(kDimension);
+  EXPECT_FALSE(
+      planner_.PlanQuery(catalog_, {.vector = zero, .calibration = query.calibration, .k = kK}));
+  CalibratedParameters calibration = *query.calibration;
+  calibration.vector_queries.distances = {0, 0};
+  EXPECT_FALSE(
+      planner_.PlanQuery(catalog_, {.vector = query.vector, .calibration = &calibration, .k = kK}));
+}
+
+TEST_F(CatalogPlannerTest, DecodesTheEncodedCells) {
+  const Quantizer& quantizer = *GetVersion().quantizer;
+  const uint32_t outlier_cell = quantizer.GetModel().GetOutlierCell();
+  for (const uint32_t stride : {1, 3, 70, 1000}) {
+    PassPlan pass = {.threshold = 2, .coarse_margin = 1.5, .floor = 1, .fine_margin = 0.5};
+    for (uint32_t cell = stride - 1; cell < outlier_cell; cell += stride)
+      pass.cells.push_back({cell, static_cast<uint16_t>(1 + cell % 40 * 1000)});
+    pass.cells.push_back({outlier_cell, UINT16_MAX});
+    std::string bytes;
+    EncodePlan(quantizer, pass, NearestCells{1, 1, 7}, bytes);
+    EXPECT_LE(bytes.size(), 130 + pass.cells.size());
+    PassPlan decoded;
+    std::optional<NearestCells> nearest_cells;
+    ASSERT_TRUE(DecodePlan(bytes, quantizer, decoded, nearest_cells));
+    EXPECT_EQ(nearest_cells, (NearestCells{1, 1, 7}));
+    EXPECT_EQ(
+        std::tie(decoded.threshold, decoded.coarse_margin, decoded.floor, decoded.fine_margin),
+        std::tie(pass.threshold, pass.coarse_margin, pass.floor, pass.fine_margin));
+    EXPECT_TRUE(std::ranges::equal(decoded.cells, pass.cells, [](auto left, auto right) {
+      return left.cell == right.cell && left.bands == right.bands;
+    })) << stride;
+
+    ++pass.cells.back().cell;
+    EncodePlan(quantizer, pass, std::nullopt, bytes);
+    EXPECT_FALSE(DecodePlan(bytes, quantizer, decoded, nearest_cells)) << stride;
+  }
+}
+
+}  // namespace
+}  // namespace lockstep::index

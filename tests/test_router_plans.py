@@ -1,0 +1,121 @@
+"""A router plans the ivf searches of a version that is split over its nodes."""
+
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+import pytest
+from harness import check_answer, measure_recall, run_lockstep
+from harness.blocked_reads import BlockedFile
+from harness.catalog import Catalog
+from harness.store import read_manifest
+from harness.waiting import wait_until
+from harness.written_rows import add_rows, send_changes
+
+ITEM_COUNT = 20_000
+SHARD_COUNT = 6
+K = 100
+
+
+@pytest.fixture(scope="module")
+def arrays(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("arrays")
+    flags = ["--distribution=trained", f"--items={ITEM_COUNT}", "--dimension=32"]
+    run_lockstep("generate", f"--output={directory}", "--query-count=100", *flags)
+    return {path.stem: np.load(path) for path in directory.glob("*.npy")}
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(nodes=3, routers=1, replicas=1)
+
+
+def count_plans(cluster):
+    """Returns the router's plans and failed plans, once it has published those of all answers."""
+    (router,) = cluster.routers
+
+    def count_refusals():
+        return router.get_metric("lockstep_router_queries_total", code="INVALID_ARGUMENT")
+
+    refusal_count = count_refusals()
+    cluster.try_search(np.ones(1), k=0)
+    wait_until(lambda: count_refusals() > refusal_count, "the router's metrics")
+    names = ("lockstep_router_plans_total", "lockstep_router_failed_plans_total")
+    return np.array([router.get_metric(name) for name in names])
+
+
+def wait_for_plans(cluster, space, queries):
+    plan_count, _ = count_plans(cluster)
+
+    def has_new_plan():
+        cluster.search_batch(queries[:5], K, space=space)
+        return count_plans(cluster)[0] > plan_count
+
+    wait_until(has_new_plan, "the router's quantizer")
+
+
+def activate_version(cluster, name, arrays, shards=None):
+    ids = np.arange(ITEM_COUNT, dtype=np.uint64)
+    catalog = Catalog(arrays["vectors"], ids, name, shard_count=SHARD_COUNT, shards=shards)
+    samples = arrays["calibration_queries"][:600]
+    flags = {"index": "ivf", "require_index": True}
+    version = cluster.store.build_version(name, catalog, samples, **flags)
+    cluster.run_command("rollout", name, "--accept-content-change")
+    wait_for_plans(cluster, name, arrays["queries"])
+    return version
+
+
+def measure_queries(cluster, version, queries, omitted_ids=()):
+    """Returns the mean recall, and the plans and failed plans per query."""
+    first_counts = count_plans(cluster)
+    recalls = []
+    for query in queries:
+        answer = cluster.search(query, K, space=version.catalog.space)
+        check_answer(answer, version, query, K, exclude_ids=omitted_ids)
+        recalls.append(measure_recall(answer, version, query, K, exclude_ids=omitted_ids))
+    return np.mean(recalls), *(count_plans(cluster) - first_counts) / len(queries)
+
+
+def test_router_plans_only_while_it_has_the_quantizer(cluster, arrays):
+    version = activate_version(cluster, "hashed", arrays)
+    recall, plan_share, failed_share = measure_queries(cluster, version, arrays["queries"])
+    assert recall >= 0.95 and plan_share >= 0.9 and failed_share <= 0.05
+
+    (router,) = cluster.routers
+    digest = read_manifest(cluster.store, "hashed")["quantizer"]["digest"]
+    (cached_path,) = Path(router.data_directory).rglob(f"*{digest}*")
+    router.terminate()
+    with BlockedFile(cached_path):
+        router.restart()
+        recall, plan_share, _ = measure_queries(cluster, version, arrays["queries"])
+        assert recall >= 0.95 and plan_share == 0
+    wait_for_plans(cluster, "hashed", arrays["queries"])
+
+
+def test_plans_find_hits_that_one_assigned_shard_holds(cluster, arrays):
+    vectors, queries = arrays["vectors"], arrays["queries"]
+    shards = np.argmax(vectors @ queries[:SHARD_COUNT].T, axis=1)
+    version = activate_version(cluster, "assigned", arrays, shards=shards)
+    recall, plan_share, failed_share = measure_queries(cluster, version, queries)
+    assert recall >= 0.95 and plan_share >= 0.9 and failed_share <= 0.05
+
+    best_ids = np.argsort(-vectors @ queries[0])[: 5 * K].tolist()
+    cluster.run_command("blocklist", "add", *best_ids)
+    recall, plan_share, failed_share = measure_queries(cluster, version, queries[:1], best_ids)
+    cluster.run_command("blocklist", "remove", *best_ids)
+    assert recall >= 0.9 and (plan_share, failed_share) == (1, 1)
+
+
+def test_plans_find_written_rows_and_omit_deleted_ones(cluster, arrays):
+    queries = arrays["queries"]
+    version = activate_version(cluster, "written", arrays)
+    cluster.run_command("space", "create", "written", "--dimension=32", "--unverified")
+    version = add_rows(cluster, version, np.float32(1.01) * arrays["vectors"][:2000])
+    recall, plan_share, failed_share = measure_queries(cluster, version, queries)
+    assert recall >= 0.95 and plan_share >= 0.9 and failed_share <= 0.05
+
+    # With so few items left, the nodes ignore the plans, which would all fail.
+    send_changes(cluster, [{"delete": {"id": row}} for row in range(15_000)])
+    version = replace(version, catalog=version.catalog.select_rows(np.arange(15_000, 22_000)))
+    recall, _, _ = measure_queries(cluster, version, queries)
+    assert recall >= 0.95
