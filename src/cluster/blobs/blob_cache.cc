@@ -22,6 +22,7 @@ using namespace std::chrono_literals;
 // One connection to S3 carries less than 100 MB/s.
 constexpr size_t kStoreStreamCount = 4;
 constexpr size_t kJoinedStoreStreamCount = 2;
+// One stream from a saturated peer carries about 10 MB/s.
 constexpr uint32_t kConnectionsPerPeer = 4;
 constexpr Duration kStorePause = 1min;
 
@@ -173,8 +174,9 @@ bool BlobCache::FetchFromPeers(const BlobRequest& request, BlobReceiver& receive
   for (std::vector<std::string> addresses = request.peer_addresses; !addresses.empty();) {
     for (const std::string& address : std::exchange(addresses, {})) {
       if (!receiver.GetCancellation().ok()) return false;
-      const absl::Status status =
-          ReceiveFromSource("peer", {MakePeerStream(address, request.blob)}, receiver);
+      std::vector<RangeReader> streams(kConnectionsPerPeer);
+      std::ranges::generate(streams, [&] { return MakePeerStream(address, request.blob); });
+      const absl::Status status = ReceiveFromSource("peer", streams, receiver);
       if (status.ok()) return true;
       if (absl::IsNotFound(status) && Clock::now() < deadline) addresses.push_back(address);
     }
@@ -185,7 +187,7 @@ bool BlobCache::FetchFromPeers(const BlobRequest& request, BlobReceiver& receive
 
 absl::Status BlobCache::FetchFromStore(const std::string& digest, BlobReceiver& receiver) {
   const std::vector<RangeReader> streams(kStoreStreamCount, MakeStoreStream(digest));
-  const bool has_peer_bytes = receiver.GetOffset() > 0;
+  const bool has_peer_bytes = receiver.HasBytes();
   absl::Status status = ReceiveFromSource("store", streams, receiver);
   // The store's copy is at fault only if all the bytes came from it.
   if (absl::IsDataLoss(status) && has_peer_bytes) {

@@ -59,6 +59,13 @@ absl::Status BlobReceiver::ReceiveBlob(std::span<const RangeReader> streams) {
   return status;
 }
 
+bool BlobReceiver::HasBytes() const {
+  const absl::MutexLock lock(&mutex_);
+  return offset_ > 0 || std::ranges::any_of(ranges_, [](const Range& range) {
+           return range.offset % kRangeBytes != 0 || range.offset == range.end;
+         });
+}
+
 absl::Status BlobReceiver::GetCancellation() const {
   const absl::MutexLock lock(&mutex_);
   return cancellation_;
@@ -68,8 +75,10 @@ absl::Status BlobReceiver::GetCancellation() const {
 size_t BlobReceiver::DivideIntoRanges(size_t stream_count) {
   const uint64_t range_bytes = stream_count > 1 ? kRangeBytes : output_.size();
   const absl::MutexLock lock(&mutex_);
-  ranges_.clear();
   live_stream_count_ = stream_count;
+  std::erase_if(ranges_, [&](const Range& range) { return range.end <= offset_; });
+  if (ranges_.size() > 1) return ranges_.size();
+  ranges_.clear();
   uint64_t offset = offset_;
   do {
     ranges_.push_back({offset, std::min<uint64_t>(offset + range_bytes, output_.size())});
@@ -173,6 +182,10 @@ absl::Status BlobReceiver::VerifyDigest() {
 
 void BlobReceiver::DiscardBytes() {
   offset_ = 0;
+  {
+    const absl::MutexLock lock(&mutex_);
+    ranges_.clear();
+  }
   if (resident_ != nullptr) resident_->SetReadableSize(0);
   digester_ = Digester();
   if (!cache_path_) return;

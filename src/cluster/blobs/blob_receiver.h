@@ -25,15 +25,14 @@ class BlobReceiver {
   BlobReceiver(const BlobRequest& request, std::span<std::byte> output,
                std::optional<std::filesystem::path> cache_path, ResidentBlob* resident);
 
-  // Reads from GetOffset() to the end. A single stream gets one range without an end. Several take
-  // ranges as they become free, and continue those of a stream that fails. Succeeds if the memory
-  // then matches the digest. After DATA_LOSS the offset is 0, and after any other error a call can
-  // resume.
+  // Reads the missing bytes. A single stream gets one range without an end. Several take ranges as
+  // they become free, and continue those of a stream that fails. Succeeds if the memory then
+  // matches the digest. DATA_LOSS discards all bytes, and after any other error a call can resume.
   absl::Status ReceiveBlob(std::span<const RangeReader> streams);
   // Requires a successful ReceiveBlob.
   void CommitCacheFile();
 
-  uint64_t GetOffset() const { return offset_; }
+  bool HasBytes() const;
   // The error that the request's `on_chunk` returned, if any.
   absl::Status GetCancellation() const;
 

@@ -49,8 +49,15 @@ void RecordBusyThreads(TableUpdate& update) {
     return std::ranges::min(CountServingReplicas(table, update.reports, version)) <
            std::min<size_t>(update.options.placement.replicas, table.nodes_size());
   };
-  if ((!is_busier && !is_faster) || std::ranges::any_of(table.active_versions(), lacks_replicas))
+  // Until it retires, the base of a refresh keeps its replaced rows in the merged lists.
+  const auto is_refreshed = [&](const internal::VersionEntry& version) {
+    return std::ranges::count(table.active_versions(), version.space(),
+                              &internal::VersionEntry::space) > 0;
+  };
+  if ((!is_busier && !is_faster) || std::ranges::any_of(table.active_versions(), lacks_replicas) ||
+      std::ranges::any_of(table.previous_versions(), is_refreshed)) {
     return;
+  }
   if (is_busier) peak.set_busy_thread_count(busy_count);
   if (is_faster) peak.set_steady_qps(qps);
 }

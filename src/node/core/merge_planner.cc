@@ -23,17 +23,20 @@ constexpr size_t kMaxDivisionCount = 4;
 using ShardMap = absl::flat_hash_map<std::string_view, uint32_t>;
 
 // Returns the shards that are assigned to `node` and are not draining, in ascending order.
-std::vector<uint32_t> ListHeldShards(const internal::NodeEntry& node, const ShardMap& shard_map) {
+std::vector<uint32_t> ListHeldShards(const internal::NodeEntry& node, const ShardMap& shard_map,
+                                     bool only_routable = false) {
   std::vector<uint32_t> shards;
   for (const internal::Assignment& assignment : node.assignments()) {
     const auto shard = shard_map.find(assignment.segment_digest());
-    if (shard != shard_map.end() && !assignment.draining()) shards.push_back(shard->second);
+    if (shard == shard_map.end() || assignment.draining()) continue;
+    if (!only_routable || assignment.routable()) shards.push_back(shard->second);
   }
   std::ranges::sort(shards);
   return shards;
 }
 
-// Divides the shards of `version` that `node` holds by the nodes which hold a subset of them.
+// Divides the shards of `version` that `node` holds by the nodes which serve a subset of them, or
+// will do so when the version becomes active.
 std::vector<std::vector<uint32_t>> DivideShards(const internal::RoutingTable& table,
                                                 const internal::VersionEntry& version,
                                                 const internal::NodeEntry& node) {
@@ -42,8 +45,11 @@ std::vector<std::vector<uint32_t>> DivideShards(const internal::RoutingTable& ta
     shard_map.emplace(version.segments(shard).digest(), shard);
   const std::vector<uint32_t> shards = ListHeldShards(node, shard_map);
   std::map<uint32_t, std::vector<std::string_view>> subset_holders;
+  const bool is_in_use =
+      !cluster::ContainsManifest(table.next_versions(), version.manifest().digest());
   for (const internal::NodeEntry& other : table.nodes()) {
-    const std::vector<uint32_t> subset = ListHeldShards(other, shard_map);
+    const std::vector<uint32_t> subset =
+        ListHeldShards(other, shard_map, /*only_routable=*/is_in_use && &other != &node);
     if (kMaxDivisionCount * subset.size() < shards.size() || !std::ranges::includes(shards, subset))
       continue;
     for (const uint32_t shard : subset) subset_holders[shard].push_back(other.name());

@@ -22,7 +22,7 @@ bool IsStaged(const internal::RoutingTable& table, const std::string& digest);
 
 // Divides the segments that are assigned to the node, and are not draining, into groups. Each
 // belongs to the first version that lists it, in the order of ListVersions. A search scans a whole
-// group, so a group ends where sub-queries do: if another node holds only some of these shards of
+// group, so a group ends where sub-queries do: if another node serves only some of these shards of
 // a version, and no others, they are a group of their own. A group has about 16 million rows at
 // most.
 std::vector<MergeGroup> ListMergeGroups(const internal::RoutingTable& table,

@@ -24,6 +24,13 @@ internal::VersionEntry MakeMergeableVersion(const std::string& name, size_t shar
   return version;
 }
 
+// Of another node, which serves all of `digests`.
+void ServeSegments(internal::RoutingTable& table, const std::vector<std::string>& digests,
+                   const std::string& node_name) {
+  internal::NodeEntry& node = AssignSegments(table, digests, node_name);
+  for (auto& assignment : *node.mutable_assignments()) assignment.set_routable(true);
+}
+
 TEST(MergeGroupsTest, LargeVersionsAreDividedAtTheBoundariesOfShardGroups) {
   internal::RoutingTable table;
   EditActive(table) = MakeMergeableVersion("a", 48);
@@ -59,8 +66,8 @@ TEST(MergeGroupsTest, ARepairedReplicaOfOtherMirrorsIsAGroupOfItsOwnAndDividesNo
   internal::RoutingTable table;
   EditActive(table) = MakeMergeableVersion("a", 6);
   AssignSegments(table, {"a0", "a1", "a2", "a3"});
-  AssignSegments(table, {"a0", "a1", "a2"}, "mirror");
-  AssignSegments(table, {"a3", "a4", "a5"}, "other");
+  ServeSegments(table, {"a0", "a1", "a2"}, "mirror");
+  ServeSegments(table, {"a3", "a4", "a5"}, "other");
   EXPECT_THAT(ListMergeGroups(table, kTestNodeName),
               testing::UnorderedElementsAre(SizeIs(3), ElementsAre(Key("a3"))));
   EXPECT_THAT(ListMergeGroups(table, "other"), ElementsAre(SizeIs(3)));
@@ -319,21 +326,25 @@ TEST_F(MergePlannerRolloutTest, WholeNodeDividesItsListsLikeItsTrimmedMirrorsBef
   reconciler_.SetLiveUsage({.size_bytes = 80 * kMiB}, {});
   AssignSegments(table_, serving_digests);
   ASSERT_THAT(RunSteps(serving_digests), IsEmpty());
-  AssignSegments(table_, {"a0", "a1", "a2", "a3"}, "second");
-  AssignSegments(table_, {"a4", "a5"}, "third");
+  ServeSegments(table_, {"a0", "a1", "a2", "a3"}, "second");
+  ServeSegments(table_, {"a4", "a5"}, "third");
   AssignSegments(table_, {"a0", "a1", "a2", "a3", "a4", "a5", "b0", "b1"});
   EXPECT_THAT(RunSteps(serving_digests), IsEmpty());
   EXPECT_THAT(ListGroupSizes(), testing::UnorderedElementsAre(4, 2, 2));
 
-  AssignSegments(table_, serving_digests, "second");
-  AssignSegments(table_, serving_digests, "third");
   AssignSegments(table_, serving_digests);
+  for (const int index : {4, 5})
+    table_.mutable_nodes(1)->add_assignments()->set_segment_digest(serving_digests[index]);
+  ServeSegments(table_, serving_digests, "third");
+  EXPECT_THAT(RunSteps(serving_digests), IsEmpty());
+  EXPECT_THAT(ListGroupSizes(), testing::UnorderedElementsAre(4, 2));
+  ServeSegments(table_, serving_digests, "second");
   EXPECT_THAT(RunSteps(serving_digests), IsEmpty());
   EXPECT_THAT(ListGroupSizes(), ElementsAre(6));
 }
 
 TEST_F(MergePlannerRolloutTest, FullNodeKeepsTheListsThatItCannotDivide) {
-  AssignSegments(table_, {"a0", "a1", "a2", "a3"}, "second");
+  ServeSegments(table_, {"a0", "a1", "a2", "a3"}, "second");
   EXPECT_THAT(RunSteps({"a0", "a1", "a2", "a3", "a4", "a5", "b0", "b1"}), IsEmpty());
   EXPECT_THAT(ListGroupSizes(), ElementsAre(6, 2));
 }

@@ -41,7 +41,8 @@ class ListMergerTest : public testing::Test {
 };
 
 TEST_F(ListMergerTest, ReplicaWithAServingPeerIsNotWarmBeforeItsMerge) {
-  AssignSegments(table_, {"a0", "a1"}, "other").mutable_assignments(0)->set_routable(true);
+  for (auto& assignment : *AssignSegments(table_, {"a0", "a1"}, "other").mutable_assignments())
+    assignment.set_routable(true);
   EXPECT_EQ(RunStep(), internal::REPLICA_STATE_WARMING);
 }
 
