@@ -37,6 +37,10 @@ struct ScanRange {
   // A refined row is appended to `estimates` if its score plus `fine_margin` errors reaches this.
   float min_score = 0;
   float fine_margin = 0;
+  // Multiplies the errors of both codes.
+  float error_factor = 1;
+  // Added to the slots of the estimates.
+  uint32_t slot_offset = 0;
   // Null, or one word per block from that of `begin_slot` on, with a bit set for each slot to scan.
   // If very few bits are set, all of their rows are refined.
   const uint64_t* slot_masks = nullptr;

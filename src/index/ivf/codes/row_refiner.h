@@ -219,21 +219,24 @@ class RowRefiner {
     const float scale = match.terms[0] * factors.scales[slot];
     estimates_[estimate_count_++] = {
         range.estimates,
-        {.slot = candidate.slot,
+        {.slot = range.slot_offset + candidate.slot,
          .score = range.weights[1] * factors.min_bias + range.weights[2] * factors.min_weight +
                   (match.terms[1] * bias + match.terms[2] * weight +
                    scale * (static_cast<float>(sum) + range.sum_offset)),
-         .error =
-             scale * range.error * factors.fine_error +
-             ScheduledRange::kTermError * (std::abs(match.terms[1]) + std::abs(match.terms[2]))}};
+         .error = range.error_factor * (scale * range.error * factors.fine_error +
+                                        ScheduledRange::kTermError * (std::abs(match.terms[1]) +
+                                                                      std::abs(match.terms[2])))}};
   }
 
   // The scan evicts the outputs from the caches, so they are written together.
   [[gnu::noinline]] void FlushEstimates() {
-    for (const auto& [output, estimate] :
-         std::span(estimates_).first(std::exchange(estimate_count_, 0))) {
-      output->push_back(estimate);
+    const auto estimates = std::span(estimates_).first(std::exchange(estimate_count_, 0));
+    for (const auto& [output, estimate] : estimates) PrefetchLine(output);
+    for (const auto& [output, estimate] : estimates) {
+      // The next estimates probably fill this line and reach another.
+      PrefetchBytes(std::to_address(output->end()), 2 * kLineBytes);
     }
+    for (const auto& [output, estimate] : estimates) output->push_back(estimate);
   }
 
   static constexpr size_t kCandidateCount =

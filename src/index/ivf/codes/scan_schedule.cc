@@ -41,7 +41,8 @@ constexpr int64_t kSparseKey = INT64_MAX;
   const QueryTables& tables = *range.tables;
   const float cosine = center_product * tables.inverse_norm;
   const float squared_sine = std::max(1 - cosine * cosine, 0.0F);
-  const float term_margin = ScheduledRange::kTermError * range.fine_margin;
+  const float fine_margin = range.fine_margin * range.error_factor;
+  const float term_margin = ScheduledRange::kTermError * fine_margin;
   output.weights = {tables.fine_unit, tables.alpha, center_product, tables.alpha};
   output.margin_weights = {0, term_margin * std::abs(tables.alpha),
                            term_margin * std::abs(center_product), tables.alpha};
@@ -50,19 +51,21 @@ constexpr int64_t kSparseKey = INT64_MAX;
   output.error =
       tables.fine_error * __builtin_elementwise_sqrt(squared_sine + kCenterErrorVariance);
   output.sum_offset = tables.fine_offset;
-  output.sum_margin = range.fine_margin * output.error;
+  output.sum_margin = fine_margin * output.error;
   output.min_score = range.min_score;
   output.coarse_entries = tables.GetCoarseEntries();
   output.slot_masks = range.slot_masks;
   output.begin_slot = range.begin_slot;
   output.end_slot = range.end_slot;
+  output.slot_offset = range.slot_offset;
+  output.error_factor = range.error_factor;
   output.test_terms = {
       .alpha = tables.alpha,
       .center_product = center_product,
       .coarse_unit = tables.coarse_unit,
       .inverse_unit = tables.inverse_coarse_unit,
       .coarse_error = tables.coarse_error * __builtin_elementwise_sqrt(squared_sine),
-      .coarse_margin = range.coarse_margin,
+      .coarse_margin = range.coarse_margin * range.error_factor,
       .threshold = range.threshold};
 }
 
@@ -121,6 +124,8 @@ uint32_t ScanSchedule::FindTable(const CodeList& codes) {
   constexpr Keys kLanes = {0, 1, 2, 3, 4, 5, 6, 7};
   const size_t range_count = sort_keys_.size();
   ranges_.resize(std::max(ranges_.size(), range_count));
+  // They are written in no order, and the last scan has evicted them.
+  PrefetchBytes(ranges_.data(), range_count * sizeof(ScheduledRange));
   tie_counts_.assign(range_count, 0);
   sort_keys_.resize(range_count + 8);
   const QueryTables* prefetched_tables = nullptr;

@@ -26,7 +26,8 @@ struct TestTerms {
   Value threshold;
 };
 
-// A ScanRange with the terms of its query and list. Refining reads only its first cache line.
+// A ScanRange with the terms of its query and list. A row that refining rejects needs only its
+// first cache line.
 struct alignas(64) ScheduledRange {
   // The lanes are those of BlockFactors' first four floats.
   using Quad = float __attribute__((ext_vector_type(4)));
@@ -66,6 +67,8 @@ struct alignas(64) ScheduledRange {
   const uint64_t* slot_masks;
   uint32_t begin_slot;
   uint32_t end_slot;
+  uint32_t slot_offset;
+  float error_factor;
   TestTerms<float> test_terms;
   // Its masks leave so few slots that refining all of them is faster than a coarse scan.
   bool is_sparse;

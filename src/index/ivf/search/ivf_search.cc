@@ -98,8 +98,9 @@ IvfSearch::Status IvfSearch::RunPasses(IvfScratch& scratch) {
   while (PreparePass(scratch.instruction_set)) {
     const bool is_probe = !is_plan_complete_ && GetPass().is_probe;
     if (!is_probe && pass_.GetSlotCount() > kMaxPrivateSlotCount) return Status::kNeedsPass;
-    scratch.scanner.AddQuery(target_, pass_.GetRanges());
+    scratch.scanner.AddQuery(target_, /*partition=*/0, pass_.GetRanges());
     scratch.scanner.ScanBatch();
+    candidates_.FinishPass(rows_);
     if (const std::optional<Status> status = CheckPass(scratch)) return *status;
   }
   is_declined_ = true;
@@ -133,6 +134,8 @@ bool IvfSearch::PreparePass(InstructionSet instruction_set) {
       rows_.GetMaxPassingCount() * SearchResult::kRescoringCost < pass_.GetSlotCount()) {
     return false;
   }
+  // A private pass uses the first output.
+  candidates_.StartPass(pass_.GetPartitionMask() | 1);
   work_.scanned_row_count += pass_.GetSlotCount();
   work_.lookup_count += pass_.GetRanges().size();
   work_.round_count += pass_.GetRanges().empty() ? 0 : 1;
@@ -146,6 +149,7 @@ uint64_t IvfSearch::GetPassCost() const {
 }
 
 IvfSearch::Status IvfSearch::FinishPass(IvfScratch& scratch) {
+  candidates_.FinishPass(rows_);
   rescoring_budget_ = GetRescoringBudget(*query_);
   const std::optional<Status> status = CheckPass(scratch);
   return status.has_value() ? *status : RunPasses(scratch);
@@ -226,7 +230,8 @@ bool IvfSearch::RescoreCandidates(IvfScratch& scratch) {
     for (uint32_t& index : rows) {
       keys[index] = kLowestKey;
       error_sum += estimates[index].error;
-      index = rescored_estimates_.emplace_back(estimates[index]).slot;
+      rescored_estimates_.push_back(estimates[index]);
+      index = estimates[index].slot;
     }
     if (max_threshold == kInfinity && rows.size() >= step_size) {
       max_threshold = DecodeSortKey(min_key) - margin * error_sum / static_cast<float>(rows.size());

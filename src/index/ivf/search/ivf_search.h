@@ -58,13 +58,15 @@ class IvfSearch {
   // Each is thread-safe. The prefetches of many searches overlap, and spare QueuePartition a chain
   // of cache misses.
   void PrefetchPartition(size_t partition) const {
-    __builtin_prefetch(pass_.GetRanges(partition).data());
+    __builtin_prefetch(&pass_.GetRanges(partition).front());
+    __builtin_prefetch(&pass_.GetRanges(partition).back());
+    __builtin_prefetch(&tables_);
     __builtin_prefetch(&rows_.GetTables().front());
     __builtin_prefetch(&target_);
     __builtin_prefetch(static_cast<const void*>(&target_.sink));
   }
   void QueuePartition(size_t partition, BatchScanner& scanner) const {
-    scanner.AddQuery(target_, pass_.GetRanges(partition));
+    scanner.AddQuery(target_, partition, pass_.GetRanges(partition));
   }
   Status FinishPass(IvfScratch& scratch);
 
@@ -132,8 +134,7 @@ class IvfSearch {
   bool is_declined_ = false;
   // The rows that the current call may still rescore.
   size_t rescoring_budget_ = 0;
-  // Written by the scanning threads, so it has a cache line of its own.
-  alignas(64) CandidateSink candidates_;
+  CandidateSink candidates_;
 };
 
 }  // namespace lockstep::index

@@ -38,6 +38,7 @@ void RowSet::StartQuery(const SearchQuery& query, const IvfModel& model) {
   masked_ids_ = blocked_fraction_ >= kMinMaskedFraction ? query.blocked_id_set : nullptr;
   table_count_ = slot_count_ = row_count_ = named_row_count_ = live_row_count_ = 0;
   max_passing_count_ = listed_row_count_ = 0;
+  scans_unnamed_rows_ = false;
   list_sizes_.clear();
   segment_list_sizes_.clear();
   segments_.clear();
@@ -86,7 +87,7 @@ void RowSet::AddMergedLists(const MergedLists& merged, uint32_t outlier_cell) {
       is_partial &&
       (HasFilter() || static_cast<float>(named_row_count) <
                           kMaxMaskedNamedFraction * static_cast<float>(merged.GetRowCount()));
-  table.erases_unnamed_rows = is_partial && !table.masks_unnamed_rows;
+  scans_unnamed_rows_ |= is_partial && !table.masks_unnamed_rows;
   table.has_masks = HasFilter() || table.masks_unnamed_rows;
   if (has_conditions_ || masks_deleted_rows_) StartSegmentMatchers(table);
   if (!table.has_changes) max_passing_count_ += table.matcher.GetMaxPassingCount();
@@ -116,8 +117,7 @@ RowSet::Table& RowSet::AddTable(const FilterIndex& filter_index, const RowChange
   if (tables_.size() == table_count_) tables_.emplace_back();
   Table& table = tables_[table_count_++];
   table.merged = nullptr;
-  table.erases_unnamed_rows = table.masks_unnamed_rows = table.has_changes = table.is_written =
-      false;
+  table.masks_unnamed_rows = table.has_changes = table.is_written = false;
   table.has_masks = true;
   table.first_row = slot_count_;
   table.first_segment = segments_.size();
@@ -247,13 +247,16 @@ void RowSet::ClearUnnamedRows(const Table& table, size_t first_word,
   });
 }
 
-void RowSet::EraseUnnamedRows(const Table& table, std::vector<FineEstimate>& estimates) const {
+size_t RowSet::RemoveUnnamedRows(std::span<FineEstimate> estimates) const {
+  if (!scans_unnamed_rows_) return estimates.size();
+  for (const FineEstimate& estimate : estimates) PrefetchSource(estimate.slot);
   size_t kept_count = 0;
   for (const FineEstimate estimate : estimates) {
+    const Table& table = FindTable(estimate.slot);
     estimates[kept_count] = estimate;
-    kept_count += ResolveSlot(table, estimate.slot).segment != nullptr ? 1 : 0;
+    kept_count += ResolveSlot(table, estimate.slot - table.first_row).segment != nullptr ? 1 : 0;
   }
-  estimates.resize(kept_count);
+  return kept_count;
 }
 
 void RowSet::ClearBlockedRows(const Table& table, size_t first_word,
@@ -306,6 +309,12 @@ const RowSet::Table& RowSet::FindTable(uint32_t row) const {
   return *std::prev(std::ranges::upper_bound(GetTables(), row, {}, &Table::first_row));
 }
 
+void RowSet::PrefetchSource(uint32_t row) const {
+  const Table& table = FindTable(row);
+  if (table.merged == nullptr) return;
+  __builtin_prefetch(&table.merged->GetRowSources()[row - table.first_row], 0, 2);
+}
+
 RowReference RowSet::ResolveSlot(const Table& table, uint32_t slot) const {
   if (table.merged == nullptr) return {&GetSegment(table), slot};
   const uint32_t source = table.merged->GetRowSources()[slot];
@@ -329,11 +338,7 @@ uint32_t RowSet::FindListKey(uint32_t row) const {
 
 void RowSet::ResolveRows(std::span<const uint32_t> rows,
                          std::vector<RowReference>& references) const {
-  for (const uint32_t row : rows) {
-    const Table& table = FindTable(row);
-    if (table.merged != nullptr)
-      __builtin_prefetch(&table.merged->GetRowSources()[row - table.first_row]);
-  }
+  for (const uint32_t row : rows) PrefetchSource(row);
   references.resize(rows.size());
   std::ranges::transform(rows, references.begin(), [&](uint32_t row) {
     const Table& table = FindTable(row);

@@ -37,9 +37,8 @@ class RowSet {
     // The index in `segments_` of the table's first segment.
     size_t first_segment = 0;
     // The rows of the segments that the query does not name are either masked, as by a filter, or
-    // left to EraseUnnamedRows.
+    // left to RemoveUnnamedRows.
     bool masks_unnamed_rows = false;
-    bool erases_unnamed_rows = false;
     // For merged lists: the masks depend on the changes of one of the segments.
     bool has_changes = false;
     // It is the own lists of its segments.
@@ -80,8 +79,8 @@ class RowSet {
   // unused slot may pass.
   void FillMasks(const Table& table, size_t first_word, std::span<uint64_t> masks) const;
 
-  // The slots of `estimates` are those of `table`, which has merged lists.
-  void EraseUnnamedRows(const Table& table, std::vector<FineEstimate>& estimates) const;
+  // Moves the estimates of named rows to the front, and returns their number.
+  size_t RemoveUnnamedRows(std::span<FineEstimate> estimates) const;
 
   // Requires a table without merged lists.
   const Segment& GetSegment(const Table& table) const { return *segments_[table.first_segment]; }
@@ -106,6 +105,7 @@ class RowSet {
   void FillPassingMasks(const Table& table, size_t first_word, std::span<uint64_t> masks) const;
   void ClearBlockedRows(const Table& table, size_t first_word, std::span<uint64_t> masks) const;
   const Table& FindTable(uint32_t row) const;
+  void PrefetchSource(uint32_t row) const;
   RowReference ResolveSlot(const Table& table, uint32_t slot) const;
 
   // Later elements only keep their memory.
@@ -134,6 +134,8 @@ class RowSet {
   // Those of them that are not deleted.
   size_t live_row_count_ = 0;
   bool masks_deleted_rows_ = false;
+  // A table has unnamed rows that it does not mask.
+  bool scans_unnamed_rows_ = false;
   size_t max_passing_count_ = 0;
 };
 
