@@ -49,6 +49,8 @@ class Rescorer {
 
   // The hits that decide the result: the limit, and one more that shows whether it is truncated.
   size_t GetRequiredHitCount() const { return required_count_; }
+  // The rows that would have been hits, at least for a while.
+  size_t GetRejectedCount() const { return rejected_count_; }
   // No row with a lower score can change the result. Never decreases during a query.
   float GetThreshold() const { return cutoff_.score; }
   // Returns false if neither `hit` nor any that ranks after it can change the result.

@@ -20,6 +20,9 @@ constexpr size_t kMaxRetainedCandidateCount = 1 << 14;
 // the best candidates, plus this many standard deviations.
 constexpr float kMaxWrittenExcess = 2;
 constexpr float kCountDeviationCount = 4;
+// A plan holds its recall while at most this multiple of the limit is rejected above the last hit,
+// besides the uniform share of such rows.
+constexpr float kMaxRejectedFraction = 0.1F;
 
 size_t GetRescoringBudget(const SearchQuery& query) {
   return kMaxRescoredValueCount / std::max<size_t>(query.vector.size(), 128);
@@ -45,6 +48,7 @@ IvfSearch::Status IvfSearch::StartQuery(const SearchQuery& query, const Quantize
   candidates_.refined_row_count = 0;
   is_plan_complete_ = is_rescoring_ = scans_written_rows_ = false;
   rescored_written_count_ = 0;
+  excess_rejection_count_ = 0;
   rescoring_budget_ = GetRescoringBudget(query);
   rows_.StartQuery(query, model);
   is_declined_ = rows_.GetMaxPassingCount() <= kMaxUnscannedRowsPerHit * (size_t{query.limit} + 1);
@@ -67,27 +71,31 @@ void IvfSearch::AdaptGivenPass() {
 }
 
 void IvfSearch::StartPlanner(InstructionSet instruction_set) {
-  planner_.StartQuery(instruction_set, {.quantizer = quantizer_,
-                                        .calibration = query_->calibration,
-                                        .query = &terms_,
-                                        .list_sizes = rows_.GetListSizes(),
-                                        .row_count = static_cast<float>(rows_.GetListedRowCount()),
-                                        .named_fraction = rows_.GetNamedFraction(),
-                                        .passing_fraction = rows_.EstimatePassingFraction(),
-                                        .has_filter = rows_.HasFilter(),
-                                        .rejects_best_rows = RejectsBestRows(),
-                                        .k = std::max(query_->k, query_->limit),
-                                        // One more hit shows that the result is truncated.
-                                        .limit = query_->limit + 1,
-                                        .minimum_score = terms_.ScaleScore(query_->minimum_score),
-                                        .search_depth_factor = query_->search_depth_factor,
-                                        .is_item_vector = query_->is_item_vector});
+  const auto limit = static_cast<float>(query_->limit + 1);
+  planner_.StartQuery(instruction_set,
+                      {.quantizer = quantizer_,
+                       .calibration = query_->calibration,
+                       .query = &terms_,
+                       .list_sizes = rows_.GetListSizes(),
+                       .row_count = static_cast<float>(rows_.GetListedRowCount()),
+                       .named_fraction = rows_.GetNamedFraction(),
+                       .passing_fraction = rows_.EstimatePassingFraction() *
+                                           (limit / (limit + excess_rejection_count_)),
+                       .has_filter = rows_.HasFilter() || excess_rejection_count_ > 0,
+                       .rejects_best_rows = RejectsBestRows(),
+                       .k = std::max(query_->k, query_->limit),
+                       // One more hit shows that the result is truncated.
+                       .limit = query_->limit + 1,
+                       .minimum_score = terms_.ScaleScore(query_->minimum_score),
+                       .search_depth_factor = query_->search_depth_factor,
+                       .is_item_vector = query_->is_item_vector});
 }
 
 void IvfSearch::RestartPasses(InstructionSet instruction_set) {
   const IvfModel& model = quantizer_->GetModel();
   candidates_.estimates.clear();
   rescored_estimates_.clear();
+  removed_row_count_ = 0;
   rescorer_.StartQuery(*query_, model.metric, instruction_set,
                        is_plan_given_ ? 0 : planner_.GetObservedRowCount());
   pass_.StartQuery(rows_, terms_, model);
@@ -164,12 +172,31 @@ std::optional<IvfSearch::Status> IvfSearch::CheckPass(IvfScratch& scratch) {
   if (is_rescoring_) return Status::kNeedsPass;
   if (!is_plan_complete_) {
     if (!is_plan_given_ && PlanNextPass(scratch)) return std::nullopt;
+    if (ReplanForRejectedRows(scratch.instruction_set)) return std::nullopt;
     is_plan_complete_ = true;
     scans_written_rows_ = NeedsAllWrittenRows();
     if (scans_written_rows_) return std::nullopt;
   }
   if (terms_.ScaleScore(rescorer_.GetThreshold()) < extra_threshold_) return std::nullopt;
   return Status::kFinished;
+}
+
+bool IvfSearch::ReplanForRejectedRows(InstructionSet instruction_set) {
+  const auto count = static_cast<float>(removed_row_count_ + rescorer_.GetRejectedCount());
+  const float max_count = AddCountMargin(kMaxRejectedFraction * static_cast<float>(query_->limit));
+  if (count <= max_count || excess_rejection_count_ > 0 || rows_.HasFilter() ||
+      query_->max_group_count > 0) {
+    return false;
+  }
+  const float uniform_count =
+      (1 - rows_.EstimatePassingFraction()) * static_cast<float>(rescored_estimates_.size());
+  if (count <= max_count + uniform_count + kCountDeviationCount * std::sqrt(uniform_count))
+    return false;
+  excess_rejection_count_ = count - uniform_count;
+  is_plan_given_ = false;
+  StartPlanner(instruction_set);
+  RestartPasses(instruction_set);
+  return true;
 }
 
 std::span<const uint32_t> IvfSearch::FindNearestCells(InstructionSet instruction_set) {
@@ -236,7 +263,9 @@ bool IvfSearch::RescoreCandidates(IvfScratch& scratch) {
     if (max_threshold == kInfinity && rows.size() >= step_size) {
       max_threshold = DecodeSortKey(min_key) - margin * error_sum / static_cast<float>(rows.size());
     }
-    rows = rows.first(rows_.RemoveBlockedRows(rows));
+    const size_t kept_count = rows_.RemoveBlockedRows(rows);
+    removed_row_count_ += rows.size() - kept_count;
+    rows = rows.first(kept_count);
     rows_.ResolveRows(rows, scratch.references);
     rescorer_.RescoreRows(scratch.references);
     rescorer_.SelectBestHits();

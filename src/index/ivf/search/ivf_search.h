@@ -94,6 +94,9 @@ class IvfSearch {
   void ObserveRows(IvfScratch& scratch) const;
   // See SearchPlanner::PlanNextPass.
   bool PlanNextPass(IvfScratch& scratch);
+  // Deleted and blocked rows move the hits to lower ranks, which the scores may not reveal. If many
+  // of the best rows were such, this restarts the search once, as for a filter, and returns true.
+  bool ReplanForRejectedRows(InstructionSet instruction_set);
   // Returns the NearestCells, or nothing unless written rows have cells.
   std::span<const uint32_t> FindNearestCells(InstructionSet instruction_set);
   // Neither training nor calibration has seen the written rows, so the plan is valid for them only
@@ -102,7 +105,8 @@ class IvfSearch {
   // The request may reject many of the best rows. A search by id excludes only one.
   bool RejectsBestRows() const {
     return query_->exclude_ids.size() > 1 || query_->excludes_string_ids ||
-           query_->max_group_count > 0 || query_->plan == kFailedPlan;
+           query_->max_group_count > 0 || query_->plan == kFailedPlan ||
+           excess_rejection_count_ > 0;
   }
 
   const SearchQuery* query_ = nullptr;
@@ -129,6 +133,10 @@ class IvfSearch {
   bool scans_written_rows_ = false;
   // The part of `work_.rescored_row_count` that is written rows.
   size_t rescored_written_count_ = 0;
+  // The part of `rescored_estimates_` that was known to be blocked.
+  size_t removed_row_count_ = 0;
+  // Set by ReplanForRejectedRows.
+  float excess_rejection_count_ = 0;
   // The last pass has been scanned, and the next only continues to rescore its candidates.
   bool is_rescoring_ = false;
   bool is_declined_ = false;

@@ -126,6 +126,31 @@ TEST_P(IvfSearchTest, MeetsTheTargetRecallOnUnseenQueriesForEveryK) {
   EXPECT_GE(MeasureMeanRecall(GetCatalog(), {.limit = kMaxK}, 2), 0.99);
 }
 
+TEST(IvfSearchRecallTest, HoldsBelowBlockedBestItemsOfUnequalNorms) {
+  std::vector<TestItem> items = MakeGaussianItems(kItemCount, kDimension, 1);
+  const std::vector<float> exponents = MakeGaussianVector(kItemCount, 2);
+  for (TestItem& item : items) {
+    for (float& value : item.vector) value *= std::exp(exponents[item.id] / 2);
+  }
+  const TestCatalog catalog =
+      BuildCatalog(Metric::kDot, std::move(items), 1, MakeGaussianItems(600, kDimension, 3));
+  for (const uint32_t blocked_count : {50, 100, 200}) {
+    double recall = 0;
+    for (const TestItem& query : MakeGaussianItems(30, kDimension, 4)) {
+      std::vector<uint64_t> ids;
+      for (const Hit& hit : SearchByBruteForce(Metric::kDot, catalog.items,
+                                               {.vector = query.vector, .limit = blocked_count})
+                                .hits) {
+        ids.push_back(hit.id);
+      }
+      std::ranges::sort(ids);
+      recall +=
+          MeasureRecall(catalog, {.vector = query.vector, .limit = 100, .blocked_ids = ids}) / 30;
+    }
+    EXPECT_GE(recall, 0.95) << blocked_count << " blocked items";
+  }
+}
+
 TEST_P(IvfSearchTest, SeveralVectorsHoldRecallAndGiveTheMaximumScore) {
   const std::vector<float> distant_vectors = JoinVectors(MakeClusteredItems(7, kDimension, 5));
   EXPECT_GE(MeasureMeanRecall(GetCatalog(), {.further_vectors = distant_vectors, .limit = 300}, 10),
