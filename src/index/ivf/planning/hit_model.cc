@@ -27,9 +27,6 @@ constexpr float kMaxDistance = 11;
 // more, and the next one this part of it.
 constexpr float kFirstTieBreaker = 0x1p-48F;
 constexpr float kTieBreakerFactor = 0.7F;
-// In rows: what a cell costs besides its rows, such as the rest of a block and the first cache
-// miss.
-constexpr float kCellCost = 48;
 // Of PredictScore. A step is at most a factor times the last one.
 constexpr int kNewtonStepCount = 5;
 constexpr int kMaxSolverStepCount = 60;
@@ -439,7 +436,7 @@ float HitModel::SelectLists(const Goal& goal) {
       bins[i] = {bin.probabilities, rows, hits};
       if (bin.scanned_bands != 0) continue;
       // No list is denser than the best set of lists with the cost of their cells.
-      const float cost = kCellCost * bin.cell_count;
+      const float cost = goal.cell_cost * bin.cell_count;
       const Integers lanes = bin.probabilities >= __builtin_reduce_max(hits / (rows + cost));
       const float density = SumLanes(lanes ? hits : 0) / (SumLanes(lanes ? rows : 0) + cost);
       bins[i].densities = __builtin_elementwise_min(bin.probabilities, Floats(density));

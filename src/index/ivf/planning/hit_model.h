@@ -63,6 +63,9 @@ class HitModel {
     float max_row_count = 0;
     // In the lists that remain unscanned.
     float max_missed_hit_count = 0;
+    // In rows: what a cell costs besides its rows, such as the rest of a block and the first cache
+    // miss.
+    float cell_cost = 48;
   };
 
   // `list_sizes` and `row_count` are those of PlannerInput, and `row_fraction` is the part of those

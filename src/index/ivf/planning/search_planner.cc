@@ -60,6 +60,11 @@ constexpr float kMinRowsPerHit = 4;
 // A pass has at most this many rows, or this multiple of a typical search's.
 constexpr float kMaxPassRowCount = 262'144;
 constexpr float kMaxPassFactor = 8;
+// In rows: the ranges of a cell on about 8 nodes, or this part of a smaller catalog. The true
+// number of nodes gains little, and would give each layout another plan than calibration has
+// measured.
+constexpr float kSplitCellCost = 1600;
+constexpr float kMaxCellCostFraction = 0.001F;
 
 SearchParameters ChooseLevel(const RequestParameters& calibration, uint32_t k) {
   const size_t level = std::ranges::lower_bound(kCalibratedKs, k) - kCalibratedKs.begin();
@@ -92,6 +97,7 @@ void PassPlan::ReduceFineMargin(float limit, float hit_count) {
 }
 
 void SearchPlanner::StartQuery(InstructionSet instruction_set, const PlannerInput& input) {
+  is_single_pass_ = false;
   StartModel(instruction_set, input);
   PlanPass({});
 }
@@ -102,6 +108,7 @@ bool SearchPlanner::StartSinglePass(InstructionSet instruction_set, const Planne
       ChooseLevel(GetRequestParameters(input), input.k).max_count_error > kMaxUnprobedCountError) {
     return false;
   }
+  is_single_pass_ = true;
   StartModel(instruction_set, input);
   return !NeedsShortFirstPass() && PlanPass({}) && !is_partial_ && pass_.floor > kNoThreshold;
 }
@@ -279,6 +286,10 @@ HitModel::Prediction SearchPlanner::SelectLists(const Evidence& evidence) {
                        scanned_count,
       .max_row_count = std::max(kMaxPassRowCount, kMaxPassFactor * typical_row_count),
       .max_missed_hit_count = allowed_count};
+  if (is_single_pass_) {
+    goal.cell_cost =
+        std::clamp(kMaxCellCostFraction * model_.GetRowCount(), goal.cell_cost, kSplitCellCost);
+  }
   const bool is_short = is_first && NeedsShortFirstPass();
   // The hits of a distant query may be outliers, whose true scores then spare it the cells.
   pass_.is_probe = is_short && !is_distant_;

@@ -172,6 +172,8 @@ class SearchPlanner {
   // Multiplies the rows that are expected to reach the floor; it grows with each restart.
   float floor_factor_ = 1;
   uint32_t pass_count_ = 0;
+  // The pass is for all nodes.
+  bool is_single_pass_ = false;
   bool has_scanned_outliers_ = false;
   // The last pass has left lists that the tolerance requires.
   bool is_partial_ = false;
