@@ -49,6 +49,7 @@ describes the code of its time; [the manual](../README.md#documentation) describ
 - [One `ivf` search](ivf-search.md)
 - [`ivf` searches in shared passes](ivf-shared-passes.md)
 - [Which rows a query scans: one check-and-widen rule](ivf-check-and-widen.md)
+- [One plan for all nodes of a query](ivf-plan-once.md)
 - [Product codes and the list-major scan](ivf-product-codes.md)
 - [A learned basis, and the choice of cells without a search](ivf-learned-basis.md)
 - [Written rows in `ivf` lists](ivf-written-rows.md)

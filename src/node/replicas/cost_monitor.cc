@@ -70,6 +70,9 @@ absl::Status TimeParts(const std::shared_ptr<const Catalog>& catalog, std::span<
   const size_t first_row = absl::Uniform<uint32_t>(absl::BitGen());
   std::vector<SearchSample> samples;
   std::vector<double> scales;
+  // The parts are compared, so either all or none of them include the time of a plan.
+  const bool has_plans = std::ranges::all_of(
+      parts, [](const Part& part) { return part.shards.size() < part.version.replicas.size(); });
   for (Part part : parts) {
     const LoadedVersion& loaded = *part.version.loaded;
     SearchSample& sample = samples.emplace_back();
@@ -92,6 +95,7 @@ absl::Status TimeParts(const std::shared_ptr<const Catalog>& catalog, std::span<
       internal::SubQuery query;
       query.mutable_vector()->Add(vector.begin(), vector.end());
       query.set_limit(part.k);
+      if (has_plans) AddPlan(loaded, query);
       AddSubQuery(catalog, part.version, part.shards, std::move(query), sample);
     }
   }

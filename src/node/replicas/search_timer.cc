@@ -5,6 +5,8 @@
 #include <numeric>
 
 #include "common/process.h"
+#include "index/catalog_planner.h"
+#include "manifest/manifest.h"
 
 namespace lockstep::node {
 namespace {
@@ -54,8 +56,10 @@ absl::StatusOr<SearchCost> TimeBatch(const SearchSample& sample, size_t batch_in
 // ResolveTarget would also record a use of the version, which delays its retirement.
 TargetPointer MakeBaseTarget(const std::shared_ptr<const Catalog>& catalog,
                              const ServedVersion& version, std::span<const uint32_t> shards) {
-  SearchTarget target{
-      .shards = {shards.begin(), shards.end()}, .catalog = catalog, .version = &version};
+  SearchTarget target{.shards = {shards.begin(), shards.end()},
+                      .catalog = catalog,
+                      .version = &version,
+                      .accepts_plans = true};
   for (const uint32_t shard : shards) target.segments.push_back(version.replicas[shard]->segment);
   return std::make_shared<const SearchTarget>(std::move(target));
 }
@@ -68,6 +72,20 @@ double EstimateFixedSeconds(const SearchCost& large, const SearchCost& small) {
       row_count > 0 ? (large.cpu_seconds - small.cpu_seconds) / row_count : 0;
   return std::clamp(large.cpu_seconds - (row_seconds * large.scanned_row_count), 0.0,
                     large.cpu_seconds);
+}
+
+void AddPlan(const LoadedVersion& version, internal::SubQuery& query) {
+  if (version.quantizer == nullptr || query.has_filter() ||
+      query.attribute_query().max_group_count() > 0)
+    return;
+  thread_local index::CatalogPlanner planner;
+  if (planner.PlanQuery({version.quantizer.get(), manifest::GetRowCount(version.manifest)},
+                        {.vector = MakeSpan(query.vector()),
+                         .calibration = version.calibration.get(),
+                         .k = query.limit()})) {
+    query.set_k(query.limit());
+    query.mutable_plan()->assign(planner.GetPlan());
+  }
 }
 
 void AddSubQuery(const std::shared_ptr<const Catalog>& catalog, const ServedVersion& version,

@@ -31,6 +31,9 @@ struct SearchCost {
 // line through both costs. It is the whole time if `small` scans no fewer rows.
 double EstimateFixedSeconds(const SearchCost& large, const SearchCost& small);
 
+// Gives `query`, whose limit is its k, the plan that a router would make for a split version.
+void AddPlan(const LoadedVersion& version, internal::SubQuery& query);
+
 // Adds the sub-query that a router would send for `shards` of `query`, whose limit is the k of the
 // whole query.
 void AddSubQuery(const std::shared_ptr<const Catalog>& catalog, const ServedVersion& version,

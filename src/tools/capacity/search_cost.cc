@@ -133,6 +133,9 @@ class CostMeter {
       const std::span<const float> vector = queries_.GetRow(row % queries_.GetRowCount());
       internal::SubQuery query = sub_query_;
       query.mutable_vector()->Add(vector.begin(), vector.end());
+      const Duration start_time = GetThreadCpuTime();
+      if (hosts_.size() > 1) node::AddPlan(*version_.loaded, query);
+      cost.search_time += GetThreadCpuTime() - start_time;
       for (size_t host = 0; host < hosts_.size(); ++host) {
         samples[host].batch_size = batch_size;
         node::AddSubQuery(catalog_, version_, hosts_[host], query, samples[host]);
