@@ -99,6 +99,7 @@ describes the code of its time; [the manual](../README.md#documentation) describ
 - [Fan-out and truncation](fan-out.md)
 - [Hedging](hedging.md)
 - [Scatter in batches](scatter-in-batches.md)
+- [The tail on noisy hosts](noisy-hosts.md)
 - [Admission control in the router](admission-control.md)
 - [Wide clusters](wide-clusters.md)
 - [Hedging and failover in the C++ client](client-hedging.md)

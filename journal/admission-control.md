@@ -170,3 +170,25 @@ With the limit from 25 ms and the smaller hedge budget, `tail_latency.py --slowd
 replicas and 500,000 `easy` items gave the figures in docs/benchmarks.md. Its windows are 5 s, and its p99 under overload covers the whole 6 s,
 so they are not comparable with this table. With searches slowed sixfold, the median alone was 10 ms and the capacity 145 QPS; one run
 there had 26 ms without a fault, and 37, 30 and 41 ms with one.
+
+## Deferral beside idle cores
+
+On 24 servers, a brief queue became 100 ms of deferral. One thread there completes a group of 8 calls every 5 to 10 ms, so:
+
+- The 16 queries of a measurement were two groups, and the delay of each was the maximum over its 8 nodes. One stall started the limit.
+- The limit came from the thread's recent throughput, which is its clients' choice and not the capacity. It was a few groups, which Poisson arrivals often exceed.
+- Each deferral renewed it unless that maximum was below 2 ms, and the newest call started first.
+
+`BriefQueuesOnAllNodesDeferNoCall` reproduces the deferral in virtual time. The limit is now a state, as in delay-based congestion control. It starts once most groups have met a
+queue of 25 ms for 20 ms, and each completed query moves it by its own distance from the target. Without a queue it grows by half in each latency, whatever the
+throughput. The intervals, the throughput, the service time and the rule for idle nodes are deleted. The price is a later start: the p99 of 3 s at twice the capacity
+rose from 50 to 62 ms in `experiments/replica_choice`, and from 78 to 90 with a node down.
+
+| Rule removed | Effect in virtual time | Outcome |
+|---|---|---|
+| Queries from before the limit do not lower it | Stall: p99 174 to 188 ms | Kept |
+| One group counts for at most 4 ms | The test above fails | Kept |
+| Renewal while the limit binds | Overload: 31% answered, against 50% | Kept |
+| A failed query does not raise the limit | None | Deleted |
+| Four spare queries per thread, for one | None; long searches 257 to 242 ms. Each is a queue of one over the thread's throughput | Now one |
+| A target of at least one search | None | Kept: one router balances the model's nodes exactly, where many would queue long searches at any load |

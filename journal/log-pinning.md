@@ -60,3 +60,14 @@ aborted under a limit of 256 MiB before the list reached 990,000. With the strin
 router peaks at 169 to 173 MiB over four runs of `test_large_list_of_strings_makes_no_takedown_costly`, and a takedown
 of one id costs it 1 to 5 ms of CPU, where it cost 1 s. A router that starts with that list still peaked at 273 and
 361 MiB in two runs, while the log's reader holds the entries, their union and a `Takedown` of it, all parsed.
+
+## Waiting for all replicas
+
+The first choice above was wrong under constant writes. A thread knows a node's position only from its last frame, which is 15 to 50 ms old, and entries
+come about as often. So the third replica of a shard usually seemed to lack the pin, got no frame, and stayed unknown. A thread whose sibling had raised the pin could
+exclude all three, and a hedge then preferred the late node to an excluded one. This follows from the code; its share of the [misses](noisy-hosts.md) was not measured.
+
+The pin now waits for every replica that is not down and does not lag, and the lag is 150 ms instead of 200, since any paused node now costs a read of a new write that wait once.
+The choice of replicas avoids only a node that has lagged, until it has the pin. Answers are staler by the slowest replica's report, at most 150 ms.
+
+Not built: keeping the old pin and assuming that a node with an old report has it. A slow replica would then refuse frames all the time.

@@ -29,6 +29,10 @@ struct Scenario {
 
 void KillNode(FakeCluster& cluster) { cluster.KillNode(1); }
 
+void SlowDownNodes(FakeCluster& cluster) {
+  for (FakeNode& node : cluster.nodes) node.shard_time *= 40;
+}
+
 // 1% of the replies straggle, and a round trip to another host has a p99 of about 12 ms.
 void AddNetworkNoise(FakeCluster& cluster) {
   for (FakeNode& node : cluster.nodes) node.straggler_probability = 0.01;
@@ -38,7 +42,7 @@ void AddNetworkNoise(FakeCluster& cluster) {
   };
 }
 
-constexpr std::array<Scenario, 15> kScenarios = {{
+constexpr std::array<Scenario, 16> kScenarios = {{
     {"no fault", 0.85, [](FakeCluster&) {}},
     {"killed", 0.68, KillNode},
     {"paused", 0.6,
@@ -72,13 +76,8 @@ constexpr std::array<Scenario, 15> kScenarios = {{
      [](FakeCluster& cluster) {
        for (FakeNode& node : cluster.nodes) node.max_queue_delay = 250ms;
      }},
-    {"overload, long searches",
-     0.05,
-     [](FakeCluster& cluster) {
-       for (FakeNode& node : cluster.nodes) node.shard_time *= 40;
-     },
-     {48, 3, 4, 1},
-     20s},
+    {"long searches, 48 nodes", 0.08, SlowDownNodes, {48, 12, 4, 1}, 20s},
+    {"overload, long searches", 0.05, SlowDownNodes, {48, 3, 4, 1}, 20s},
 }};
 
 void RunScenario(const Scenario& scenario) {

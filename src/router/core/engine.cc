@@ -388,8 +388,7 @@ void Engine::RecordOutcome(const QueryOutcome& outcome, TimePoint now) {
   const Duration latency = stages.GetTotal();
   if (!outcome.is_bulk) {
     // A query waits for one turn of the event loop as a request, and for one as a reply.
-    admission_.RecordCompletion({.is_answered = outcome.status.ok(),
-                                 .latency = latency - stages.wait,
+    admission_.RecordCompletion({.latency = latency - stages.wait,
                                  .queue_delay = outcome.queue_delay + 2 * work_duration_,
                                  .search_time = stages.search},
                                 runner_.GetOrdinaryCount(), now);

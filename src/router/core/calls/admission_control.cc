@@ -30,13 +30,13 @@ constexpr Duration kLastingBacklogAge = 500ms;
 constexpr Duration kDeferralCheckInterval = 5ms;
 // Above the target. It keeps the measurements current, and moves threads that share nodes toward
 // equal shares.
-constexpr double kSpareInFlightCount = 4;
+constexpr double kSpareInFlightCount = 1;
 
 }  // namespace
 
 void AdmissionControl::RecordCompletion(const CompletedQuery& query, size_t in_flight_count,
                                         TimePoint now) {
-  if (query.is_answered) search_time_ += (query.search_time - search_time_) / 16;
+  search_time_ += (query.search_time - search_time_) / 16;
   const Duration step = std::min(kMaxCongestedStep, now - std::exchange(completion_time_, now));
   const bool is_congested = query.queue_delay > std::max(kLimitThreshold, search_time_);
   congested_time_ =
@@ -48,7 +48,7 @@ void AdmissionControl::RecordCompletion(const CompletedQuery& query, size_t in_f
                         ToSeconds(std::max({query.latency, query.queue_delay, target_delay}));
   if (now < limit_end_) {
     // The limit already allows for the queue that earlier queries met.
-    if (excess > 0 ? now - query.latency < limit_start_ : !query.is_answered) return;
+    if (excess > 0 && now - query.latency < limit_start_) return;
     in_flight_limit_ += kLimitGain * (kSpareInFlightCount / in_flight_limit_ - excess);
   } else if (is_congested && congested_time_ == kMaxCongestedTime) {
     in_flight_limit_ = kSpareInFlightCount + static_cast<double>(in_flight_count) * (1 - excess);

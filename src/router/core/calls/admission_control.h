@@ -9,7 +9,6 @@
 namespace lockstep::router {
 
 struct CompletedQuery {
-  bool is_answered = true;
   // From the query's admission.
   Duration latency{};
   // The part of `latency` that the query waited in the router's event loop and in its busiest node.

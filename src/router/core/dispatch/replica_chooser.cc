@@ -53,10 +53,10 @@ const ReplicaChoice& ReplicaChooser::ChooseReplicas(const VersionRoutes& version
   ++score_generation_;
   load_scores_.resize(version.nodes.size());
   is_uncovered_.resize(version.replicas.size());
-  has_overlap_ = false;
+  has_crossing_cuts_ = false;
   float cost = BuildCover(request, kNoNode, choice_);
-  // Without overlaps, the nodes cut the catalog alike, and each part has its best replica.
-  if (!has_overlap_) return choice_;
+  // Where the nodes' cuts are equal or nested, each part of the catalog now has its best replica.
+  if (!has_crossing_cuts_) return choice_;
   // Otherwise a copy is a zone, and each replica of any shard leads to one.
   const uint32_t shard = shards[random_() % shards.size()];
   first_nodes_ = version.replicas[shard];
@@ -141,6 +141,9 @@ void ReplicaChooser::TakeShards(const Request& request, NodeIndex node, ReplicaC
 NodeIndex ReplicaChooser::ChooseNode(const Request& request, uint32_t shard, NodeIndex first_node) {
   NodeIndex best_node = kNoNode;
   float best_cost = kInfinity;
+  float previous_count = 0;
+  bool has_overlap = false;
+  bool has_unequal_counts = false;
   for (const NodeIndex node : request.version.replicas[shard]) {
     if (IsExcluded(request.constraints, node, shard)) continue;
     const std::vector<uint32_t>& held_shards = request.version.nodes[node].shards;
@@ -148,7 +151,9 @@ NodeIndex ReplicaChooser::ChooseNode(const Request& request, uint32_t shard, Nod
     for (const uint32_t held : held_shards) covered_count += is_uncovered_[held];
     // A node whose shards are partly covered belongs to another copy, and leads to further nodes.
     const float overlap = static_cast<float>(held_shards.size()) / covered_count;
-    has_overlap_ |= overlap > 1;
+    has_overlap |= overlap > 1;
+    has_unequal_counts |= previous_count != 0 && previous_count != covered_count;
+    previous_count = covered_count;
     float cost = GetLoadScore(request, node) / covered_count * overlap;
     if (first_node != kNoNode &&
         request.version.nodes[node].zone_index != request.version.nodes[first_node].zone_index) {
@@ -159,6 +164,7 @@ NodeIndex ReplicaChooser::ChooseNode(const Request& request, uint32_t shard, Nod
       best_cost = cost;
     }
   }
+  has_crossing_cuts_ |= has_overlap && has_unequal_counts;
   return best_node;
 }
 

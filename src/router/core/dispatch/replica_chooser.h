@@ -97,8 +97,8 @@ class ReplicaChooser {
   std::vector<uint8_t> is_uncovered_;
   std::vector<NodeIndex> first_nodes_;
   std::vector<NodeIndex> chosen_nodes_;
-  // ChooseNode has met a replica whose shards were partly covered or not requested.
-  bool has_overlap_ = false;
+  // Some replica of a shard was partly covered, and another would have left a different rest.
+  bool has_crossing_cuts_ = false;
   ReplicaChoice choice_;
   ReplicaChoice alternative_;
 };
