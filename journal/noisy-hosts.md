@@ -24,9 +24,17 @@ and no client hedges. One run takes 20 s, so about 80 settings were first compar
 
 | Scenario | Round trip's p99 | Before: p99 ms, above 30 ms | After |
 |---|---|---|---|
-MODEL_ROWS
+| quiet | 8 | 22.0, 0.11% | 20.6, 0.04% |
+| usual | 11 | 25.8, 0.49% | 24.4, 0.35% |
+| noisy | 22 | 37.6, 2.5% | 34.7, 1.8% |
+| busy | 11 | 35.1, 2.0% | 30.2, 1.0% |
+| dead host | 11 | 26.0, 0.50% | 24.1, 0.35% |
+| rollout | 11 | 32.8, 1.7% | 29.7, 0.96% |
+| rollout, busy | 9 | 42.4, 5.6% | 37.0, 2.2% |
+| rollout, dead host | 11 | 30.4, 1.1% | 27.4, 0.63% |
+| unequal cuts | 11 | 29.6, 0.93% | 26.8, 0.52% |
 
-The first column of results has the old policy, including its late cancellations, in the model as it was before it had any.
+"Before" ran while the model still ignored cancellations, which overstates the gain in the busy scenarios. Hedges rose from 5% to 9% of the sub-queries.
 
 ## What changed, and each rule removed in turn
 

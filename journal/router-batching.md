@@ -63,3 +63,10 @@ one run each; the range is over the eight routers' hosts:
 
 The p99 follows the host more than the setting. The wait is for the margin of a node that takes its failed partner's packets. A server still
 starts a group at once.
+
+## The client's interval on 24 servers
+
+The clients set the frame rate: a server's thread gets a group only every 5 ms, so gathering there would cost more waiting for the same gain. Four runs of 50,000 to
+63,000 QPS, with one run each, had 49,000, 53,500, 56,600 and 58,000 frames a second, and 26.4, 28.4, 29.0 and 29.2 cores in the kernel. That is about 0.3 ms of CPU time per frame, whatever its
+bytes. At 80,000 QPS and a latency of 13 ms, an eighth would mean 87,000 frames a second. The interval is now a fifth of the latency and at most 4 ms, for
+55,000 frames and 0.5 ms more of mean wait. That choice is an extrapolation.

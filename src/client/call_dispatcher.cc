@@ -20,8 +20,8 @@ namespace {
 namespace asio = boost::asio;
 
 // A busy client sends its calls in groups, each to one router in one packet. See Pacer.
-constexpr double kGatherLatencyFraction = 0.125;
-constexpr Duration kMaxGatherInterval = std::chrono::milliseconds(2);
+constexpr double kGatherLatencyFraction = 0.2;
+constexpr Duration kMaxGatherInterval = std::chrono::milliseconds(4);
 // Over twice the longest backoff of a channel.
 constexpr Duration kMaxConnectionWait = std::chrono::seconds(2);
 // A router needs a moment to reconnect to its nodes when a partition has healed.
