@@ -23,8 +23,8 @@ constexpr Duration kLimitHoldTime = 200ms;
 // Longer than the gaps between shed calls under a slight overload, in which a new backlog would
 // form and be answered late.
 constexpr Duration kOverloadHoldTime = 750ms;
-// The deferral while shedding, in target delays. It lets a load just below the capacity recover.
-constexpr int kOverloadDeferralFactor = 3;
+// The deferral while shedding. It lets a load just below the capacity recover.
+constexpr Duration kOverloadDeferral = 3 * kTargetDelay;
 // A shorter backlog comes from a burst or a stall.
 constexpr Duration kLastingBacklogAge = 500ms;
 constexpr Duration kDeferralCheckInterval = 5ms;
@@ -36,14 +36,14 @@ constexpr double kSpareInFlightCount = 1;
 
 void AdmissionControl::RecordCompletion(const CompletedQuery& query, size_t in_flight_count,
                                         TimePoint now) {
-  search_time_ += (query.search_time - search_time_) / 16;
+  // The next batch of long searches must be able to form while the current one runs.
+  const Duration target_delay = std::max(kTargetDelay, query.search_time);
   const Duration step = std::min(kMaxCongestedStep, now - std::exchange(completion_time_, now));
-  const bool is_congested = query.queue_delay > std::max(kLimitThreshold, search_time_);
+  const bool is_congested = query.queue_delay > std::max(kLimitThreshold, target_delay);
   congested_time_ =
       std::clamp(congested_time_ + (is_congested ? step : -step), Duration(), kMaxCongestedTime);
 
   // By Little's law, this fraction of the queries in flight is the queue beyond the target.
-  const Duration target_delay = GetTargetDelay();
   const double excess = ToSeconds(query.queue_delay - target_delay) /
                         ToSeconds(std::max({query.latency, query.queue_delay, target_delay}));
   if (now < limit_end_) {
@@ -56,9 +56,6 @@ void AdmissionControl::RecordCompletion(const CompletedQuery& query, size_t in_f
     limit_end_ = now + kLimitHoldTime;
   }
 }
-
-// The next batch of long searches must be able to form while the current one runs.
-Duration AdmissionControl::GetTargetDelay() const { return std::max(kTargetDelay, search_time_); }
 
 bool AdmissionControl::HasCapacity(size_t in_flight_count, TimePoint now) {
   if (now >= limit_end_ || static_cast<double>(in_flight_count) < in_flight_limit_) return true;
@@ -81,14 +78,14 @@ std::list<PinnedCall> AdmissionControl::TakeExpiredCalls(TimePoint now) {
   std::list<PinnedCall> expired_calls;
   if (now < check_time_) return expired_calls;
   const Duration backlog_age = now - backlog_start_;
-  const Duration short_deferral = kOverloadDeferralFactor * GetTargetDelay();
   for (auto next = deferred_calls_.begin(); next != deferred_calls_.end();) {
     const PinnedCall& pinned = *next++;
     const TimePoint arrival_time = pinned.call.arrival_time;
     const Duration max_deferral = GetMaxDeferral(pinned.call);
     const Duration lasting_age =
         std::min(overload_latency_, std::max(kLastingBacklogAge, max_deferral));
-    if (backlog_age >= lasting_age && now - arrival_time >= std::min(lasting_age, short_deferral)) {
+    if (backlog_age >= lasting_age &&
+        now - arrival_time >= std::min(lasting_age, kOverloadDeferral)) {
       overload_end_ = now + kOverloadHoldTime;
     } else if (now - arrival_time < max_deferral) {
       continue;

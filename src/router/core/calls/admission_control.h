@@ -55,11 +55,7 @@ class AdmissionControl {
   bool IsOverloaded(TimePoint now) const { return now < overload_end_; }
 
  private:
-  Duration GetTargetDelay() const;
-
   const Duration overload_latency_;
-  // A moving average.
-  Duration search_time_{};
   TimePoint completion_time_;
   // Rises with the time in which queries meet a long queue, and falls with the other time.
   Duration congested_time_{};
