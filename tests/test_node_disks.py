@@ -1,12 +1,14 @@
 """A node that returns with an old, empty, corrupt or full disk, or without etcd and the store."""
 
 import shutil
+from pathlib import Path
 
 import pytest
 from faults.network import can_create_namespaces
 from harness import BackgroundLoad, check_answer, make_catalog, make_queries, wait_until
 from harness.binary import skip_outside_ci
 from harness.files import remove_live_directory
+from harness.recovery import wait_for_problem
 from harness.store import read_manifest
 
 QUERIES = make_queries(20)
@@ -183,6 +185,10 @@ def test_segment_cache_leaves_room_on_a_small_disk(cluster):
     assert node.get_metric("lockstep_failed_cache_writes_total") > 0
     free_bytes = shutil.disk_usage(f"/proc/{node.pid}/root{node.data_directory}").free
     assert 0.05 * disk_bytes < free_bytes < 0.5 * disk_bytes
+    Path(f"/proc/{node.pid}/root{node.data_directory}/other").write_bytes(
+        bytes(free_bytes - disk_bytes // 25)
+    )
+    assert node.name in wait_for_problem(cluster, "disk_full")
 
 
 def test_rollback_after_retirement_reads_the_disk_cache(cluster):

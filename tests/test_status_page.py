@@ -75,6 +75,57 @@ def test_follows_a_rollout_and_a_node_failure(store, start_cluster, browser, tmp
     )
 
 
+def test_shows_each_alias_and_its_refused_commands(store, start_cluster, browser, tmp_path):
+    store.build_version("monday", make_catalog())
+    for name in ["trial-1", "trial-2"]:
+        store.build_version(name, make_catalog(seed=1, shard_count=4, space=name))
+    cluster = start_cluster()
+    cluster.run_command("rollout", "monday")
+    cluster.run_command("rollout", "trial-1", "--alias=<b>trial")
+    cluster.run_command("rollout", "trial-2", "--alias=<b>trial", "--hold")
+    cluster.run_command("rollback", "--from=monday", expected_status=1)
+    cluster.run_command("activate", "trial-1x", expected_status=1)
+    for _ in range(10):
+        cluster.run_command("rollback", "--to=trial-2", expected_status=1)
+    browser.get(f"http://{cluster.controllers[0].http_address}/")
+    wait_for_text(browser, "#rollout", "<b>trialtrial-2: staged")
+    assert list_texts(browser, "#grid h3") == ["default", "<b>trial"]
+    assert count_elements(browser, "#grid .shards:last-child .serving") == 24
+    assert re.search(r"<b>trial\s+next\s+trial-2", list_texts(browser, "#versions")[0])
+
+    def list_refusals():
+        return [text.split(" was refused")[0] for text in list_texts(browser, "#refusals p")]
+
+    assert list_refusals() == ["rollback monday", "activate trial-1x", "rollback trial-2"]
+    browser.save_screenshot(str(tmp_path / "aliases.png"))
+    cluster.run_command("activate", "trial-2")
+    wait_until(lambda: len(list_refusals()) == 2, "only the refusals of the default alias")
+    assert browser.get_log("browser") == []
+
+
+@pytest.mark.slow
+def test_warns_of_a_dead_standby_a_stopped_router_and_slow_queries(store, start_cluster, browser):
+    store.build_version("monday", make_catalog())
+    cluster = start_cluster(controllers=3, controller_flag=["--slow-p99=1us"])
+    cluster.run_command("rollout", "monday")
+    leader = cluster.get_leader()
+    killed, stopped = set(cluster.controllers) - {leader}
+    browser.get(f"http://{leader.http_address}/")
+    wait_for_text(browser, "#summary", "Controllers\n3 of 3")
+    killed.kill()
+    stopped.terminate()
+    with BackgroundLoad(cluster, {"model-a": make_queries(10)}):
+        wait_for_text(browser, "#warnings", "is above --slow-p99")
+        wait_for_text(browser, "#summary .warning", " ms")
+    cluster.routers[1].terminate()
+    wait_for_text(browser, "#warnings", "router router-1 has stopped")
+    wait_for_text(
+        browser, "#warnings", f"1 of 2 controllers are down or cut off from etcd: {killed.name};"
+    )
+    cluster.run_command("remove-node", killed.name)
+    assert cluster.get_status()["missing_controllers"] == []
+
+
 def test_refresh_keeps_a_text_selection(store, start_cluster, browser):
     store.build_version("monday", make_catalog())
     cluster = start_cluster()

@@ -95,6 +95,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Nodes cannot load replicas
+      - alert: LockstepDiskFull
+        expr: max(lockstep_controller_problems{name="disk_full"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The disk of a node is full
       - alert: LockstepNodeMissing
         expr: max(lockstep_controller_nodes{state="missing"}) > 0
         for: 5m
@@ -161,7 +167,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: A rollout was refused, and none has been accepted since
+          summary: A rollout, an activation or a rollback was refused, and none has been accepted since
       - alert: LockstepRolloutRejected
         expr: max(lockstep_controller_rollout_phase{phase="rejected"}) == 1
         labels: {severity: warning}

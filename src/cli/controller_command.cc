@@ -29,6 +29,8 @@ CommandRunner ConfigureController(CLI::App& command) {
                   "How long a node may be missing before its replicas are rebuilt elsewhere");
   AddDurationFlag(command, "--idle-period", options->core.idle_period,
                   "How long the previous version must receive no query to count as idle");
+  AddDurationFlag(command, "--slow-p99", options->core.slow_p99,
+                  "The p99 of a router above which the status warns after 5 s");
   AddDurationFlag(command, "--store-check-interval", options->monitor.store_check_interval,
                   "How often to test that the store can be written")
       ->check(CLI::Validator(

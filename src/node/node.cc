@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "absl/random/random.h"
+#include "cluster/blobs/blob_receiver.h"
 #include "common/process.h"
 #include "common/units.h"
 #include "net/json.h"
@@ -155,6 +156,7 @@ class NodeRole final : public Node {
     const internal::NodeReport identity = MakeIdentity();
     NodeReporter reporter(identity, runtime_.GetMember());
     TimePoint tick_time = Clock::now();
+    bool is_disk_full = false;
     for (bool is_last = false; !is_last;) {
       internal::NodeReport report = manager_.RunStep(tick_time, stop_token);
       is_last = stop_token.stop_requested();
@@ -163,6 +165,7 @@ class NodeRole final : public Node {
         break;
       gate.AddRestartedNodes(report);
       report.set_stopping(is_last);
+      report.set_is_disk_full(is_disk_full);
       reporter.PublishReport(std::move(report));
       if (const TimePoint now = Clock::now(); now >= tick_time) {
         tick_time = now + kTickInterval;
@@ -172,6 +175,7 @@ class NodeRole final : public Node {
             manager_.GetBatchCosts());
         pacer_.ObserveQueries(totals, now);
         staging_rate_gauge_.Set(pacer_.GetBytesPerSecond());
+        is_disk_full = !cluster::CheckDiskReserve(server_.data_directory, 0).ok();
         CatchUpIfBehind();
       }
     }

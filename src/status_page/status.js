@@ -58,7 +58,9 @@ function renderProblems({ problems }) {
 function renderSummary(status) {
   setContent("leader", `controller ${status.leader}`);
   const hasNoRouter = status.routers.length === 0;
-  const missingCount = status.missing_routers.length;
+  const hasProblem = (name) => status.problems.some((problem) => problem.name === name);
+  const countRunning = (running, missing, severity) =>
+    markSeverity(`${running.length} of ${running.length + missing.length}`, severity || (missing.length > 0 && "warning"));
   const liveCount = status.nodes.filter((node) => node.live).length;
   // Without a router, nobody measures the queries.
   const ifMeasured = (figure) => (hasNoRouter ? markSeverity("unknown", "critical") : figure);
@@ -69,11 +71,18 @@ function renderSummary(status) {
     "Failed QPS": ifMeasured(formatErrorRate(status.failed_qps + status.wrong_space_qps, "critical")),
     "Rejected QPS": ifMeasured(formatErrorRate(status.rejected_qps, "warning")),
     "Fallback QPS": ifMeasured(formatCount(status.fallback_qps)),
-    "Worst p99": ifMeasured(formatLatency(Math.max(...status.routers.map((router) => router.p99_ms)))),
-    Routers: markSeverity(
-      `${status.routers.length} of ${status.routers.length + missingCount}`,
-      hasNoRouter ? "critical" : missingCount > 0 && "warning",
+    "Worst p99": ifMeasured(
+      markSeverity(
+        formatLatency(Math.max(...status.routers.map((router) => router.p99_ms))),
+        hasProblem("latency_high") && "warning",
+      ),
     ),
+    Routers: countRunning(
+      status.routers,
+      status.missing_routers,
+      hasNoRouter ? "critical" : hasProblem("one_router") && "warning",
+    ),
+    Controllers: countRunning(status.controllers, status.missing_controllers),
     "Live nodes": markSeverity(`${liveCount} of ${status.nodes.length}`, liveCount < status.nodes.length && "warning"),
     "Blocked ids": formatCount(status.blocked_id_count),
   };
@@ -85,8 +94,8 @@ function renderSummary(status) {
   );
 }
 
-function describeRollout(rollout) {
-  if (!rollout) return "No version has been rolled out.";
+function describeRollout({ rollout, active }) {
+  if (!rollout) return active ? `${active.version}: active` : "No version has been rolled out.";
   const { warm_replica_count: value, planned_replica_count: max } = rollout;
   const phase = getEnumName(rollout.phase);
   const details = [
@@ -101,18 +110,30 @@ function describeRollout(rollout) {
   ];
 }
 
+// The column of the alias, which a cluster with only the default one lacks.
+const getAliasColumn = (status) => (status.aliases.length > 1 ? { Alias: (row) => row.alias } : {});
+
 function renderRollouts(status) {
-  setContent("rollout", describeRollout(status.rollout));
+  const createLabel = (alias) => (status.aliases.length > 1 ? createElement("b", {}, alias) : "");
+  setContent(
+    "rollout",
+    status.aliases.map((alias) => createElement("p", {}, createLabel(alias.alias), describeRollout(alias))),
+  );
   setContent(
     "refusals",
-    status.refused_rollouts.map(({ version, time_ms: timeMs, reason }) =>
-      createElement("p", { className: "alert warning" }, `${version} was refused at ${formatTime(timeMs)}: ${reason}`),
+    status.refused_rollouts.map(({ command, version, time_ms: timeMs, reason }) =>
+      createElement(
+        "p",
+        { className: "alert warning" },
+        `${command} ${version} was refused at ${formatTime(timeMs)}: ${reason}`,
+      ),
     ),
   );
 }
 
 function renderVersions(versions, status) {
   renderTable("versions", versions, {
+    ...getAliasColumn(status),
     Role: (version) => [createSwatch(`${version.role} serving`), version.role],
     Version: (version) => version.version,
     Space: (version) => version.space,
@@ -133,8 +154,10 @@ function renderVersions(versions, status) {
     Dimension: (space) => space.dimension,
     Probes: (space) => space.probe_count || (space.unverified ? "unverified" : "none"),
   });
-  getElement("recall").parentElement.hidden = status.live_recall.length === 0;
-  renderTable("recall", status.live_recall, {
+  const recalls = status.aliases.flatMap(({ alias, live_recall: rows }) => rows.map((row) => ({ ...row, alias })));
+  getElement("recall").parentElement.hidden = recalls.length === 0;
+  renderTable("recall", recalls, {
+    ...getAliasColumn(status),
     Requests: (recall) => recall.kind,
     Recall: ({ mean, standard_error: error, below_target: isLow }) =>
       markSeverity(`${mean.toFixed(3)} ± ${error.toFixed(3)}`, isLow && "warning"),
@@ -143,7 +166,7 @@ function renderVersions(versions, status) {
 }
 
 // One column per shard and one row per zone. A slot holds that zone's replica of each version.
-function renderGrid(nodes, versions) {
+function createGrid(nodes, versions) {
   const zones = [...new Set(nodes.map((node) => node.zone))].sort(compareNames);
   const shards = [];
   const addShardsUpTo = (shardCount) => {
@@ -152,7 +175,8 @@ function renderGrid(nodes, versions) {
   versions.forEach((version) => addShardsUpTo(version.shard_count));
   for (const node of nodes) {
     for (const replica of node.replicas) {
-      const role = versions.find((version) => version.version === replica.version)?.role ?? "";
+      const role = versions.find((version) => version.version === replica.version)?.role;
+      if (!role) continue;
       const state = getEnumName(replica.state);
       const title = `shard ${replica.shard} of ${replica.version} on ${node.name}: ${state}`;
       const swatch = createSwatch(`${role} ${state}`, `${title} ${replica.error}`.trim());
@@ -162,12 +186,22 @@ function renderGrid(nodes, versions) {
   }
   const createBox = (className, ...children) => createElement("div", { className }, ...children);
   const zoneNames = zones.map((zone) => createBox("zone-name", zone));
-  setContent(
-    "grid",
+  return createBox(
+    "shards",
     createBox("shard zone-names", createBox("shard-number", "shard"), zoneNames),
     ...shards.map((slots, shard) =>
       createBox("shard", createBox("shard-number", shard), slots.map((slot) => createBox("slot", slot))),
     ),
+  );
+}
+
+function renderGrids(versions, { aliases, nodes }) {
+  setContent(
+    "grid",
+    aliases.flatMap(({ alias }) => [
+      aliases.length > 1 ? createElement("h3", {}, alias) : "",
+      createGrid(nodes, versions.filter((version) => version.alias === alias)),
+    ]),
   );
 }
 
@@ -208,26 +242,27 @@ function renderProcesses(status) {
     Peak: (node) => formatSize(node.peak_index_bytes),
     Changes: (node) => formatSize(node.live_bytes),
     "Log on disk": (node) => formatSize(node.log_disk_bytes),
+    Disk: (node) => (node.disk_full ? markSeverity("full", "warning") : node.live ? "ok" : "-"),
     "Log lag": (node) => (node.live ? formatCount(node.log_lag) : "-"),
     "Resident set": (node) => formatSize(node.resident_set_bytes),
   });
 }
 
 function renderStatus(status) {
-  const versions = VERSION_ROLES.filter((role) => status[role]).map((role) => ({
-    ...status[role],
-    role,
-  }));
+  const versions = status.aliases.flatMap((alias) =>
+    VERSION_ROLES.filter((role) => alias[role]).map((role) => ({ ...alias[role], role, alias: alias.alias })),
+  );
   renderProblems(status);
   renderSummary(status);
   renderRollouts(status);
   renderVersions(versions, status);
-  renderGrid(status.nodes, versions);
+  renderGrids(versions, status);
   renderProcesses(status);
   renderTable("history", [...status.history].reverse(), {
     Epoch: (activation) => activation.epoch,
     Time: (activation) => formatTime(activation.time_ms),
     Cause: (activation) => (activation.rollback ? "rollback" : "rollout"),
+    ...getAliasColumn(status),
     Version: (activation) => activation.version,
     Space: (activation) => activation.space,
   });

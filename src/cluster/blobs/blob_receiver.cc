@@ -14,8 +14,8 @@ namespace {
 constexpr uint64_t kStepBytes = 256 << 10;
 constexpr uint64_t kDropIntervalBytes = 2 << 20;
 
-// The cache can be refilled, so it leaves room for what cannot: the routing table, the change log,
-// and an etcd member on the same disk.
+}  // namespace
+
 absl::Status CheckDiskReserve(const std::filesystem::path& directory, uint64_t added_bytes) {
   constexpr uint64_t kMaxReservedBytes = uint64_t{2} << 30;
   std::error_code error;
@@ -28,8 +28,6 @@ absl::Status CheckDiskReserve(const std::filesystem::path& directory, uint64_t a
       fmt::format("the disk has {} free, of which the cache leaves {} to other files",
                   FormatSize(space.available), FormatSize(reserved_bytes)));
 }
-
-}  // namespace
 
 BlobReceiver::BlobReceiver(const BlobRequest& request, std::span<std::byte> output,
                            std::optional<std::filesystem::path> cache_path, ResidentBlob* resident)

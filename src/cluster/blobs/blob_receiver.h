@@ -14,6 +14,11 @@
 
 namespace lockstep::cluster {
 
+// Fails with RESOURCE_EXHAUSTED if the disk of `directory` is too full for `added_bytes` of cache
+// files. The cache can be refilled, so it leaves room for what cannot: the routing table, the
+// change log, and an etcd member on the same disk.
+absl::Status CheckDiskReserve(const std::filesystem::path& directory, uint64_t added_bytes);
+
 // Reads one blob into memory, from one source after another. Stream threads copy its ranges, while
 // the calling thread follows them in order: it computes the digest, writes a cache file as long as
 // the disk accepts it, and lets peers read. Not thread-safe.

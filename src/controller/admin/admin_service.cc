@@ -6,6 +6,7 @@
 #include "absl/cleanup/cleanup.h"
 #include "common/memory_headroom.h"
 #include "controller/admin/log_checks.h"
+#include "controller/core/lineage.h"
 #include "controller/core/problems.h"
 #include "controller/core/status.h"
 #include "controller/core/versions.h"
@@ -103,11 +104,8 @@ absl::Status AdminService::StartRollout(const rpc::BlockingCall& call,
     const absl::MutexLock lock(&mutex_);
     validations_.erase(entry);
   };
-  const absl::Status status = AdmitRollout(call, request, response);
-  // The client repeats the call, unless it was interrupted.
-  if (!absl::IsUnavailable(status))
-    monitor_.GetCommandLog().RecordRollout(request.version(), status);
-  return status;
+  return RecordOutcome("rollout", request.version(), AdmitRollout(call, request, response),
+                       cluster::GetAliasName(request));
 }
 
 absl::Status AdminService::PlanRollout(const rpc::BlockingCall& call,
@@ -181,19 +179,22 @@ absl::Status AdminService::ActivateVersion(const rpc::BlockingCall&,
                                            const v1::VersionRequest& request,
                                            v1::CommandResponse& response) {
   const auto command = [&](TableUpdate& update) { return ReleaseHold(update, request); };
-  return RunCommand(request.header(), command, response);
+  return RecordOutcome("activate", request.version(),
+                       RunCommand(request.header(), command, response));
 }
 
 absl::Status AdminService::RollbackFromVersion(const rpc::BlockingCall&,
                                                const v1::VersionRequest& request,
                                                v1::CommandResponse& response) {
-  return RunRollback(request, RollbackDirection::kFrom, response);
+  return RecordOutcome("rollback", request.version(),
+                       RunRollback(request, RollbackDirection::kFrom, response));
 }
 
 absl::Status AdminService::RollbackToVersion(const rpc::BlockingCall&,
                                              const v1::VersionRequest& request,
                                              v1::CommandResponse& response) {
-  return RunRollback(request, RollbackDirection::kTo, response);
+  return RecordOutcome("rollback", request.version(),
+                       RunRollback(request, RollbackDirection::kTo, response));
 }
 
 absl::Status AdminService::AbortVersion(const rpc::BlockingCall&, const v1::VersionRequest& request,
@@ -253,8 +254,11 @@ absl::Status AdminService::UndrainNode(const rpc::BlockingCall&, const v1::NodeR
 
 absl::Status AdminService::RemoveNode(const rpc::BlockingCall&, const v1::NodeRequest& request,
                                       v1::CommandResponse& response) {
+  // A controller may have the name of a node on its host.
+  const bool was_controller = monitor_.GetDependencies().ForgetController(request.node());
   const auto command = [&](TableUpdate& update) {
-    return controller::RemoveNode(update, request.node());
+    CommandResult result = controller::RemoveNode(update, request.node());
+    return was_controller && !result.ok() ? MakeResponse(0) : result;
   };
   return RunCommand(request.header(), command, response);
 }
@@ -298,6 +302,18 @@ absl::Status AdminService::RunCommand(const v1::CommandHeader& header,
                                       const EntryEditor& edit_entry) {
   LOCKSTEP_ASSIGN_OR_RETURN(response, leader_.RunCommand(header, command, edit_entry));
   return absl::OkStatus();
+}
+
+absl::Status AdminService::RecordOutcome(const std::string& command, const std::string& version,
+                                         absl::Status status, std::string_view alias) {
+  const absl::StatusOr<LeaderStatePointer> state = leader_.GetState();
+  // The client repeats such a call, unless it was interrupted.
+  if (!state.ok() || absl::IsUnavailable(status)) return status;
+  const internal::RoutingTable& table = *(*state)->snapshot.table;
+  monitor_.GetCommandLog().RecordOutcome(
+      command, version,
+      alias.empty() ? FindAliasOfVersion(table, version) : cluster::Alias(table, alias), status);
+  return status;
 }
 
 absl::Status AdminService::RefuseUnnamedCommand(const std::string& command) const {

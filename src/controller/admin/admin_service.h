@@ -114,6 +114,10 @@ class AdminService final {
   // Runs a command that changes only what `edit_entry` adds.
   absl::Status RunLogCommand(const v1::CommandHeader& header, const EntryEditor& edit_entry,
                              v1::CommandResponse& response);
+  // Shows a refusal in the status, and returns `status`. Without `alias`, the version determines
+  // it.
+  absl::Status RecordOutcome(const std::string& command, const std::string& version,
+                             absl::Status status, std::string_view alias = {});
   absl::Status RefuseUnnamedCommand(const std::string& command) const;
   absl::Status RunRollback(const v1::VersionRequest& request, RollbackDirection direction,
                            v1::CommandResponse& response);

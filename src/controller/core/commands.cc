@@ -1,5 +1,7 @@
 #include "controller/core/commands.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "cluster/table.h"
@@ -58,11 +60,15 @@ CommandResult ReleaseHold(TableUpdate& update, const v1::VersionRequest& request
     }
   }
   v1::Rollout* rollout = FindPendingRollout(update);
-  if (rollout == nullptr)
-    return absl::FailedPreconditionError("no rollout is waiting to be activated");
-  if (rollout->version() != version) {
+  if (rollout == nullptr || rollout->version() != version) {
+    std::vector<std::string> names;
+    for (const v1::Rollout& other : update.GetState().rollouts()) {
+      if (!HasEnded(other) && other.epoch() == 0) names.push_back(other.version());
+    }
+    if (names.empty())
+      return absl::FailedPreconditionError("no rollout is waiting to be activated");
     return absl::FailedPreconditionError(
-        fmt::format("the held version is {}, not {:?}", rollout->version(), version));
+        fmt::format("the held version is {}, not {:?}", fmt::join(names, " or "), version));
   }
   v1::RolloutOptions& options = *rollout->mutable_options();
   if (request.has_max_missing_vectors())

@@ -152,6 +152,7 @@ TEST_F(CommandsTest, StaleBaseIsNotBusyBesideAHeldVersion) {
 }
 
 TEST_F(CommandsTest, RouterThatStopsInOrderLeavesTheStatus) {
+  cluster_.routers["router-2"] = {};
   cluster_.routers.at("router-1").report.set_stopping(true);
   cluster_.RunUntilStable();
   cluster_.routers.erase("router-1");

@@ -49,6 +49,7 @@ absl::StatusOr<Decision> Core::ApplyCommand(const Snapshot& snapshot,
 
 TableUpdate Core::BeginUpdate(const Snapshot& snapshot) {
   observations_.RecordSnapshot(snapshot);
+  observations_.RecordLatencies(snapshot, options_.slow_p99);
   TableUpdate update{
       *snapshot.table, snapshot.reports,      observations_, options_,
       snapshot.now,    snapshot.wall_time_ms, *snapshot.log, snapshot.log_health.ok()};
@@ -65,6 +66,8 @@ TableUpdate Core::BeginUpdate(const Snapshot& snapshot) {
 Decision Core::FinishUpdate(const Snapshot& snapshot, TableUpdate update) {
   Decision decision{.progress = AdvanceRollouts(update, planners_)};
   decision.progress.stale_nodes = observations_.ListStaleNodes(snapshot.now);
+  decision.progress.slow_routers = observations_.ListSlowRouters(snapshot.now);
+  decision.progress.stopped_router = observations_.FindStoppedRouter(snapshot.now);
   const internal::RoutingTable& current = *snapshot.table;
   RecordRetiredVersions(current, update);
   const internal::ControllerState& state = current.controller();

@@ -277,15 +277,18 @@ bool IsFrozen(const internal::RoutingTable& table) {
 bool IsUnloading(const TableUpdate& update) {
   return std::ranges::any_of(update.table.nodes(), [&](const internal::NodeEntry& node) {
     const internal::NodeReport* report = FindLiveReport(update.reports, node.name());
-    if (report == nullptr) return false;
-    const auto is_unassigned = [&](const internal::ReplicaReport& replica) {
-      return replica.state() != internal::REPLICA_STATE_FAILED &&
-             std::ranges::count(node.assignments(), replica.segment_digest(),
-                                &internal::Assignment::segment_digest) == 0;
-    };
-    return std::ranges::any_of(node.assignments(), &internal::Assignment::draining) ||
-           std::ranges::any_of(report->replicas(), is_unassigned);
+    return report != nullptr && IsUnloading(node, *report);
   });
+}
+
+bool IsUnloading(const internal::NodeEntry& node, const internal::NodeReport& report) {
+  const auto is_unassigned = [&](const internal::ReplicaReport& replica) {
+    return replica.state() != internal::REPLICA_STATE_FAILED &&
+           std::ranges::count(node.assignments(), replica.segment_digest(),
+                              &internal::Assignment::segment_digest) == 0;
+  };
+  return std::ranges::any_of(node.assignments(), &internal::Assignment::draining) ||
+         std::ranges::any_of(report.replicas(), is_unassigned);
 }
 
 std::vector<std::string> ListMissingNodes(const internal::RoutingTable& table) {

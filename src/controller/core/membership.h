@@ -63,6 +63,7 @@ bool IsFrozen(const internal::RoutingTable& table);
 
 // Returns whether a live node holds memory for a replica that was removed from it.
 bool IsUnloading(const TableUpdate& update);
+bool IsUnloading(const internal::NodeEntry& node, const internal::NodeReport& report);
 
 std::vector<std::string> ListMissingNodes(const internal::RoutingTable& table);
 

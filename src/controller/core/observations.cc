@@ -16,6 +16,9 @@ constexpr Duration kTableTimeRetention = 2 * CoreOptions().drain_timeout;
 constexpr Duration kLagTimeout = std::chrono::seconds(10);
 // Above the longest delay of a report.
 constexpr Duration kMaxLogLag = std::chrono::seconds(10);
+constexpr Duration kMinSlowDuration = std::chrono::seconds(5);
+// The shutdown may have been intended, so its warning ends by itself.
+constexpr Duration kStoppedRouterRetention = std::chrono::hours(1);
 constexpr double kFallbackHalfLifeSeconds = 10;
 
 // Returns whether a shard of `version` has replicas on live nodes, and all of them
@@ -136,13 +139,44 @@ void Observations::RecordLogPositions(const Snapshot& snapshot) {
 
 void Observations::RecordLostRouters(const Snapshot& snapshot) {
   for (const auto& [name, report] : std::exchange(routers_, snapshot.reports.routers)) {
-    if (!report->stopping() && !routers_.contains(name)) lost_routers_[name] = report;
+    if (routers_.contains(name)) continue;
+    if (report->stopping()) {
+      stopped_router_ = name;
+      router_stop_time_ = snapshot.now;
+    } else {
+      lost_routers_[name] = report;
+    }
   }
+  if (routers_.size() != 1) stopped_router_.clear();
   std::erase_if(lost_routers_, [&](const auto& entry) {
     return IsRouterLive(snapshot.reports, entry.first, entry.second->grpc_address()) ||
            std::ranges::count(snapshot.table->controller().missing_routers(), entry.first,
                               &internal::MissingRouter::name) > 0;
   });
+}
+
+void Observations::RecordLatencies(const Snapshot& snapshot, Duration slow_p99) {
+  std::map<std::string, TimePoint> slow_since;
+  for (const auto& [name, report] : snapshot.reports.routers) {
+    // The p99 includes bulk calls, which may take minutes.
+    if (report->p99_seconds() <= ToSeconds(slow_p99) ||
+        report->bulk_qps() > report->query_qps() / 100)
+      continue;
+    slow_since[name] = slow_since_.contains(name) ? slow_since_[name] : snapshot.now;
+  }
+  slow_since_ = std::move(slow_since);
+}
+
+std::vector<std::string> Observations::ListSlowRouters(TimePoint now) const {
+  std::vector<std::string> names;
+  for (const auto& [name, time] : slow_since_) {
+    if (now - time >= kMinSlowDuration) names.push_back(name);
+  }
+  return names;
+}
+
+std::string Observations::FindStoppedRouter(TimePoint now) const {
+  return now - router_stop_time_ < kStoppedRouterRetention ? stopped_router_ : "";
 }
 
 std::vector<std::string> Observations::ListStaleNodes(TimePoint now) const {

@@ -15,6 +15,7 @@ namespace lockstep::controller {
 class Observations {
  public:
   void RecordSnapshot(const Snapshot& snapshot);
+  void RecordLatencies(const Snapshot& snapshot, Duration slow_p99);
 
   // Returns zero for a live node.
   Duration GetAbsence(const std::string& node_name, TimePoint now) const;
@@ -38,6 +39,10 @@ class Observations {
   }
   // Returns the live nodes that have long lacked an entry of the log.
   std::vector<std::string> ListStaleNodes(TimePoint now) const;
+  // Returns the routers whose p99 has long been above `slow_p99`.
+  std::vector<std::string> ListSlowRouters(TimePoint now) const;
+  // Returns the router whose recent shutdown has left only one, or an empty string.
+  std::string FindStoppedRouter(TimePoint now) const;
   // The last reports of the routers that have lost their lease without announcing their shutdown,
   // until the table lists them.
   const decltype(Reports::routers)& GetLostRouters() const { return lost_routers_; }
@@ -65,6 +70,9 @@ class Observations {
   TimePoint lag_start_;
   std::map<std::string, AwaitedPosition> awaited_positions_;
   std::set<std::string> failed_digests_;
+  std::map<std::string, TimePoint> slow_since_;
+  std::string stopped_router_;
+  TimePoint router_stop_time_;
   decltype(Reports::routers) routers_;
   decltype(Reports::routers) lost_routers_;
 };

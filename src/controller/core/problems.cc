@@ -50,7 +50,8 @@ void AddReplicaProblems(const Snapshot& snapshot, const internal::VersionEntry& 
               fmt::format("fewer than replicas={} serving replicas", status.replicas()));
 }
 
-void AddQueryProblems(const Snapshot& snapshot, v1::ClusterStatus& status) {
+void AddRouterProblems(const Snapshot& snapshot, const Progress& progress,
+                       v1::ClusterStatus& status) {
   if (status.epoch() > 0 && status.routers().empty()) {
     AddProblem(status, "no_routers", Severity::kCritical,
                "no router holds a lease, so queries probably get no answer");
@@ -69,6 +70,21 @@ void AddQueryProblems(const Snapshot& snapshot, v1::ClusterStatus& status) {
                     names.size(), status.routers_size() + status.missing_routers_size(),
                     FormatNames(names)));
   }
+  if (const std::string& name = progress.stopped_router;
+      !name.empty() && std::ranges::count(missing_nodes, name) == 0) {
+    AddProblem(status, "one_router", Severity::kWarning,
+               fmt::format("router {} has stopped, and the only other one has no failover", name));
+  }
+  if (!progress.slow_routers.empty() && !status.routers().empty()) {
+    const double p99_ms =
+        std::ranges::max(status.routers(), {}, &v1::RouterStatus::p99_ms).p99_ms();
+    AddProblem(status, "latency_high", Severity::kWarning,
+               fmt::format("the p99 of {} is above --slow-p99, at up to {:.0f} ms",
+                           FormatNames(progress.slow_routers), p99_ms));
+  }
+}
+
+void AddQueryProblems(const Snapshot& snapshot, v1::ClusterStatus& status) {
   const double total_qps =
       status.query_qps() + status.failed_qps() + status.wrong_space_qps() + status.rejected_qps();
   const auto format_rate = [&](double qps) {
@@ -123,10 +139,27 @@ void AddNodeProblems(const Snapshot& snapshot, v1::ClusterStatus& status) {
                "restart them or remove them");
   }
   std::vector<std::string> names;
+  for (const v1::NodeStatus& node : status.nodes()) {
+    if (node.disk_full()) names.push_back(node.name());
+  }
+  if (names.empty()) return;
+  AddProblem(status, "disk_full", Severity::kWarning,
+             fmt::format("the disk of {} is full, so a restart fetches the segments again; free "
+                         "space in --data-directory",
+                         FormatNames(names)));
+}
+
+void AddLoadProblems(const Snapshot& snapshot, v1::ClusterStatus& status) {
+  std::vector<std::string> names;
   std::string error;
   for (const auto& [name, report] : snapshot.reports.nodes) {
-    const auto replica = std::ranges::find_if(
-        report->replicas(), [](const auto& candidate) { return !candidate.error().empty(); });
+    // The loads of a wave wait for the memory of the replicas that it has evicted.
+    const internal::NodeEntry* node = cluster::FindNode(*snapshot.table, name);
+    const bool is_in_wave = node != nullptr && IsUnloading(*node, *report);
+    const auto replica = std::ranges::find_if(report->replicas(), [&](const auto& candidate) {
+      return !candidate.error().empty() &&
+             !(is_in_wave && candidate.state() == internal::REPLICA_STATE_FETCHING);
+    });
     if (replica == report->replicas().end()) continue;
     if (names.empty()) error = replica->error();
     names.push_back(name);
@@ -206,12 +239,14 @@ void AddProblem(v1::ClusterStatus& status, const std::string& name, Severity sev
 void AddClusterProblems(const Snapshot& snapshot, const Progress& progress,
                         v1::ClusterStatus& status) {
   const internal::RoutingTable& table = *snapshot.table;
+  AddRouterProblems(snapshot, progress, status);
   AddQueryProblems(snapshot, status);
   for (const internal::VersionEntry& active : table.active_versions())
     AddReplicaProblems(snapshot, active, /*is_active=*/true, status);
   for (const internal::VersionEntry& previous : table.previous_versions())
     AddReplicaProblems(snapshot, previous, /*is_active=*/false, status);
   AddNodeProblems(snapshot, status);
+  AddLoadProblems(snapshot, status);
   AddZoneProblems(table, status);
   AddForeignProcesses(snapshot.reports, status);
   AddLogProblems(snapshot, progress, status);

@@ -25,6 +25,9 @@ struct Progress {
   std::map<std::string, RolloutProgress, std::less<>> rollouts;
   // The live nodes that have long lacked an entry of the log.
   std::vector<std::string> stale_nodes;
+  // As in Observations.
+  std::vector<std::string> slow_routers;
+  std::string stopped_router;
 };
 
 // By alias.

@@ -268,7 +268,8 @@ absl::Status CheckPreviousIsIdle(TableUpdate& update, const Candidate& candidate
 v1::Rollout& AddRollout(TableUpdate& update, const std::string& version,
                         const v1::RolloutOptions& options, v1::RolloutPhase phase) {
   auto& rollouts = *update.GetMutableState().mutable_rollouts();
-  const uint64_t id = rollouts.empty() ? 1 : rollouts.rbegin()->id() + 1;
+  const uint64_t id =
+      rollouts.empty() ? 1 : std::ranges::max_element(rollouts, {}, &v1::Rollout::id)->id() + 1;
   // At most one per alias has not ended.
   if (rollouts.size() >= kRolloutHistorySize)
     rollouts.erase(std::ranges::find_if(rollouts, HasEnded));

@@ -26,6 +26,8 @@ struct CoreOptions {
   // A replica is unloaded after this long even if a router still has a query pinned to its table.
   // It exceeds the longest timeout of a call, which is 5 minutes.
   Duration drain_timeout = std::chrono::seconds(315);
+  // `status` warns of a router whose p99 stays above this.
+  Duration slow_p99 = std::chrono::milliseconds(100);
 };
 
 // The reports of the processes that hold a lease, by name.

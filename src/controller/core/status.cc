@@ -64,6 +64,30 @@ v1::AliasStatus DescribeAlias(const Snapshot& snapshot, const cluster::Alias& al
   return status;
 }
 
+// An alias whose first rollout was rejected does not exist, so it cannot show that rollout.
+void AddRejectedAlias(const internal::RoutingTable& table, v1::ClusterStatus& status) {
+  if (table.controller().rollouts().empty()) return;
+  const v1::Rollout& rollout = *table.controller().rollouts().rbegin();
+  if (rollout.phase() != v1::ROLLOUT_PHASE_REJECTED ||
+      cluster::FindByAlias(status.aliases(), cluster::GetAliasName(rollout)) != nullptr) {
+    return;
+  }
+  v1::RefusedRollout& refusal = *status.add_refused_rollouts();
+  refusal.set_command("rollout");
+  refusal.set_version(rollout.version());
+  refusal.set_time_ms(rollout.start_time_ms());
+  refusal.set_reason(rollout.reason());
+}
+
+// Until the leader has read the log, the table and the nodes give a lower bound.
+uint64_t GetLogPosition(const Snapshot& snapshot) {
+  if (const uint64_t end = snapshot.log->history().end().position(); end > 0) return end;
+  uint64_t position = snapshot.table->log_point().position();
+  for (const auto& [name, report] : snapshot.reports.nodes)
+    position = std::max(position, report->log().end().position());
+  return position;
+}
+
 void DescribeSpaces(const internal::LogState& log, v1::ClusterStatus& status) {
   for (const auto& [name, space] : log.spaces()) {
     v1::SpaceStatus& entry = *status.add_spaces();
@@ -134,6 +158,7 @@ v1::NodeStatus DescribeNode(const internal::NodeEntry& node, const Snapshot& sna
     status.set_log_lag(std::max(snapshot.log->history().end().position(), position) - position);
     status.set_live_bytes(report->live_bytes());
     status.set_log_disk_bytes(report->log().disk_bytes());
+    status.set_disk_full(report->is_disk_full());
   }
   DescribeReplicas(node, report, versions, status);
   return status;
@@ -201,7 +226,8 @@ v1::ClusterStatus DescribeCluster(const Snapshot& snapshot, const CoreOptions& o
   *status.mutable_history() = state.history();
   for (v1::Activation& activation : *status.mutable_history())
     activation.set_alias(std::string(cluster::GetAliasName(activation)));
-  status.set_log_position(snapshot.log->history().end().position());
+  status.set_log_position(GetLogPosition(snapshot));
+  AddRejectedAlias(table, status);
   DescribeSpaces(*snapshot.log, status);
   status.set_cluster_name(table.cluster_name());
   status.set_peak_qps(GetPeakLoad(state, snapshot.wall_time_ms).qps());

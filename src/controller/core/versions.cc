@@ -156,6 +156,10 @@ void ActivateVersion(TableUpdate& update, v1::Rollout& rollout) {
 
   rollout.set_epoch(table.epoch());
   rollout.clear_release_log_position();
+  // The latest rollout is the one that `status` shows. Others may have failed since this one began.
+  std::stable_partition(state.mutable_rollouts()->pointer_begin(),
+                        state.mutable_rollouts()->pointer_end(),
+                        [&](const v1::Rollout* other) { return other != &rollout; });
   state.set_activation_table_number(table.number());
   if (alias.HasPrevious())
     cluster::SetByAlias(*state.mutable_retentions(), ComputeRetention(update, rollout));

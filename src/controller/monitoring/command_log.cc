@@ -63,17 +63,25 @@ rpc::BlockingHandler CommandLog::WrapHandler(const std::string& method,
   };
 }
 
-void CommandLog::RecordRollout(const std::string& version, const absl::Status& status) {
+void CommandLog::RecordOutcome(const std::string& command, const std::string& version,
+                               const cluster::Alias& alias, const absl::Status& status) {
   const absl::MutexLock lock(&mutex_);
   if (status.ok()) {
-    refusals_.clear();
+    std::erase_if(refusals_, [&](const Refusal& refusal) {
+      return refusal.alias == alias.GetName() ||
+             !cluster::Alias(alias.GetTable(), refusal.alias).HasVersions();
+    });
     return;
   }
   const std::string name = EscapeControlCharacters(version.substr(0, kMaxLoggedStringBytes));
   // A repeated refusal must not evict those of other versions.
-  std::erase_if(refusals_, [&](const auto& refusal) { return refusal.version() == name; });
+  std::erase_if(refusals_, [&](const Refusal& refusal) {
+    return refusal.entry.version() == name && refusal.entry.command() == command;
+  });
   if (refusals_.size() == kMaxRefusalCount) refusals_.erase(refusals_.begin());
-  v1::RefusedRollout& refusal = refusals_.emplace_back();
+  v1::RefusedRollout& refusal =
+      refusals_.emplace_back(alias.GetName().substr(0, kMaxLoggedStringBytes)).entry;
+  refusal.set_command(command);
   refusal.set_version(name);
   refusal.set_time_ms(absl::ToUnixMillis(absl::Now()));
   refusal.set_reason(EscapeControlCharacters({status.message().data(), status.message().size()}));
@@ -81,7 +89,7 @@ void CommandLog::RecordRollout(const std::string& version, const absl::Status& s
 
 void CommandLog::AddRefusedRollouts(v1::ClusterStatus& status) const {
   const absl::MutexLock lock(&mutex_);
-  status.mutable_refused_rollouts()->Add(refusals_.begin(), refusals_.end());
+  for (const Refusal& refusal : refusals_) *status.add_refused_rollouts() = refusal.entry;
 }
 
 }  // namespace lockstep::controller

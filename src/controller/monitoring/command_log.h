@@ -6,6 +6,7 @@
 #include <string>
 
 #include "absl/synchronization/mutex.h"
+#include "cluster/alias.h"
 #include "common/status.h"
 #include "lockstep/v1/admin.pb.h"
 #include "net/grpc_server/blocking_server.h"
@@ -13,20 +14,27 @@
 namespace lockstep::controller {
 
 // Logs and counts each admin call that can change the cluster, and remembers the latest refused
-// rollouts. Thread-safe.
+// rollouts, activations and rollbacks. Thread-safe.
 class CommandLog {
  public:
   // Returns a handler that also records its calls, unless `method` only reads.
   static rpc::BlockingHandler WrapHandler(const std::string& method, rpc::BlockingHandler handler);
 
-  // `status` is the outcome of StartRollout.
-  void RecordRollout(const std::string& version, const absl::Status& status);
+  // `command` is as in RefusedRollout. A success clears the refusals of its alias, and those of
+  // the aliases that do not exist.
+  void RecordOutcome(const std::string& command, const std::string& version,
+                     const cluster::Alias& alias, const absl::Status& status);
   void AddRefusedRollouts(v1::ClusterStatus& status) const;
 
  private:
+  struct Refusal {
+    std::string alias;
+    v1::RefusedRollout entry;
+  };
+
   mutable absl::Mutex mutex_;
   // As ClusterStatus.refused_rollouts.
-  std::deque<v1::RefusedRollout> refusals_ ABSL_GUARDED_BY(mutex_);
+  std::deque<Refusal> refusals_ ABSL_GUARDED_BY(mutex_);
 };
 
 // Returns the fields of `request` on one line. Long lists and strings are cut, with their size.

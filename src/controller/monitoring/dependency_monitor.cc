@@ -7,6 +7,7 @@
 #include "cluster/etcd/keys.h"
 #include "common/process.h"
 #include "common/units.h"
+#include "controller/core/membership.h"
 #include "controller/core/problems.h"
 
 namespace lockstep::controller {
@@ -14,11 +15,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Followed by a controller's name: the URL of its status page.
+// Followed by a controller's name: the URL of its status page, or nothing once it has stopped in
+// order or was removed.
 constexpr const char* kPageKeyPrefix = "/lockstep/pages/";
 // Outlasts a check that waits for an unreachable etcd member.
 constexpr std::chrono::seconds kPageLeaseTime = 15s;
 constexpr Duration kEtcdCheckInterval = 1s;
+constexpr Duration kMissingControllerRetention = 24h;
 constexpr Duration kFailedStoreCheckInterval = 2s;
 constexpr Duration kStoreWriteTimeout = 15s;
 
@@ -47,11 +50,34 @@ absl::StatusOr<LeaderPage> DependencyMonitor::GetLeaderPage() const {
 
 void DependencyMonitor::AddControllers(v1::ClusterStatus& status) const {
   const absl::MutexLock lock(&mutex_);
-  for (const auto& [name, url] : page_urls_) {
-    v1::ControllerPage& page = *status.add_controllers();
+  std::vector<std::string> missing_names;
+  for (const auto& [name, known] : known_controllers_) {
+    const bool is_running = page_urls_.contains(name);
+    v1::ControllerPage& page =
+        *(is_running ? status.add_controllers() : status.add_missing_controllers());
     page.set_name(name);
-    page.set_url(url);
+    page.set_url(known.url);
+    if (!is_running) missing_names.push_back(name);
   }
+  if (missing_names.empty()) return;
+  AddProblem(
+      status, "controllers_down", Severity::kWarning,
+      fmt::format("{} of {} controllers are down or cut off from etcd: {}; restart them or run "
+                  "remove-node",
+                  missing_names.size(), known_controllers_.size(), FormatNames(missing_names)));
+}
+
+bool DependencyMonitor::ForgetController(const std::string& name) {
+  absl::ReleasableMutexLock lock(&mutex_);
+  if (page_urls_.contains(name) || known_controllers_.erase(name) == 0) return false;
+  lock.Release();
+  AnnounceRemoval(name);
+  return true;
+}
+
+void DependencyMonitor::AnnounceRemoval(const std::string& name) {
+  if (const absl::StatusOr<int64_t> lease_id = etcd_.GrantLease(kPageLeaseTime); lease_id.ok())
+    etcd_.PutIf({}, {.key = kPageKeyPrefix + name, .lease_id = *lease_id}).IgnoreError();
 }
 
 void DependencyMonitor::AddProblems(v1::ClusterStatus& status) const {
@@ -120,12 +146,14 @@ void DependencyMonitor::CheckEtcd(const std::stop_token& stop_token) {
   SetThreadName("etcd-check");
   do {
     std::vector<cluster::EtcdMemberStatus> members = etcd_.CheckMembers();
-    if (stop_token.stop_requested()) return;
+    if (stop_token.stop_requested()) break;
     absl::StatusOr<LeaderPage> leader_page = ExchangePages();
     const absl::MutexLock lock(&mutex_);
     members_ = std::move(members);
     leader_page_ = std::move(leader_page);
   } while (SleepFor(kEtcdCheckInterval, stop_token));
+  // An unreachable etcd must not delay the shutdown.
+  if (GetLeaderPage().ok()) AnnounceRemoval(name_);
 }
 
 absl::StatusOr<LeaderPage> DependencyMonitor::ExchangePages() {
@@ -136,6 +164,13 @@ absl::StatusOr<LeaderPage> DependencyMonitor::ExchangePages() {
   }
   absl::ReleasableMutexLock lock(&mutex_);
   page_urls_ = urls;
+  // This controller runs, even if etcd has just lost its key.
+  if (!page_url_.empty()) page_urls_[name_] = page_url_;
+  const TimePoint now = Clock::now();
+  for (const auto& [name, url] : page_urls_) known_controllers_[name] = {url, now};
+  std::erase_if(known_controllers_, [&](const auto& entry) {
+    return entry.second.url.empty() || now - entry.second.time > kMissingControllerRetention;
+  });
   const std::string own_url = page_url_;
   lock.Release();
   // After a failure, the next check writes the key again.

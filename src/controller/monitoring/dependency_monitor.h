@@ -31,10 +31,21 @@ class DependencyMonitor {
   // Fails with UNAVAILABLE if etcd has no quorum or no controller is elected.
   absl::StatusOr<LeaderPage> GetLeaderPage() const;
 
+  // Adds the running and the missing controllers, and a problem for the latter.
   void AddControllers(v1::ClusterStatus& status) const;
+  // Returns whether a missing controller had `name`.
+  bool ForgetController(const std::string& name);
   void AddProblems(v1::ClusterStatus& status) const;
 
  private:
+  struct KnownController {
+    std::string url;
+    // When etcd last listed it.
+    TimePoint time;
+  };
+
+  // Makes the other controllers forget `name`.
+  void AnnounceRemoval(const std::string& name);
   void CheckStore(const std::stop_token& stop_token);
   absl::Status ProbeStore();
   void CheckEtcd(const std::stop_token& stop_token);
@@ -53,6 +64,8 @@ class DependencyMonitor {
   std::string page_url_ ABSL_GUARDED_BY(mutex_);
   // By controller name.
   std::map<std::string, std::string> page_urls_ ABSL_GUARDED_BY(mutex_);
+  // Without those that have stopped in order.
+  std::map<std::string, KnownController> known_controllers_ ABSL_GUARDED_BY(mutex_);
   absl::Status store_status_ ABSL_GUARDED_BY(mutex_);
   // Set while a write is in progress, which on a network file system may never return.
   std::optional<TimePoint> store_write_time_ ABSL_GUARDED_BY(mutex_);
