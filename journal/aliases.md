@@ -39,6 +39,14 @@ in the order active, previous, staged owns such a segment, and the other alias's
 
 A second staging rollout is queued and not refused, since two nightly jobs should not need to know of each other.
 
+## Checks
+
+- 61 further seeds of `KeepsThePromisesWithTwoAliases` passed.
+- Two `ivf` aliases of 100,000 items ran on six servers at 1.45x, under a load on both. One was held while the other changed
+  its model. None of 5,703 queries failed, and the status showed three replicas of `default` beside the hold.
+- A cluster that the earlier build had stopped with a held version resumed on this one, activated it and rolled back. The
+  earlier build then opened the result. It cannot read a table with a second alias.
+
 ## Left out
 
 - The first version of an alias is not compared with `default` by the content gate. A model may cover a part of the catalog, or lack

@@ -102,7 +102,9 @@ def test_live_recall_is_the_true_recall_of_each_kind(store, start_cluster, brows
     assert max(measure_recall(cluster.search(row, K), version, row, K) for row in worst) < 0.9
     # The first cluster's window holds samples of all queries.
     cluster.stop()
-    cluster = start_cluster(servers=3, controller_flag=["--live-recall-cpu-share=1"])
+    cluster = start_cluster(
+        servers=3, cluster_name="second", controller_flag=["--live-recall-cpu-share=1"]
+    )
     cluster.run_command("rollout", "v1", "--wait-for=complete", "--alias=trial")
     with (
         watch_cluster(cluster, browser, tmp_path) as view,

@@ -23,7 +23,7 @@ def make_exported_model():
 
 
 def write_fixture(directory):
-    """The version `second` is withdrawn, so it stays resident beside `first` without a time limit."""
+    """The version `second` is withdrawn, so it stays resident without a time limit."""
     store, model = Store(directory / "store"), make_exported_model()
     for name, space in zip(["first", "second"], SPACES, strict=True):
         model.build_export(store, name, space)
