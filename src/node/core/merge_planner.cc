@@ -57,6 +57,7 @@ std::vector<std::vector<uint32_t>> DivideShards(const internal::RoutingTable& ta
   std::map<std::vector<std::string_view>, std::vector<uint32_t>> divisions;
   for (const auto& [shard, holders] : subset_holders) divisions[holders].push_back(shard);
   std::vector<std::vector<uint32_t>> result;
+  result.reserve(divisions.size());
   for (auto& [holders, division] : divisions) result.push_back(std::move(division));
   return result;
 }

@@ -26,6 +26,9 @@ constexpr double kMinShardWeight = 0.25;
 // because it is asked for more than its share of the hits. With this value, an equal version stays
 // below the gate's ratio over that range when a third is compared with the whole.
 constexpr double kMinWorkExponent = 0.4;
+// The share of an `ivf` search that does not shrink with its shards. A node cannot time it, because
+// a search for a part of its merged lists scans them all. See journal/replica-layout.md.
+constexpr double kFixedCostShare = 0.2;
 
 using Shards = std::vector<uint32_t>;
 
@@ -44,7 +47,6 @@ struct Part {
   // The batch and the sample are this many times smaller than those of a saturated node.
   size_t batch_divisor = 1;
   size_t sample_divisor = 1;
-  uint32_t k = LoadedVersion::kWarmUpK;
   // The results of TimeParts.
   size_t batch_size = 0;
   SearchCost cost;
@@ -94,7 +96,7 @@ absl::Status TimeParts(const std::shared_ptr<const Catalog>& catalog, std::span<
       const std::span<const float> vector = queries.GetRow((first_row + i) % queries.GetRowCount());
       internal::SubQuery query;
       query.mutable_vector()->Add(vector.begin(), vector.end());
-      query.set_limit(part.k);
+      query.set_limit(LoadedVersion::kWarmUpK);
       if (has_plans) AddPlan(loaded, query);
       AddSubQuery(catalog, part.version, part.shards, std::move(query), sample);
     }
@@ -138,7 +140,6 @@ absl::Status MeasureCosts(const std::shared_ptr<const Catalog>& catalog,
   // The candidate and the reference come last.
   std::vector<Part> parts = {
       {version, shards},
-      {.version = version, .shards = shards, .k = 1},
       {version, shards, /*batch_divisor=*/8, /*sample_divisor=*/2},
       {version, shards, /*batch_divisor=*/kMaxBatchSize, /*sample_divisor=*/8}};
   if (!changed.empty()) {
@@ -148,7 +149,7 @@ absl::Status MeasureCosts(const std::shared_ptr<const Catalog>& catalog,
   LOCKSTEP_RETURN_IF_ERROR(TimeParts(catalog, parts, thread_count, faults, stop_token));
 
   // Per row, because the samples differ.
-  for (const Part& part : {parts[3], parts[2], parts[0]}) {
+  for (const Part& part : {parts[2], parts[1], parts[0]}) {
     if (part.cost.cpu_seconds == 0) continue;
     batch_costs.points.emplace_back(part.batch_size,
                                     part.cost.cpu_seconds / (1 + part.cost.scanned_row_count));
@@ -158,13 +159,11 @@ absl::Status MeasureCosts(const std::shared_ptr<const Catalog>& catalog,
   const double weight = parts[0].GetWeight();
   costs.set_measured_shard_count(weight);
   costs.set_cpu_seconds_per_shard_query(seconds / weight);
-  if (!parts[0].IsScanned()) {
-    costs.set_cpu_seconds_per_sub_query(EstimateFixedSeconds(parts[0].cost, parts[1].cost));
-  }
+  if (!parts[0].IsScanned()) costs.set_cpu_seconds_per_sub_query(kFixedCostShare * seconds);
   if (active != nullptr) costs.set_cost_ratio(1);
   if (!changed.empty() && parts.back().cost.cpu_seconds > 0) {
     costs.set_cost_ratio(std::lerp(1.0,
-                                   CompareCosts(parts[changed == shards ? 0 : 4], parts.back()),
+                                   CompareCosts(parts[changed == shards ? 0 : 3], parts.back()),
                                    static_cast<double>(changed.size()) / shards.size()));
   }
   return absl::OkStatus();
@@ -265,11 +264,10 @@ void CostMonitor::StartMeasurement(std::shared_ptr<const Catalog> catalog,
     }
     if (status.ok()) {
       spdlog::info(
-          "a query of version {:?} costs {:.0f} us on {:.1f} shards, {:.0f} us of it fixed, and "
+          "a query of version {:?} costs {:.0f} us on {:.1f} shards, and "
           "{:.1f} times as much alone{}",
           name, 1e6 * costs.cpu_seconds_per_shard_query() * costs.measured_shard_count(),
-          costs.measured_shard_count(), 1e6 * costs.cpu_seconds_per_sub_query(),
-          1 / result_.batch_costs.GetFullBatchFraction(1),
+          costs.measured_shard_count(), 1 / result_.batch_costs.GetFullBatchFraction(1),
           active ? fmt::format(": {:.2f}x the active version", costs.cost_ratio()) : "");
     } else if (!stop_token.stop_requested()) {
       spdlog::warn("cannot measure the cost of version {:?}: {}", name, status);

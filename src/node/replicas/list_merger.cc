@@ -1,10 +1,13 @@
 #include "node/replicas/list_merger.h"
 
+#include <oneapi/tbb/collaborative_call_once.h>
 #include <oneapi/tbb/task_arena.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <boost/asio/post.hpp>
+#include <system_error>
+#include <thread>
 
 #include "cluster/table.h"
 #include "common/metrics.h"
@@ -16,6 +19,21 @@
 namespace lockstep::node {
 namespace {
 
+// Runs the parallel loops of `task` on up to `thread_count` threads that have the caller's
+// priority, which those of oneTBB would not.
+void RunOnThreads(uint32_t thread_count, const std::function<void()>& task) {
+  tbb::task_arena arena(static_cast<int>(thread_count), /*reserved_for_masters=*/thread_count);
+  tbb::collaborative_once_flag flag;
+  const auto join_task = [&] { arena.execute([&] { tbb::collaborative_call_once(flag, task); }); };
+  std::vector<std::jthread> threads;
+  try {
+    while (threads.size() + 1 < thread_count) threads.emplace_back(join_task);
+  } catch (const std::system_error& error) {
+    spdlog::warn("merging on {} of {} threads: {}", threads.size() + 1, thread_count, error.what());
+  }
+  join_task();
+}
+
 absl::StatusOr<std::unique_ptr<index::MergedLists>> MergeReplicas(
     const std::vector<std::shared_ptr<const Replica>>& replicas, PagePool& page_pool) {
   const auto allocate_zeros = [&](size_t size_bytes) {
@@ -26,10 +44,7 @@ absl::StatusOr<std::unique_ptr<index::MergedLists>> MergeReplicas(
   try {
     std::vector<const index::Segment*> segments(replicas.size());
     std::ranges::transform(replicas, segments.begin(), &Replica::segment);
-    // The threads of oneTBB would not have this one's low priority.
-    return tbb::task_arena(1).execute([&] {
-      return index::MergedLists::Merge(segments, replicas.front()->quantizer.get(), allocate_zeros);
-    });
+    return index::MergedLists::Merge(segments, replicas.front()->quantizer.get(), allocate_zeros);
   } catch (const std::bad_alloc&) {
     return absl::ResourceExhaustedError("out of memory: an allocation failed");
   }
@@ -90,7 +105,9 @@ void ListMerger::RunStep(const internal::RoutingTable& table, const ReplicaMap& 
 void ListMerger::RunMerge(const MergePlanner::Merge& merge,
                           const std::vector<std::shared_ptr<const Replica>>& replicas) {
   const TimePoint start_time = Clock::now();
-  auto merged = MergeReplicas(replicas, environment_.page_pool);
+  absl::StatusOr<std::unique_ptr<index::MergedLists>> merged;
+  RunOnThreads(environment_.count_merge_threads(),
+               [&] { merged = MergeReplicas(replicas, environment_.page_pool); });
   if (merged.ok()) {
     spdlog::info("merged the lists of {} segments into {} in {:.3f} s", replicas.size(),
                  FormatSize((*merged)->GetSizeBytes()), ToSeconds(Clock::now() - start_time));

@@ -12,7 +12,7 @@
 
 namespace lockstep::node {
 
-// Builds the merged lists that the MergePlanner chooses, on a low-priority thread, and keeps a new
+// Builds the merged lists that the MergePlanner chooses, on low-priority threads, and keeps a new
 // replica from being reported warm before its lists exist.
 //
 // Not thread-safe: the owner's lock covers every call but WaitForMerge.
@@ -31,6 +31,8 @@ class ListMerger {
     boost::asio::thread_pool& unmapper;
     // Runs its argument under the owner's lock, and causes a step.
     std::function<void(const std::function<void()>&)> apply_change;
+    // Called at the start of each merge, without the lock.
+    std::function<uint32_t()> count_merge_threads = [] { return 1; };
   };
 
   explicit ListMerger(Environment environment);

@@ -66,14 +66,6 @@ TargetPointer MakeBaseTarget(const std::shared_ptr<const Catalog>& catalog,
 
 }  // namespace
 
-double EstimateFixedSeconds(const SearchCost& large, const SearchCost& small) {
-  const double row_count = large.scanned_row_count - small.scanned_row_count;
-  const double row_seconds =
-      row_count > 0 ? (large.cpu_seconds - small.cpu_seconds) / row_count : 0;
-  return std::clamp(large.cpu_seconds - (row_seconds * large.scanned_row_count), 0.0,
-                    large.cpu_seconds);
-}
-
 void AddPlan(const LoadedVersion& version, internal::SubQuery& query) {
   if (version.quantizer == nullptr || query.has_filter() ||
       query.attribute_query().max_group_count() > 0)

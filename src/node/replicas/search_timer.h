@@ -27,10 +27,6 @@ struct SearchCost {
   double scanned_row_count = 0;
 };
 
-// Returns the CPU time of `large` that does not depend on the scanned rows: the intercept of the
-// line through both costs. It is the whole time if `small` scans no fewer rows.
-double EstimateFixedSeconds(const SearchCost& large, const SearchCost& small);
-
 // Gives `query`, whose limit is its k, the plan that a router would make for a split version.
 void AddPlan(const LoadedVersion& version, internal::SubQuery& query);
 

@@ -37,11 +37,5 @@ TEST_F(SearchTimerTest, PassesContinueWhileTheCostFalls) {
   EXPECT_GE(catalog_->versions[0].replicas[0]->query_count, 4 * kQueryCount);
 }
 
-TEST(FixedCostTest, IsTheTimeOfASearchWithoutRows) {
-  EXPECT_DOUBLE_EQ(EstimateFixedSeconds({100, 800}, {30, 100}), 20);
-  EXPECT_DOUBLE_EQ(EstimateFixedSeconds({100, 800}, {90, 800}), 100);
-  EXPECT_DOUBLE_EQ(EstimateFixedSeconds({100, 800}, {10, 400}), 0);
-}
-
 }  // namespace
 }  // namespace lockstep::node

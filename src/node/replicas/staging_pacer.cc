@@ -67,6 +67,11 @@ bool StagingPacer::DetectStarvation(Duration cpu_time, Duration run_queue_time, 
   return true;
 }
 
+uint32_t StagingPacer::CountMergeThreads() const {
+  const absl::MutexLock lock(&mutex_);
+  return is_idle_ ? thread_count_ : 1;
+}
+
 double StagingPacer::GetBytesPerSecond() const {
   const absl::MutexLock lock(&mutex_);
   return bytes_per_second_ * (is_idle_ ? kIdleRateFactor : 1);

@@ -46,6 +46,8 @@ class StagingPacer {
   bool DetectStarvation(Duration cpu_time, Duration run_queue_time, TimePoint now);
 
   double GetBytesPerSecond() const;
+  // All threads on an idle node, and otherwise one.
+  uint32_t CountMergeThreads() const;
 
  private:
   const double bytes_per_second_;
