@@ -73,3 +73,78 @@ overrides any preference. Groups are placed first, and the greedy solver complet
 
 A node that returned empty used to load all its old replicas, a third of which the next wave evicted. The planner now
 solves the next wave as if those loads had finished, and cancels the ones that the solution lacks.
+
+## Equal cuts
+
+The groups above cut each zone differently. On 24 servers a query had 9 to 13 sub-queries instead of 8, a hedge needed two nodes, and a
+zone was as fast as its slowest host. The model behind them was also wrong for `ivf`: it let a sub-query for some of a node's shards
+cost their share, but that sub-query scans the whole merged list.
+
+Now three *mirrors* hold the same six shards. The question was the rollout at 1.4x, where a node holds 8 shards and each version needs two
+copies. In the table, a whole sub-query costs 1: 0.15 for the sub-query, 0.15 for each merged list, and 0.117 per shard. The figures are the
+load of the busiest node per query, with 0.33 when steady. They are calculated, not measured.
+
+| Old shards on the three mirrors | Sub-queries | Load | With the worst node down | Outcome |
+|---|---|---|---|---|
+| 4, 4 and 4 of the neighbours', in pairs as before | 12 | 0.38 | 0.77 | Not built. From equal cuts it moves 16 replicas before and 16 after, and every step between has unequal cuts. |
+| 4, 4, 4: each drops another third | 16 | 0.48 | 0.73 | Not built. Every node needs two lists, and a hedge two nodes. Without a cost per list it carries a fifth more after a failure, so it may return if that cost falls. |
+| 8, 8, 0 over two sets: whole nodes switch | 6 | 0.62 | 1.23 | Not built. Half of the nodes are idle. |
+| 6, 4, 2, with one list on the first | 8 to 16 | 0.43 | 1.00 | Not built. If either other node fails, the first scans everything for every query. |
+| 6, 4, 2, with lists of 4 and 2 on the first (chosen) | 8 to 16; 14 at the lowest load | 0.42 | 0.77 | No replica moves, and the three depend on no other node. |
+
+The whole node needs memory for a second copy of its lists to divide them, so it loads its two new shards last. The waves are 2, 30 and 64
+replicas instead of 2, 46 and 48.
+
+**The price** is that a failed node's load falls on its mirrors only. With 12 nodes, 6 replicas and 1.02x memory, the predicted capacity in
+a rollout fell from 4.5 to 4.0 threads, so a peak of 34 to 37% is now refused there. Part of the 4.5 was the wrong model.
+
+Each node takes the range of which it has most replicas, so a replacement moves nothing else. Balancing by bytes did not restore the cuts after a
+repair or a join, so replicas now move to their preferred nodes, and bytes decide only where there are none.
+
+### Where a node divides its lists
+
+| Rule | Outcome |
+|---|---|
+| By each shard's set of holders | Not built. A repair gives each shard of a lost node another holder, so its mirrors would have six lists. |
+| The controller names the lists in the table | Not built; the nodes can see the same. |
+| Where another node holds a subset of this one's shards, and nothing else (chosen) | It also gives a repaired replica a list of its own. |
+
+The first version used the other nodes' assignments, and so joined the lists while the mirrors were still loading. It now uses what they serve.
+
+### Counts on real processes
+
+24 one-thread servers on a shared machine with a load average of 60 to 170, 1.44M generated `trained` items, 300 QPS, 100 changes a second, one
+run. Times mean nothing there. Both figures are per 48 searched shards, and the work is `lockstep_node_search_cost_total`.
+
+| Phase, in windows of 5 s | Answered sub-queries | Work, in 1,000 rows |
+|---|---|---|
+| Steady, and while a refresh is staged | 8.0 | 149 to 154 |
+| From the refresh's activation until the merge after its retirement | 8.0 | 170 to 178 |
+| Staging in free memory, with a server killed and back empty | 8.0 | 149 to 154 |
+| The trim, until the lists are divided | 8.4, 11.4 | 155, 177 |
+| Two replicas of each version, before and after the activation | 8.9 to 9.8 | 166 to 173 |
+| The restoration | 9.8 to 10.2 | 168 to 178 |
+
+No answer was wrong, mixed or incomplete, and the peak memory was 1.39x. 16% of the queries were shed or timed out, in all phases, on that machine.
+
+### What still scans rows that a query does not name
+
+- **A refresh,** from its activation until the merge after the retirement: a seventh of the rows on the changed nodes. Whole lists for both
+  versions need 2,768 of 2,805 MiB at 45M items, which leaves the changes no room. Dividing the old list first would cost a second list for longer, and another merge.
+- **A trim,** until the remaining shards are merged: 2 to 7 s at 45M items, by the 1.2 µs per row of the separate machines. Copying the codes out of the
+  old list would shorten that; it was not built.
+
+### 18 nodes
+
+Two copies of two versions are 192 replicas, so 12 of 18 nodes hold 11 of the 11.2 shards that 1.4x allows, in any order. That leaves 67 MiB at 45M
+items. The changes took 11 MB after 30 s on a node with 6 shards, and grew by about 0.2 MB a second, so with 11 shards they fill it within about two minutes.
+24 nodes leave 130 MiB, and so 144 cores should be 24 hosts of 6. With 54 shards, 18 nodes would leave about 180 MiB.
+
+### The fixed cost in the capacity gate
+
+Nodes timed half of their shards to find the cost that does not shrink with them. That half was part of one merged list, so on separate machines
+they reported 113 of 113 µs as fixed, and the gate expected three times the steady load after any failure in a rollout. The line through k = 300 and
+k = 1 failed too: the second search scanned 90% of the rows, and the intercept was 0. It is now a fifth. Nodes with two lists had measured 21 to 22%
+at 200M items. The messages count 20 µs instead of 40, which is the event loops' time per sub-query at saturation.
+
+The correction for batching needed no change: at 35,000 QPS it gave about 155 µs per sub-query, and saturation had 158.

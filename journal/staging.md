@@ -215,6 +215,10 @@ Peer transfers also raised a node's peak resident set by 13 MB, all of it freed 
 purging, the peak equalled the limit. A decay of 1 s in place of 10 s lowers it by about 12 MB. Its effect on latency was not
 measured.
 
+With 200M items, a refresh took 190 s. Most replicas arrived within 30 s, but three took over 130 s: each read one stream from a saturated peer, at 6
+to 11 MB/s, while such hosts read 60 MB/s from the store in four. A segment is now read from a loading peer in four streams too; the gain has not been
+measured on separate machines. Leaving a slow peer for the store was not built, because all peers are slow when the store is the limit.
+
 ## Running out of memory
 
 A node whose limit exceeded its real memory died in a rollout, and so did all others. The segment's `mmap` succeeded; the
@@ -271,4 +275,9 @@ that replaces larger lists needs less of it, loads also wait while another merge
 stay while a replica drains. `MergePlannerWaveTest` has the sizes of that run.
 
 The price: a node whose limit never has room for a second copy keeps two lists for that group, and pays a second lookup per probed cell.
-Lists in use are still dropped if a trim frees fewer bytes than the remaining segments' lists take, and a new segment needs those bytes.
+Lists in use were still dropped if a trim freed fewer bytes than the remaining segments' lists take. A replacement that frees memory now goes
+before loads and staged merges, and staged lists yield to it even if they are complete. Lists in use go first only if that does not suffice either.
+A node cannot withdraw instead, because its mirrors may do so at the same moment.
+
+A shard's only replica used to serve before its merge, at 16 times the cost. It now waits, but not for the loads of shards that other nodes serve. An
+idle node merges on all its threads to shorten that wait: 48 small segments took 2.1 s on four threads against 4.0 to 7.3 on one, on a shared machine.
