@@ -70,7 +70,7 @@ def measure_queries(cluster, version, queries, omitted_ids=()):
     first_counts = count_plans(cluster)
     recalls = []
     for query in queries:
-        answer = cluster.search(query, K, space=version.catalog.space)
+        answer = cluster.search({version.catalog.space: query, "next-space": -query}, K)
         check_answer(answer, version, query, K, exclude_ids=omitted_ids)
         recalls.append(measure_recall(answer, version, query, K, exclude_ids=omitted_ids))
     return np.mean(recalls), *(count_plans(cluster) - first_counts) / len(queries)

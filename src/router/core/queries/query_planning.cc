@@ -1,5 +1,7 @@
 #include "router/core/queries/query_planning.h"
 
+#include <algorithm>
+
 #include "router/core/calls/request_checks.h"
 
 namespace lockstep::router {
@@ -9,7 +11,9 @@ namespace {
 // search by id excludes one item.
 bool NeedsNodePlans(const Query& query) {
   const v1::SearchRequest& request = *query.task.request;
-  return query.has_filter || request.has_group_limit() || request.vectors_size() > 1 ||
+  const auto vector_count = std::ranges::count(
+      request.vectors(), query.task.version->entry->space(), &v1::QueryVector::space);
+  return query.has_filter || request.has_group_limit() || vector_count > 1 ||
          query.exclude_ids.size() + request.exclude_string_ids_size() > 1;
 }
 
