@@ -92,6 +92,19 @@ index::RowTags MakeTags(const Catalog& catalog, index::MatrixView rows,
   return tags;
 }
 
+// `price` is uniform from 0 to 9,999, and `seller` is log-uniform from 1 to 100,000.
+index::Columns MakeAttributes(std::span<const uint64_t> ids) {
+  index::Columns columns = {
+      .attributes = {{"price", index::ValueType::kInt64}, {"seller", index::ValueType::kInt64}}};
+  for (const uint64_t id : ids) {
+    const uint64_t hash = manifest::GetSamplingHash(id + 2);
+    const double seller = std::pow(1e5, static_cast<double>(hash >> 32) * 0x1p-32);
+    columns.attributes[0].values.AppendValue(index::EncodeInteger(hash % 10'000));
+    columns.attributes[1].values.AppendValue(index::EncodeInteger(static_cast<int64_t>(seller)));
+  }
+  return columns;
+}
+
 std::string BuildShard(const CatalogOptions& options, const Catalog& catalog,
                        const builder::RowSource& rows, uint32_t shard) {
   std::vector<uint64_t> ids;
@@ -104,6 +117,7 @@ std::string BuildShard(const CatalogOptions& options, const Catalog& catalog,
   if (options.uses_float16) index::RoundToFloat16(vectors);
   const index::RowTags tags =
       options.has_tags ? MakeTags(catalog, {vectors, rows.GetDimension()}, ids) : index::RowTags();
+  const index::Columns columns = options.has_tags ? MakeAttributes(ids) : index::Columns();
   const index::VectorType type =
       options.uses_float16 ? index::VectorType::kFloat16 : index::VectorType::kFloat32;
   return std::string(index::BuildSegment({.schema = catalog.schema,
@@ -112,7 +126,8 @@ std::string BuildShard(const CatalogOptions& options, const Catalog& catalog,
                                           .vectors = {vectors, rows.GetDimension()},
                                           .vector_type = type,
                                           .tags = options.has_tags ? &tags : nullptr,
-                                          .quantizer = catalog.quantizer.get()})
+                                          .quantizer = catalog.quantizer.get(),
+                                          .columns = &columns})
                          ->GetStringView());
 }
 

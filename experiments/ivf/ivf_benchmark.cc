@@ -18,6 +18,7 @@
 #include <filesystem>
 #include <numeric>
 #include <random>
+#include <regex>
 #include <thread>
 
 #include "builder/input/vector_file.h"
@@ -51,6 +52,9 @@ struct Options {
   size_t timed_count = 4096;
   size_t repetition_count = 1;
   size_t calibrated_shard_count = 48;
+  // Each is a case with that many vectors per query.
+  std::vector<size_t> vector_counts;
+  std::string case_pattern = ".*";
   bool measures_unusual_queries = false;
   bool plans_in_each_part = false;
   // The plans have the cells for written rows, as in a cluster with a change log.
@@ -130,6 +134,7 @@ class Benchmark {
 
   // `query` has the limit and the conditions.
   void MeasureCase(std::string_view name, index::SearchQuery query) {
+    if (!std::regex_match(name.begin(), name.end(), std::regex(options_.case_pattern))) return;
     query.calibration = &calibration_;
     query.k = query.limit;
     query.search_depth_factor = options_.search_depth_factor;
@@ -155,6 +160,11 @@ class Benchmark {
                                   const Part& part) const {
     const index::MatrixView queries = {queries_, catalog_.schema.dimension};
     query.vector = queries.GetRow(query_index % queries.GetRowCount());
+    // The case sets only the number of further vectors.
+    const size_t further_count = query.further_vectors.size();
+    query.further_vectors = queries.values.subspan(
+        (query_index + 1) * 7919 * queries.dimension % (queries_.size() - further_count),
+        further_count);
     // About that of router::ComputeLimit.
     const double hit_count = GetShare(part.segments.size()) * query.k;
     query.limit = std::min<uint32_t>(query.k, hit_count + 3.4 * std::sqrt(hit_count) + 5);
@@ -167,7 +177,8 @@ class Benchmark {
                  index::CatalogPlanner& planner) const {
     const index::Quantizer& quantizer = *catalog_.quantizer;
     return !options_.plans_in_each_part && GetShare(parts_[0].segments.size()) < 0.99 &&
-           conditions.filter == nullptr &&
+           conditions.filter == nullptr && conditions.further_vectors.empty() &&
+           conditions.max_group_count == 0 &&
            conditions.blocked_ids.size() <= catalog_.row_count * 0.11 &&
            planner.PlanQuery({&quantizer, static_cast<uint64_t>(quantizer.GetModel().row_count),
                               options_.plans_for_written_rows},
@@ -379,6 +390,33 @@ class Benchmark {
   bool are_items_ = false;
 };
 
+void MeasureAttributeFilters(uint32_t k, Benchmark& benchmark) {
+  const auto make_range = [](int64_t percentage) {
+    return index::ValueRange{"price", index::EncodeInteger(2500),
+                             index::EncodeInteger(2499 + 100 * percentage)};
+  };
+  for (const int64_t percentage : {50, 10, 1}) {
+    const index::TagFilter filter = {.ranges = {make_range(percentage)}};
+    benchmark.MeasureCase(fmt::format("range-{}", percentage), {.limit = k, .filter = &filter});
+  }
+  // These pass 6%, 0.01%, 17% and 0.3%.
+  for (const auto& [first, count] : {std::pair{1, 1}, {1000, 1}, {2, 100}, {3000, 100}}) {
+    index::TagFilter filter = {.value_sets = {{"seller"}}};
+    for (int i = 0; i < count; ++i) {
+      filter.value_sets[0].values.push_back(index::EncodeInteger(first + 3 * i));
+    }
+    benchmark.MeasureCase(fmt::format("{}-sellers-from-{}", count, first),
+                          {.limit = k, .filter = &filter});
+  }
+  // A router asks for half as many hits again.
+  index::SearchQuery query = {
+      .limit = k + k / 2, .max_group_count = 3, .group_attribute = "seller"};
+  benchmark.MeasureCase("group", query);
+  const index::TagFilter filter = {.all_of = {"random-50"}, .ranges = {make_range(50)}};
+  query.filter = &filter;
+  benchmark.MeasureCase("tag-range-group", query);
+}
+
 void MeasureFilters(const Catalog& catalog, uint32_t k, Benchmark& benchmark) {
   for (const std::string_view kind : {"random", "correlated", "unusual"}) {
     for (const double percentage : kTagPercentages) {
@@ -386,6 +424,7 @@ void MeasureFilters(const Catalog& catalog, uint32_t k, Benchmark& benchmark) {
       benchmark.MeasureCase(filter.all_of.front(), {.limit = k, .filter = &filter});
     }
   }
+  MeasureAttributeFilters(k, benchmark);
   for (const uint64_t percentage : {10, 20, 90}) {
     std::vector<uint64_t> blocked_ids;
     for (uint64_t id = 0; id < catalog.row_count; ++id) {
@@ -441,6 +480,9 @@ int RunBenchmark(int argc, char** argv) {
   app.add_option("--build-threads", options.build_thread_count);
   app.add_option("--checked-queries", options.checked_count);
   app.add_option("--timed-queries", options.timed_count);
+  app.add_option("--vectors", options.vector_counts);
+  app.add_option("--cases", options.case_pattern,
+                 "A regular expression for the names of the cases");
   app.add_flag("--filters", options.catalog.has_tags);
   app.add_flag("--plan-in-each-part", options.plans_in_each_part);
   app.add_flag("--plan-for-written-rows", options.plans_for_written_rows);
@@ -460,6 +502,12 @@ int RunBenchmark(int argc, char** argv) {
     for (const uint32_t k : options.ks) {
       benchmark.SetQueries(catalog.queries, false);
       benchmark.MeasureCase("plain", {.limit = k});
+      for (const size_t count : options.vector_counts) {
+        const auto vectors =
+            std::span(catalog.queries).first((count - 1) * catalog.schema.dimension);
+        benchmark.MeasureCase(fmt::format("{}-vectors", count),
+                              {.further_vectors = vectors, .limit = k});
+      }
       if (options.catalog.has_tags) MeasureFilters(catalog, k, benchmark);
       if (options.measures_unusual_queries) MeasureUnusualQueries(catalog, k, benchmark);
     }
