@@ -177,8 +177,7 @@ class Benchmark {
                  index::CatalogPlanner& planner) const {
     const index::Quantizer& quantizer = *catalog_.quantizer;
     return !options_.plans_in_each_part && GetShare(parts_[0].segments.size()) < 0.99 &&
-           conditions.filter == nullptr && conditions.further_vectors.empty() &&
-           conditions.max_group_count == 0 &&
+           conditions.filter == nullptr && conditions.max_group_count == 0 &&
            conditions.blocked_ids.size() <= catalog_.row_count * 0.11 &&
            planner.PlanQuery({&quantizer, static_cast<uint64_t>(quantizer.GetModel().row_count),
                               options_.plans_for_written_rows},
@@ -408,13 +407,12 @@ void MeasureAttributeFilters(uint32_t k, Benchmark& benchmark) {
     benchmark.MeasureCase(fmt::format("{}-sellers-from-{}", count, first),
                           {.limit = k, .filter = &filter});
   }
-  // A router asks for half as many hits again.
-  index::SearchQuery query = {
-      .limit = k + k / 2, .max_group_count = 3, .group_attribute = "seller"};
-  benchmark.MeasureCase("group", query);
+  // A router's first pass for a group limit has half as many hits again, and the second twice that.
   const index::TagFilter filter = {.all_of = {"random-50"}, .ranges = {make_range(50)}};
-  query.filter = &filter;
-  benchmark.MeasureCase("tag-range-group", query);
+  benchmark.MeasureCase("group", {.limit = k + k / 2});
+  benchmark.MeasureCase("tag-range-group", {.limit = k + k / 2, .filter = &filter});
+  benchmark.MeasureCase("second-group-pass",
+                        {.limit = 3 * k, .max_group_count = 3, .group_attribute = "seller"});
 }
 
 void MeasureFilters(const Catalog& catalog, uint32_t k, Benchmark& benchmark) {

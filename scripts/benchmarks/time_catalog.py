@@ -8,6 +8,8 @@ the dot product. Run it with PYTHONPATH=python.
 
 import argparse
 import asyncio
+import os
+import shutil
 import statistics
 import tempfile
 from collections import Counter
@@ -233,6 +235,7 @@ def main() -> None:
     parser.add_argument("dataset", type=Path)
     parser.add_argument("--directory", type=Path, required=True, help="Keeps the built versions")
     parser.add_argument("--parts", nargs="*", choices=PARTS, default=PARTS)
+    parser.add_argument("--servers", type=int, default=2)
     arguments = parser.parse_args()
     dataset = arguments.dataset
     store, attributes_file = arguments.directory / "store", arguments.directory / "attributes.npz"
@@ -241,12 +244,15 @@ def main() -> None:
     catalog = Catalog(
         np.load(dataset / "vectors.npy", mmap_mode="r"), dict(np.load(attributes_file))
     )
-    with tempfile.TemporaryDirectory() as directory_name:
+    with tempfile.TemporaryDirectory(dir=arguments.directory) as directory_name:
         directory = Path(directory_name)
-        flags = ["--servers=2", "--replicas=1", "--server-flag=--threads=2"]
+        flags = [f"--servers={arguments.servers}", "--replicas=1", "--server-flag=--threads=2"]
+        # Each cluster keeps its change log in a store of its own.
+        for name in ("plain", "shop"):
+            shutil.copytree(store, directory / f"{name}-store", copy_function=os.link)
         with (
-            start_cluster(directory / "plain", store, *flags) as plain,
-            start_cluster(directory / "shop", store, *flags) as shop,
+            start_cluster(directory / "plain", directory / "plain-store", *flags) as plain,
+            start_cluster(directory / "shop", directory / "shop-store", *flags) as shop,
         ):
             plain.run_command("rollout", "plain", "--wait-for=complete")
             shop.run_command("rollout", "shop", "--wait-for=complete")

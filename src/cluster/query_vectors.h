@@ -6,15 +6,21 @@
 
 namespace lockstep::cluster {
 
-// Appends the vectors of `request` in `space`, except the first, to SubQuery.further_vectors.
-inline void AddFurtherVectors(const v1::SearchRequest& request, std::string_view space,
-                              internal::SubQuery& query) {
+// Calls `visit(values)` for each vector of `request` in `space`, except the first.
+template <typename Visit>
+void VisitFurtherVectors(const v1::SearchRequest& request, std::string_view space, Visit visit) {
+  if (request.vectors_size() < 2) return;
   int count = 0;
   for (const v1::QueryVector& vector : request.vectors()) {
-    if (vector.space() == space && count++ > 0) {
-      query.mutable_further_vectors()->MergeFrom(vector.values());
-    }
+    if (vector.space() == space && count++ > 0) visit(vector.values());
   }
+}
+
+inline void AddFurtherVectors(const v1::SearchRequest& request, std::string_view space,
+                              internal::SubQuery& query) {
+  VisitFurtherVectors(request, space, [&](const google::protobuf::RepeatedField<float>& values) {
+    query.mutable_further_vectors()->MergeFrom(values);
+  });
 }
 
 }  // namespace lockstep::cluster

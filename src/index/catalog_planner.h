@@ -38,7 +38,7 @@ class CatalogPlanner {
   ~CatalogPlanner();
 
   // Returns false if the query needs more than one pass, such as a probe. Uses only the valid
-  // `vector`, `calibration`, `k`, `search_depth_factor` and `is_item_vector` of `query`, which has
+  // vectors, `calibration`, `k`, `search_depth_factor` and `is_item_vector` of `query`, which has
   // no filter. The quantizer and the calibration outlive AcceptsHits.
   bool PlanQuery(const PlannedCatalog& catalog, const SearchQuery& query);
   // The value of SearchQuery::plan.

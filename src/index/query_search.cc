@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "index/exact/exhaustive_search.h"
+#include "index/ivf/planning/plan_codec.h"
 #include "index/ivf/search/ivf_search.h"
 #include "index/kernels/score.h"
 #include "index/maximum_merge.h"
@@ -178,19 +179,23 @@ absl::Status QuerySearch::State::StartVector(const SearchQuery& new_query,
 
 absl::Status QuerySearch::StartSearch(const SearchQuery& query, const Quantizer* quantizer,
                                       SearchScratch& scratch) {
-  LOCKSTEP_RETURN_IF_ERROR(state_->StartVector(query, quantizer, *scratch.state_));
-  if (query.further_vectors.empty() || query.segments.empty()) return absl::OkStatus();
+  if (query.further_vectors.empty() || query.segments.empty()) {
+    return state_->StartVector(query, quantizer, *scratch.state_);
+  }
+  SearchQuery part = query;
+  std::string_view plans = query.plan;
+  part.plan = TakeVectorPlan(plans);
+  LOCKSTEP_RETURN_IF_ERROR(state_->StartVector(part, quantizer, *scratch.state_));
   const size_t dimension = query.vector.size();
   if (query.further_vectors.size() % dimension != 0) {
     return absl::InvalidArgumentError("further_vectors has an incomplete vector");
   }
-  SearchQuery part = query;
-  part.plan = {};
   State* last = state_.get();
   for (size_t offset = 0; offset < query.further_vectors.size(); offset += dimension) {
     if (last->next_storage == nullptr) last->next_storage = std::make_unique<State>();
     last = last->next = last->next_storage.get();
     part.vector = query.further_vectors.subspan(offset, dimension);
+    part.plan = TakeVectorPlan(plans);
     LOCKSTEP_RETURN_IF_ERROR(last->StartVector(part, quantizer, *scratch.state_));
   }
   state_->all_segments.assign(query.segments.begin(), query.segments.end());

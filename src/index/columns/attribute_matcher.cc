@@ -1,7 +1,6 @@
 #include "index/columns/attribute_matcher.h"
 
 #include <algorithm>
-#include <array>
 #include <cstring>
 
 #include "index/filter/bitmap.h"
@@ -14,6 +13,11 @@ namespace {
 constexpr size_t kListedRowCost = 16;
 // Comparing a code with this many ranges costs about as much as looking it up in a bitmap.
 constexpr size_t kMaxComparedRangeCount = 6;
+// With fewer passing rows than one in this many, a bitmap of all rows costs less than the lookups
+// for the rows of a scan.
+constexpr size_t kMinRowsPerSetBit = 64;
+// A range of a scan ends before the processor's own prefetches are ahead of it.
+constexpr size_t kPrefetchedWordCount = 8;
 
 // Returns the mask of those of 64 `codes` that are from `begin` up to `begin + count`.
 [[gnu::always_inline]] inline uint64_t FindCodesInRange(const uint32_t* codes, uint32_t begin,
@@ -27,10 +31,12 @@ constexpr size_t kMaxComparedRangeCount = 6;
 
 // Returns the mask of those of 64 `codes` whose bit is set in `code_bitmap`.
 [[gnu::always_inline]] inline uint64_t FindCodesInBitmap(const uint32_t* codes,
-                                                         const uint32_t* code_bitmap) {
-  std::array<uint32_t, 64> flags;
-  for (size_t i = 0; i < 64; ++i) flags[i] = (code_bitmap[codes[i] / 32] >> (codes[i] % 32)) & 1;
-  return FindCodesInRange(flags.data(), 1, 1);
+                                                         const uint64_t* code_bitmap) {
+  uint64_t mask = 0;
+  // A vector gather is slower.
+#pragma clang loop vectorize(disable) unroll(full)
+  for (size_t i = 0; i < 64; ++i) mask |= (code_bitmap[codes[i] / 64] >> codes[i] % 64 & 1) << i;
+  return mask;
 }
 
 // Returns an integer with the order of the encoded number at `bytes`.
@@ -83,13 +89,7 @@ size_t AttributeMatcher::StartFilter(std::span<const AttributeIndex> attributes,
     for (const std::string& value : value_set.values) {
       condition.AddCodes(condition.attribute->FindCodes(value, value));
     }
-    if (condition.code_ranges.size() <= kMaxComparedRangeCount) continue;
-    condition.code_bitmap.resize(condition.attribute->GetCodeCount() / 32 + 1);
-    for (const auto [begin, end] : condition.code_ranges) {
-      for (uint32_t code = begin; code < end; ++code) {
-        condition.code_bitmap[code / 32] |= 1U << (code % 32);
-      }
-    }
+    condition.PrepareValueSet(row_count);
   }
   size_t max_passing_count = row_count;
   for (Condition& condition : conditions_) {
@@ -117,6 +117,26 @@ void AttributeMatcher::Condition::AddCodes(CodeRange codes) {
   }
 }
 
+void AttributeMatcher::Condition::PrepareValueSet(size_t row_count) {
+  // Few rows are then in each range of a scan, or the scan covers much of the index.
+  const bool is_sparse = kListedRowCost * named_row_count < row_count;
+  size_t code_count = 0;
+  for (const auto [begin, end] : code_ranges) code_count += end - begin;
+  has_row_lists = is_sparse && code_count <= kMaxComparedRangeCount;
+  if (has_row_lists || code_ranges.size() <= kMaxComparedRangeCount) return;
+  if (!IsNegated() && kMinRowsPerSetBit * named_row_count < row_count) {
+    row_bitmap.resize(GetWordCount(row_count));
+    for (const CodeRange codes : code_ranges) SetBits(attribute->GetRows(codes), row_bitmap);
+    return;
+  }
+  code_bitmap.resize(GetWordCount(attribute->GetCodeCount()));
+  for (const auto [begin, end] : code_ranges) {
+    for (uint32_t code = begin; code < end; ++code) {
+      code_bitmap[code / 64] |= uint64_t{1} << code % 64;
+    }
+  }
+}
+
 void AttributeMatcher::Condition::ApplyStoredValues(size_t first_word,
                                                     std::span<uint64_t> masks) const {
   if (named_row_count == 0) {
@@ -125,18 +145,29 @@ void AttributeMatcher::Condition::ApplyStoredValues(size_t first_word,
   }
   const uint64_t inversion = IsNegated() ? ~uint64_t{0} : 0;
   const std::span<const uint32_t> codes = attribute->GetCodes();
-  if (64 * masks.size() == codes.size() && kListedRowCost * named_row_count < codes.size()) {
-    MaskBuffer named_rows(masks.size(), 0);
-    for (const CodeRange code_range : code_ranges) {
-      SetBits(attribute->GetRows(code_range), named_rows);
+  if (!row_bitmap.empty()) return IntersectMasks(&row_bitmap[first_word], inversion, masks);
+  if (has_row_lists ||
+      (64 * masks.size() == codes.size() && kListedRowCost * named_row_count < codes.size())) {
+    const std::span<uint64_t> named_rows = GetClearedScratch(masks.size());
+    for (const auto [begin, end] : code_ranges) {
+      if (!has_row_lists) SetBits(attribute->GetRows({begin, end}), named_rows);
+      for (uint32_t code = begin; has_row_lists && code < end; ++code) {
+        SetBitsInRange(attribute->GetRows({code, code + 1}), first_word, named_rows);
+      }
     }
-    for (size_t i = 0; i < masks.size(); ++i) masks[i] &= named_rows[i] ^ inversion;
-    return;
+    return IntersectMasks(named_rows.data(), inversion, masks);
   }
   const std::span<const CodeRange> ranges = code_ranges;
-  const uint32_t* const bitmap = code_bitmap.empty() ? nullptr : code_bitmap.data();
-  CallVectorized(GetInstructionSet(), [&] {
+  const uint64_t* const bitmap = code_bitmap.empty() ? nullptr : code_bitmap.data();
+  const auto prefetch_codes = [&](size_t i) {
+    if (i >= masks.size() || masks[i] == 0) return;
+    for (size_t row = 0; row < 64; row += 16)
+      __builtin_prefetch(&codes[64 * (first_word + i) + row]);
+  };
+  CallVectorized(GetInstructionSet(), [&, masks] {
+    for (size_t i = 0; i < kPrefetchedWordCount; ++i) prefetch_codes(i);
     for (size_t i = 0; i < masks.size(); ++i) {
+      prefetch_codes(i + kPrefetchedWordCount);
       if (masks[i] == 0) continue;
       const uint32_t* const word_codes = &codes[64 * (first_word + i)];
       uint64_t named = 0;

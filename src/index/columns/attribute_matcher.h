@@ -28,6 +28,8 @@ class AttributeMatcher {
     bool IsNegated() const { return value_set != nullptr && value_set->is_negated; }
     // Ranges are added in ascending order.
     void AddCodes(CodeRange codes);
+    // Chooses how to evaluate `value_set`, after its codes have been added.
+    void PrepareValueSet(size_t row_count);
     // Each takes the arguments of ClearMasks. The first ignores `changes`.
     void ApplyStoredValues(size_t first_word, std::span<uint64_t> masks) const;
     void ApplyAllValues(size_t first_word, std::span<uint64_t> masks) const;
@@ -41,8 +43,11 @@ class AttributeMatcher {
     // The codes of the values that the condition names, and the number of rows that store them.
     absl::InlinedVector<CodeRange, 1> code_ranges;
     size_t named_row_count = 0;
-    // The same codes if they have many ranges, in words that a gather can load.
-    std::vector<uint32_t> code_bitmap;
+    // At most one of these replaces the comparison of each row's code with those ranges: the lists
+    // of rows of the few codes, a bitmap of the few named rows, or one of the codes.
+    bool has_row_lists = false;
+    std::vector<uint64_t> row_bitmap;
+    std::vector<uint64_t> code_bitmap;
     // By the stored values.
     size_t passing_count = 0;
   };

@@ -158,14 +158,14 @@ void ExactSearcher::SearchOrQueueScan(const Segment& segment, ScanExtent extent,
     return;
   }
   size_t passing_count = segment.GetRowCount();
-  state.passing_rows.clear();
-  if (CanRejectRows(segment, query.filter) || !can_scan) {
-    passing_count = FindPassingRows(segment, query.filter, state.passing_rows);
-  }
+  const bool has_bitmap = CanRejectRows(segment, query.filter) || !can_scan;
+  if (has_bitmap) passing_count = FindPassingRows(segment, query.filter, passing_rows_);
   if (passing_count == 0) return;
   if (passing_count * kRescoreCostInRows < segment.GetRowCount() || !can_scan) {
     if (extent == ScanExtent::kAllRows) RescorePassingRows(segment, state);
   } else {
+    state.passing_rows.clear();
+    if (has_bitmap) state.passing_rows.swap(passing_rows_);
     scan_queries_.push_back({&segment, query.vector, state.passing_rows, &state.candidates});
     state.scanned_row_count += segment.GetRowCount();
   }
@@ -179,7 +179,7 @@ void ExactSearcher::RescorePassingRows(const Segment& segment, QueryState& state
     if (segment.HasLists()) state.rescored_row_count += rescored_rows_.size();
     rescored_rows_.clear();
   };
-  VisitBits(state.passing_rows, [&](uint32_t row) {
+  VisitBits(passing_rows_, [&](uint32_t row) {
     rescored_rows_.push_back({&segment, row});
     if (rescored_rows_.size() == kRowsPerCall) rescore_rows();
   });

@@ -51,6 +51,8 @@ class ExactSearcher {
   SegmentScanner scanner_;
   std::vector<QueryState> states_;
   std::vector<ScanQuery> scan_queries_;
+  // All queries that need no scan share it, so that it stays in the cache.
+  std::vector<uint64_t> passing_rows_;
   std::vector<RowReference> rescored_rows_;
 };
 

@@ -79,11 +79,7 @@ void FilterMatcher::AddTermMasks(const TaggedRows& term, size_t first_word,
     for (size_t i = 0; i < masks.size(); ++i) masks[i] |= words[i];
     return;
   }
-  const std::span<const uint32_t> rows = term.rows;
-  for (size_t i = std::ranges::lower_bound(rows, 64 * first_word) - rows.begin();
-       i < rows.size() && rows[i] / 64 - first_word < masks.size(); ++i) {
-    masks[rows[i] / 64 - first_word] |= uint64_t{1} << (rows[i] % 64);
-  }
+  SetBitsInRange(term.rows, first_word, masks);
 }
 
 void FilterMatcher::FillMasks(size_t first_word, std::span<uint64_t> masks) const {
@@ -110,14 +106,16 @@ void FilterMatcher::ClearMasksByStoredTags(size_t first_word, std::span<uint64_t
     std::ranges::fill(masks, 0);
     return;
   }
-  MaskBuffer clause_masks;
   for (const Clause& clause : clauses_) {
-    clause_masks.assign(masks.size(), 0);
-    for (size_t i = clause.first_term; i < clause.end_term; ++i) {
-      AddTermMasks(terms_[i], first_word, clause_masks);
-    }
     const uint64_t inversion = clause.is_negated ? ~uint64_t{0} : 0;
-    for (size_t i = 0; i < masks.size(); ++i) masks[i] &= clause_masks[i] ^ inversion;
+    const auto terms = std::span(terms_).first(clause.end_term).subspan(clause.first_term);
+    if (terms.size() == 1 && !terms.front().bitmap.empty()) {
+      IntersectMasks(&terms.front().bitmap[first_word], inversion, masks);
+      continue;
+    }
+    const std::span<uint64_t> clause_masks = GetClearedScratch(masks.size());
+    for (const TaggedRows& term : terms) AddTermMasks(term, first_word, clause_masks);
+    IntersectMasks(clause_masks.data(), inversion, masks);
   }
 }
 

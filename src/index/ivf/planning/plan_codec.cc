@@ -156,4 +156,17 @@ bool DecodePlan(std::string_view bytes, const Quantizer& quantizer, PassPlan& pa
   return true;
 }
 
+void AppendVectorPlan(std::string_view plan, std::string& plans) {
+  AppendValue(plans, static_cast<uint32_t>(plan.size()));
+  plans += plan;
+}
+
+std::string_view TakeVectorPlan(std::string_view& plans) {
+  std::string_view rest = plans;
+  uint32_t size_bytes = 0;
+  if (!ReadValue(rest, size_bytes) || size_bytes > rest.size()) return plans;
+  plans = rest.substr(size_bytes);
+  return rest.substr(0, size_bytes);
+}
+
 }  // namespace lockstep::index

@@ -29,4 +29,10 @@ void EncodePlan(const Quantizer& quantizer, const PassPlan& pass,
 [[nodiscard]] bool DecodePlan(std::string_view bytes, const Quantizer& quantizer, PassPlan& pass,
                               std::optional<NearestCells>& nearest_cells);
 
+// The plan of a query with several vectors is a sequence of theirs. The second removes the first of
+// those from `plans`, or returns `plans` itself if that is no such sequence, as an empty one is
+// not.
+void AppendVectorPlan(std::string_view plan, std::string& plans);
+std::string_view TakeVectorPlan(std::string_view& plans);
+
 }  // namespace lockstep::index

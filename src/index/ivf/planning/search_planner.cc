@@ -197,6 +197,16 @@ bool SearchPlanner::AreMostOutliers(std::span<const uint32_t> list_keys) const {
   return static_cast<float>(count) > kMinOutlierShare * static_cast<float>(list_keys.size());
 }
 
+float SearchPlanner::PredictMaxHitCount(float score) {
+  return calibrated_.max_count_error * model_.PredictHits(score, {}).scanned_hit_count;
+}
+
+bool SearchPlanner::ExplainsTopScore(absl::FunctionRef<float(size_t)> find_score) {
+  const float top_score = find_score(kTopHitCount);
+  return !((top_score - last_hit_.score) * last_hit_.slope > std::log(hit_count_) &&
+           PredictMaxHitCount(top_score) < kMinTopPrediction);
+}
+
 bool SearchPlanner::CheckScores(absl::FunctionRef<float(size_t)> find_score,
                                 absl::FunctionRef<size_t(float)> count_scores,
                                 size_t rescored_row_count, Evidence& evidence) {
@@ -221,15 +231,7 @@ bool SearchPlanner::CheckScores(absl::FunctionRef<float(size_t)> find_score,
       !IsPredicted(score, evidence.complete_row_count)) {
     LimitTrust(0);
   }
-  if (trust_ > 0) {
-    // A few rows that the model does not describe hardly move the last hit.
-    const float top_score = find_score(kTopHitCount);
-    if ((top_score - last_hit_.score) * last_hit_.slope > std::log(hit_count_) &&
-        calibrated_.max_count_error * model_.PredictHits(top_score, {}).scanned_hit_count <
-            kMinTopPrediction) {
-      LimitTrust(0);
-    }
-  }
+  if (trust_ > 0 && !ExplainsTopScore(find_score)) LimitTrust(0);
   return trust_ == 1 && !input_.rejects_best_rows && !is_partial_ && evidence.is_filled &&
          evidence.limit_score > kNoThreshold;
 }

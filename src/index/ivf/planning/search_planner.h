@@ -97,6 +97,11 @@ class SearchPlanner {
   // Returns whether that pass completes the search. `get_score` returns the descending scores of
   // its `hit_count` hits by index.
   bool AcceptsScores(size_t hit_count, absl::FunctionRef<float(size_t)> get_score);
+  // Returns how many scanned rows may reach `score` without contradicting the model.
+  float PredictMaxHitCount(float score);
+  // Returns whether the model allows the best scores, which `find_score` returns by rank from 1. A
+  // few rows that it does not describe hardly move the last hit.
+  bool ExplainsTopScore(absl::FunctionRef<float(size_t)> find_score);
 
   const PassPlan& GetPass() const { return pass_; }
   // False once the query, or the scores that it has found, are unlike those of the calibration.

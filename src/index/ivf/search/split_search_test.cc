@@ -112,6 +112,37 @@ TEST_P(SplitSearchTest, MeetsTheTargetRecall) {
   EXPECT_GE(accepted_plan_count_, 3 * queries_.size());
 }
 
+TEST_P(SplitSearchTest, PlansSeveralVectorsAndChecksTheirMergedHits) {
+  // If the best items are blocked, the plans end above the last hit.
+  for (const uint32_t blocked_count : {0, 3000}) {
+    size_t found_count = 0;
+    accepted_plan_count_ = 0;
+    for (const TestItem& item : queries_) {
+      const std::vector<float> further_vectors =
+          JoinVectors(MakeClusteredItems(1 + item.id % 3, kDimension, 100 + item.id));
+      SearchQuery query = {.vector = item.vector,
+                           .further_vectors = further_vectors,
+                           .k = 300,
+                           .limit = blocked_count};
+      std::vector<uint64_t> blocked_ids;
+      for (const Hit& hit : SearchByBruteForce(GetParam(), GetItems(), query).hits) {
+        blocked_ids.push_back(hit.id);
+      }
+      std::ranges::sort(blocked_ids);
+      query.blocked_ids = blocked_ids;
+      query.limit = query.k;
+      std::vector<Hit> found;
+      std::ranges::set_intersection(SearchWithPlan(query),
+                                    SearchByBruteForce(GetParam(), GetItems(), query).hits,
+                                    std::back_inserter(found), RanksBefore);
+      found_count += found.size();
+    }
+    EXPECT_GE(found_count, 0.95 * 300 * queries_.size()) << blocked_count;
+    EXPECT_EQ(accepted_plan_count_ > queries_.size() / 2, blocked_count == 0)
+        << accepted_plan_count_;
+  }
+}
+
 TEST_P(SplitSearchTest, HoldsRecallForTheMeanOfTwoQueries) {
   for (size_t i = 1; i < queries_.size(); ++i) {
     std::vector<float>& vector = queries_[i - 1].vector;

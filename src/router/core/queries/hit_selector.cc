@@ -85,12 +85,6 @@ HitSelector::HitSelector(Options options)
   if (SendsExclusionsAtOnce(options_)) {
     options_.attribute_query.set_excluded_string_ids(EncodeExcludedStringIds(options_.request));
   }
-  // A hit that only the router omits must not displace another of its group on a node.
-  const v1::SearchRequest& request = options_.request;
-  if (!HasStringIds() || (request.exclude_ids().empty() && request.exclude_string_ids().empty() &&
-                          !HasBlockedStringIds(options_))) {
-    options_.attribute_query.set_max_group_count(request.group_limit().max_count());
-  }
 }
 
 bool HitSelector::HasRecords(std::string_view records, size_t record_count) const {
@@ -207,6 +201,13 @@ void HitSelector::PrepareNextPass(const absl::flat_hash_set<std::string_view>& o
   pass_k_ = std::min(max_pass_k, 2 * pass_k_);
   if (HasStringIds() && options_.attribute_query.excluded_string_ids().empty()) {
     options_.attribute_query.set_excluded_string_ids(EncodeExcludedStringIds(options_.request));
+  }
+  // Nodes limit the groups only from the second pass on, because that takes several times as long.
+  // A hit that only the router omits must not displace another of its group on a node.
+  const v1::SearchRequest& request = options_.request;
+  if (!HasStringIds() || (request.exclude_ids().empty() && request.exclude_string_ids().empty() &&
+                          !HasBlockedStringIds(options_))) {
+    options_.attribute_query.set_max_group_count(request.group_limit().max_count());
   }
   auto& full_groups = *options_.attribute_query.mutable_full_groups();
   for (const std::string_view group : overfull_groups) full_groups.Add(std::string(group));

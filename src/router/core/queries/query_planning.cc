@@ -1,19 +1,17 @@
 #include "router/core/queries/query_planning.h"
 
-#include <algorithm>
-
+#include "cluster/query_vectors.h"
 #include "router/core/calls/request_checks.h"
 
 namespace lockstep::router {
 namespace {
 
-// A plan is for one vector, and only a node can tell how many of the best rows a request rejects. A
+// Only a node can tell how many of the best rows a request rejects. A
 // search by id excludes one item.
 bool NeedsNodePlans(const Query& query) {
   const v1::SearchRequest& request = *query.task.request;
-  const auto vector_count = std::ranges::count(
-      request.vectors(), query.task.version->entry->space(), &v1::QueryVector::space);
-  return query.has_filter || request.has_group_limit() || vector_count > 1 ||
+  return query.has_filter ||
+         (request.has_group_limit() && query.selector->GetAttributeQuery().max_group_count() > 0) ||
          query.exclude_ids.size() + request.exclude_string_ids_size() > 1;
 }
 
@@ -28,10 +26,16 @@ bool PlanSearch(Query& query) {
     return false;
   }
   if (query.planner == nullptr) query.planner = std::make_unique<index::CatalogPlanner>();
+  std::vector<float> further_vectors;
+  cluster::VisitFurtherVectors(
+      *query.task.request, version.entry->space(), [&](const auto& values) {
+        further_vectors.insert(further_vectors.end(), values.begin(), values.end());
+      });
   return query.planner->PlanQuery({.quantizer = model->quantizer.get(),
                                    .row_count = version.row_count,
                                    .has_written_rows = query.log_position > 0},
                                   {.vector = query.task.vector,
+                                   .further_vectors = further_vectors,
                                    .calibration = &model->calibration,
                                    .k = query.GetK(),
                                    .is_item_vector = IsItemSearch(*query.task.request)});

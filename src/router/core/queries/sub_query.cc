@@ -89,9 +89,7 @@ void WriteSubQuery(const Query& query, AttemptIndex leaf, TimePoint now,
     message.set_max_value_bytes(HitSelector::kMaxPartBytes);
   }
   AppendValues(*message.mutable_vector(), task.vector);
-  if (task.request->vectors_size() > 1) {
-    cluster::AddFurtherVectors(*task.request, task.version->entry->space(), message);
-  }
+  cluster::AddFurtherVectors(*task.request, task.version->entry->space(), message);
   message.set_k(query.GetK());
   message.set_is_item_vector(IsItemSearch(*task.request));
   if (query.has_failed_plan) message.mutable_plan()->assign(index::kFailedPlan);
