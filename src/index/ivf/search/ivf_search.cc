@@ -24,6 +24,15 @@ constexpr float kCountDeviationCount = 4;
 // besides the uniform share of such rows.
 constexpr float kMaxRejectedFraction = 0.1F;
 
+// A pass would have to scan enough rows to meet kMaxUnscannedRowsPerHit passing ones per hit.
+bool HasFewPassingRows(const RowSet& rows, uint32_t limit) {
+  const size_t passing_count = rows.GetMaxPassingCount();
+  const size_t needed_count = kMaxUnscannedRowsPerHit * (size_t{limit} + 1);
+  return passing_count <= needed_count ||
+         (rows.HasFilter() && passing_count * SearchResult::kRescoringCost <
+                                  needed_count * rows.GetListedRowCount() / passing_count);
+}
+
 size_t GetRescoringBudget(const SearchQuery& query) {
   return kMaxRescoredValueCount / std::max<size_t>(query.vector.size(), 128);
 }
@@ -51,7 +60,7 @@ IvfSearch::Status IvfSearch::StartQuery(const SearchQuery& query, const Quantize
   excess_rejection_count_ = 0;
   rescoring_budget_ = GetRescoringBudget(query);
   rows_.StartQuery(query, model);
-  is_declined_ = rows_.GetMaxPassingCount() <= kMaxUnscannedRowsPerHit * (size_t{query.limit} + 1);
+  is_declined_ = HasFewPassingRows(rows_, query.limit);
   if (is_declined_) return Status::kDeclined;
 
   is_plan_given_ ? AdaptGivenPass() : StartPlanner(scratch.instruction_set);
