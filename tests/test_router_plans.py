@@ -8,6 +8,7 @@ import pytest
 from harness import check_answer, measure_recall, run_lockstep
 from harness.blocked_reads import BlockedFile
 from harness.catalog import Catalog
+from harness.search import make_request, search_over_grpc
 from harness.store import read_manifest
 from harness.waiting import wait_until
 from harness.written_rows import add_rows, send_changes
@@ -76,10 +77,27 @@ def measure_queries(cluster, version, queries, omitted_ids=()):
     return np.mean(recalls), *(count_plans(cluster) - first_counts) / len(queries)
 
 
+def check_several_vectors(cluster, version, queries):
+    """Each request has four vectors in the version's space, and one in another."""
+    first_counts = count_plans(cluster)
+    recalls = []
+    for vectors in queries.reshape(-1, 4, queries.shape[1]):
+        request = make_request(np.ones(2), K, space="unknown")
+        for vector in vectors:
+            request.vectors.add(space=version.catalog.space, values=vector.tolist())
+        answer = search_over_grpc(cluster.routers[0], request)
+        scores = (version.catalog.vectors @ vectors.T).max(axis=1)
+        np.testing.assert_allclose(answer.scores, scores[answer.ids], rtol=1e-4, atol=1e-5)
+        recalls.append(np.isin(np.argsort(-scores)[:K], answer.ids).mean())
+    plan_share, failed_share = (count_plans(cluster) - first_counts) / len(recalls)
+    assert np.mean(recalls) >= 0.95 and plan_share >= 0.8 and failed_share <= 0.1
+
+
 def test_router_plans_only_while_it_has_the_quantizer(cluster, arrays):
     version = activate_version(cluster, "hashed", arrays)
     recall, plan_share, failed_share = measure_queries(cluster, version, arrays["queries"])
     assert recall >= 0.95 and plan_share >= 0.9 and failed_share <= 0.05
+    check_several_vectors(cluster, version, arrays["queries"])
 
     (router,) = cluster.routers
     digest = read_manifest(cluster.store, "hashed")["quantizer"]["digest"]

@@ -6,8 +6,8 @@
 namespace lockstep::router {
 namespace {
 
-// Only a node can tell how many of the best rows a request rejects. A
-// search by id excludes one item.
+// Only a node can tell how many of the best rows a request rejects. A search by id excludes one
+// item.
 bool NeedsNodePlans(const Query& query) {
   const v1::SearchRequest& request = *query.task.request;
   return query.has_filter ||
