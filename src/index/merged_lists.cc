@@ -23,12 +23,19 @@ constexpr size_t kRunValueCount = 1 << 21;
 constexpr size_t kPrefetchDistance = 8;
 // A segment counts the mean unused slots of a merge of it alone, up to one per this many rows.
 constexpr uint64_t kRowsPerUnusedSlot = 16;
-constexpr uint32_t kSourceModulus = MergedLists::kMaxSegmentRowCount;
 
 bool CanMerge(const Segment& segment, const Quantizer* quantizer) {
-  return quantizer != nullptr && quantizer->CheckSegment(segment).ok() &&
-         segment.GetRowCount() < MergedLists::kMaxSegmentRowCount;
+  return quantizer != nullptr && quantizer->CheckSegment(segment).ok();
 }
+
+uint32_t FindMaxRowCount(std::span<const Segment* const> segments) {
+  size_t row_count = 0;
+  for (const Segment* segment : segments) row_count = std::max(row_count, segment->GetRowCount());
+  return row_count;
+}
+
+// Each segment's first source is a multiple of 64, so the words of its masks need no shift.
+uint32_t ComputeSourceShift(uint32_t max_row_count) { return std::bit_width(max_row_count | 63); }
 
 // Of the codes and the row sources of one block.
 size_t GetSlotBlockSizeBytes(const CodeLayout& layout) {
@@ -75,7 +82,8 @@ class MergedLists::Writer {
         const ListDirectory& lists = segments_[i]->GetLists();
         const uint32_t* const offsets = lists.FindOffsets(cell);
         if (offsets == nullptr || band >= lists.GetBandCount()) continue;
-        visit(band, i * kSourceModulus + offsets[band], offsets[band + 1] - offsets[band]);
+        visit(band, (i << merged_.source_shift_) + offsets[band],
+              offsets[band + 1] - offsets[band]);
       }
     }
   }
@@ -143,11 +151,11 @@ class MergedLists::Writer {
     for (size_t first = 0; first < sources.size(); first += kBlockSlotCount) {
       const size_t count = std::min<size_t>(kBlockSlotCount, sources.size() - first);
       for (size_t i = 0; i < count; ++i) {
-        const uint32_t later = sources[std::min(first + i + kPrefetchDistance, sources.size() - 1)];
-        segments_[later / kSourceModulus]->PrefetchVector(later % kSourceModulus);
-        const uint32_t source = sources[first + i];
-        segments_[source / kSourceModulus]->ReadVectors(
-            source % kSourceModulus, {&vectors[i * model_.dimension], model_.dimension});
+        const auto [later_segment, later_row] = merged_.SplitSource(
+            sources[std::min(first + i + kPrefetchDistance, sources.size() - 1)]);
+        segments_[later_segment]->PrefetchVector(later_row);
+        const auto [segment, row] = merged_.SplitSource(sources[first + i]);
+        segments_[segment]->ReadVectors(row, {&vectors[i * model_.dimension], model_.dimension});
       }
       quantizer_.GetTransform().TransformRows(
           {vectors.data(), count * model_.dimension},
@@ -221,7 +229,8 @@ class MergedLists::Writer {
     for (const List& list : merged_.lists_) {
       uint32_t slot = list.GetFirstSlot();
       for (const uint32_t source : GetSources(list)) {
-        slots[source / kSourceModulus][source % kSourceModulus] = slot++;
+        const auto [segment, row] = merged_.SplitSource(source);
+        slots[segment][row] = slot++;
       }
     }
     const auto slot_count = static_cast<uint32_t>(merged_.row_sources_.size());
@@ -269,13 +278,25 @@ uint64_t MergedLists::EstimateSizeBytes(const Segment& segment, const Quantizer*
              GetSlotBlockSizeBytes(quantizer->GetModel().codebook.layout);
 }
 
+size_t MergedLists::GetMaxSegmentCount(uint32_t row_count) {
+  const uint32_t shift = ComputeSourceShift(row_count);
+  return shift < 32 ? std::min(kMaxSegmentCount, size_t{1} << (32 - shift)) : 0;
+}
+
 absl::StatusOr<std::unique_ptr<MergedLists>> MergedLists::Merge(
     std::span<const Segment* const> segments, const Quantizer* quantizer,
     const ZeroedAllocator& allocate) {
-  LOCKSTEP_CHECK(!segments.empty() && segments.size() <= kMaxSegmentCount);
+  LOCKSTEP_CHECK(!segments.empty());
+  const uint32_t max_row_count = FindMaxRowCount(segments);
+  if (segments.size() > GetMaxSegmentCount(max_row_count)) {
+    return absl::InvalidArgumentError(
+        fmt::format("cannot merge {} segments of up to {} rows: the maximum is {}", segments.size(),
+                    max_row_count, GetMaxSegmentCount(max_row_count)));
+  }
   static std::atomic<uint64_t> last_serial_number = 0;
   auto merged = std::make_unique<MergedLists>();
   merged->serial_number_ = ++last_serial_number;
+  merged->source_shift_ = ComputeSourceShift(max_row_count);
   for (const Segment* segment : segments) {
     if (!CanMerge(*segment, quantizer)) {
       return MakeDataLoss("the segment of shard {} has no lists of the version's quantizer",
@@ -327,10 +348,11 @@ absl::StatusOr<std::vector<std::shared_ptr<const MergedLists>>> MergedLists::Mer
   std::ranges::copy_if(segments, std::back_inserter(accepted),
                        [&](const Segment* segment) { return CanMerge(*segment, quantizer); });
   std::vector<std::shared_ptr<const MergedLists>> merged;
-  for (size_t first = 0; first < accepted.size(); first += kMaxSegmentCount) {
+  const size_t max_count = std::max<size_t>(GetMaxSegmentCount(FindMaxRowCount(accepted)), 1);
+  for (size_t first = 0; first < accepted.size(); first += max_count) {
     LOCKSTEP_ASSIGN_OR_RETURN(
         merged.emplace_back(),
-        Merge({&accepted[first], std::min(accepted.size() - first, kMaxSegmentCount)}, quantizer));
+        Merge({&accepted[first], std::min(accepted.size() - first, max_count)}, quantizer));
   }
   return merged;
 }

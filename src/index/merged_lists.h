@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -33,9 +34,8 @@ class Quantizer;
 // Immutable and thread-safe.
 class MergedLists {
  public:
-  // The most segments in one object, and the most rows of one of them.
+  // The most segments in one object.
   static constexpr size_t kMaxSegmentCount = 1 << 8;
-  static constexpr size_t kMaxSegmentRowCount = 1 << 24;
 
   struct List {
     uint32_t GetFirstSlot() const { return first_block * kBlockSlotCount; }
@@ -56,8 +56,10 @@ class MergedLists {
   // only; 0 if it cannot be merged. `quantizer` is null for `exact`.
   static uint64_t EstimateSizeBytes(const Segment& segment, const Quantizer* quantizer);
 
-  // Takes 1 to kMaxSegmentCount segments. One that cannot be merged gives DATA_LOSS. Runs on all
-  // threads of the current oneTBB arena.
+  // Returns how many segments fit in one object if the largest has `row_count` rows.
+  static size_t GetMaxSegmentCount(uint32_t row_count);
+  // Takes at least one segment. Too many give INVALID_ARGUMENT, and one that cannot be merged gives
+  // DATA_LOSS. Runs on all threads of the current oneTBB arena.
   static absl::StatusOr<std::unique_ptr<MergedLists>> Merge(
       std::span<const Segment* const> segments, const Quantizer* quantizer,
       const ZeroedAllocator& allocate = PageBuffer::Allocate);
@@ -92,9 +94,14 @@ class MergedLists {
 
   // Its rows are the slots. An unused slot has no tag and no attribute.
   const FilterIndex& GetFilterIndex() const { return filter_index_; }
-  // By slot: the segment's index times kMaxSegmentRowCount, plus the row in it. An unused slot
+  // By slot: the segment's index shifted left by GetSourceShift, plus the row in it. An unused slot
   // repeats the last row of its list.
   std::span<const uint32_t> GetRowSources() const { return row_sources_; }
+  uint32_t GetSourceShift() const { return source_shift_; }
+  // Returns the segment's index and the row in it.
+  std::pair<uint32_t, uint32_t> SplitSource(uint32_t source) const {
+    return {source >> source_shift_, source & ((uint32_t{1} << source_shift_) - 1)};
+  }
   const BlockedRowCache& GetBlockedRows() const { return blocked_rows_; }
 
  private:
@@ -125,6 +132,7 @@ class MergedLists {
   uint8_t* blocks_ = nullptr;
   uint8_t* fine_codes_ = nullptr;
   std::span<uint32_t> row_sources_;
+  uint32_t source_shift_ = 0;
   BlockedRowCache blocked_rows_;
   // By ListDirectory::GetSerialNumber.
   absl::flat_hash_map<uint64_t, uint32_t> segment_indexes_;

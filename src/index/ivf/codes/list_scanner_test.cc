@@ -41,7 +41,8 @@ struct Query {
 // One list of random rows.
 class TestList {
  public:
-  TestList(uint32_t dimension, Distribution distribution)
+  TestList(uint32_t dimension, Distribution distribution,
+           size_t encoded_row_count = kMaxEncodedRowCount)
       : dimension_(dimension),
         padded_dimension_(GetRotatedDimension(dimension)),
         distribution_(distribution),
@@ -59,8 +60,8 @@ class TestList {
     blocks_.resize((kRowCount / kBlockSlotCount + 1) * layout.GetBlockSizeBytes() / 64 + 1);
     fine_codes_.resize(kRowCount * layout.GetFineCodeSizeBytes() + kFineCodeOverreadBytes);
     auto* const blocks = reinterpret_cast<uint8_t*>(blocks_.data());
-    for (size_t row = 0; row < kRowCount; row += kBlockSlotCount) {
-      const size_t count = std::min<size_t>(kBlockSlotCount, kRowCount - row);
+    for (size_t row = 0; row < kRowCount; row += encoded_row_count) {
+      const size_t count = std::min<size_t>(encoded_row_count, kRowCount - row);
       EncodeCodeBlock(
           codebook_, center_,
           {std::span(points_).subspan(row * padded_dimension_, count * padded_dimension_),
@@ -184,10 +185,10 @@ float FindRankScore(std::vector<float> scores, size_t rank) {
   return scores[rank];
 }
 
-class CodeErrorTest : public testing::TestWithParam<std::tuple<uint32_t, Distribution>> {
+class CodeErrorTest : public testing::TestWithParam<std::tuple<uint32_t, Distribution, size_t>> {
  protected:
   static constexpr size_t kQueryCount = 20;
-  TestList list_{std::get<0>(GetParam()), std::get<1>(GetParam())};
+  TestList list_{std::get<0>(GetParam()), std::get<1>(GetParam()), std::get<2>(GetParam())};
 };
 
 TEST_P(CodeErrorTest, FineEstimatesHaveAtMostTheirStatedError) {
@@ -241,9 +242,11 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Combine(testing::Values(1, 3, 20, 96, 128),
                      testing::Values(Distribution::kDecaying, Distribution::kTight,
                                      Distribution::kHeavyTailed, Distribution::kUntrainedAxes,
-                                     Distribution::kNoSample, Distribution::kDistance)));
+                                     Distribution::kNoSample, Distribution::kDistance),
+                     testing::Values(size_t{kBlockSlotCount}, kMaxEncodedRowCount)));
 INSTANTIATE_TEST_SUITE_P(HighDimension, CodeErrorTest,
-                         testing::Values(std::tuple(1000, Distribution::kDecaying)));
+                         testing::Values(std::tuple(1000, Distribution::kDecaying,
+                                                    kMaxEncodedRowCount)));
 
 TEST(ListScannerTest, RefinesFewRowsAndEstimatesThemClosely) {
   for (const Distribution distribution : {Distribution::kDecaying, Distribution::kDistance}) {
@@ -284,6 +287,46 @@ TEST(ListScannerTest, ScoresZeroRowsAndZeroQueriesByTheirBiases) {
                 testing::ElementsAre(testing::FieldsAre(1, 510, testing::Lt(1)),
                                      testing::FieldsAre(2, 200, testing::Lt(1))));
   }
+}
+
+TEST(ListScannerTest, AppliesTheErrorFactorAndTheSlotOffset) {
+  TestList list(32, Distribution::kDecaying);
+  const Query query = list.GenerateQuery();
+  ScanRange range = MakeWholeRange(query, FindRankScore(list.ComputeScores(query), 20));
+  range.min_score = range.threshold;
+  range.fine_margin = 2;
+  EstimateTuples expected = ScanAlone(list, range);
+  ASSERT_THAT(expected, testing::SizeIs(testing::Gt(20)));
+  for (auto& [slot, score, error] : expected) {
+    slot += 1000;
+    error *= 2;
+  }
+  range.coarse_margin = range.fine_margin = 1;
+  range.error_factor = 2;
+  range.slot_offset = 1000;
+  EXPECT_EQ(ScanAlone(list, range), expected);
+}
+
+TEST(BlockEncoderTest, SharesAHeaderOnlyAmongBlocksOfSimilarRows) {
+  const TestList list(32, Distribution::kDecaying);
+  const CodeList& codes = list.GetCodes();
+  constexpr size_t kCount = size_t{3} * kBlockSlotCount;
+  std::mt19937 random(1);
+  std::vector<float> points(kCount * 32);
+  for (float& value : points) value = std::uniform_real_distribution<float>(-1, 1)(random);
+  std::vector<float> norms(kCount, 1);
+  std::fill_n(norms.begin(), kBlockSlotCount, 100);
+  std::vector<QueryTables::CacheLine> blocks(3 * codes.layout.GetBlockSizeBytes() / 64 + 1);
+  std::vector<uint8_t> fine_codes(kCount * codes.layout.GetFineCodeSizeBytes());
+  auto* const bytes = reinterpret_cast<uint8_t*>(blocks.data());
+  EncodeCodeBlock(list.GetCodebook(), codes.center, {points, norms, std::vector<float>(kCount)},
+                  bytes, fine_codes.data());
+  const auto get_scale_step = [&](size_t block) {
+    return reinterpret_cast<const BlockFactors*>(bytes + block * codes.layout.GetBlockSizeBytes())
+        ->scale_step;
+  };
+  EXPECT_GT(get_scale_step(0), 10 * get_scale_step(1));
+  EXPECT_EQ(get_scale_step(1), get_scale_step(2));
 }
 
 TEST(ListScannerTest, YieldsExactlyTheSlotsOfTheRangeAndItsMasks) {

@@ -13,7 +13,7 @@ namespace {
 // Per block of a sparse range, on average.
 constexpr size_t kMaxSparseSlotCount = 3;
 // In lists.
-constexpr size_t kCenterPrefetchDistance = 6;
+constexpr size_t kCenterPrefetchDistance = 32;
 // In ranges.
 constexpr size_t kVectorPrefetchDistance = 12;
 // The rounding of the query's weights, and what the encoder leaves of a fine code's error along the
@@ -91,10 +91,10 @@ uint32_t ScanSchedule::FindTable(const CodeList& codes) {
                                                              std::span<const ScanRange> ranges) {
   table_count_ = 0;
   lists_.assign(lists.size(), {});
-  for (size_t i = 0; i < lists.size(); ++i) {
-    const std::span<const float> center =
-        lists[std::min(i + kCenterPrefetchDistance, lists.size() - 1)].center;
-    PrefetchBytes(center.data(), center.size_bytes());
+  for (size_t i = 0, next = 0; i < lists.size(); ++i) {
+    for (; next < std::min(i + kCenterPrefetchDistance, lists.size()); ++next) {
+      PrefetchBytes(lists[next].center.data(), lists[next].center.size_bytes());
+    }
     lists_[i].table = FindTable(lists[i]);
     lists_[i].inverse_center_norm = ComputeInverseNorm(lists[i].center);
   }

@@ -22,6 +22,10 @@ void BatchScanner::AddQuery(const ScanTarget& target, size_t partition,
   for (const RowSet::Table& table : tables) {
     first_keys_.push_back(table.merged != nullptr ? FindFirstKey(*table.merged) : kNone);
   }
+  for (const SearchPass::Range& range : ranges) {
+    if (first_keys_[range.table] != kNone)
+      __builtin_prefetch(&list_indexes_[first_keys_[range.table] + range.list]);
+  }
   uint64_t slot_count = 0;
   for (const SearchPass::Range& range : ranges) {
     const RowSet::Table& table = tables[range.table];

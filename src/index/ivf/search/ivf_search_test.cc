@@ -554,6 +554,42 @@ TEST(IvfPassTest, DividesACostlySearchIntoBoundedPassesWithoutRepeatingItsWork) 
   EXPECT_EQ(result.rescored_row_count, kRowCount);
 }
 
+TEST(IvfPassTest, DiscardsTheCandidatesOfAnUnfinishedPass) {
+  const TestIvfVersion& version = GetTaggedCatalog(Metric::kDot).version;
+  const std::vector<TestItem> items = MakeClusteredItems(2, kDimension, 5);
+  SearchQuery query = {.segments = version.segments,
+                       .vector = items[0].vector,
+                       .calibration = &version.parameters,
+                       .limit = 3000,
+                       .merged_lists = version.merged_lists};
+  SearchScratch scratch;
+  QuerySearch search;
+  const auto scan_partitions = [&] {
+    for (size_t i = 0; i < kPartitionCount; ++i) ScanPartition({{&search}}, i, scratch);
+  };
+  ASSERT_OK(search.StartSearch(query, version.quantizer.get(), scratch));
+  ASSERT_NE(search.GetPartitionMask(), 0);
+  scan_partitions();
+  query.vector = items[1].vector;
+  ASSERT_OK(search.StartSearch(query, version.quantizer.get(), scratch));
+  for (; !search.IsFinished(); search.FinishPass(scratch)) scan_partitions();
+  const SearchResult result = search.TakeResult();
+  const SearchResult expected = Searcher().Search({&query, 1}, version.quantizer.get())[0].value();
+  EXPECT_EQ(result.hits, expected.hits);
+  EXPECT_EQ(result.rescored_row_count, expected.rescored_row_count);
+}
+
+TEST(MergedListsTest, TakesFewerSegmentsTheLargerTheyAre) {
+  EXPECT_EQ(MergedLists::GetMaxSegmentCount(0), 256);
+  EXPECT_EQ(MergedLists::GetMaxSegmentCount((1 << 24) - 1), 256);
+  EXPECT_EQ(MergedLists::GetMaxSegmentCount(1 << 24), 128);
+  EXPECT_EQ(MergedLists::GetMaxSegmentCount(INT32_MAX), 2);
+  const TestIvfVersion& version = GetTaggedCatalog(Metric::kDot).version;
+  const std::vector<const Segment*> segments(257, version.segments.front());
+  EXPECT_TRUE(
+      absl::IsInvalidArgument(MergedLists::Merge(segments, version.quantizer.get()).status()));
+}
+
 TEST(IvfBandTest, FindsTheVariantsNextToAQuery) {
   // Item i is `centres[i % centres.size()]` plus noise of `deviation`.
   const auto make_items = [](std::span<const TestItem> centres, size_t count, float deviation,

@@ -14,7 +14,6 @@
 namespace lockstep::index {
 namespace {
 
-constexpr uint32_t kSegmentRowCount = MergedLists::kMaxSegmentRowCount;
 // A shorter blocklist is checked for the best rows only, because each change of it makes the masks
 // look up every scanned row again.
 constexpr float kMinMaskedFraction = 0.3F;
@@ -183,6 +182,7 @@ void RowSet::FillPassingMasks(const Table& table, size_t first_word,
 void RowSet::GatherMasks(const Table& table, size_t first_word, std::span<uint64_t> masks) const {
   const size_t segment_count = table.merged->GetSegmentCount();
   const uint32_t* const sources = &table.merged->GetRowSources()[64 * first_word];
+  const uint32_t shift = table.merged->GetSourceShift();
   // By segment: its lowest and highest source, and what turns a source into a bit of `words`.
   std::array<uint32_t, MergedLists::kMaxSegmentCount> lowest;
   std::array<uint32_t, MergedLists::kMaxSegmentCount> highest;
@@ -190,7 +190,7 @@ void RowSet::GatherMasks(const Table& table, size_t first_word, std::span<uint64
   std::fill_n(lowest.begin(), segment_count, UINT32_MAX);
   std::fill_n(highest.begin(), segment_count, 0);
   for (const uint32_t source : std::span(sources, 64 * masks.size())) {
-    const uint32_t segment = source / kSegmentRowCount;
+    const uint32_t segment = source >> shift;
     lowest[segment] = std::min(lowest[segment], source);
     highest[segment] = std::max(highest[segment], source);
   }
@@ -203,7 +203,7 @@ void RowSet::GatherMasks(const Table& table, size_t first_word, std::span<uint64
     const Segment* const segment = segments_[table.first_segment + i];
     if (segment == nullptr) continue;
     const std::span<uint64_t> segment_words = std::span(words).subspan(begin);
-    const size_t first_row_word = lowest[i] % kSegmentRowCount / 64;
+    const size_t first_row_word = table.merged->SplitSource(lowest[i]).second / 64;
     segment_matchers_[table.first_segment + i].FillMasks(first_row_word, segment_words);
     if (masks_deleted_rows_) ClearDeletedRows(*segment, first_row_word, segment_words);
   }
@@ -214,7 +214,7 @@ void RowSet::GatherMasks(const Table& table, size_t first_word, std::span<uint64
 #pragma clang loop vectorize(disable) unroll_count(8)
       for (size_t lane = 64; lane-- > 0;) {
         const uint32_t source = sources[64 * i + lane];
-        const uint32_t bit = source + offsets[source / kSegmentRowCount];
+        const uint32_t bit = source + offsets[source >> shift];
         mask = 2 * mask + (bits[bit / 64] >> bit % 64 & 1);
       }
       masks[i] = mask;
@@ -232,11 +232,12 @@ void RowSet::ClearUnnamedRows(const Table& table, size_t first_word,
     named_segments[i / 32] |= uint32_t{segments_[table.first_segment + i] != nullptr} << i % 32;
   }
   const uint32_t* const sources = &table.merged->GetRowSources()[64 * first_word];
+  const uint32_t shift = table.merged->GetSourceShift();
   CallVectorized(GetInstructionSet(), [&] {
     for (size_t i = 0; i < masks.size(); ++i) {
       Sources segments;
       std::memcpy(&segments, sources + 64 * i, sizeof(segments));
-      segments /= kSegmentRowCount;
+      segments >>= shift;
       Sources bits = named_segments[0];
       for (uint32_t word = 1; 32 * word < segment_count; ++word) {
         bits = segments / 32 == word ? Sources(named_segments[word]) : bits;
@@ -317,8 +318,8 @@ void RowSet::PrefetchSource(uint32_t row) const {
 
 RowReference RowSet::ResolveSlot(const Table& table, uint32_t slot) const {
   if (table.merged == nullptr) return {&GetSegment(table), slot};
-  const uint32_t source = table.merged->GetRowSources()[slot];
-  return {segments_[table.first_segment + source / kSegmentRowCount], source % kSegmentRowCount};
+  const auto [segment, row] = table.merged->SplitSource(table.merged->GetRowSources()[slot]);
+  return {segments_[table.first_segment + segment], row};
 }
 
 uint32_t RowSet::FindListKey(uint32_t row) const {

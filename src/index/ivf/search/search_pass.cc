@@ -7,8 +7,17 @@
 namespace lockstep::index {
 namespace {
 
-// Each partition costs a query a few cache misses, so small tables use fewer of them.
+// Each partition costs a query about 30 cache misses, so small tables use fewer of them. Up to
+// kParallelPartitionCount, which occupy the threads of a node, they may be half as large.
 constexpr size_t kMinPartitionSlotCount = 1 << 18;
+constexpr size_t kParallelPartitionCount = 16;
+
+size_t CountPartitions(size_t slot_count) {
+  const size_t count =
+      std::max(slot_count / kMinPartitionSlotCount,
+               std::min(2 * slot_count / kMinPartitionSlotCount, kParallelPartitionCount));
+  return std::bit_floor(std::clamp<size_t>(count, 1, kPartitionCount));
+}
 
 }  // namespace
 
@@ -26,9 +35,7 @@ void SearchPass::StartQuery(const RowSet& rows, const QueryTerms& terms, const I
   }
   scanned_bands_.assign(has_written_cells ? cell_count_ : 0, 0);
   extra_block_counts_.assign(extra_list_count, 0);
-  partition_stride_ =
-      kPartitionCount /
-      std::bit_floor(std::clamp<size_t>(slot_count / kMinPartitionSlotCount, 1, kPartitionCount));
+  partition_stride_ = kPartitionCount / CountPartitions(slot_count);
 }
 
 void SearchPass::SelectRanges(std::span<const CellSelection> cells, float extra_threshold,
