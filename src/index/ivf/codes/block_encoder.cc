@@ -25,6 +25,9 @@ constexpr float kMaxErrorFraction = 0.8F;
 constexpr float kFeedbackDamping = 2;
 // Blocks share a header unless that multiplies a step of one of them by more than this.
 constexpr float kMaxStepGrowth = 2;
+// Nor do they if a weight is this many times the largest scale. In so tight a cell, the steps of
+// the bias and the weight are much of a fine estimate's error.
+constexpr float kMaxSharedWeightRatio = 1.5F;
 
 using SlotValues = std::array<float, kMaxEncodedRowCount>;
 using LaneBytes = uint8_t __attribute__((ext_vector_type(kLaneCount)));
@@ -159,9 +162,10 @@ class BlockEncoder {
       minimums = __builtin_elementwise_min(minimums, block_minimums);
       maximums = __builtin_elementwise_max(maximums, block_maximums);
       min_spans = __builtin_elementwise_min(min_spans, block_maximums - block_minimums);
-      if (first > begin &&
-          __builtin_reduce_or(maximums - minimums > kMaxStepGrowth * min_spans) != 0)
-        return first;
+      const bool is_tight = maximums[2] > kMaxSharedWeightRatio * maximums[0];
+      const bool has_grown =
+          __builtin_reduce_or(maximums - minimums > kMaxStepGrowth * min_spans) != 0;
+      if (first > begin && (is_tight || has_grown)) return first;
     }
     return row_count_;
   }
