@@ -378,7 +378,8 @@ struct Avx512ScanKernel {
     for (;; indexes = _mm512_alignr_epi64(indexes, indexes, 1)) {
       _mm512_storeu_si512(
           output, _mm512_cvtepu8_epi64(_mm512_castsi512_si128(indexes)) | _mm512_set1_epi64(first));
-      if ((output += 8) >= end) return end;
+      output += 8;
+      if (output >= end) return end;
     }
   }
 

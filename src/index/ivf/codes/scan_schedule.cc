@@ -171,7 +171,7 @@ void ScanSchedule::AddTiles(const List& list) {
       table.runs.emplace_back(table.codes.blocks + range.GetBeginBlock() * block_size,
                               table.codes.blocks + range.GetEndBlock() * block_size);
     }
-    table.tiles.emplace_back(uint32_t{first}, next - first);
+    table.tiles.emplace_back(first, next - first);
   }
 }
 
