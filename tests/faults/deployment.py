@@ -109,9 +109,9 @@ class Deployment(contextlib.AbstractContextManager):
             server.stop()
         self.network.close()
 
-    def start(self, store_directory, flags_by_role, adjustable_clocks):
-        """With S3, the servers get a copy of store_directory."""
-        environment = dict(SANITIZER_VARIABLES)
+    def start(self, store_directory, flags_by_role, adjustable_clocks, variables=None):
+        """With S3, the servers get a copy of store_directory. variables are their environment."""
+        environment = SANITIZER_VARIABLES | (variables or {})
         for member in self.etcd_members:
             self._start_etcd(member)
         for store in self.stores:

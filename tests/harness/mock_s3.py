@@ -37,7 +37,7 @@ def make_error(status, code, **headers):
 
 
 @contextlib.contextmanager
-def serve_http(handle_request):
+def serve_http(handle_request, host="127.0.0.1"):
     """Yields the URL of a server that answers with handle_request(Request).
 
     That returns (status, body) or (status, body, headers). A body that is a list is sent as one
@@ -65,10 +65,14 @@ def serve_http(handle_request):
 
         do_GET = do_PUT = do_POST = do_DELETE = answer_request  # noqa: N815
 
-    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+    class Server(ThreadingHTTPServer):
+        # A reader of the change log opens 32 connections at once.
+        request_queue_size = 512
+
+    with Server((host, 0), Handler) as server:
         threading.Thread(target=server.serve_forever, args=(0.05,), daemon=True).start()
         try:
-            yield f"http://127.0.0.1:{server.server_port}"
+            yield f"http://{host}:{server.server_port}"
         finally:
             server.shutdown()
 
@@ -76,13 +80,13 @@ def serve_http(handle_request):
 class MockS3(contextlib.ExitStack):
     """intercept_request(Request) may change the request, or return a response in its place."""
 
-    def __init__(self):
+    def __init__(self, host="127.0.0.1"):
         super().__init__()
         # By key: the content and the modification time.
         self.objects = {}
         self.intercept_request = lambda request: None
         self._lock = threading.Lock()
-        self.url = self.enter_context(serve_http(self._handle_request))
+        self.url = self.enter_context(serve_http(self._handle_request, host))
 
     def make_store(self, **variables):
         """variables give the credentials; the default is a fixed key."""

@@ -1,0 +1,242 @@
+"""Checks a record against the promises of docs/guarantees.md and docs/api.md."""
+
+import re
+
+import numpy as np
+
+from history.answer_checks import AnswerChecker
+from history.cluster import get_alias_status
+from history.model import SPACES_BY_ALIAS
+from history.timeline import HighestValues, Report, Timeline
+
+RECALL_TARGET = 0.95
+RETRYABLE_CODES = ("UNAVAILABLE", "DEADLINE_EXCEEDED", "RESOURCE_EXHAUSTED", "CANCELLED")
+
+
+def list_answers(call):
+    """Returns the kind of query, the request and the response of each search in call."""
+    if call.kind == "Search":
+        return [(call.query_kinds[0], call.request, call.response)]
+    return list(zip(call.query_kinds, call.request.requests, call.response.responses, strict=True))
+
+
+def get_alias(request):
+    spaces = tuple(dict.fromkeys(vector.space for vector in getattr(request, "vectors", [])))
+    return request.alias or ("trial" if spaces == SPACES_BY_ALIAS["trial"] else "default")
+
+
+class HistoryChecker:
+    def __init__(self, record):
+        self.record, self.settings = record, record.settings
+        self.timeline = timeline = Timeline(record)
+        self.report, self.events = Report(timeline), timeline.events
+        self.check_promise = self.report.check_promise
+        self.searches = sorted(
+            self.events["Search"] + self.events["BatchSearch"], key=lambda call: call.start_time
+        )
+        acknowledged = [call for call in self.events["Write"] if call.response]
+        self.durable_positions = HighestValues(
+            (call.end_time, call.response.log_position)
+            for call in acknowledged
+            if not call.is_duplicate
+        )
+        self.visible_positions = HighestValues(
+            (call.end_time, call.response.log_position)
+            for call in acknowledged
+            if call.request.wait_until_visible and not call.is_duplicate
+        )
+        self.activations = [c for c in timeline.commands if hasattr(c, "activates")]
+
+    def get_required(self, values, call, age_s=0):
+        start_time = self.timeline.get_last_fork_time(call)
+        return values.get_highest(call.start_time - age_s, start_time)
+
+    def list_allowed_versions(self, call, alias):
+        """Returns the last version that a command activated before call, and later candidates."""
+        started = [c for c in self.activations if c.alias == alias and c.start_time < call.end_time]
+        # A fork can drop the rollouts since its backup.
+        forks = [fork for fork in self.timeline.forks if fork.start_time < call.end_time]
+        first_index = max(
+            index
+            for index, command in enumerate(started)
+            if command.exit_status == 0
+            and command.end_time < call.start_time
+            and not any(f.backup_time < command.end_time < f.end_time for f in forks)
+        )
+        return {command.activates for command in started[first_index:]}
+
+    def is_answer_required(self, call, requests):
+        return not self.timeline.list_faults(call.start_time, call.end_time) and not any(
+            request.version
+            or request.max_staleness_ms
+            or getattr(request, "string_item_id", "")
+            or "" in self.list_allowed_versions(call, get_alias(request))
+            for request in requests
+        )
+
+    def may_lack_lease(self, call):
+        faults = self.timeline.list_faults(call.start_time, call.end_time)
+        return len(faults) > 1 or any(call.server in fault.names for fault in faults)
+
+    def check_search_labels(self, call, request, response):
+        position = response.log_position
+        name = f"{response.version}@{position} in epoch {response.epoch}"
+        self.check_promise("P14 min_log_position", position >= request.min_log_position, call, name)
+        is_fresh = response.staleness_ms <= (request.max_staleness_ms or np.inf)
+        self.check_promise("P14 max_staleness_ms", is_fresh, call, name)
+        required = self.get_required(
+            self.durable_positions, call, response.staleness_ms / 1000 + 0.002
+        )
+        description = f"{name} lacks {required}, with a staleness of {response.staleness_ms} ms"
+        self.check_promise("P14 staleness_ms is true", position >= required, call, description)
+        if not self.timeline.list_faults(call.start_time - 1, call.end_time):
+            self.freshness.append(position >= self.get_required(self.durable_positions, call, 1))
+        if request.version:
+            self.check_promise("P1 named version", response.version == request.version, call, name)
+        elif not self.may_lack_lease(call):
+            allowed = self.list_allowed_versions(call, get_alias(request))
+            self.check_promise("P5 P9 active version", response.version in allowed, call, name)
+            required = self.get_required(self.visible_positions, call)
+            description = f"{name} lacks {required}"
+            self.check_promise("P14 wait_until_visible", position >= required, call, description)
+
+    def check_search_order(self):
+        """A router's epoch and position never decrease, unless it has restarted."""
+        previous_calls = {}
+        for call in filter(lambda call: call.response, self.searches):
+            responses = [response for _, _, response in list_answers(call)]
+            epochs = {response.epoch for response in responses}
+            self.check_promise("P5 one epoch per batch", len(epochs) == 1, call, epochs)
+            earlier, earlier_response = previous_calls.get(call.server, (call, responses[0]))
+            previous_calls[call.server] = call, responses[0]
+            faults = self.timeline.list_faults(earlier.start_time, call.end_time)
+            if any(call.server in f.names and f.action not in ("pause", "cut") for f in faults):
+                continue
+            description = f"{epochs} after {earlier_response.epoch}"
+            is_ordered = min(epochs) >= earlier_response.epoch
+            self.check_promise("P5 epochs never decrease", is_ordered, call, description)
+            if responses[0].version == earlier_response.version:
+                positions = earlier_response.log_position, responses[0].log_position
+                is_ordered = positions[0] <= positions[1]
+                self.check_promise("P14 positions never decrease", is_ordered, call, positions)
+
+    def check_searches(self):
+        answer_checker, self.freshness = AnswerChecker(self.record, self.timeline, self.report), []
+        for call in self.searches:
+            description = f"{call.code} {call.message}"
+            requests = [call.request] if call.kind == "Search" else call.request.requests
+            if self.is_answer_required(call, requests):
+                self.check_promise("P8 answered without a fault", call.response, call, description)
+            is_expected = call.code in ("OK", "NOT_FOUND", "FAILED_PRECONDITION", *RETRYABLE_CODES)
+            self.check_promise("API error codes", is_expected, call, description)
+            if call.kind == "Search" and call.code == "NOT_FOUND":
+                answer_checker.check_not_found(call)
+            for query_kind, request, response in list_answers(call) if call.response else []:
+                self.report.notes["answers"] += 1
+                self.check_search_labels(call, request, response)
+                answer_checker.check_answer(call, query_kind, request, response)
+        for call in self.events["GetItems"]:
+            if self.is_answer_required(call, [call.request]):
+                self.check_promise("P8 items without a fault", call.response, call, call.message)
+            if call.response:
+                self.check_search_labels(call, call.request, call.response)
+                answer_checker.check_items(call)
+        last_call = self.searches[-1]
+        for kind, recalls in self.report.recalls.items():
+            margin = 3 * np.std(recalls) / len(recalls) ** 0.5
+            is_met = np.mean(recalls) + margin >= RECALL_TARGET
+            self.check_promise("P4 mean recall", is_met, last_call, kind)
+        fraction = np.mean(self.freshness or [1])
+        self.check_promise("P14 99% within 1 s", fraction >= 0.99, last_call, fraction)
+        for call in self.events["failover_search"]:
+            faults = self.timeline.list_faults(call.start_time, call.end_time)
+            if len(faults) < 2 and not any(re.search("restarted|only", f.action) for f in faults):
+                self.check_promise(
+                    "P8 answered with failover", not call.message, call, call.message
+                )
+
+    def check_writes(self):
+        first_positions = {}
+        for call in self.events["Write"]:
+            description = f"{call.code} {call.message} {call.response}"
+            is_valid = call.response and not call.response.errors
+            is_valid = is_valid and call.response.last_sequence >= call.request.sequence
+            is_retryable = call.code in RETRYABLE_CODES or "lockstep restore" in call.message
+            self.check_promise("API valid writes", is_valid or is_retryable, call, description)
+            if call.response and call.response.last_sequence == call.request.sequence:
+                position = call.response.log_position
+                key = call.request.producer_id, call.request.sequence
+                first = first_positions.setdefault(key, position)
+                self.report.notes["repeated writes"] += call.is_duplicate
+                self.report.notes["repeated writes with a later position"] += position > first
+
+    def check_statuses(self):
+        samples = [call for call in self.events["GetStatus"] if call.response]
+        epochs = HighestValues((call.end_time, call.response.epoch) for call in samples)
+        drains = [command for command in self.timeline.commands if hasattr(command, "node")]
+        versions_by_epoch = {}
+        for call in samples:
+            status = call.response
+            for node in filter(lambda node: node.live, status.nodes):
+                is_within = node.peak_index_bytes <= node.index_memory_limit_bytes
+                self.check_promise("P7 memory limit", is_within, call, node.name)
+            faults = self.timeline.list_faults(call.start_time, call.end_time)
+            if any(re.match("restore (store|both)", fault.action) for fault in faults):
+                continue
+            required = self.get_required(self.durable_positions, call)
+            description = f"{status.log_position} < {required}"
+            self.check_promise(
+                "P9 position in status", status.log_position >= required, call, description
+            )
+            required = self.get_required(epochs, call)
+            self.check_promise("P5 epoch in status", status.epoch >= required, call, status.epoch)
+            for alias in self.settings.aliases:
+                version = get_alias_status(status, alias).active.version
+                description = f"{version!r} in epoch {status.epoch}"
+                is_allowed = version in self.list_allowed_versions(call, alias)
+                self.check_promise("P5 P9 version in status", is_allowed, call, description)
+                key = self.timeline.get_last_fork_time(call), status.epoch, alias
+                is_first = not version or version == versions_by_epoch.setdefault(key, version)
+                self.check_promise("P5 one version per epoch", is_first, call, description)
+            last_drains = {c.node: c for c in drains if c.start_time < call.end_time}
+            for node in status.nodes:
+                command = last_drains.get(node.name)
+                if command and command.exit_status == 0 and command.end_time < call.start_time:
+                    is_kept = node.draining == (command.arguments[0] == "drain-node")
+                    self.check_promise("P9 drains", is_kept, call, command.arguments)
+
+    def check_commands(self):
+        for command in self.timeline.commands:
+            name, description = command.arguments[0], f"{command.arguments} {command.stderr[-400:]}"
+            self.report.notes[f"{name} exited with {command.exit_status}"] += 1
+            if not self.timeline.list_faults(command.start_time - 10, command.end_time):
+                is_done = command.exit_status in (0, 75) or "has reused" in command.stderr
+                self.check_promise("API commands without a fault", is_done, command, description)
+            if name == "log-position" and command.exit_status == 0:
+                is_current = int(command.stdout) >= self.get_required(
+                    self.durable_positions, command
+                )
+                self.check_promise("P9 log-position", is_current, command, command.stdout)
+            if command.arguments == ["blocklist", "list"]:
+                is_listed = np.zeros(self.record.catalog.key_count, bool)
+                is_listed[self.record.catalog.parse_ids(command.stdout.split())] = True
+                is_certain, is_possible = self.timeline.get_blocked_keys(command)
+                keys = np.flatnonzero((is_certain & ~is_listed) | (is_listed & ~is_possible))
+                self.check_promise("P9 blocklist", not len(keys), command, f"keys {keys}")
+        for event in self.events["stop"]:
+            self.check_promise("P11 no exit", event.exit_status is None, event, event.exit_status)
+        for event in self.events["error"]:
+            self.check_promise("P8 P9 recovery ends", False, event, event.message[-700:])
+        for fault in self.timeline.faults:
+            self.report.notes[f"faults: {fault.action}"] += 1
+        self.report.notes["writes"] = len(self.events["write"])
+
+
+def check_record(record):
+    checker = HistoryChecker(record)
+    checker.check_commands()
+    checker.check_writes()
+    checker.check_statuses()
+    checker.check_search_order()
+    checker.check_searches()
+    return checker.report
