@@ -13,7 +13,7 @@ budget that moved 1.1% to 5.7% of the ordinary queries of the peak hour into tha
 | Batches with a barrier between the stages | Not built. In the prototype, barriers took 5% to 12% of the time, and once 15 times the CPU time. A query also waits for the running batch before its own starts. |
 | One batch per thread | Not built. It divides the batch size by the number of threads. |
 | A circular scan on all threads | Built, and measured below as "no limit". The threads are all busy long before the node is full. |
-| A circular scan on as few threads as keep a revolution within 3 ms | Chosen. |
+| A circular scan on as few threads as keep a revolution within a limit | Chosen, at first with 3 ms. |
 
 The figures are from one server of 4 threads with 6M trained items, k=300, uniform draws and AVX-512. The machine had 32
 cores and a load average of 75 to 140, so latencies say little, and a search took 1.4 times as long as in the node's own
@@ -28,6 +28,21 @@ timing. `CircularScan::kRevolutionTime` of 1 us gives "no limit". One run of 5 s
 The limit also leaves whole cores to the event loops and to staging, whose fetches run only on idle ones. It needs an
 estimate of the time per search. That can be wrong, and a running thread can be stalled, so every thread runs once a pass
 has lasted 6 ms. One idle thread holds a timer for that moment.
+
+## A revolution of 6 ms
+
+The scan is bound by memory, so its cost follows the batch size. These are consecutive runs of 10 s on 24 servers with AVX2, at 45,000 QPS on 45M
+generated items. The hosts' noise rose during the series, as the bare round trip shows.
+
+| Revolution; all threads after, ms | Search cores | Hedges per query | p50; p99, ms | Bare round trip's p99, ms |
+|---|---|---|---|---|
+| 3; 6 | 88 | 0.58 | 17.7; 48 | 9 |
+| 6; 9 (chosen) | 75 | 0.37 | 18.8; 47 | 9 |
+| 1.5; 4 | 97 | 0.71 | 21.4; 68 | 16 |
+| 3; 6 again | 88 | 0.64 | 20.8; 67 | 24 |
+
+Fewer threads also vary less, since each is exposed to the stalls of its core. A nice value of 5 for the search threads gained nothing in two pairs
+of runs (p99 of 48 and 67 ms without, 60 and 71 with): the event loops waited less for a core, and the searches more.
 
 ## What each further change gains
 

@@ -16,7 +16,7 @@ namespace lockstep::node {
 namespace {
 
 // Once a pass has lasted this long, the estimate of its time was wrong, and all threads run.
-constexpr Duration kOverdueTime = 2 * CircularScan::kRevolutionTime;
+constexpr Duration kOverdueTime = CircularScan::kRevolutionTime * 3 / 2;
 // Fewer steps per phase take the mutex less often, and more balance the threads better.
 constexpr size_t kStepsPerThread = 6;
 // A step starts or finishes up to 8 short searches, which together take this long.
