@@ -93,11 +93,24 @@ def check_several_vectors(cluster, version, queries):
     assert np.mean(recalls) >= 0.95 and plan_share >= 0.8 and failed_share <= 0.1
 
 
+def check_exclusion_of_best_items(cluster, version, queries):
+    first_counts = count_plans(cluster)
+    recalls = []
+    for query in queries:
+        best_ids = np.argsort(-version.catalog.vectors @ query)[: K // 4].tolist()
+        answer = cluster.search(query, K, space=version.catalog.space, exclude_ids=best_ids)
+        check_answer(answer, version, query, K, exclude_ids=best_ids)
+        recalls.append(measure_recall(answer, version, query, K, exclude_ids=best_ids))
+    plan_share, failed_share = (count_plans(cluster) - first_counts) / len(recalls)
+    assert np.mean(recalls) >= 0.95 and plan_share >= 0.9 and failed_share <= 0.05
+
+
 def test_router_plans_only_while_it_has_the_quantizer(cluster, arrays):
     version = activate_version(cluster, "hashed", arrays)
     recall, plan_share, failed_share = measure_queries(cluster, version, arrays["queries"])
     assert recall >= 0.95 and plan_share >= 0.9 and failed_share <= 0.05
     check_several_vectors(cluster, version, arrays["queries"])
+    check_exclusion_of_best_items(cluster, version, arrays["queries"])
 
     (router,) = cluster.routers
     digest = read_manifest(cluster.store, "hashed")["quantizer"]["digest"]
@@ -120,8 +133,14 @@ def test_plans_find_hits_that_one_assigned_shard_holds(cluster, arrays):
     best_ids = np.argsort(-vectors @ queries[0])[: 5 * K].tolist()
     cluster.run_command("blocklist", "add", *best_ids)
     recall, plan_share, failed_share = measure_queries(cluster, version, queries[:1], best_ids)
-    cluster.run_command("blocklist", "remove", *best_ids)
     assert recall >= 0.9 and (plan_share, failed_share) == (1, 1)
+
+    # The router stops planning while most plans fail, and resumes afterwards.
+    recall, plan_share, _ = measure_queries(cluster, version, queries[[0] * 40], best_ids)
+    cluster.run_command("blocklist", "remove", *best_ids)
+    assert recall >= 0.9 and plan_share <= 0.3
+    _, plan_share, _ = measure_queries(cluster, version, queries)
+    assert plan_share >= 0.5
 
 
 def test_plans_find_written_rows_and_omit_deleted_ones(cluster, arrays):

@@ -39,6 +39,8 @@ bool VectorPlanner::PlanVector(const PlannedCatalog& catalog, const SearchQuery&
            .list_sizes = quantizer.GetListSizes(),
            .row_count = model.row_count,
            .named_fraction = static_cast<float>(catalog.row_count) / model.row_count,
+           .passing_fraction =
+               static_cast<float>(query.k) / static_cast<float>(query.k + catalog.excluded_count),
            .k = query.k,
            .limit = query.k,
            .represented_k = catalog.represented_k,

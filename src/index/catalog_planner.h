@@ -27,6 +27,8 @@ struct PlannedCatalog {
   uint64_t row_count = 0;
   // The parts may have rows that were written after the build.
   bool has_written_rows = false;
+  // The query omits this many items, which may be its best.
+  uint32_t excluded_count = 0;
   // For calibration: the rows are a sample, and the query's k stands for this k of the catalog.
   uint32_t represented_k = 0;
 };

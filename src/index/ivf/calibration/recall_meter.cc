@@ -12,7 +12,6 @@
 #include "index/catalog_planner.h"
 #include "index/ivf/planning/hit_model.h"
 #include "index/merged_lists.h"
-#include "index/rescorer.h"
 #include "index/searcher.h"
 #include "index/segment/segment.h"
 #include "index/segment/segment_builder.h"
@@ -105,9 +104,8 @@ std::vector<SearchResult> RecallMeter::SearchQueries(const SearchedSegments& sea
       SearchResult& result = results[first + i] = std::move(batch_results[i]).value();
       if (queries[i].plan.empty() || planners[i].AcceptsHits(result.hits)) continue;
       queries[i].plan = kFailedPlan;
-      result.hits.clear();
-      MergeResults(queries[i], searcher.Search({&queries[i], 1}, searched.quantizer)[0].value(),
-                   result);
+      // The failed pass is not counted, because a router stops planning if many plans fail.
+      result = searcher.Search({&queries[i], 1}, searched.quantizer)[0].value();
     }
   });
   return results;

@@ -1,18 +1,43 @@
 #include "router/core/queries/query_planning.h"
 
+#include <algorithm>
+
 #include "cluster/query_vectors.h"
 #include "router/core/calls/request_checks.h"
 
 namespace lockstep::router {
 namespace {
 
-// Only a node can tell how many of the best rows a request rejects. A search by id excludes one
-// item.
+// A plan assumes that the excluded items are the best, so it gets deeper with their number.
+constexpr uint32_t kMinHitsPerExclusion = 4;
+// The changes of PlanningModel::failure_balance. It grows while over a fifth of the plans fail, and
+// above its limit, about one query in 40 has a plan.
+constexpr int kFailedPlanWeight = 40;
+constexpr int kAcceptedPlanWeight = -10;
+constexpr int kSkippedPlanWeight = -1;
+constexpr int kMaxFailureBalance = 8 * kFailedPlanWeight;
+
+// Rarely writes, because all event loops read the balance. A lost update is harmless.
+void AddFailureWeight(const PlanningModel& model, int weight) {
+  const int balance = model.failure_balance.load(std::memory_order_relaxed);
+  const int new_balance = std::clamp(balance + weight, 0, 2 * kMaxFailureBalance);
+  if (new_balance != balance) model.failure_balance.store(new_balance, std::memory_order_relaxed);
+}
+
+// Calibration includes the one exclusion of a search by id.
+uint32_t CountExclusions(const Query& query) {
+  const size_t string_count = query.task.version->entry->columns().id_type() == v1::ID_TYPE_STRING
+                                  ? query.task.request->exclude_string_ids_size()
+                                  : 0;
+  return std::max<size_t>(query.exclude_ids.size() + string_count, 1) - 1;
+}
+
+// Only a node can tell how many of the best rows such a request rejects.
 bool NeedsNodePlans(const Query& query) {
-  const v1::SearchRequest& request = *query.task.request;
   return query.has_filter ||
-         (request.has_group_limit() && query.selector->GetAttributeQuery().max_group_count() > 0) ||
-         query.exclude_ids.size() + request.exclude_string_ids_size() > 1;
+         (query.task.request->has_group_limit() &&
+          query.selector->GetAttributeQuery().max_group_count() > 0) ||
+         CountExclusions(query) > query.GetK() / kMinHitsPerExclusion;
 }
 
 }  // namespace
@@ -25,6 +50,10 @@ bool PlanSearch(Query& query) {
       query.has_failed_plan || NeedsNodePlans(query)) {
     return false;
   }
+  if (model->failure_balance.load(std::memory_order_relaxed) > kMaxFailureBalance) {
+    AddFailureWeight(*model, kSkippedPlanWeight);
+    return false;
+  }
   if (query.planner == nullptr) query.planner = std::make_unique<index::CatalogPlanner>();
   std::vector<float> further_vectors;
   cluster::VisitFurtherVectors(
@@ -33,12 +62,20 @@ bool PlanSearch(Query& query) {
       });
   return query.planner->PlanQuery({.quantizer = model->quantizer.get(),
                                    .row_count = version.row_count,
-                                   .has_written_rows = query.log_position > 0},
+                                   .has_written_rows = query.log_position > 0,
+                                   .excluded_count = CountExclusions(query)},
                                   {.vector = query.task.vector,
                                    .further_vectors = further_vectors,
                                    .calibration = &model->calibration,
                                    .k = query.GetK(),
                                    .is_item_vector = IsItemSearch(*query.task.request)});
+}
+
+bool CheckPlannedHits(Query& query, std::span<const index::Hit> hits) {
+  query.has_failed_plan = !query.planner->AcceptsHits(hits);
+  AddFailureWeight(*query.task.version->prepared->planning_model,
+                   query.has_failed_plan ? kFailedPlanWeight : kAcceptedPlanWeight);
+  return !query.has_failed_plan;
 }
 
 }  // namespace lockstep::router

@@ -2,7 +2,9 @@
 
 #pragma once
 
+#include <atomic>
 #include <memory>
+#include <span>
 
 #include "index/catalog_planner.h"
 #include "index/ivf/planning/search_parameters.h"
@@ -10,13 +12,18 @@
 
 namespace lockstep::router {
 
-// What the plans of one version are made from. Immutable.
+// What the plans of one version are made from. Thread-safe.
 struct PlanningModel {
   std::shared_ptr<const index::Quantizer> quantizer;
   index::CalibratedParameters calibration;
+  // Positive after recent failures. If written rows or the queries are unlike those of training,
+  // most plans fail, and each would cost a pass and a round trip.
+  mutable std::atomic<int> failure_balance = 0;
 };
 
 // Returns true if it has made a plan in `query.planner`. Otherwise each node plans for itself.
 bool PlanSearch(Query& query);
+// Returns false, and sets `has_failed_plan`, if the merged `hits` contradict the query's plan.
+bool CheckPlannedHits(Query& query, std::span<const index::Hit> hits);
 
 }  // namespace lockstep::router

@@ -167,9 +167,8 @@ void QueryRunner::ConcludeRound(Query& query, absl::Status status, TimePoint now
     }
     ++statistics_.second_round_count;
     rounds_.QueueQuery(query);
-  } else if (query.has_plan && !query.planner->AcceptsHits(merger_.GetHits())) {
+  } else if (query.has_plan && !CheckPlannedHits(query, merger_.GetHits())) {
     ++statistics_.failed_plan_count;
-    query.has_failed_plan = true;
     ReplanQuery(query, now);
   } else if (query.selector != nullptr &&
              PrepareNextPass(query, merger_.GetHits(), missing_shards)) {
