@@ -127,6 +127,26 @@ run. Times mean nothing there. Both figures are per 48 searched shards, and the 
 
 No answer was wrong, mixed or incomplete, and the peak memory was 1.39x. 16% of the queries were shed or timed out, in all phases, on that machine.
 
+### On separate machines
+
+One run on 24 slow AVX2 hosts at 45,000 QPS, before routers made the plans; their steady capacity was 63,000. The refresh was active after 22 s, and the new
+space after 155 s, with a host down for 60 s. 12% of the queries were shed. The shares and times are means over the seven sets without that host.
+
+| Phase | Answered QPS | Share of the queries: whole; 4 shards; 2 shards | Their time in the node, ms |
+|---|---|---|---|
+| Steady | 45,000 | 0.34 each | 6 to 8 |
+| The refresh's replaced rows (17% more work), then its merge | 45,000, then 39,000 | 0.34 each | 11, then 14 |
+| One host down, so that its two mirrors limit the rate | 43,000 | | |
+| The trim, until the lists are divided | 27,000 | 0.68; 0.34; 0.35 | 23; 8; 11 |
+| Two replicas | 31,000 to 37,000 | 0.56; 0.48; 0.50 | 30; 12; 7 |
+| The restoration's loads | 24,000 | 0.70; 0.33; 0.34 | 15; 10; 5 |
+| All nodes join their lists | 41,000 | 0.34 each | 9 to 15 |
+
+The wrong guess was that routers would level the three roles by latency. They divided a node's score by its shards, so the whole node had to be three times
+as slow as the smallest before it lost a query, and it saturated first. A sub-query took about 253, 220 and 144 µs in the three roles. By those, equal loads
+would carry about 45,000 QPS, which is more than a dead host leaves. Merges also raised the time in a node, although search threads ran at nice 5 in that run and
+so had less priority over them. `SCHED_IDLE` for merges was not tried: fetches under it waited three times as long as they ran, which would lengthen the trim.
+
 ### What still scans rows that a query does not name
 
 - **A refresh,** from its activation until the merge after the retirement: a seventh of the rows on the changed nodes. Whole lists for both
