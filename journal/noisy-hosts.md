@@ -57,6 +57,14 @@ The delay used to include twice the **late node's own** time, and so was longest
 the search, 3 times the queue, and the 85th percentile of the round trips. Two rules that protected a slow source are deleted. In the throwaway model, this alone
 took `noisy` from 1.75% to 1.43% and `busy` from 1.20% to **1.65%**. The remedy for `busy` is a faster average of the target's time, which gave 1.08% with all changes.
 
+## After the next runs on machines
+
+- **In a rollout, the whole hosts were saturated at 24 to 39 ms while their mirrors took 4 to 23.** A scan's latency is flat until it saturates, and a whole host won
+  until it was 1.5 or 3 times slower. A node's cost now follows its work, a quarter fixed and the rest by shards. `rollout, busy` went from 37.0 ms and 2.2% to 32.5 and 1.4%, with
+  11.6 sub-queries instead of 10.7. Cuts that cross, as after a repair, still prefer the fewest nodes.
+- **A longer revolution delayed hedges twice over,** because they waited for 2.5 times the target's time. They now wait for 1.5 times the usual search and 3 times the target's excess.
+  With searches of 5.5 ms, `usual` went from 2.7% to 1.3%. With 2.3 ms it is 0.34% either way, and its p99 is 7 ms lower: a hedged query pays for two searches.
+
 ## What did not help
 
 - **A load in each reply, as a factor of the score:** 2.2% to 3.5% in `busy`. All 48 threads react to the same news, late. As a condition for hedges it gained

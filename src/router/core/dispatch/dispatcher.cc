@@ -27,13 +27,20 @@ constexpr double kLateSearchFactor = 1.25;
 constexpr double kLateQueueFactor = 3;
 // Few frames need a second hedge, and their queries have little time left.
 constexpr double kSecondHedgeDelayFactor = 0.6;
-// A hedge waits for this multiple of its target's recent time, so busy replicas get few.
-constexpr double kTargetProcessingFactor = 2.5;
+// A hedge waits for these multiples of the usual search time, and of what its target has recently
+// needed beyond that, so busy replicas get few.
+constexpr double kTargetSearchFactor = 1.5;
+constexpr double kTargetExcessFactor = 3;
 // Scheduling noise alone produces delays of this size, on any replica.
 constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(2);
 
 Duration ScaleDuration(double factor, Duration duration) {
   return FromSeconds(factor * ToSeconds(duration));
+}
+
+// The first sample replaces the initial zero.
+void UpdateAverage(Duration& average, Duration sample, int sample_count) {
+  average += (sample - average) / (average == Duration() ? 1 : sample_count);
 }
 
 // Leaves with different keys cannot share a frame. The key has no pointer, so that the order is the
@@ -269,8 +276,9 @@ bool Dispatcher::PermitsHedge(const AttemptReference& leaf, const ReplicaChoice&
   size_t shard_count = 0;
   for (const ReplicaChoice::Group& group : choice.groups) {
     if (group.node == kNoNode) continue;
-    min_age = std::max(
-        min_age, ScaleDuration(kTargetProcessingFactor, monitor_.GetProcessingTime(group.node)));
+    const Duration excess = monitor_.GetProcessingTime(group.node) - usual_search_time_;
+    min_age = std::max(min_age, ScaleDuration(kTargetSearchFactor, usual_search_time_) +
+                                    ScaleDuration(kTargetExcessFactor, excess));
     shard_count += leaf.query->task.version->nodes[group.node].shards.size();
   }
   if (const double factor = hedge_budget_.GetDelayFactor(); factor > 1) {
@@ -325,7 +333,8 @@ bool Dispatcher::RecordReply(NodeIndex node, const internal::ReplyFrame& reply, 
     const Duration search_time = std::chrono::microseconds(reply.search_microseconds());
     const Duration limit =
         ScaleDuration(kLateQueueFactor, queue_time) + ScaleDuration(kLateSearchFactor, search_time);
-    processing_limit_ += (limit - processing_limit_) / (processing_limit_ == Duration() ? 1 : 32);
+    UpdateAverage(processing_limit_, limit, 32);
+    UpdateAverage(usual_search_time_, search_time, 1024);
     const Duration node_time = queue_time + search_time;
     monitor_.RecordProcessingTime(node, node_time);
     RecordLatency(frame, now - frame.send_time, node_time, now);

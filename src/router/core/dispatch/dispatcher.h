@@ -109,6 +109,8 @@ class Dispatcher {
   RoundTripTracker round_trips_;
   // The time in any node after which a frame is late. A moving average.
   Duration processing_limit_{};
+  // Of all nodes, averaged over longer than a burst.
+  Duration usual_search_time_{};
   HedgeBudget hedge_budget_;
   uint64_t last_request_id_ = 0;
   absl::node_hash_map<uint64_t, SentFrame> frames_;

@@ -14,6 +14,9 @@ constexpr float kOtherZonePenalty = 4;
 constexpr float kLocalLoadScoreFactor = 0.5F;
 // Spreads the load over nodes whose load scores are nearly equal.
 constexpr float kLoadScoreJitter = 0.25F;
+// A node with few shards has this share of the work of the node with the most. If all nodes cost
+// the same, a whole copy would be saturated before the parts of another got any load.
+constexpr float kFixedWorkShare = 0.25F;
 // The additional load score at the beginning of a slow start, as a multiple.
 constexpr float kSlowStartPenalty = 5;
 constexpr float kInfinity = std::numeric_limits<float>::infinity();
@@ -154,7 +157,10 @@ NodeIndex ReplicaChooser::ChooseNode(const Request& request, uint32_t shard, Nod
     has_overlap |= overlap > 1;
     has_unequal_counts |= previous_count != 0 && previous_count != covered_count;
     previous_count = covered_count;
-    float cost = GetLoadScore(request, node) / covered_count * overlap;
+    const float work =
+        std::lerp(static_cast<float>(held_shards.size()),
+                  static_cast<float>(request.version.max_shard_count), kFixedWorkShare);
+    float cost = GetLoadScore(request, node) * work / covered_count * overlap;
     if (first_node != kNoNode &&
         request.version.nodes[node].zone_index != request.version.nodes[first_node].zone_index) {
       cost *= kOtherZonePenalty;
