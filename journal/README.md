@@ -51,6 +51,7 @@ describes the code of its time; [the manual](../README.md#documentation) describ
 - [Which rows a query scans: one check-and-widen rule](ivf-check-and-widen.md)
 - [One plan for all nodes of a query](ivf-plan-once.md)
 - [Product codes and the list-major scan](ivf-product-codes.md)
+- [The roofline of a planned pass](ivf-scan-roofline.md)
 - [A learned basis, and the choice of cells without a search](ivf-learned-basis.md)
 - [Written rows in `ivf` lists](ivf-written-rows.md)
 - [Cells for groups of rows that fit none](ivf-group-cells.md)

@@ -1,7 +1,8 @@
 # `ivf` searches in shared passes
 
 This entry replaces the execution of [one `ivf` search](ivf-search.md), whose last commit is da1723b. The
-[codes](ivf-product-codes.md) and the [check](ivf-check-and-widen.md) have their own entries.
+[codes](ivf-product-codes.md) and the [check](ivf-check-and-widen.md) have their own entries. The size of partitions and the storage of candidates have
+[changed since](ivf-scan-roofline.md).
 
 ## Problem
 

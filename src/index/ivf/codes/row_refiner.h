@@ -17,8 +17,7 @@ namespace lockstep::index {
 
 // The second stage of a ListScanner: scores the rows that the coarse codes matched by their fine
 // codes. Matches are buffered across blocks and lists, so that the fine codes can be prefetched and
-// the loops have few unpredictable branches. The buffer is short, because no block is prefetched
-// while it is refined. `Kernel` is from scan_kernels.h, and `layout` is the
+// the loops have few unpredictable branches. `Kernel` is from scan_kernels.h, and `layout` is the
 // same in all calls up to FinishRefining. Not thread-safe.
 class RowRefiner {
  public:
@@ -234,7 +233,7 @@ class RowRefiner {
     for (const auto& [output, estimate] : estimates) PrefetchLine(output);
     for (const auto& [output, estimate] : estimates) {
       // The next estimates probably fill this line and reach another.
-      PrefetchBytes(std::to_address(output->end()), 2 * kLineBytes);
+      if (output->capacity() > 0) PrefetchBytes(std::to_address(output->end()), 2 * kLineBytes);
     }
     for (const auto& [output, estimate] : estimates) output->push_back(estimate);
   }
