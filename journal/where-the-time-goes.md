@@ -42,3 +42,8 @@ counters and `perf`. The hosts are AMD EPYC virtual machines with AVX-512 on sha
 - **The machines were mostly busy, so each needs less to do.** A query has 8.9 sub-queries of 158 µs: 85 scan and refine, 15 rescore, 13 plan, 13 select and queue ranges.
 - **The tail needs the work moved and repeated:** replicas chosen by load for each group of shards, and earlier hedges.
 - The bare round trip alone missed 30 ms on these hosts, also before any server ran (p99 of 45 to 88 ms at 80,000 a second).
+
+## The question for twelve servers
+
+With one plan per query and many cells, does T1a pass: 45M `easy` items on 96 cores, through the rollouts and the failure? Its searches are cheap, so it
+also shows the latency that remains without them.
