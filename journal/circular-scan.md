@@ -37,9 +37,12 @@ generated items. The hosts' noise rose during the series, as the bare round trip
 | Revolution; all threads after, ms | Search cores | Hedges per query | p50; p99, ms | Bare round trip's p99, ms |
 |---|---|---|---|---|
 | 3; 6 | 88 | 0.58 | 17.7; 48 | 9 |
-| 6; 9 (chosen) | 75 | 0.37 | 18.8; 47 | 9 |
+| 6; 9 | 75 | 0.37 | 18.8; 47 | 9 |
 | 1.5; 4 | 97 | 0.71 | 21.4; 68 | 16 |
 | 3; 6 again | 88 | 0.64 | 20.8; 67 | 24 |
+
+A hedged query pays two searches, though, and in the [model](scatter-in-batches.md) a search of 5.5 ms gives a p99 of 31 ms where one of 2.3 ms gives 24.
+So the first half of the threads keeps 3 ms, and only the second half waits for 6. That combination was not measured by itself.
 
 Fewer threads also vary less, since each is exposed to the stalls of its core. A nice value of 5 for the search threads gained nothing in two pairs
 of runs (p99 of 48 and 67 ms without, 60 and 71 with): the event loops waited less for a core, and the searches more.

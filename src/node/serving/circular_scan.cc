@@ -16,7 +16,7 @@ namespace lockstep::node {
 namespace {
 
 // Once a pass has lasted this long, the estimate of its time was wrong, and all threads run.
-constexpr Duration kOverdueTime = CircularScan::kRevolutionTime * 3 / 2;
+constexpr Duration kOverdueTime = CircularScan::kBusyRevolutionTime * 3 / 2;
 // Fewer steps per phase take the mutex less often, and more balance the threads better.
 constexpr size_t kStepsPerThread = 6;
 // A step starts or finishes up to 8 short searches, which together take this long.
@@ -222,7 +222,9 @@ size_t CircularScan::CountNeededThreads(TimePoint now) const {
   if (task_time == Duration() || !queued_cohorts_.empty() || now >= GetOverdueTime()) {
     return max_thread_count_;
   }
-  return std::min<size_t>(max_thread_count_, 1 + task_time * active_task_count_ / kRevolutionTime);
+  const Duration work = task_time * active_task_count_;
+  const size_t count = std::min<size_t>((max_thread_count_ + 1) / 2, 1 + work / kRevolutionTime);
+  return std::clamp<size_t>(1 + work / kBusyRevolutionTime, count, max_thread_count_);
 }
 
 void CircularScan::RunThread(Thread& thread) {

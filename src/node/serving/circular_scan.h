@@ -35,7 +35,9 @@ struct ScanTotals {
 // capacity. See journal/circular-scan.md. Thread-safe.
 class CircularScan {
  public:
-  static constexpr Duration kRevolutionTime = std::chrono::milliseconds(6);
+  static constexpr Duration kRevolutionTime = std::chrono::milliseconds(3);
+  // Applies to the second half of the threads, since a busy node gains more from sharing.
+  static constexpr Duration kBusyRevolutionTime = std::chrono::milliseconds(6);
   // Further cohorts queue. More searches per revolution would hardly lower the cost of each.
   static constexpr Duration kMaxRevolutionTime = std::chrono::milliseconds(8);
   static constexpr size_t kMaxCohortSize = 1024;
