@@ -47,6 +47,10 @@ A second staging rollout is queued and not refused, since two nightly jobs shoul
 - A cluster that the earlier build had stopped with a held version resumed on this one, activated it and rolled back. The
   earlier build then opened the result. It cannot read a table with a second alias.
 
+The simulation then found an older fault, with one alias. A rollback marked the rollout that it replaced `complete`, even while a
+paused router with a lease had not confirmed that epoch, so `rollout` could exit with 0 against P5. Making the rollback wait
+would delay it by up to 5 s. Such a rollout now ends as `aborted`, also after `alias delete`.
+
 ## Left out
 
 - The first version of an alias is not compared with `default` by the content gate. A model may cover a part of the catalog, or lack

@@ -102,7 +102,8 @@ void Checker::CheckCommit(const internal::RoutingTable& before,
     const auto& earlier_rollouts = before.controller().rollouts();
     const auto earlier = std::ranges::find(earlier_rollouts, rollout.id(), &v1::Rollout::id);
     if (earlier != earlier_rollouts.end() && earlier->phase() < v1::ROLLOUT_PHASE_ACTIVE &&
-        rollout.phase() >= v1::ROLLOUT_PHASE_ACTIVE) {
+        rollout.phase() >= v1::ROLLOUT_PHASE_ACTIVE &&
+        rollout.phase() <= v1::ROLLOUT_PHASE_COMPLETE) {
       confirmed_epoch_ = std::max(confirmed_epoch_, rollout.epoch());
     }
   }

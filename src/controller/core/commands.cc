@@ -105,8 +105,7 @@ CommandResult DeleteAlias(TableUpdate& update, const std::string& name) {
   if (name == cluster::kDefaultAlias)
     return absl::FailedPreconditionError("the alias default cannot be deleted");
   AbortIfStaging(update, {}, GetPendingVersion(update).name(), "alias delete");
-  if (v1::Rollout* rollout = FindOpenRollout(update))
-    rollout->set_phase(v1::ROLLOUT_PHASE_COMPLETE);
+  SupersedeRollout(update);
   RetirePreviousVersion(update);
   internal::ControllerState& state = update.GetMutableState();
   cluster::EraseByAlias(*update.table.mutable_active_versions(), name);

@@ -151,6 +151,21 @@ TEST_F(CommandsTest, StaleBaseIsNotBusyBesideAHeldVersion) {
               HasError(StatusCode::kFailedPrecondition, "not the active version"));
 }
 
+TEST_F(CommandsTest, RolloutThatIsWithdrawnBeforeItsConfirmationDoesNotSucceed) {
+  RunRollout(third_, MakeHoldOptions());
+  const uint64_t id = cluster_.GetRollout().id();
+  cluster_.routers.at("router-0").stalled = true;
+  RunCommand(MakeActivateCommand("v3"));
+  ASSERT_EQ(GetActiveName(), "v3");
+  RunCommand(MakeRollbackFromCommand("v3"));
+  EXPECT_EQ(GetActiveName(), "v2");
+  const auto& rollouts = GetTable().controller().rollouts();
+  EXPECT_EQ(std::ranges::find(rollouts, id, &v1::Rollout::id)->phase(), v1::ROLLOUT_PHASE_ABORTED);
+  cluster_.routers.at("router-0").stalled = false;
+  cluster_.RunUntilStable();
+  EXPECT_EQ(cluster_.GetRollout().phase(), v1::ROLLOUT_PHASE_ACTIVE);
+}
+
 TEST_F(CommandsTest, RouterThatStopsInOrderLeavesTheStatus) {
   cluster_.routers["router-2"] = {};
   cluster_.routers.at("router-1").report.set_stopping(true);

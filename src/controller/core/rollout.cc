@@ -351,6 +351,14 @@ void FailRollout(TableUpdate& update, v1::Rollout& rollout, v1::RolloutPhase pha
   update.must_be_logged = true;
 }
 
+void SupersedeRollout(TableUpdate& update) {
+  v1::Rollout* rollout = FindOpenRollout(update);
+  if (rollout == nullptr) return;
+  const bool is_confirmed = rollout->phase() == v1::ROLLOUT_PHASE_ACTIVE;
+  rollout->set_phase(is_confirmed ? v1::ROLLOUT_PHASE_COMPLETE : v1::ROLLOUT_PHASE_ABORTED);
+  if (!is_confirmed) rollout->set_reason("withdrawn before every router had confirmed its epoch");
+}
+
 absl::Status CheckNotHeldAgain(const v1::Rollout& rollout) {
   if (HasEnded(rollout) || rollout.reason().empty()) return absl::OkStatus();
   return absl::AbortedError(

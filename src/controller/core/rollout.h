@@ -47,6 +47,11 @@ const internal::VersionEntry& GetPendingVersion(TableUpdate& update);
 void FailRollout(TableUpdate& update, v1::Rollout& rollout, v1::RolloutPhase phase,
                  const std::string& reason);
 
+// Ends the alias's open rollout, if any, whose version is active and about to be replaced or freed.
+// Its success would promise that every router has its epoch, so it is aborted unless they have
+// confirmed that.
+void SupersedeRollout(TableUpdate& update);
+
 // Fails with ABORTED if `activate` has released `rollout`, and missing vectors have restored the
 // hold.
 absl::Status CheckNotHeldAgain(const v1::Rollout& rollout);

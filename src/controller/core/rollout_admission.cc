@@ -295,8 +295,7 @@ absl::StatusOr<v1::Rollout*> BeginStaging(TableUpdate& update,
                                           const internal::VersionEntry& version,
                                           const v1::RolloutOptions& options) {
   LOCKSTEP_RETURN_IF_ERROR(StageVersion(update, version, options).status());
-  if (v1::Rollout* superseded = FindOpenRollout(update))
-    superseded->set_phase(v1::ROLLOUT_PHASE_COMPLETE);
+  SupersedeRollout(update);
   return &AddRollout(update, version.name(), options, v1::ROLLOUT_PHASE_STAGING);
 }
 
