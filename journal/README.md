@@ -58,6 +58,7 @@ describes the code of its time; [the manual](../README.md#documentation) describ
 - [The segment format](segment-format.md)
 - [How vectors are stored](vector-storage.md)
 - [String ids, attributes and group limits](catalog-columns.md)
+- [Several vectors, value filters and `GetItems`](reads.md)
 - [Measuring the recall of real queries](live-recall.md)
 
 ## Builds and the store

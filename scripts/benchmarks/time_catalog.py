@@ -15,7 +15,6 @@ import tempfile
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -64,6 +63,7 @@ COST_CASES = [
     Case("100 sellers, 0.3% pass", values=[Values("seller", range(3000, 3300, 3))]),
     Case("all but 100 sellers, 83% pass", values=[Values("seller", none_of=range(2, 300, 3))]),
     Case("200 brands (follow the vectors)", values=[Values("brand", range(0, 2000, 10))]),
+    Case("a batch of 4 queries", query_count=4),
     Case("4 vectors", vector_count=4),
     Case("8 vectors", vector_count=8),
 ]
@@ -165,12 +165,16 @@ def search_queries(
     with lockstep.Client(
         lockstep.read_router_addresses(cluster.cluster_file), timeout_s=30, hedging=False
     ) as client:
-        if case.vector_count > 1:
-            with ThreadPoolExecutor(BATCH_SIZE // case.vector_count) as executor:
-                search = partial(client.search_multi, k=K, space=SPACE, **options)
-                return list(
-                    executor.map(search, np.split(queries, len(queries) // case.vector_count))
-                )
+        if (row_count := case.vector_count * case.query_count) > 1:
+
+            def search_rows(rows: NDArray[np.float32]) -> list[lockstep.Answer]:
+                if case.query_count > 1:
+                    return client.search_batch(rows, K, space=SPACE, **options)
+                return [client.search_multi(rows, K, space=SPACE, **options)]
+
+            with ThreadPoolExecutor(BATCH_SIZE // row_count) as executor:
+                calls = executor.map(search_rows, np.split(queries, len(queries) // row_count))
+                return [answer for answers in calls for answer in answers]
         batches = np.split(queries, len(queries) // BATCH_SIZE)
         return [
             answer
@@ -183,8 +187,8 @@ def measure_cpu_microseconds(
     cluster: LocalCluster, case: Case, queries: NDArray[np.float32]
 ) -> float:
     start_seconds = cluster.get_cpu_seconds("server")
-    answer_count = len(search_queries(cluster, case, queries))
-    return 1e6 * (cluster.get_cpu_seconds("server") - start_seconds) / answer_count
+    call_count = len(search_queries(cluster, case, queries)) / case.query_count
+    return 1e6 * (cluster.get_cpu_seconds("server") - start_seconds) / call_count
 
 
 def print_costs(

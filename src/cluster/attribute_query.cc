@@ -1,5 +1,6 @@
 #include "cluster/attribute_query.h"
 
+#include <algorithm>
 #include <cmath>
 #include <limits>
 
@@ -69,6 +70,10 @@ absl::Status AddValueSets(const v1::ValueCondition& condition, const internal::C
       }
       value_set.add_values(*std::move(bytes));
     }
+    // That spares each node the sort.
+    std::sort(value_set.mutable_values()->pointer_begin(),
+              value_set.mutable_values()->pointer_end(),
+              [](const std::string* left, const std::string* right) { return *left < *right; });
   }
   return absl::OkStatus();
 }

@@ -45,7 +45,8 @@ index::TagFilter MakeIndexFilter(index::TagFilter filter,
   }
   const auto add_value_set = [&](const std::string& name, const auto& values, bool is_negated) {
     filter.value_sets.push_back({name, {values.begin(), values.end()}, is_negated});
-    std::ranges::sort(filter.value_sets.back().values);
+    std::vector<std::string>& sorted_values = filter.value_sets.back().values;
+    if (!std::ranges::is_sorted(sorted_values)) std::ranges::sort(sorted_values);
   };
   for (const internal::AttributeQuery::ValueSet& value_set : attributes.value_sets()) {
     add_value_set(value_set.attribute(), value_set.values(), value_set.is_negated());

@@ -64,6 +64,20 @@ uint64_t FindValuesInRange(const ValueBlock& block, uint64_t rows, const ValueRa
   return matches & rows;
 }
 
+// Raises `code` to the first one whose value is not below `value`, and returns whether those are
+// equal. The time grows with the logarithm of the distance.
+bool AdvanceCode(const AttributeIndex& attribute, std::string_view value, uint32_t& code) {
+  const auto is_below = [&](uint32_t other) {
+    return other < attribute.GetCodeCount() && attribute.GetCodeValue(other) < value;
+  };
+  uint32_t step = 1;
+  for (; is_below(code + step - 1); step *= 2) code += step;
+  for (step /= 2; step > 0; step /= 2) {
+    if (is_below(code + step - 1)) code += step;
+  }
+  return code < attribute.GetCodeCount() && attribute.GetCodeValue(code) == value;
+}
+
 }  // namespace
 
 size_t AttributeMatcher::StartFilter(std::span<const AttributeIndex> attributes, size_t row_count,
@@ -86,8 +100,9 @@ size_t AttributeMatcher::StartFilter(std::span<const AttributeIndex> attributes,
     Condition& condition = add_condition(value_set.attribute);
     condition.value_set = &value_set;
     if (condition.attribute == nullptr) continue;
+    uint32_t code = 0;
     for (const std::string& value : value_set.values) {
-      condition.AddCodes(condition.attribute->FindCodes(value, value));
+      if (AdvanceCode(*condition.attribute, value, code)) condition.AddCodes({code, code + 1});
     }
     condition.PrepareValueSet(row_count);
   }

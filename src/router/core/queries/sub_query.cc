@@ -18,6 +18,14 @@ void AppendValues(Field& field, const Range& values) {
   std::ranges::copy(values, field.AddNAlreadyReserved(values.size()));
 }
 
+// The AttributeQuery has the other conditions.
+void CopyTags(const v1::TagFilter& filter, v1::TagFilter& copy) {
+  *copy.mutable_all_of() = filter.all_of();
+  *copy.mutable_any_of() = filter.any_of();
+  *copy.mutable_none_of() = filter.none_of();
+  *copy.mutable_any_of_groups() = filter.any_of_groups();
+}
+
 // Also false if a score is NaN.
 bool IsOrdered(const internal::SubReply& reply) {
   const float* scores = reply.scores().data();
@@ -95,7 +103,7 @@ void WriteSubQuery(const Query& query, AttemptIndex leaf, TimePoint now,
   if (query.has_failed_plan) message.mutable_plan()->assign(index::kFailedPlan);
   if (query.has_plan) message.mutable_plan()->assign(query.planner->GetPlan());
   if (attempt.minimum_score != kNoMinimumScore) message.set_minimum_score(attempt.minimum_score);
-  if (query.has_filter) *message.mutable_filter() = task.request->filter();
+  if (query.has_filter) CopyTags(task.request->filter(), *message.mutable_filter());
   if (query.selector != nullptr)
     *message.mutable_attribute_query() = query.selector->GetAttributeQuery();
   AppendValues(*message.mutable_exclude_ids(), query.exclude_ids);
