@@ -105,7 +105,8 @@ TestCluster KillWorstNode(const TestCluster& cluster) {
     TestCluster damaged = cluster;
     damaged.GetNode(node).live = false;
     damaged.GetNode(node).warm_digests.clear();
-    damaged.RunUntilStable();
+    // A large cluster delays a table that changes only a lease.
+    damaged.AdvanceTime(5s);
     outcomes.emplace(MeasureCapacity(damaged), damaged);
   }
   return outcomes.begin()->second;
