@@ -147,6 +147,10 @@ as slow as the smallest before it lost a query, and it saturated first. A sub-qu
 would carry about 45,000 QPS, which is more than a dead host leaves. Merges also raised the time in a node, although search threads ran at nice 5 in that run and
 so had less priority over them. `SCHED_IDLE` for merges was not tried: fetches under it waited three times as long as they ran, which would lengthen the trim.
 
+With scores by work, `experiments/replica_layout` gives 24 nodes these capacities, relative to the steady one: 0.67 with a node down, 0.80 at two
+replicas, and 0.34 to 0.39 with both. The last was below the gate's 0.45, because the node that every query needed took all its shards whenever the
+cover began with one of its sole shards. Those shards now come last, which gives 0.46.
+
 ### What still scans rows that a query does not name
 
 - **A refresh,** from its activation until the merge after the retirement: a seventh of the rows on the changed nodes. Whole lists for both

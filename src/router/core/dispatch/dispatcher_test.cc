@@ -122,6 +122,20 @@ TEST_F(DispatcherTest, PartialCopiesTakeWhatTheWholeOnesCannot) {
   EXPECT_EQ(CountForwarded(results), results.size());
 }
 
+TEST_F(DispatcherTest, NodeThatEveryQueryNeedsLeavesItsOtherShardsToAMirror) {
+  // As in a rollout, node 1 has 32 of the 48 shards, and node 2 the rest.
+  FakeCluster& cluster = StartCluster({}, {48, 3, 1, 1});
+  *cluster.table.mutable_nodes(2)->mutable_assignments() = cluster.table.nodes(1).assignments();
+  cluster.table.mutable_nodes(1)->mutable_assignments()->DeleteSubrange(32, 16);
+  cluster.table.mutable_nodes(2)->mutable_assignments()->DeleteSubrange(0, 32);
+  cluster.PublishTable();
+  for (FakeNode& node : cluster.nodes) node.shard_time = 10us;
+  cluster.KillNode(1);
+  cluster.AdvanceTime(kSlowStartDuration);
+  // Node 0 carries 2,780 QPS with 32 shards, and 1,920 with all.
+  EXPECT_EQ(GetLateFraction(RunLoad(2400, 2s)), 0);
+}
+
 TEST_F(DispatcherTest, ServerOfAScatteredVersionAndRouterDoNotReportForwarding) {
   for (const bool is_server : {false, true}) {
     StartCluster({}, {48, 3, is_server ? 4U : 1U, 1, is_server});

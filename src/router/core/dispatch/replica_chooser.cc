@@ -19,6 +19,8 @@ constexpr float kLoadScoreJitter = 0.25F;
 constexpr float kFixedWorkShare = 0.25F;
 // The additional load score at the beginning of a slow start, as a multiple.
 constexpr float kSlowStartPenalty = 5;
+// Above any load, and far below the factors of GetHealthFactor for a node that does not answer.
+constexpr float kMaxHealthyScore = 1e5F;
 constexpr float kInfinity = std::numeric_limits<float>::infinity();
 
 bool IsExcluded(const ChoiceConstraints& constraints, NodeIndex node, uint32_t shard) {
@@ -98,12 +100,15 @@ float ReplicaChooser::BuildCover(const Request& request, NodeIndex first_node,
   };
   take_node(first_node);
   // A node competes with the other replicas of the first shard that it could take, so the order
-  // varies.
+  // varies. Shards without a choice come last, or their node would take its other shards too.
   const auto start = request.shards.begin() + random_() % request.shards.size();
-  for (const auto part :
-       {std::span(start, request.shards.end()), std::span(request.shards.begin(), start)}) {
-    for (const uint32_t shard : part) {
-      if (is_uncovered_[shard] != 0) take_node(ChooseNode(request, shard, first_node));
+  for (const bool requires_choice : {true, false}) {
+    for (const auto part :
+         {std::span(start, request.shards.end()), std::span(request.shards.begin(), start)}) {
+      for (const uint32_t shard : part) {
+        if (is_uncovered_[shard] != 0 && (!requires_choice || HasChoice(request, shard)))
+          take_node(ChooseNode(request, shard, first_node));
+      }
     }
   }
   // A shard that several chosen nodes hold goes to the cheapest. This costs no further frame, and
@@ -139,6 +144,12 @@ void ReplicaChooser::TakeShards(const Request& request, NodeIndex node, ReplicaC
     choice.shards.push_back(shard);
   }
   if (choice.shards.size() > first) choice.groups.emplace_back(node, choice.shards.size() - first);
+}
+
+bool ReplicaChooser::HasChoice(const Request& request, uint32_t shard) {
+  return std::ranges::count_if(request.version.replicas[shard], [&](NodeIndex node) {
+           return GetLoadScore(request, node) < kMaxHealthyScore;
+         }) > 1;
 }
 
 NodeIndex ReplicaChooser::ChooseNode(const Request& request, uint32_t shard, NodeIndex first_node) {

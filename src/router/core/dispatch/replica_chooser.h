@@ -79,6 +79,8 @@ class ReplicaChooser {
   // Infinite for a node that must not be used.
   float GetLoadScore(const Request& request, NodeIndex node);
   float ComputeHealthyScore(const Request& request, NodeIndex node);
+  // Returns whether `shard` has several healthy replicas.
+  bool HasChoice(const Request& request, uint32_t shard);
   // Returns the best replica of `shard` for the uncovered shards, or kNoNode. It prefers the zone
   // of `first_node`, unless that is kNoNode.
   NodeIndex ChooseNode(const Request& request, uint32_t shard, NodeIndex first_node);
