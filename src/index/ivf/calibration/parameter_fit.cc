@@ -25,8 +25,9 @@ constexpr double kRowFactorPerDepth = 1.35;
 constexpr double kMaxRowDepth = 4;
 // At a depth of 0, as a part of the allowed miss. The codes lose the rest.
 constexpr double kListMissFraction = 0.7;
-// Where all hits are in one cluster, any negative depth fits, and would fail other requests.
-constexpr double kMinDepthGain = 0.96;
+// Where all hits are in one cluster, any negative depth fits, and would fail other requests. It
+// must therefore lower the scanned rows by this factor.
+constexpr double kMinDepthGain = 0.93;
 // At a recall of 0.95 and k = 300. The coarse margin is only the lowest that is tried.
 constexpr double kCoarseMargin = 1.3;
 constexpr double kFineMargin = 1.15;
@@ -59,7 +60,7 @@ SearchParameters FitHitCounts(const RecallMeter& meter, const SearchedSegments& 
   const auto hit_count = static_cast<float>(k);
   const auto compute_excess = [&](float factor) {
     const std::vector<float> counts =
-        meter.PredictHitCounts(searched, k, factor, kSpreadQueryCount);
+        meter.PredictHitCounts(searched, k, factor, kSpreadQueryCount, /*adds_outliers=*/true);
     const float median = counts.empty() ? hit_count : counts[counts.size() / 2];
     return std::log(median / hit_count) + kSpreadPenalty * std::log(factor);
   };
@@ -75,8 +76,8 @@ SearchParameters FitHitCounts(const RecallMeter& meter, const SearchedSegments& 
     if (std::abs(excess) < min_excess) parameters.spread_factor = middle;
     min_excess = std::min(min_excess, std::abs(excess));
   }
-  const std::vector<float> counts =
-      meter.PredictHitCounts(searched, k, parameters.spread_factor, SIZE_MAX);
+  const std::vector<float> counts = meter.PredictHitCounts(searched, k, parameters.spread_factor,
+                                                           SIZE_MAX, /*adds_outliers=*/false);
   if (counts.empty()) return parameters;
   const auto rank = static_cast<size_t>(kMispredictedFraction * static_cast<double>(counts.size()));
   parameters.max_count_error =
@@ -122,6 +123,9 @@ class DepthFitter {
 
   // `first` is the fit at a depth of 0.
   Fit FitDepth(const Fit& first) {
+    const auto gains_little = [&](const Fit& fit) {
+      return fit.parameters.scanned_fraction > kMinDepthGain * first.parameters.scanned_fraction;
+    };
     Fit best = first;
     double low = kMinDepth;
     double high = 0;
@@ -136,9 +140,9 @@ class DepthFitter {
       const Fit fit = MeasureDepth(middle);
       (fit.meets_gates ? high : low) = middle;
       if (fit.meets_gates) best = fit;
-      if (middle < 0 && middle <= kMinDepth / 2 && fit.cost > kMinDepthGain * first.cost) break;
+      if (middle < 0 && middle <= kMinDepth / 2 && gains_little(fit)) break;
     }
-    return (first.meets_gates && best.cost > kMinDepthGain * first.cost ? first : best);
+    return first.meets_gates && gains_little(best) ? first : best;
   }
 
   Fit MeasureDepth(double depth) {

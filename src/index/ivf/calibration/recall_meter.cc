@@ -41,6 +41,21 @@ std::vector<Chunk> ListChunks(std::span<const Segment* const> segments, size_t m
   return chunks;
 }
 
+// Ascending.
+std::vector<uint64_t> ListOutlierIds(const SearchedSegments& searched) {
+  std::vector<uint64_t> ids;
+  for (const Segment* segment : searched.segments) {
+    const ListDirectory& lists = segment->GetLists();
+    const uint32_t* const offsets =
+        lists.FindOffsets(searched.quantizer->GetModel().GetOutlierCell());
+    if (offsets == nullptr) continue;
+    std::ranges::copy(segment->GetIds().first(offsets[lists.GetBandCount()]).subspan(offsets[0]),
+                      std::back_inserter(ids));
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
 std::vector<absl::StatusOr<SearchResult>> SearchChunkExactly(const Segment& segment,
                                                              const Chunk& chunk,
                                                              std::vector<SearchQuery> queries) {
@@ -144,7 +159,10 @@ void RecallMeter::FindTrueHits(const SearchedSegments& searched, uint32_t max_k)
 }
 
 std::vector<float> RecallMeter::PredictHitCounts(const SearchedSegments& searched, uint32_t k,
-                                                 float spread_factor, size_t query_count) const {
+                                                 float spread_factor, size_t query_count,
+                                                 bool adds_outliers) const {
+  const std::vector<uint64_t> outlier_ids =
+      adds_outliers ? ListOutlierIds(searched) : std::vector<uint64_t>();
   std::vector<std::span<const BandValues>> list_sizes;
   float row_count = 0;
   for (const auto& lists : searched.merged_lists) {
@@ -162,6 +180,8 @@ std::vector<float> RecallMeter::PredictHitCounts(const SearchedSegments& searche
                      spread_factor);
     model.PredictScore(static_cast<float>(k), {});
     counts[i] = model.PredictHits(terms.ScaleScore(true_hits_[i][k - 1].score), {}).GetHitCount();
+    for (const TrueHit& hit : std::span(true_hits_[i]).first(k))
+      counts[i] += std::ranges::binary_search(outlier_ids, hit.id) ? 1 : 0;
   });
   std::erase_if(counts, [](float count) { return !(count >= 0); });
   std::ranges::sort(counts);

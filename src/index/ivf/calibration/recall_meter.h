@@ -75,9 +75,11 @@ class RecallMeter {
   RecallMeasurement MeasureRecall(const SearchedSegments& searched, uint32_t k, QuerySubset subset,
                                   const SearchParameters& parameters) const;
   // Returns, in ascending order, the hits that the model predicts at the true k-th score of each of
-  // the first `query_count` queries that has one.
+  // the first `query_count` queries that has one. The model omits the outliers, whose true hits
+  // `adds_outliers` adds.
   std::vector<float> PredictHitCounts(const SearchedSegments& searched, uint32_t k,
-                                      float spread_factor, size_t query_count) const;
+                                      float spread_factor, size_t query_count,
+                                      bool adds_outliers) const;
   // Returns the result of each of `query_indexes`. Needs no true hits.
   std::vector<SearchResult> SearchQueries(const SearchedSegments& searched, uint32_t k,
                                           std::span<const size_t> query_indexes,

@@ -37,6 +37,8 @@ constexpr float kMinOutlierResidualRatio = 1.2F;
 // The prior is that of the top 300, and its threshold the median over this many queries.
 constexpr double kPriorHitCount = 300;
 constexpr size_t kThresholdQueryCount = 32;
+// With this multiple of it, the hits have the highest priorities (journal/ivf-fewer-rows.md).
+constexpr float kPriorThresholdFactor = 0.8F;
 
 std::vector<float> ComputeMeanDirection(MatrixView queries) {
   std::vector<float> mean(queries.dimension);
@@ -269,7 +271,7 @@ TrainingSample PrepareSample(const Schema& schema, MatrixView rows, MatrixView q
       sample.query_variances[i] += value * (value / static_cast<float>(sample.queries.size()));
     }
   }
-  if (has_prior) sample.prior.threshold = FindTypicalThreshold(sample);
+  if (has_prior) sample.prior.threshold = kPriorThresholdFactor * FindTypicalThreshold(sample);
   for (size_t row = 0; row < row_count; ++row) {
     sample.priorities.push_back(sample.prior.GetPriority(sample.norms[row], sample.biases[row]));
   }

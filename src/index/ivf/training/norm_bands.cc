@@ -9,11 +9,14 @@ namespace lockstep::index {
 namespace {
 
 // A band ends when its norms span the first ratio and it doubles the rows so far, or when they span
-// the second. Both grow until the bands are few enough.
+// the second. All three steps are scaled until the bands are as many as a cell can have.
 constexpr double kMinNormRatio = 1.04;
 constexpr double kMaxNormRatio = 1.4;
 constexpr double kFirstBandFraction = 1.0 / 1024;
 constexpr double kMaxBandFraction = 0.25;
+// Smaller steps gain only in cells of many blocks, whose `min_fraction` is below the second.
+constexpr double kMinExponent = 0.3;
+constexpr double kMaxRefinedFraction = 0.002;
 
 // Returns the end of each band in the descending `norms`.
 std::vector<size_t> FindBandEnds(std::span<const float> norms, double min_fraction,
@@ -25,8 +28,9 @@ std::vector<size_t> FindBandEnds(std::span<const float> norms, double min_fracti
   };
   const auto size = static_cast<double>(norms.size());
   for (size_t begin = 0; begin < norms.size(); begin = ends.back()) {
-    const double count =
-        std::clamp<double>(begin, kFirstBandFraction * size, kMaxBandFraction * size);
+    const double growth = std::min(exponent, 1.0);
+    const double count = std::clamp(growth * static_cast<double>(begin), kFirstBandFraction * size,
+                                    growth * kMaxBandFraction * size);
     const size_t doubled_end = std::min<size_t>(begin + count, norms.size() - 1);
     // The shortest rows are hits only for a filter that selects them, so they need fewer bands.
     const double max_ratio = begin < size / 8 ? kMaxNormRatio : 2 * kMaxNormRatio;
@@ -41,12 +45,13 @@ std::vector<size_t> FindBandEnds(std::span<const float> norms, double min_fracti
 }  // namespace
 
 Bands ChooseBands(std::span<const float> norms, double min_fraction) {
-  std::vector<size_t> ends = FindBandEnds(norms, min_fraction, 1);
+  std::vector<size_t> ends;
   // The last band takes the few shortest rows, however far their norms spread.
   const auto is_too_fine = [&] {
     return ends.size() > kBandCount && ends[kBandCount - 2] < norms.size() * 0.9;
   };
-  for (double exponent = 1.2; is_too_fine(); exponent *= 1.2)
+  for (double exponent = min_fraction < kMaxRefinedFraction ? kMinExponent : 1;
+       ends.empty() || is_too_fine(); exponent *= exponent < 1 ? 1.1 : 1.2)
     ends = FindBandEnds(norms, min_fraction, exponent);
   ends.resize(std::min<size_t>(ends.size(), kBandCount));
   ends.back() = norms.size();

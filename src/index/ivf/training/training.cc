@@ -27,6 +27,9 @@ constexpr size_t kMinMeasuredPointCount = 200'000;
 // A prior must lower the cost by this factor. Cells that do not depend on the sample queries serve
 // others better, and a small gain at the first cell count says little about the last.
 constexpr double kMinPriorGain = 0.9;
+// Rescoring hides that in a small catalog, where it may instead lower a scan of much of the rows.
+constexpr double kMinPriorRowGain = 0.6;
+constexpr double kMinPriorScannedFraction = 0.1;
 // A prior whose mean query has a lower norm must also gain that much at the chosen cell count.
 constexpr double kMinDecisiveMeanQueryNorm = 0.25;
 // A candidate with more cells must lower the cost by this factor.
@@ -41,6 +44,8 @@ constexpr double kMaxScannedFraction = 0.35;
 // More cells cannot gain if the scan takes less of the time, and reads less of the catalog.
 constexpr double kMinScanShare = 0.06;
 constexpr double kMinScannedFraction = 0.01;
+// Unless the last doubling left less of the rows: cells may then still have several clusters.
+constexpr double kMaxSeparatingRowRatio = 0.5;
 
 absl::Status ValidateRows(const Schema& schema, MatrixView rows, std::string_view role) {
   if (rows.dimension != schema.dimension || rows.values.empty()) {
@@ -134,8 +139,7 @@ class Trainer {
         continue;
       auto partitioning = CreatePartitioning(has_prior);
       const CostEstimate cost = partitioning->GrowCells(cell_count_);
-      if (partitioning_ != nullptr && cost.nanoseconds > kMinPriorGain * cost_.nanoseconds)
-        continue;
+      if (partitioning_ != nullptr && !IsPriorWorthwhile(cost, cost_)) continue;
       partitioning_ = std::move(partitioning);
       cost_ = cost;
     }
@@ -151,7 +155,7 @@ class Trainer {
     }
     auto partitioning = CreatePartitioning(/*has_prior=*/false);
     const CostEstimate cost = partitioning->GrowCells(cell_count_);
-    if (cost_.nanoseconds <= kMinPriorGain * cost.nanoseconds) return;
+    if (IsPriorWorthwhile(cost_, cost)) return;
     partitioning_ = std::move(partitioning);
     cost_ = cost;
     ChooseCellCount();
@@ -161,6 +165,12 @@ class Trainer {
     return cost.scanned_row_count / static_cast<double>(input_.total_row_count);
   }
 
+  bool IsPriorWorthwhile(const CostEstimate& with_prior, const CostEstimate& without_prior) const {
+    return with_prior.nanoseconds <= kMinPriorGain * without_prior.nanoseconds ||
+           (GetScannedFraction(without_prior) > kMinPriorScannedFraction &&
+            with_prior.scanned_row_count <= kMinPriorRowGain * without_prior.scanned_row_count);
+  }
+
   // The cost of clustered data falls only once most clusters have their own cell, so the growth
   // continues as long as the rows fall.
   void ChooseCellCount() {
@@ -168,9 +178,10 @@ class Trainer {
     size_t best_cell_count = cell_count_;
     double min_nanoseconds = cost_.nanoseconds;
     CostEstimate last = cost_;
+    bool separates_clusters = false;
     for (int failure_count = 0; failure_count < 2 && 3 * cell_count_ <= 2 * max_cell_count_;) {
       if (last.scan_nanoseconds < kMinScanShare * last.nanoseconds &&
-          GetScannedFraction(last) <= kMinScannedFraction)
+          GetScannedFraction(last) <= kMinScannedFraction && !separates_clusters)
         break;
       cell_count_ = std::min(2 * cell_count_, max_cell_count_);
       const CostEstimate cost = partitioning_->GrowCells(cell_count_);
@@ -189,6 +200,7 @@ class Trainer {
       }
       if (!is_affordable && cost.nanoseconds > kMaxCostRatio * min_nanoseconds) break;
       min_nanoseconds = std::min(min_nanoseconds, cost.nanoseconds);
+      separates_clusters = cost.scanned_row_count < kMaxSeparatingRowRatio * last.scanned_row_count;
       last = cost;
     }
     partitioning_->RestoreCells(best_cells);
