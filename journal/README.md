@@ -53,6 +53,8 @@ describes the code of its time; [the manual](../README.md#documentation) describ
 - [Product codes and the list-major scan](ivf-product-codes.md)
 - [The roofline of a planned pass](ivf-scan-roofline.md)
 - [A learned basis, and the choice of cells without a search](ivf-learned-basis.md)
+- [Ranking tens of thousands of cells](ivf-many-cells.md)
+- [Fewer scanned rows on trained embeddings](ivf-fewer-rows.md)
 - [Written rows in `ivf` lists](ivf-written-rows.md)
 - [Cells for groups of rows that fit none](ivf-group-cells.md)
 - [The segment format](segment-format.md)
