@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "index/ivf/planning/plan_codec.h"
 #include "index/searcher.h"
@@ -126,6 +127,49 @@ TEST_F(CatalogPlannerTest, DecodesTheEncodedCells) {
     EncodePlan(quantizer, pass, std::nullopt, bytes);
     EXPECT_FALSE(DecodePlan(bytes, quantizer, decoded, nearest_cells)) << stride;
   }
+}
+
+// Each list of a part is shorter than a block, whose rows then differ widely in norm.
+TEST(SmallPartTest, PlannedSearchKeepsItsRecallWithHeavyTailedNorms) {
+  std::vector<TestItem> items = MakeGaussianItems(30'000, 32, 1);
+  const std::vector<float> exponents = MakeGaussianVector(items.size(), 2);
+  for (size_t i = 0; i < items.size(); ++i) {
+    for (float& value : items[i].vector) value *= std::exp(0.8F * exponents[i]);
+  }
+  const TestIvfVersion version =
+      BuildTestIvfVersion(Metric::kDot, items, MakeGaussianItems(900, 32, 3), 48, 0.95, 16);
+  std::vector<std::shared_ptr<const MergedLists>> merged_lists;
+  for (const Segment* segment : version.segments)
+    merged_lists.push_back(GetValue(MergedLists::Merge({&segment, 1}, version.quantizer.get())));
+  CatalogPlanner planner;
+  int planned_count = 0;
+  double split_recall_sum = 0;
+  double whole_recall_sum = 0;
+  for (const TestItem& item : MakeGaussianItems(60, 32, 4)) {
+    SearchQuery query = {.segments = version.segments,
+                         .vector = item.vector,
+                         .calibration = &version.parameters,
+                         .k = 300,
+                         .limit = 300,
+                         .merged_lists = merged_lists};
+    if (!planner.PlanQuery({version.quantizer.get(), items.size()}, query)) continue;
+    ++planned_count;
+    query.plan = planner.GetPlan();
+    const std::vector<Hit> expected = SearchByBruteForce(Metric::kDot, items, query).hits;
+    const auto measure_recall = [&] {
+      std::vector<Hit> found;
+      std::ranges::set_intersection(
+          GetValue(Searcher().Search({&query, 1}, version.quantizer.get())[0]).hits, expected,
+          std::back_inserter(found), RanksBefore);
+      return static_cast<double>(found.size()) / query.k;
+    };
+    split_recall_sum += measure_recall();
+    query.merged_lists = version.merged_lists;
+    whole_recall_sum += measure_recall();
+  }
+  EXPECT_GE(planned_count, 50);
+  EXPECT_GE(split_recall_sum / planned_count,
+            std::max(0.95, whole_recall_sum / planned_count - 0.005));
 }
 
 }  // namespace
