@@ -139,6 +139,7 @@ TEST(SmallPartTest, PlannedSearchKeepsItsRecallWithHeavyTailedNorms) {
   const TestIvfVersion version =
       BuildTestIvfVersion(Metric::kDot, items, MakeGaussianItems(900, 32, 3), 48, 0.95, 16);
   std::vector<std::shared_ptr<const MergedLists>> merged_lists;
+  merged_lists.reserve(version.segments.size());
   for (const Segment* segment : version.segments)
     merged_lists.push_back(GetValue(MergedLists::Merge({&segment, 1}, version.quantizer.get())));
   CatalogPlanner planner;

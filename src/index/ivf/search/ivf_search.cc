@@ -146,14 +146,12 @@ bool IvfSearch::PreparePass(InstructionSet instruction_set) {
         plan.cells, extra_threshold_,
         plan.is_probe ? std::span<const uint32_t>() : FindNearestCells(instruction_set));
     work_.probed_cell_count = std::max<uint32_t>(work_.probed_cell_count, plan.cells.size());
-    if (is_plan_given_) {
-      // The scan narrows its margin by a block's typical row. The first block of a short list spans
-      // many bands, and has the hits among its few best rows.
-      const auto first_slot_count = static_cast<float>(kBlockSlotCount * pass_.GetRanges().size());
-      target_.limits.coarse_margin +=
-          kMaxMarginChange *
-          std::min(first_slot_count / static_cast<float>(pass_.GetSlotCount() + 1), 1.0F);
-    }
+    // The scan narrows its margin by a block's typical row. The first block of a short list spans
+    // many bands, and has the hits among its few best rows.
+    const auto first_slot_count = static_cast<float>(kBlockSlotCount * pass_.GetRanges().size());
+    target_.limits.coarse_margin +=
+        kMaxMarginChange *
+        std::min(first_slot_count / static_cast<float>(pass_.GetSlotCount() + 1), 1.0F);
   }
   if (rows_.HasFilter() &&
       rows_.GetMaxPassingCount() * SearchResult::kRescoringCost < pass_.GetSlotCount()) {
