@@ -21,9 +21,28 @@ If that fails, the nodes repeat the query and plan for themselves, so there is s
 
 A node with all shards keeps planning for itself, because it widens without that round trip.
 
-| Data | Planned | Repeated | Recall on 1; 4; 16; 48 parts |
-|---|---|---|---|
-| Really trained, 1.5M, before the change of the cell cost | 99.7% | 0.1% | 0.9545; 0.9574; 0.9597; 0.9562 |
+While over a fifth of a version's plans fail, as when written rows of another kind are most hits, the router plans one query in 40. A request with up
+to k / 4 exclusions is planned as if those were its best items.
+
+At k = 300, from `ivf_benchmark`, before whole searches also got the wider margin of short lists:
+
+| Data | Planned | Repeated | Bytes | Recall on 1; 4; 16; 48 parts |
+|---|---|---|---|---|
+| Really trained, 1.5M | 99.8% | 0.05% | 73 | 0.952; 0.957; 0.963; 0.970 |
+| `item2vec` | 99.4% | 0 of 2,000 | 73 | 0.958; 0.956; 0.957; 0.965 |
+| `als` | 100% | 0.5% | 74 | 0.966; 0.958; 0.955; 0.952 |
+| `easy`, 11M, without that margin | 99.8% | 1.3% | 99 | 0.962; 0.959; 0.961 on 12 parts |
+
+The cost of the really trained 1.5M items at 32 queries per batch, in µs, over two alternating runs of two repetitions. The whole search took 113 to 141,
+and 174 to 214 in one disturbed run. The target is 1.2, 1.4 and 2 times that, so **48 parts miss it**.
+
+| Parts | Each part plans: per part; per query | The router plans, in 7 to 10: per part; per query |
+|---|---|---|
+| 4 | 33 to 35; 132 to 140 | 27 to 30, disturbed 43 to 47; 117 to 126, disturbed up to 198 |
+| 16 | 18 to 21; 290 to 333 | 11; 178 to 185 |
+| 48 | 15; 715 to 740 | 7.1 to 7.4; 348 to 362 |
+
+The profile of one of 48 parts is flat: about a sixth for the transform and the tables, as much for 18 ranges, and the rest for scanning and rescoring.
 
 ## Each change by itself
 
@@ -47,6 +66,11 @@ has the three nearest cells of the written rows, for which every node had comput
   plans for the catalog's k, checks and repeats as a router does: 0.954 on 8 nodes, and 0.959 on 48.
 - **Repeating a query as if it had no plan.** With the best 200 items blocked at k = 100, all plans failed, and three nodes then had a recall of
   0.939: each had too few hits to notice. A repetition now tells them, and they search as for a request with exclusions, which had 0.951.
+- **Equal thresholds for small parts.** `als` had a recall of 0.945 on 16 parts and 0.935 on 48. A short list's one block spans many bands, and the scan
+  narrows its margin by the block's typical row. The deeper floor of a node's own plan had hidden that too. A pass now adds the largest such change,
+  times the share of its slots that are in first blocks.
+- **Counting a failed plan's pass in calibration.** A refresh whose outliers were most hits then seemed to scan 102% of its rows, and was refused.
+- **Counting a request's vectors.** The first run on a cluster planned nothing, because its clients sent a vector for each of two spaces.
 - **Rescoring fewer spare hits.** A node rescores 112 rows for a limit of 63 and a share of 37. But the error of a fine estimate changes a rank by a
   factor of 1.5, and the count of a node's hits varies by only 1.15, so the spare hits are nearly all needed as the fine margin. The 24 rows of the third
   line cost about as much as the lists that would restore its recall.
@@ -63,5 +87,5 @@ has the three nearest cells of the written rows, for which every node had comput
 
 ## Open
 
-- Filters, exclusions and calibrations that need a probe, such as searches by id on `trained` data, are still planned by each node.
+- Filters, long exclusion lists and calibrations that need a probe, such as searches by id on `trained` data, are still planned by each node.
 - A node whose items differ by over 10% or 25% from its manifest ignores plans. The router could scale them by a reported count.
