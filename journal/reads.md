@@ -34,7 +34,8 @@ id's hashed shard, unless a segment holds displaced rows.
 - Items without a vector were kept only in the writer's newest state, which would mix two positions in one answer. They now have a first
   and a last generation, like changed values.
 - Tags are stored by tag, so reading a row's tags visits every tag of its segment. That happens once for all requested rows, and on a
-  search thread instead of the event loop. Its cost with very many distinct tags is not measured.
+  search thread instead of the event loop. With 100,000 tags in a shard of 1M rows, 1, 10 and 100 items took 3, 17 and 32 ms with a binary
+  search per tag and row, and take 3, 3 and 4 ms with a bitmap of the requested rows.
 - Nodes send encoded items, and the router's event loop only copies them.
 
 | Milliseconds per call, on 2 cores | gRPC | HTTP | Python | CLI, with the C++ client |

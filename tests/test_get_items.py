@@ -174,6 +174,14 @@ def test_bad_request_names_the_cause(cluster, fields, code, message):
     assert error["code"] == code and message in error["message"]
 
 
+def test_items_above_the_size_limit_are_refused(cluster, client):
+    tags = [f"{index:0250}" for index in range(140)]
+    position = write_changes(cluster, Put("large", {SPACE: VECTOR}, tags=tags))
+    assert client.get_items(["large"] * 100, min_log_position=position).items[99].tags == tags
+    with pytest.raises(lockstep.InvalidArgumentError, match="send fewer ids"):
+        client.get_items(["large"] * 1000, min_log_position=position)
+
+
 def test_only_an_item_that_is_not_found_needs_every_shard(store, start_cluster):
     ids = np.array([-5, 3, 2**62])
     options = {"ids": ids, "shard_count": 2, "shard_assignment": [0, 0, 1], "binary": BINARY}

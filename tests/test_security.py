@@ -8,9 +8,10 @@ from pathlib import Path
 import pytest
 from harness import SearchError, Store, check_answer, make_catalog, make_queries, run_lockstep
 from harness.credentials import Credentials
-from harness.search import make_request, search_over_grpc, search_over_http
+from harness.search import call_search_service, make_request, search_over_grpc, search_over_http
 from harness.servers import reserve_address
 from harness.write_calls import send_write
+from lockstep.v1 import search_pb2
 
 QUERY = make_queries(1)[0]
 TCP_LISTEN_STATE = "0A"
@@ -113,6 +114,10 @@ def test_write_token_allows_writes_and_nothing_else(secure_cluster, credentials)
 def test_epoch_and_fault_injection_require_tokens(secure_cluster, credentials):
     assert secure_cluster.routers[0].request_http("GET", "/v1/epoch").status_code == 401
     assert secure_cluster.get_epoch()["epoch"] == "1"
+    router = secure_cluster.routers[0]
+    assert router.request_http("POST", "/v1/get_items", json={"ids": [1]}).status_code == 401
+    with pytest.raises(SearchError, match="UNAUTHENTICATED"):
+        call_search_service(router, "GetItems", search_pb2.GetItemsRequest(ids=["1"]))
     node = secure_cluster.nodes[0]
     response = node.request_http("POST", "/v1/faults", token=credentials.search_token, json={})
     assert response.status_code == 401

@@ -179,17 +179,27 @@ RowTags TagIndex::DecodeTags() const {
 }
 
 std::vector<std::vector<std::string>> TagIndex::FindRowTags(std::span<const uint32_t> rows) const {
+  // A binary search costs about as much as testing the bits of this many rows.
+  constexpr size_t kSearchCostInRows = 32;
   std::vector<std::vector<std::string>> names(rows.size());
-  for (size_t tag = 0; tag < GetTagCount() && !rows.empty(); ++tag) {
+  // The index of a buffer of written rows has neither tags nor rows.
+  if (rows.empty() || GetTagCount() == 0) return names;
+  std::vector<uint64_t> requested_rows;
+  if (rows.size() > 1) {
+    requested_rows.resize(GetWordCount(row_count_));
+    SetBits(rows, requested_rows);
+  }
+  for (size_t tag = 0; tag < GetTagCount(); ++tag) {
     const auto add_name = [&](size_t index) {
       const auto alias = std::ranges::find(aliases_, tag, &Alias::tag);
       names[index].emplace_back(alias != aliases_.end() ? alias->normalized_name : GetName(tag));
     };
     const TaggedRows tagged = GetRows(tag);
-    if (tagged.bitmap.empty() && tagged.row_count < rows.size()) {
+    if (tagged.bitmap.empty() && rows.size() > 1 &&
+        tagged.row_count < kSearchCostInRows * rows.size()) {
       for (const uint32_t row : tagged.rows) {
-        const auto found = std::ranges::lower_bound(rows, row);
-        if (found != rows.end() && *found == row) add_name(found - rows.begin());
+        if (HasBit(requested_rows, row))
+          add_name(std::ranges::lower_bound(rows, row) - rows.begin());
       }
       continue;
     }
