@@ -94,8 +94,13 @@ void Checker::CheckCommit(const internal::RoutingTable& before,
     // A restore starts an epoch without an activation, and may follow one that etcd never had.
     const bool is_restore = std::ranges::count(after.active_versions(), after.epoch(),
                                                &internal::VersionEntry::activation_epoch) == 0;
-    if (!is_restore && alias.GetActive().activation_epoch() > known_epoch)
+    if (is_restore || alias.GetActive().activation_epoch() <= known_epoch) continue;
+    if (logged_activation_.epoch() == after.epoch() &&
+        logged_activation_.number() != after.number()) {
+      CheckRefilledActivation({before, alias.GetName()}, logged_activation_);
+    } else {
       CheckActivation({before, alias.GetName()}, alias);
+    }
   }
   CheckAssignments(before, after);
   for (const v1::Rollout& rollout : after.controller().rollouts()) {
@@ -107,6 +112,12 @@ void Checker::CheckCommit(const internal::RoutingTable& before,
       confirmed_epoch_ = std::max(confirmed_epoch_, rollout.epoch());
     }
   }
+}
+
+void Checker::RecordLoggedTable(const std::string& bytes) {
+  internal::RoutingTable table;
+  LOCKSTEP_CHECK(table.ParseFromString(bytes));
+  if (table.epoch() > logged_activation_.epoch()) logged_activation_ = std::move(table);
 }
 
 void Checker::CheckUnload(const SimulatedNode& node, const std::string& digest) {
@@ -255,6 +266,22 @@ void Checker::CheckActivation(const cluster::Alias& earlier, const cluster::Alia
   for (const internal::SegmentEntry& segment : alias.GetActive().segments()) {
     if (store_.IsCorrupt(segment.digest())) RecordViolation("P10: a corrupt version became active");
   }
+}
+
+// An activation whose append was slow reaches etcd with the node failures and the repairs of the
+// time in between. It is judged by what the leader knew when it decided.
+void Checker::CheckRefilledActivation(const cluster::Alias& earlier,
+                                      const internal::RoutingTable& logged) {
+  internal::RoutingTable base = earlier.GetTable();
+  for (internal::NodeEntry& node : *base.mutable_nodes()) {
+    auto& assignments = *node.mutable_assignments();
+    const auto is_later = [&](const internal::Assignment& assignment) {
+      return assignment.table_number() > logged.base_number();
+    };
+    assignments.erase(std::remove_if(assignments.begin(), assignments.end(), is_later),
+                      assignments.end());
+  }
+  CheckActivation({base, earlier.GetName()}, {logged, earlier.GetName()});
 }
 
 void Checker::CheckAssignments(const internal::RoutingTable& before,

@@ -42,6 +42,8 @@ class Checker {
   void RecordViolation(const std::string& description);
 
   void CheckCommit(const internal::RoutingTable& before, const internal::RoutingTable& after);
+  // For each serialized table that the log stores.
+  void RecordLoggedTable(const std::string& bytes);
   void CheckUnload(const SimulatedNode& node, const std::string& digest);
   // Checks the epoch of a router with a lease, also when no query arrives.
   void CheckRouter(const SimulatedRouter& router);
@@ -69,6 +71,7 @@ class Checker {
   void CheckEpoch(const internal::RoutingTable& table);
   void CheckAliases(const internal::RoutingTable& table);
   void CheckActivation(const cluster::Alias& earlier, const cluster::Alias& alias);
+  void CheckRefilledActivation(const cluster::Alias& earlier, const internal::RoutingTable& logged);
   void CheckAssignments(const internal::RoutingTable& before, const internal::RoutingTable& after);
   void CheckDrain(const internal::RoutingTable& after, const std::string& digest);
 
@@ -81,6 +84,8 @@ class Checker {
 
   absl::Status violation_;
   std::map<uint64_t, std::string> versions_by_epoch_;
+  // The first table of the latest epoch in the log.
+  internal::RoutingTable logged_activation_;
   uint64_t highest_epoch_ = 0;
   // In that epoch, sorted.
   std::vector<std::string> active_names_;

@@ -94,6 +94,7 @@ SimulatedCluster::SimulatedCluster(const ClusterShape& cluster_shape, uint64_t s
     const change_log::EntryPointer entry = change_log::DecodeEntry(std::string(bytes)).value();
     scheduler.TraceEvent("the store has entry {}", entry->message.point().ShortDebugString());
     checker.RecordViolation(writes.RecordStoredEntry(entry->message));
+    checker.RecordLoggedTable(entry->message.commands().table());
   };
   etcd.GetKeys().AddListener(cluster::kRouterKeyPrefix, [this](const cluster::EtcdEntry*) {
     scheduler.ScheduleEvent({}, [this] {
