@@ -115,10 +115,14 @@ def test_each_alias_is_fresh_and_has_its_own_rollouts(store, start_cluster):
 def shared_cluster(start_module_cluster):
     """Only `trial` has a version. It has the segments of a1, which is in the store."""
     cluster = start_module_cluster(servers=3)
-    cluster.store.build_version("a1", make_catalog(space=SPACE_A))
-    cluster.store.build_version("b1", make_catalog(space=SPACE_B))
-    cluster.store.build_version("b2", make_catalog(space=SPACE_B).perturb_shards([0]))
-    cluster.store.build_version("truncated", make_catalog(300, space=SPACE_B))
+    catalogs = {
+        "a1": make_catalog(space=SPACE_A),
+        "b1": make_catalog(space=SPACE_B),
+        "b2": make_catalog(space=SPACE_B).perturb_shards([0]),
+        "truncated": make_catalog(300, space=SPACE_B),
+    }
+    for name, catalog in catalogs.items():
+        cluster.store.build_version(name, catalog, log_position=0)
     cluster.run_command("rollout", "b1", "--alias=trial")
     return cluster
 
