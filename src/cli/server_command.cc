@@ -28,7 +28,7 @@ CommandRunner ConfigureServer(CLI::App& command) {
     LOCKSTEP_RETURN_IF_ERROR(CompleteServerOptions(options->server));
     LOCKSTEP_RETURN_IF_ERROR(ValidateNodeOptions(options->node));
     // Fewer event loops gather larger batches, and each has a connection to every node.
-    constexpr uint32_t kThreadsPerLoop = 4;
+    constexpr uint32_t kThreadsPerLoop = 3;
     options->router.thread_count =
         (options->node.thread_count + kThreadsPerLoop - 1) / kThreadsPerLoop;
     return server::RunServer(options->server, options->peer_port, options->router, options->node,

@@ -252,6 +252,8 @@ void CircularScan::RunThread(Thread& thread) {
     totals_.task_seconds += ToSeconds(now - start_time) * active_task_count_;
     if (std::vector<TaskPointer> tasks = CompleteStep(step, now); !tasks.empty()) {
       mutex_.unlock();
+      // Other threads may have started tasks of the cohort while this one waited for the mutex.
+      now = Clock::now();
       for (const TaskPointer& task : tasks) task->end_time = now;
       options_.on_finished(std::move(tasks));
       mutex_.lock();
