@@ -19,6 +19,9 @@ The last column's first step also has a higher cost per cell. The lower threshol
 the hits the best mean rank by priority on both kinds: 0.0930 against 0.0953, and 0.0703 against 0.0725 on the real 1.5M. At 0.6, the real 6M need 81,900 rows.
 A whole calibrated search of generated rows went from 100,200 rows at a recall of 0.955 to 94,100 at 0.953, together with [one plan](ivf-plan-once.md).
 
+Calibrated searches of held-out queries, as mean; first percentile; rows: really trained 6M 0.952; 0.86; 106,000, and 1.5M 0.953; 0.87; 41,600. `item2vec` has
+0.959; 0.88; 33,700, `als` 0.963; 0.88; 3,700, and 1M `sift` 0.957; 0.86; 67,600. The middle three were measured with lists of at least 32 rows in place of 12.
+
 The peak hour had asked for `--recall 0.96`, got 0.964, and scanned 2.0% of the rows where the default scanned 1.8%.
 
 ## What gains too little
@@ -53,6 +56,9 @@ Rescoring is most of their cost, and hid every gain in rows from two decisions t
 More cells do not pay there. On `easy` items, 64, 256 and 1,024 cells scanned 43,700, 27,100 and 20,100 rows in 160-168, 170-244 and 240-284 µs on a
 shared machine. The build of 20,000 items that scanned 56% had no faulty commit, as far as I could tell: its choice between 38 and 608 cells is a near tie, which
 the sample of queries decides, and 38 cells scan 58% in less time than 608 scan 34%.
+
+Finer bands in small cells raised the error of the predicted score on a catalog with long rows from 4.3 to 7, and its rows by a quarter. Only cells of over 6,000
+rows get them.
 
 ## Blocked best items
 

@@ -34,6 +34,10 @@ An eighth of 45M `easy` items at k = 300, planned by the node:
 The last row lowered the plan from 135-153 to 75-106 µs; later runs had 65 to 120. A third of it is the scan of the codes, and a fifth the exact products.
 A kernel without per-row tests could shorten the first.
 
+With [one plan](ivf-plan-once.md), two such nodes had a recall of 0.975 and a first percentile of 0.84. The router took 53 µs in one run, and a node 20 to 21 µs in
+three, for 1,023 rows in 15 lists. That is 220 µs of search on 8 nodes, without the service. On 1M `sift` rows, 6,000 forced cells keep their recall (0.954; 0.86), but the
+plan takes 111 µs. Training chooses 560.
+
 ## What failed
 
 - **Wrong guess: that 95% of the hits describe the cost.** At 15,904 cells they need 5,482 rows of the whole catalog. But the queries of clusters without a cell

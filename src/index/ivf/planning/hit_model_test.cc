@@ -98,7 +98,7 @@ TEST_P(ManyCellsTest, RanksMoreCellsForADeeperPassAndSelectsNoListTwice) {
   EXPECT_EQ(model_.GetRankedCellCount(), cell_count_);
   add_lists(kItemCount);
   model_.SelectLists({.min_row_count = 2 * kItemCount});
-  EXPECT_NEAR(model_.GetScannedRowCount(), kItemCount, kItemCount / 50);
+  EXPECT_NEAR(model_.GetScannedRowCount(), kItemCount, 0.02 * kItemCount);
 
   std::vector<CellSelection> cells;
   model_.TakeSelection(/*repeats_lists=*/true, cells);
