@@ -192,3 +192,13 @@ rose from 50 to 62 ms in `experiments/replica_choice`, and from 78 to 90 with a 
 | A failed query does not raise the limit | None | Deleted |
 | Four spare queries per thread, for one | None; long searches 257 to 242 ms. Each is a queue of one over the thread's throughput | Now one |
 | A target of at least one search | None | Kept: one router balances the model's nodes exactly, where many would queue long searches at any load |
+
+Real processes on a quiet 32-core EPYC, three alternating runs each. The commits differ in the index too, and the measured capacity varied by up to three times between runs.
+
+| At twice the capacity: goodput %; p99 ms | `df941c1b` | With the new limit |
+|---|---|---|
+| `tail_latency.py overload --items 500000 --router-threads 3 --slowdown 3` | 108, 106, 105; 71, 71, 69 | 106, 101, 140; 79, 84, 80 |
+| The same with a node down | 92, 168, 96; 78, 69, 94 | 111, 100, 94; **110**, 78, 93 |
+| The fault suite's `goodput` | 93, 94, 95; **415, 265, 226** | 95, 92, **89**; **161, 311, 655** |
+
+So the later start costs about 10 ms here too. The last row misses with either limit, and its cause is not isolated. Its threads have few queries each, so each needs long to see the queue.

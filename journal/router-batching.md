@@ -70,3 +70,14 @@ The clients set the frame rate: a server's thread gets a group only every 5 ms, 
 63,000 QPS, with one run each, had 49,000, 53,500, 56,600 and 58,000 frames a second, and 26.4, 28.4, 29.0 and 29.2 cores in the kernel. That is about 0.3 ms of CPU time per frame, whatever its
 bytes. At 80,000 QPS and a latency of 13 ms, an eighth would mean 87,000 frames a second. The interval is now a fifth of the latency and at most 4 ms, for
 55,000 frames and 0.5 ms more of mean wait. That choice is an extrapolation.
+
+On a quiet 32-core EPYC, eight one-thread servers with 4,800 `exact` items delayed each reply by 10 ms, and one of them received 5,000 top-300 queries a second from one client.
+Three alternating runs of 5 s, with all changes since `df941c1b`:
+
+| | Frames per query | That server's loop, us per query | Another server's loop | p50 ms |
+|---|---|---|---|---|
+| Before | 1.10 to 1.13 | 111 to 132 | 17 to 20 | 12.6 to 13.1 |
+| After | 0.78 to 0.80 | 95 to 100 | 11 to 14 | 13.4 to 13.7 |
+
+Without its own node's part, the router takes about 85 us, against an aim of 25. Its profile on separate machines is flat: over half is the kernel, and the merge, the largest
+function, has 4.5%. Nothing in it was optimized.
