@@ -46,3 +46,6 @@ plan takes 111 µs. Training chooses 560.
   query then never ended. The requested number now grows.
 - **Stopping the growth at 1% of the rows.** A catalog of 1,500 topics and 300 long rows ended at 744 cells and scanned 20%, against 1.9% with 1,531.
   Half of that came from fitting the cells' spread to hits that were outliers. The growth now continues while a doubling halves the rows.
+- **Thinning the tails down to the percentile gate.** With Zipf traffic on separate machines, the first percentile was 0.79, 0.84 and 0.84 at a mean of 0.97. A miss there
+  is a whole cell of one query, so calibration's allowance for sampling noise does not apply. The miss that the worst queries may have now falls with the mean miss:
+  0.87 instead of 0.82, for 19 lists instead of 16. `trained` items are unchanged, and so is k = 1,000 here, whose mean is at its gate and whose first percentile is 0.80.

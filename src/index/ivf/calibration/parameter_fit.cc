@@ -28,6 +28,8 @@ constexpr double kListMissFraction = 0.7;
 // Where all hits are in one cluster, any negative depth fits, and would fail other requests. It
 // must therefore lower the scanned rows by this factor.
 constexpr double kMinDepthGain = 0.93;
+// See HasLowRecallMargin.
+constexpr double kMinLowMissFactor = 0.55;
 // At a recall of 0.95 and k = 300. The coarse margin is only the lowest that is tried.
 constexpr double kCoarseMargin = 1.3;
 constexpr double kFineMargin = 1.15;
@@ -174,7 +176,17 @@ class DepthFitter {
         measurement.mean, measurement.GetQuantile(gates_.max_low_fraction), work.scanned_row_count,
         work.refined_row_count, work.rescored_row_count, work.probed_cell_count, work.pass_count);
     return {parameters, measurement.mean, EstimateSearchCost(*searched_.quantizer, work),
-            gates_.IsMet(measurement)};
+            gates_.IsMet(measurement) && (depth >= 0 || HasLowRecallMargin(measurement))};
+  }
+
+  // If the mean is far above its gate, few queries have all misses, as whole cells. Their recall is
+  // no sampling noise, and one popular query sets the percentile of skewed traffic. The miss that
+  // is allowed to them therefore falls with the mean one.
+  bool HasLowRecallMargin(const RecallMeasurement& measurement) const {
+    const double factor =
+        std::max(std::sqrt((1 - measurement.mean) / GetAllowedMiss(gates_)), kMinLowMissFactor);
+    return 1 - measurement.GetQuantile(gates_.max_low_fraction) <=
+           factor * (1 - gates_.low_recall) + 0.5 / k_;
   }
 
   // Returns whether the step from `last` to `next` raises the recall more cheaply than more lists.
