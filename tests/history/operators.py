@@ -23,7 +23,11 @@ class Operator:
         ids = ids if self.settings.id_type == "string" else list(map(int, ids))
         self.shards = np.array(lockstep.get_default_shards(ids, self.settings.shard_count))
         if self.settings.assigned_shards:
-            self.shards = self.keys // 7 % self.settings.shard_count
+            # By the first vector's direction, so that a query's hits are in few shards.
+            centers = self.catalog.queries[-self.settings.shard_count :]
+            centers = centers - centers.mean(axis=0)
+            centers /= np.linalg.norm(centers, axis=1, keepdims=True)
+            self.shards = (self.catalog.contents[self.keys] @ centers.T).argmax(axis=1)
 
     def build_version(self, space, base=None, refresh_shards=()):
         """Returns the name of a new version with the current rows, or None."""
