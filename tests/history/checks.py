@@ -183,7 +183,8 @@ class HistoryChecker:
             faults = self.timeline.list_faults(call.start_time, call.end_time)
             if any(re.match("restore (store|both)", fault.action) for fault in faults):
                 continue
-            required = self.get_required(self.durable_positions, call)
+            # A leader that is still reading the log reports the nodes' position, a lower bound.
+            required = self.get_required(self.durable_positions, call, age_s=30 if faults else 0)
             description = f"{status.log_position} < {required}"
             self.check_promise(
                 "P9 position in status", status.log_position >= required, call, description
