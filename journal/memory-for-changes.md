@@ -42,6 +42,10 @@ limit. Its limits are now multiples of one version with an estimate of its chang
 - Each snapshot counted the states of all its segments, although it shares those that did not change.
 - A buffer counted its earlier copies even if no snapshot had them, which doubled the estimate of a large write.
 
+`test_replay_stays_within_the_limit` failed once, with a peak 22 KB above the limit. The replay exceeded it in most runs, but the peak
+is sampled and rarely saw that: its admission counted neither tags and attributes nor the next doubling of buffers that already had rows.
+It now charges each change by its encoded size too, and admits only as many as fit beside the doublings that they can cause.
+
 ## What remains
 
 - The estimate is an upper bound for a write's own rows and values, but one row can double a full buffer of up to 4,096. The

@@ -272,4 +272,9 @@ uint64_t LiveShard::CountTagTableBytes() const {
   return state_->items.GetSegments().front()->CountTagTableBytes();
 }
 
+uint64_t LiveShard::CountBufferGrowthBytes(uint64_t appended_row_count) const {
+  const absl::MutexLock lock(&state_->writer_mutex);
+  return state_->items.GetSegments().back()->CountGrowthBytes(appended_row_count);
+}
+
 }  // namespace lockstep::index

@@ -99,6 +99,9 @@ class LiveShard {
   uint64_t GetSizeBytes() const;
   // What that grows by when a change first reads the tags of a row of the base.
   uint64_t CountTagTableBytes() const;
+  // What it grows by when the buffer of written rows next doubles, or 0 if the buffer has capacity
+  // for `appended_row_count` more rows.
+  uint64_t CountBufferGrowthBytes(uint64_t appended_row_count) const;
 
  private:
   class State;

@@ -63,6 +63,18 @@ TEST_F(LiveShardTest, FieldChangesAddNoRow) {
   EXPECT_EQ(segment.FindColumn("price").stored->GetValue(7), EncodeInteger(1));
 }
 
+TEST_F(LiveShardTest, PredictsBufferGrowth) {
+  constexpr uint64_t kCapacity = 256;
+  for (uint64_t row = 0; row < kCapacity - 1; ++row) PutItem(kRowCount + row);
+  EXPECT_EQ(shard_.CountBufferGrowthBytes(1), 0);
+  const uint64_t growth_bytes = shard_.CountBufferGrowthBytes(2);
+  EXPECT_GE(growth_bytes, kCapacity * kSchema.dimension * sizeof(float));
+  PutItem(kRowCount + kCapacity - 1);
+  const uint64_t size_bytes = shard_.GetSizeBytes();
+  PutItem(kRowCount + kCapacity);
+  EXPECT_NEAR(shard_.GetSizeBytes() - size_bytes, growth_bytes, 1024);
+}
+
 TEST_F(LiveShardTest, ReleasesOnlyEarlierStates) {
   for (const uint64_t position : {10, 20}) {
     PutItem(kRowCount + position);

@@ -25,6 +25,8 @@ std::vector<Value> CopyWithCapacity(const std::vector<Value>& values, size_t cap
   return copy;
 }
 
+size_t GetNextCapacity(size_t capacity) { return std::max(2 * capacity, kMinBufferRowCount); }
+
 SegmentProperties GetBufferProperties(const Segment& segment) {
   const Schema& schema = segment.GetSchema();
   return {.schema = {schema.metric, IndexType::kExact, schema.dimension},
@@ -91,15 +93,25 @@ bool MutableSegment::CanAppend() const {
   return IsBuffer() && buffer_->ids.size() < kMaxAppendedRowCount && !recorded_rows_.has_value();
 }
 
+uint64_t MutableSegment::CountGrowthBytes(uint64_t appended_row_count) const {
+  if (!CanAppend()) return 0;
+  const size_t capacity = buffer_->ids.capacity();
+  if (buffer_->ids.size() + appended_row_count <= capacity || capacity >= kMaxAppendedRowCount) {
+    return 0;
+  }
+  const size_t row_bytes =
+      sizeof(uint64_t) + newest_state_.GetSchema().dimension * sizeof(float) +
+      (context_->options.has_string_ids ? sizeof(uint32_t) + kMaxValueBytes : 0);
+  // A buffer that a snapshot keeps for some seconds stays counted.
+  const size_t freed_count = buffer_.use_count() == 1 ? capacity : 0;
+  return (GetNextCapacity(capacity) - freed_count) * row_bytes;
+}
+
 void MutableSegment::GrowBuffer() {
-  const size_t row_count = std::max(2 * buffer_->ids.size(), kMinBufferRowCount);
+  const size_t row_count = GetNextCapacity(buffer_->ids.capacity());
   const size_t dimension = newest_state_.GetSchema().dimension;
   const size_t string_id_count = context_->options.has_string_ids ? row_count : 0;
-  const size_t row_bytes = sizeof(uint64_t) + dimension * sizeof(float) +
-                           (string_id_count > 0 ? sizeof(uint32_t) + kMaxValueBytes : 0);
-  // A buffer that a snapshot keeps for some seconds stays counted.
-  const size_t freed_count = buffer_.use_count() == 1 ? buffer_->ids.size() : 0;
-  AddOwnedBytes(static_cast<int64_t>((row_count - freed_count) * row_bytes));
+  AddOwnedBytes(static_cast<int64_t>(CountGrowthBytes(1)));
   buffer_ = std::make_shared<RowBuffer>(
       RowBuffer{CopyWithCapacity(buffer_->ids, row_count),
                 CopyWithCapacity(buffer_->values, row_count * dimension),

@@ -50,6 +50,8 @@ class MutableSegment {
 
   bool IsBuffer() const { return buffer_ != nullptr; }
   bool CanAppend() const;
+  // The memory that the next GrowBuffer adds, or 0 if `appended_row_count` rows do not cause one.
+  uint64_t CountGrowthBytes(uint64_t appended_row_count) const;
   // Returns the row, which has no tag and no attribute.
   uint32_t AppendRow(uint64_t id, std::string_view string_id, std::span<const float> vector);
 

@@ -79,7 +79,7 @@ class LiveManager {
   absl::StatusOr<LiveReplicaPointer> CreateReplica(const PendingReplica& pending) const;
   absl::Status CatchUpBatch(const std::vector<PendingReplica>& batch,
                             const std::stop_token& stop_token);
-  // A change adds at most `change_bytes` to the replicas.
+  // A written vector adds at most `change_bytes` to the replicas, amortized over buffer growth.
   absl::Status RunCatchUp(CatchUp& catch_up, uint64_t change_bytes,
                           const std::stop_token& stop_token);
   // Returns how many more changes the catch-up has memory for. Fails if that is none, or if it is

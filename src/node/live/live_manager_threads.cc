@@ -32,6 +32,14 @@ std::vector<LiveReplicaPointer> ListReplicas(const auto& replicas_by_key) {
   return {replicas.begin(), replicas.end()};
 }
 
+// Any replica may receive all of the next `change_count` changes.
+uint64_t CountBufferGrowthBytes(const CatchUp& catch_up, uint64_t change_count) {
+  uint64_t size_bytes = 0;
+  for (const auto& [key, replica] : catch_up.GetReplicas())
+    size_bytes += replica->GetLiveShard().CountBufferGrowthBytes(change_count);
+  return size_bytes;
+}
+
 }  // namespace
 
 // A compaction may be what frees memory, so it can use the whole margin that writes leave.
@@ -181,7 +189,9 @@ absl::Status LiveManager::RunCatchUp(CatchUp& catch_up, uint64_t change_bytes,
             LOCKSTEP_ASSIGN_OR_RETURN(admitted_count,
                                       AdmitChanges(catch_up, change_bytes, stop_token));
           }
-          --admitted_count;
+          // Tags and attributes count as further rows, by twice the change's encoded size.
+          admitted_count -=
+              std::min(admitted_count, 1 + (2 * change.ByteSizeLong() / change_bytes));
           ++change_count;
           return visitor(position, time_ms, change);
         });
@@ -225,6 +235,13 @@ absl::StatusOr<uint64_t> LiveManager::AdmitChanges(const CatchUp& catch_up, uint
     CompactReplicas(ListReplicas(catch_up.GetReplicas()));
     free_bytes = CountFreeBytes();
   }
+  const auto count_required_bytes = [&](uint64_t count) {
+    return (count * (change_bytes + setup_bytes)) + CountBufferGrowthBytes(catch_up, count);
+  };
+  uint64_t change_count =
+      std::min(free_bytes / (change_bytes + setup_bytes), kCheckIntervalChangeCount);
+  while (change_count > 0 && count_required_bytes(change_count) > free_bytes) change_count /= 2;
+  const uint64_t next_change_bytes = count_required_bytes(1);
   const absl::MutexLock lock(&mutex_);
   if (stop_token.stop_requested() ||
       std::ranges::none_of(pending_replicas_, [&](const PendingReplica& pending) {
@@ -232,11 +249,9 @@ absl::StatusOr<uint64_t> LiveManager::AdmitChanges(const CatchUp& catch_up, uint
       })) {
     return absl::CancelledError("the replicas are no longer needed");
   }
-  const uint64_t change_count = free_bytes / (change_bytes + setup_bytes);
-  if (change_count > 0) return std::min(change_count, kCheckIntervalChangeCount);
+  if (change_count > 0) return change_count;
   const LiveUsage usage = MeasureLiveUsage();
-  refused_bytes_ =
-      usage.replaying_bytes + change_bytes + setup_bytes + GetWriteRoomBytes(usage.size_bytes);
+  refused_bytes_ = usage.replaying_bytes + next_change_bytes + GetWriteRoomBytes(usage.size_bytes);
   return absl::ResourceExhaustedError(
       fmt::format("its changes need more than the {} bytes that the index memory limit leaves",
                   usage.replaying_bytes + free_bytes));
