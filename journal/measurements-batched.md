@@ -1,7 +1,7 @@
 # Measurements of the search in shared passes
 
-Every run behind [the benchmarks](../docs/benchmarks.md#cost-per-query). Each of two benchmarks had a fresh virtual machine of 32 EPYC
-cores with AVX2, no AVX-512, 512 KiB of L2 per core and 32 MiB of reported L3. Nothing else ran on it, and the commits alternated.
+Every run behind [the benchmarks](../docs/benchmarks.md#cost-per-query). Each of three benchmarks had a fresh virtual machine of 32 EPYC
+cores with AVX2 and no AVX-512. The first two had 512 KiB of L2 per core and 32 MiB of reported L3. Nothing else ran on a machine, and the commits alternated.
 
 ## 45M generated items
 
@@ -20,7 +20,7 @@ generator ran on the same machine, and the store was in memory. Cells are CPU µ
 
 | | da1723b | d2318f58 and 0b1dd32b |
 |---|---|---|
-| Build in the two benchmarks, s | 95, 85 | 53, 52 |
+| Build in the first two benchmarks, s | 95, 85 | 53, 52 |
 | Cells; scanned items | 1,676; 2% | 497; 1.73% |
 | The build's recall: mean, first percentile, worst shard | 0.967, 0.87, 0.96 | 0.955, 0.85, 0.95 |
 | The same of 300 sampled answers of one server | 0.974, 0.92, 0.96 | 0.954, 0.87, 0.94 and 0.955, 0.86, 0.94 |
@@ -84,6 +84,32 @@ against 66 s in run 1, so the hold's limit of 2 minutes had not expired. The sec
 
 The cost does not fall steadily with the rate: it is 1.3 times as high at 5,600 and 7,500 QPS as at 2,800. The cause was not isolated.
 At saturation it is twice what [`ivf_benchmark`](ivf-product-codes.md) takes on one thread of another machine, on really trained items.
+
+### Third benchmark: four servers with router plans
+
+The commands are those above, with `--servers 4` and `--threads=6`. The store's `clusters/` was deleted before each run, and every run began with
+at most 0.20 busy cores. No answer was recomputed, so the only recall is the build's.
+
+| | da1723b | 30eb82bf |
+|---|---|---|
+| Build, s | 92 | 49 |
+| Cells; scanned items | 1,676; 2% | 497; 1.63% |
+| The build's recall: mean, first percentile, worst shard | 0.967, 0.867, 0.962 | 0.954, 0.867, 0.949 |
+| From `up` to a complete rollout, with the servers' data directories in memory, s | 11, 14, 14 | 11, 11, 11 |
+
+| Commit and layout | QPS | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| da1723b, 4 x 6 | 700 | 6,448; 3.0; 12.4 | 6,965; 3.3; 17.0 | 7,161; 3.2; 14.4 |
+| | 2,800 | 8,395; 10.2; 95.1 | 9,295; 41.2; 223.8; 353 failed | 9,257; 30.0; 208.7; 61 failed |
+| 30eb82bf, 4 x 6 | 700 | 3,200; 2.1; 7.1 | 3,266; 2.2; 7.4 | 3,153; 2.1; 7.2 |
+| | 2,800 | 2,356; 4.3; 12.5 | 2,395; 4.3; 16.0 | 2,461; 4.4; 16.5 |
+| | 7,500 | 2,333; 8.8; 39.2 | 2,448; 9.4; 29.4 | 2,372; 9.1; 38.8 |
+| | 10,000 | 2,249; 11.8; 46.5 | 2,475; 21.8; 77.9 | 2,349; 11.9; 36.2 |
+| | 14,000 | 1,963; 31.2; 172.8; 2,128 failed | 2,178; 32.8; 158.0; 8,870 failed | 1,958; 28.3; 153.3; 2,385 failed |
+| | 18,000 | 1,987; 37.7; 122.0; 23,182 failed | | 1,882; 37.0; 112.6; 17,897 failed |
+
+At 700 and 2,800 QPS a query costs 0.46 and 0.26 times as much as in da1723b. In the first benchmark, on another machine, the two valid runs of d2318f58 gave
+0.49 and 0.33. **The cost at saturation has not changed:** about 2,000 µs, at 12,000 to 14,400 answered QPS. The cause was not isolated.
 
 ## Beside Faiss
 
