@@ -5,12 +5,17 @@
 #if __has_feature(thread_sanitizer)
 
 #include <sanitizer/tsan_interface.h>
+#include <spdlog/spdlog.h>
 
 #include <mutex>
 
 #include "absl/synchronization/mutex.h"
 
 namespace {
+
+// spdlog is built without ThreadSanitizer too, which hides the guard of its static registry. So the
+// registry is created before any thread starts.
+[[maybe_unused]] const spdlog::logger* const kDefaultLogger = spdlog::default_logger_raw();
 
 enum class Effect { kLock, kUnlock, kWait };
 
