@@ -43,7 +43,64 @@ counters and `perf`. The hosts are AMD EPYC virtual machines with AVX-512 on sha
 - **The tail needs the work moved and repeated:** replicas chosen by load for each group of shards, and earlier hedges.
 - The bare round trip alone missed 30 ms on these hosts, also before any server ran (p99 of 45 to 88 ms at 80,000 a second).
 
-## The question for twelve servers
+## Between the changes
 
-With one plan per query and many cells, does T1a pass: 45M `easy` items on 96 cores, through the rollouts and the failure? Its searches are cheap, so it
-also shows the latency that remains without them.
+These ran on another set of hosts, which had only AVX2 and little stolen time, with versions built for a recall of 0.96.
+
+| Code | Saturation, QPS | A sub-query, µs |
+|---|---|---|
+| `08f701df`: equal cuts, the new kernel | 63,000 | 235 |
+| `ba26c765`: with the router's plans, which were never made | 57,000 | 236 |
+| `bf82b27c` and the fix for that | 76,000 | 195 |
+
+The router skipped the plan of any request with several vectors, and the load generator sends one for each space. Only the counter of plans showed it. A whole
+timeline without plans at 45,000 QPS [shed 12%](replica-layout.md), because routers overloaded the hosts with whole groups.
+
+## After the changes: commit `30eb82bf`
+
+The whole peak hour at 80,000 QPS on hosts with AVX-512, at the default recall, with `--force`. One run. The median query took 37 ms and the slowest 1%
+over 171, against a limit of 5.5 ms and a bare round trip's p99 of 28. At rest a query kept the cores busy for **1,400 µs, 5.4 times the limit.**
+
+| Phase | Steady, 0 to 15 s | Refresh, to 35 s | First wave, 45 to 70 s | A dead host, to 130 s | Two replicas, to 205 s | New space active, to 245 s |
+|---|---|---|---|---|---|---|
+| Answered QPS | All | All | 98.7% | 98.8% | 60,000 | 64,000 |
+| Sub-queries per query, with hedges | 8.8 | 8.8 | 8.6 | 8.6 | 11.5 | 13.3 |
+| Cores searching | 76 | 79 | 88 | 80 | 71 | 73 |
+| Cores in the event loops: planning, merging, sending | 15 | 15 | 15 | 15 | 16 | 17 |
+| Other busy cores: the tunnel, staging, the log | 23 | 26 | 29 | 25 | 33 | 38 |
+| Cores waiting for the disk | Under 0.5 in every phase | | | | | |
+| Cores stolen; idle | 20; 57 | 17; 53 | 12; 46 | 12; 59 | 12; 57 | 12; 49 |
+| Threads runnable without a core: search; loops | 17; 13 | 23; 14 | 28; 17 | 21; 14 | 27; 16 | 34; 20 |
+| Mean ms in the router: wait and plan, hedge delay, network, node's queue, search | 1.6, 2.7, 8.7, 2.9, 7.7 | 2.2, 2.8, 9.5, 4.6, 8.9 | 4.7, 2.9, 9.5, 7.7, 11 | 3.0, 2.3, 8.1, 5.2, 9.4 | 8.7, 4.0, 14, 15, 16 | 10, 7.6, 15, 14, 16 |
+| The same of the slowest 1% | 5.6, 17, 21, 9.3, 11 | 18, 20, 18, 14, 12 | 69, 17, 17, 15, 13 | 31, 17, 17, 14, 13 | 66, 21, 32, 24, 18 | 93, 25, 31, 19, 17 |
+| A sub-query's mean ms in its node: median host, 90%, last | 6.1, 8.7, 12 | 7.3, 10, 12 | 10, 14, 15 | 6.8, 10, 12 | 8.5, 20, 35 | 12, 18, 20 |
+
+| Seconds until the hosts had loaded their replicas, to the next 5 s | Half | 90% | The last | Active |
+|---|---|---|---|---|
+| The refresh, on 18 hosts | 20 | 25 | 25 | 24 |
+| The new space | 120 | 130 | 155 | 164 |
+
+**Why the last were last.** The last two hosts of the new space shared their shards with the killed one, and could evict nothing until it was back: a
+fault. The slowest hosts for queries were mostly those with 2 to 3.7 stolen cores. With three replicas, routers now give such a host a fifth of the usual queries. With
+two, it must serve about half of some shards' queries, and its queue makes every router shed.
+
+Without rollouts, the cluster saturated at 105,000 QPS, against 64,000 before on other hosts of the same kind. That includes the default recall in place of 0.96.
+
+### Twelve servers
+
+The question was whether T1a passes with one plan per query and many cells. Its searches are cheap, so it also shows the latency that remains without them.
+
+It did not (`5078241b`). A sub-query took 40 µs and all searches 14 cores, but the 24 event loops took 16. Planning among 31,808 cells blocked a loop for 5 ms at a time,
+and the network stage, which includes the wait for a loop, was 16 ms. Servers now run a loop per three threads; T1a was not repeated with that.
+
+This run also showed a mean search time of 37 ms that no node had. A thread took its end time before it waited for the scan's mutex, so a reply could carry a negative time,
+which routers read as an hour and averaged into their hedge delay.
+
+## What stands in the way
+
+1. **The hosts.** A bare round trip has a p99 of 17 to 51 ms beside the load. At a quarter of the rate, with 113 idle cores, the queries' p99 was still 31 ms.
+2. **The scan is bound by [memory and arithmetic](ivf-scan-roofline.md)** at about 110 µs per sub-query, and a rollout at 1.4 times the memory leaves 60% of the steady capacity.
+   It needs fewer rows, or a larger batch without a longer wait, such as from sending similar queries to one replica.
+3. **Threads wait for a core while others idle.** Binding each search thread to a core raised the saturation from 105,000 to 116,000 QPS, and lowered the p99 at 80,000 from
+   113 to 76 ms, in one pair of runs each. It is not built: servers that share a machine must not choose the same cores.
+4. **Memory for the stream.** 3.7% of the changes were refused, because two versions with their changes and merges fill 1.4 times the steady memory.
