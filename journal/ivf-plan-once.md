@@ -63,7 +63,8 @@ has the three nearest cells of the written rows, for which every node had comput
   sub-query, and 512 more bytes on the wire cost more.
 - **The old calibration.** Its first recall with plans was 0.940. It searched a sample of the shards for its share of k, and that search's floor
   had the Poisson margin of 40 hits where the catalog's has that of 300. Nodes had the same margin, which hid the difference. Calibration now
-  plans for the catalog's k, checks and repeats as a router does: 0.954 on 8 nodes, and 0.959 on 48.
+  plans for the catalog's k, checks and repeats as a router does: 0.954 on 8 nodes, and 0.959 on 48. Its bytes end with a marker, and
+  routers leave a stored version without one to the nodes' plans.
 - **Repeating a query as if it had no plan.** With the best 200 items blocked at k = 100, all plans failed, and three nodes then had a recall of
   0.939: each had too few hits to notice. A repetition now tells them, and they search as for a request with exclusions, which had 0.951.
 - **Equal thresholds for small parts.** `als` had a recall of 0.945 on 16 parts and 0.935 on 48. A short list's one block spans many bands, and the scan

@@ -1,5 +1,8 @@
 """A router plans the ivf searches of a version that is split over its nodes."""
 
+import base64
+import hashlib
+import json
 from dataclasses import replace
 from pathlib import Path
 
@@ -141,6 +144,26 @@ def test_plans_find_hits_that_one_assigned_shard_holds(cluster, arrays):
     assert recall >= 0.9 and plan_share <= 0.3
     _, plan_share, _ = measure_queries(cluster, version, queries)
     assert plan_share >= 0.5
+
+
+def test_calibration_that_measured_no_plans_gets_none(cluster, arrays):
+    ids = np.arange(ITEM_COUNT, dtype=np.uint64)
+    catalog = Catalog(arrays["vectors"], ids, "unplanned", shard_count=SHARD_COUNT)
+    samples = arrays["calibration_queries"][:600]
+    version = cluster.store.build_version("unplanned", catalog, samples, index="ivf")
+    manifest = read_manifest(cluster.store, "unplanned")
+    calibration = base64.b64decode(manifest["calibration"])
+    assert calibration.endswith(b"P")
+    manifest["calibration"] = base64.b64encode(calibration[:-1]).decode()
+    content = json.dumps(manifest).encode()
+    for key in ["manifests/unplanned.json", f"objects/{hashlib.sha256(content).hexdigest()}"]:
+        (cluster.store.path / key).write_bytes(content)
+    cluster.run_command("rollout", "unplanned", "--accept-content-change")
+
+    recall, plans_per_query, _ = measure_queries(cluster, version, arrays["queries"])
+
+    assert recall >= 0.95
+    assert plans_per_query == 0
 
 
 def test_plans_find_written_rows_and_omit_deleted_ones(cluster, arrays):

@@ -172,7 +172,7 @@ absl::StatusOr<PreparedVersion> RoutesSource::LoadVersion(const internal::Versio
                             cache_.LoadBlob({entry.manifest(), cluster::ChoosePeers(table, "")}));
   LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest manifest,
                             manifest::ParseManifest(bytes.buffer.GetStringView()));
-  PreparedVersion prepared = {.has_quantizer = manifest.has_quantizer()};
+  PreparedVersion prepared = {.allows_plans = index::IsCalibratedForPlans(manifest.calibration())};
   for (const internal::SegmentReference& segment : manifest.segments()) {
     prepared.row_counts.push_back(segment.row_count());
   }
@@ -186,7 +186,7 @@ bool RoutesSource::LoadPlanningModels(const internal::RoutingTable& table) {
     {
       const absl::MutexLock lock(&mutex_);
       const auto found = prepared_versions_.find(digest);
-      if (found == prepared_versions_.end() || !found->second->has_quantizer ||
+      if (found == prepared_versions_.end() || !found->second->allows_plans ||
           found->second->planning_model != nullptr) {
         continue;
       }

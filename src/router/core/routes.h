@@ -30,8 +30,8 @@ struct PlanningModel;
 struct PreparedVersion {
   // Indexed by shard.
   std::vector<uint64_t> row_counts;
-  bool has_quantizer = false;
-  // Null until that has been loaded.
+  bool allows_plans = false;
+  // Null until it has been loaded.
   std::shared_ptr<const PlanningModel> planning_model;
 };
 

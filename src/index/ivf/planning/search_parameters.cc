@@ -7,6 +7,9 @@
 namespace lockstep::index {
 namespace {
 
+// Follows the parameters; see IsCalibratedForPlans.
+constexpr char kPlansMarker = 'P';
+
 // False for NaN.
 bool IsValid(const RequestParameters& request) {
   const auto is_valid_level = [](const SearchParameters& level) {
@@ -41,14 +44,18 @@ void TightenParameters(const SearchParameters& other, SearchParameters& paramete
 std::string SerializeCalibration(const CalibratedParameters& parameters) {
   std::string bytes;
   AppendValue(bytes, parameters);
-  return bytes;
+  return bytes + kPlansMarker;
+}
+
+bool IsCalibratedForPlans(std::string_view bytes) {
+  return bytes.size() == sizeof(CalibratedParameters) + 1 && bytes.back() == kPlansMarker;
 }
 
 absl::StatusOr<CalibratedParameters> ParseCalibration(std::string_view bytes) {
   CalibratedParameters parameters;
   std::string_view rest = bytes;
-  if (ReadValue(rest, parameters) && rest.empty() && IsValid(parameters.vector_queries) &&
-      IsValid(parameters.item_queries)) {
+  if (ReadValue(rest, parameters) && (rest.empty() || IsCalibratedForPlans(bytes)) &&
+      IsValid(parameters.vector_queries) && IsValid(parameters.item_queries)) {
     return parameters;
   }
   return absl::DataLossError(fmt::format(

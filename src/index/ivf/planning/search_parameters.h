@@ -68,5 +68,8 @@ void TightenParameters(const SearchParameters& other, SearchParameters& paramete
 
 std::string SerializeCalibration(const CalibratedParameters& parameters);
 absl::StatusOr<CalibratedParameters> ParseCalibration(std::string_view bytes);
+// Returns whether the calibration has measured searches that a router plans. With any other, those
+// can miss their recall.
+bool IsCalibratedForPlans(std::string_view bytes);
 
 }  // namespace lockstep::index
