@@ -1,14 +1,16 @@
 # Journal
 
 One entry per design decision: the problem, each option with its numbers, what failed, and why one was chosen. An entry
-describes the code of its time; [the manual](../README.md#documentation) describes the present.
+describes the code of its time; [the manual](../docs/README.md) describes the present.
 
 ## Design and process
 
 - [Architecture](architecture.md)
+- [The modules, the names and the size of the source](source-structure.md)
 - [The baseline against the current version](baseline.md)
 - [Measurements of release 0.2.0](measurements-0.2.0.md)
 - [Measurements of the search in shared passes](measurements-batched.md)
+- [Measurements of release 0.4.0](measurements-0.4.0.md)
 - [The bugs of release 0.2.0, by id](bugs-by-id.md)
 - [The bugs of release 0.3.0, and their tests](bugs-of-0.3.0.md)
 - [The cost of the correctness fixes](cost-of-fixes.md)
@@ -18,6 +20,8 @@ describes the code of its time; [the manual](../README.md#documentation) describ
 - [200M items](large-catalog.md)
 - [Comparing with Faiss and Redis](peer-comparison.md)
 - [Fault audit](fault-audit.md)
+- [Recorded histories](recorded-histories.md)
+- [A shop's week from the manual](shop-week.md)
 - [The cluster simulation](simulation.md)
 - [The time of CI](ci-time.md)
 - [A generator as hard as trained embeddings](trained-generator.md)
@@ -29,6 +33,7 @@ describes the code of its time; [the manual](../README.md#documentation) describ
 - [Aliases](aliases.md)
 - [Applying the log in a node](applying-the-log.md)
 - [Written rows in the index](live-rows.md)
+- [Keeping changes within the memory limit](memory-for-changes.md)
 - [Pinning a query to one log position](log-pinning.md)
 - [Named rollback](named-rollback.md)
 - [The gates beside a log](gates-with-a-log.md)
@@ -57,6 +62,7 @@ describes the code of its time; [the manual](../README.md#documentation) describ
 - [Fewer scanned rows on trained embeddings](ivf-fewer-rows.md)
 - [Written rows in `ivf` lists](ivf-written-rows.md)
 - [Cells for groups of rows that fit none](ivf-group-cells.md)
+- [The recall gates at their margins](ivf-recall-margins.md)
 - [The segment format](segment-format.md)
 - [How vectors are stored](vector-storage.md)
 - [String ids, attributes and group limits](catalog-columns.md)

@@ -202,3 +202,24 @@ Real processes on a quiet 32-core EPYC, three alternating runs each. The commits
 | The fault suite's `goodput` | 93, 94, 95; **415, 265, 226** | 95, 92, **89**; **161, 311, 655** |
 
 So the later start costs about 10 ms here too. The last row misses with either limit, and its cause is not isolated. Its threads have few queries each, so each needs long to see the queue.
+
+## Why the scenario `goodput` misses its p99
+
+The figures of real processes are from three runs on a shared machine with a load average of 60 to 80.
+
+- **The p99 is that of the first half second.** The load begins at once, and the answers of that half second are 5% of all. In one run the p99 was 627 ms
+  over all answers, and 176 from the first second on, where the limit was 157 for the waits for a core. The others had 479 and 156 (without hedging), and 275 and 230.
+- **Those calls were admitted, not deferred.** The limit began about 200 ms after the load. A router thread completes a query every 15 ms there, and the limit needs five
+  completions that met a queue, each of which that queue delays. Hedges are not the cause.
+
+One node at twice its capacity for 9 s, in virtual time, over 40 seeds:
+
+| Time of a search, ms | p99, ms | From the first second on | p99 if a completion counts for its search time instead of 4 ms |
+|---|---|---|---|
+| 4 | 48 | 39 | 48 |
+| 8 | 80 | 57 | 67 |
+| 15 | 146 | 87 | 122 |
+
+So the target holds for searches of up to about 8 ms, and the scenario's slowed ones take about 11 before any wait for a core. The change in the last column was not
+adopted: it does not reach 100 ms, and lets fewer stalled groups start the limit at a high rate, which was not measured. Meeting the target there needs a signal that does
+not wait in the queue, such as a frame that a node sends when its queue becomes long.

@@ -10,4 +10,4 @@ promised, and the text was corrected: exit status 75 of a saved takedown, the re
 copies, `--force` for a copied upsert, pausing upserts before a catch-up, version names of retried jobs, the content gate's table,
 and the hosts of `prometheus.yml`.
 
-**Test.** The examples of `docs/pipeline.md` run as a test. Prose has none.
+**Test.** The examples of `docs/operations/pipeline.md` run as a test. Prose has none.

@@ -6,13 +6,14 @@ were grpcio's own "Deadline Exceeded". `lockstep search` named the shards.
 **Cause.** The gRPC deadline equals the request's `timeout_ms`, so the client's timer races with the router's error. The
 C++ client waits 50 ms longer.
 
-**Open.** The router's error can arrive in time only if the client's deadline is later than the router's. Neither way to
-that was implemented:
+**Options.** The router's error can arrive in time only if the client's deadline is later than the router's.
 
-- A later gRPC deadline makes a call outlast `timeout_s` whenever a router hangs.
-- A shorter `timeout_ms` fails searches that would have finished within `timeout_s`, by a margin that must cover an
-  unknown network delay.
+- A shorter `timeout_ms` fails searches that would have finished within `timeout_s`.
+- The router could send the late shards as initial metadata shortly before the deadline. That needs a timer per call, and a second
+  kind of response, for the sake of a message.
+- A later gRPC deadline fails no search, but makes a call outlast `timeout_s` when a router hangs. It was first rejected for that.
 
-Both harm callers for the sake of a message. docs/python.md says what a caller gets.
+**Fix.** The later deadline, by a tenth of the timeout and at most the C++ client's 50 ms, so a short timeout keeps its meaning. With a
+longer round trip than that, the error is still grpcio's.
 
-**Test.** `tests/test_python_timeouts.py::test_timeout_names_the_shard` is expected to fail.
+**Tests.** `tests/test_python_timeouts.py`.

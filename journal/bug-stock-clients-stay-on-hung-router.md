@@ -6,7 +6,7 @@ Found by a tester of release 0.2.0. After a router was paused, every call failed
 replaces it: C-core and Go do not implement hedging, `DEADLINE_EXCEEDED` leaves no time for a retry, and a health watch
 stays silent. The kernel also accepts new connections, for which gRPC waits 20 s by default.
 
-**Fix.** The [documented setup](../docs/clients.md#other-languages) has keepalive and a connect timeout of 1 s. After the
+**Fix.** The [documented setup](../docs/reference/clients.md#other-languages) has keepalive and a connect timeout of 1 s. After the
 pause, calls succeeded again in 1.3 s (grpcio 1.78), 1.6 s (grpc-js 1.14) and 3 s (grpcio 1.51).
 
 A connect timeout failed for grpc-go 1.33, whose `pick_first` has one for all addresses, and spends it on the first. It

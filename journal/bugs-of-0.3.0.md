@@ -1,7 +1,7 @@
 # The bugs of release 0.3.0, and their tests
 
 L is lost data, W a wrong answer and O an outage. A row number is that of the README's known issues at commit da1723b. Each test
-runs the real programs, and is in `tests/`, without the prefixes `test_`. *Open* means a strict expected failure.
+runs the real programs, and is in `tests/`, without the prefixes `test_`.
 
 ## Lost data and wrong answers
 
@@ -12,7 +12,7 @@ runs the real programs, and is in `tests/`, without the prefixes `test_`. *Open*
 | L3 | An older export in a new space lacks an edit | `write_durability::older_export_in_a_new_space_never_serves_the_vector_before_an_edit` |
 | L4 | A rollback returns deleted items | `rollback_writes::rollback_and_its_reversal_keep_the_writes_of_every_phase` |
 | | Row 5: an export is older than deletions, after `gc` | `write_durability::changes_survive_newer_versions_and_gc` |
-| | The deletions are upserts of an earlier release | **Open:** `compatibility::rollback_of_a_migrated_upsert_returns_no_deleted_item` |
+| | The deletions are upserts of an earlier release | `compatibility::rollback_of_a_migrated_upsert_returns_no_deleted_item` |
 | L5 | Row 15: a misspelt tag field | `tag_fields::write_with_a_misspelt_field_is_refused` |
 | | A null erases a value | `python_parquet::null_keeps_the_stored_value_unless_it_is_cleared` |
 | L6 | Row 29: commands on both sides of a restore | `restore_forks::lost_and_later_commands_both_apply` |
@@ -35,18 +35,40 @@ runs the real programs, and is in `tests/`, without the prefixes `test_`. *Open*
 
 | Id | Scenario | Test or state |
 |---|---|---|
-| O1 | The segment cache fills the disk | `node_disks::segment_cache_leaves_room_on_a_small_disk` |
+| O1 | The segment cache fills the disk | `node_disks::segment_cache_leaves_free_space_on_a_small_disk` |
 | O2 | A takedown rebuilds the whole list | `takedowns::large_list_of_strings_makes_no_takedown_costly`, `router_starts_with_a_large_list_of_strings_in_little_memory` |
 | O3 | Waiting takedowns block other commands | `takedown_confirmation::takedowns_that_wait_for_a_dead_server_block_no_other_command` |
-| O4 | A replacement is ready without replicas | **Open:** `changing_addresses::rolling_replacement_that_waits_for_readiness_keeps_every_shard` |
+| O4 | A replacement is ready without replicas | `changing_addresses::rolling_replacement_that_waits_for_readiness_keeps_every_shard` |
 | O5 | DNS names move | `changing_addresses::client_follows_a_dns_name_to_a_new_address` |
 | O6 | One address for the controllers | `changing_addresses::command_reaches_the_leader_through_a_balancer` |
 | O7 | Orderly restarts on new addresses | `takedown_confirmation::orderly_restarts_on_new_addresses_delay_no_takedown` |
-| O8 | Twelve whole copies at peak | Not measured again, and no test |
+| O8 | Twelve whole copies at peak | Only the plan is tested, by the unit tests `CapacityTest.WholeCatalogNodesKeepHalfOfTheCopiesWholeForEachVersion` and `RefusesWhatCannotCarryThePeakUnlessForcedOrThePeakHasPassed`. The latency was not measured again |
 | O9 | Changes beside a held version cost replicas | `write_rollouts::writes_go_on_through_a_hold_an_activation_and_a_rollback` |
 | O10 | `gc` stops writes, and renews ages | `gc::gc_stops_no_write_and_releases_its_lock_when_interrupted`; the unit test `GarbageCollectorTest.InterruptionRenewsTheAgeOfNoVersion` |
-| O11 | 4,096 shards | No test. Writes are no longer in the table. A first rollout on 3 servers had 11,100 of 12,288 replicas warm after 150 s, on a loaded machine |
+| O11 | 4,096 shards | `many_shards::first_rollout_of_the_maximum_shard_count_ends_and_takes_writes`, with one replica. With three, 3 servers had 11,100 of 12,288 warm after 150 s, on a loaded machine |
 | O12 | A temporary error of STS | `s3_credentials::build_outlasts_a_temporary_error_of_the_issuer` |
+
+## Smaller faults
+
+Names with a dot are unit tests.
+
+| Scenario | Test |
+|---|---|
+| A profile signs as another identity; a token file without a role; the container's token over HTTP | `s3_credentials::errors_name_their_cause` |
+| The endpoint of `eusc-*` regions | `src/store/s3/credentials_test.cc` |
+| etcd: a key outside `/lockstep/`; a quiet watch | `EtcdClientTest.WatchReturnsToAMemberThatPermitsOnlyTheKeyPrefix`, `QuietWatchStaysOpenAndRepeatsNoChange` |
+| A gRPC call without exactly one message; an absolute-form target | `SessionTest.CallWithoutExactlyOneMessageIsUnimplemented`, `HttpServerTest.AcceptsATargetInAbsoluteForm` |
+| A refused `activate` or `rollback` leaves no trace; repeated refusals evict others | `status_page::shows_each_alias_and_its_refused_commands` |
+| An old rejection is the headline of an activation | `StatusTest.ActivationReplacesAFailureDuringItsHoldAsTheLatestRollout` |
+| A planned wave warns that a replica cannot load | `StatusTest.LoadThatWaitsIsAProblemUnlessItsNodeIsFreeingMemory` |
+| A stopped router, a dead standby and a high p99 look healthy | `status_page::warns_of_a_dead_standby_a_stopped_router_and_slow_queries` |
+| A full disk looks healthy | `tests/test_node_disks.py` |
+| A batch of 3M hits is refused | `query_limits::batch_limit_of_strings_does_not_count_integer_ids_and_scores` |
+| A Parquet file as `--delete-ids` prints its bytes | `tests/test_python_catalog.py` |
+| The signature of `Client.search` | `tests/test_python_arguments.py` |
+| An error lists every shard | `src/router/core/queries/query_runner_test.cc` |
+| A series for every version | `QueryMonitorTest.RemovesTheSeriesOfAVersionWithoutQueries` |
+| `gc --min-age 1s` deletes a failed build's blobs | `GarbageCollectorTest.KeepsRecentBlobsAndForeignObjects` |
 
 ## What the restated tests hid
 

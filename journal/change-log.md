@@ -68,10 +68,26 @@ The first design treated every entry of the log as later than the fork. That los
 with different lengths of one fork: the first merge repeats price 1, which then supersedes the second node's price 2. A merge now has
 its own term, which a later merge of the same fork skips (`LaterPartOfAForkReplacesItsMergedStart`).
 
+The blocklist was first merged from each side's additions since the fork. A checkpoint holds the whole list without positions, so after one
+every id looked newly added, and the other side's removals were lost; a recorded history found that. The merge now reads the list at the
+fork's base, and the later entries, from before the checkpoint. Positions per id in the checkpoint would also survive `gc`, but change the stored format.
+
+A fork that was longer than the log left the positions up to its end ambiguous, including the log's new end. Every export was then refused
+until the log had passed the fork, which never happens without writes. An export names only a number, so the log has to continue above the fork.
+
+| Option | Result |
+|---|---|
+| Replay an ambiguous position from the fork's base | Safe, but a new export would no longer replace what earlier changes set |
+| Append empty entries | A day's fork has 860,000 entries, each a write to the store and to every disk, while changes are refused |
+| Write a checkpoint at the fork's end | Needs a checkpoint of the whole log inside `restore`, and the deletion of all earlier entries as the fence |
+| The merge entry records a gap (chosen) | Constant time. Whoever needs the next entry's position asks `GetNextPosition` |
+
+The gap also keeps a position that a client got from the lost log valid as `min_log_position`.
+
 ## Measurements
 
 Commit `7aaf6f7`, alternating with `da1723b` (release 0.3.0), on an otherwise idle virtual machine of 32 EPYC cores with AVX2.
-[The benchmarks](../docs/benchmarks.md#writes) have the method. The catalog has 1.5M items; 45M were not run.
+[The benchmarks](../docs/benchmarks.md#writes) have the method, and later figures. The catalog has 1.5M items; 45M were not run.
 
 The first four rows use `lockstep up --servers=6 --node-flag=--threads=4` on a directory store, and `lockstep bench --qps=2000
 --zipf-exponent=0 --duration=15s` after a warm-up of 2 s. Each of those runs answered 29,589 queries and failed none. The other rows

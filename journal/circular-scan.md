@@ -69,6 +69,23 @@ of runs (p99 of 48 and 67 ms without, 60 and 71 with): the event loops waited le
 - **Shorter slices for background threads** gained nothing: beside a busy thread, one at nice 10 ran for one 4 ms tick at
   a time with every slice from 1 to 10 ms.
 
+## Cores of their own
+
+On 24 virtual machines at 80,000 QPS, 17 to 34 search threads were runnable without a core while 50 cores idled. Binding each thread to one core would
+make servers that share a machine collide. So the allowed cores are divided among the threads: 7 threads on 8 cores get one each, and 2 threads on 32 get 16 each.
+
+These are alternating runs of 10 s on the same processes, with 45M generated items and AVX-512; `taskset` removed and restored the masks.
+
+| | Without, two runs | With, two runs |
+|---|---|---|
+| Answered QPS of 140,000 offered | 94,900, 97,100 | 102,600, 105,100 |
+| p50 at 80,000 QPS, ms | 40, 42 | 28, 25 |
+| p99 at 80,000 QPS, ms; the bare round trip's | 183, 219; 63, 44 | 203, 107; 80, 32 |
+| Search threads waiting for a core at 80,000 QPS | 23, 24 | 16, 15 |
+
+With `easy` items on twelve servers, where searches take 15 of 96 cores, it changed nothing that the hosts' noise did not hide: a p99 of 171 and 91 ms without,
+and 123 and 124 with. Binding the event loops too gave 89 and 97, and cores of their own for the loops 76 and 123.
+
 ## Costly queries
 
 A step cannot be interrupted, and one partition of an `exact` bulk batch can take 100 ms. Bulk work therefore keeps threads

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The promises in [docs/guarantees.md](../docs/guarantees.md) concern what clients see while several
+The promises in [docs/concepts/guarantees.md](../docs/concepts/guarantees.md) concern what clients see while several
 processes fail and versions change. The tests beside each module were written with its code and share
 its assumptions. The audit was written apart from the product, by a model that changed none of it: it
 records what clients and the operator send and receive, and judges only that record.
@@ -234,8 +234,8 @@ and nobody else has checked those.
 
 | | Promise | Found by | What happened | Fix |
 |---|---|---|---|---|
-| 19 | P12, for a router without a lease | Reading, then a cluster whose reads of the list's blob were stalled | `blocklist add` exits 0 once all nodes have the list. A later removal of other ids made the nodes drop their lists until they had the new one, and the router, which had loaded neither, returned the item. | **None**; it is a [documented limit](../docs/guarantees.md#leases). Waiting for the router would let one silent router fail every takedown. A node could keep its old list for routers that are behind, which needs the router's sequence number in each sub-query. |
-| 20 | P7, for a lowered limit | Memory pressure on separate machines | In two status samples, 0.3 s apart, a node held 1.2% more than the limit that it had just lowered itself, and 59% of `--index-memory-limit`. From reading: the lowered limit counts the loaded replicas and the free memory, but no running fetch and no merged lists. | **None**, and the check is unchanged. The excess ended with the next eviction, and [the manual](../docs/architecture.md#a-replica) states it. |
+| 19 | P12, for a router without a lease | Reading, then a cluster whose reads of the list's blob were stalled | `blocklist add` exits 0 once all nodes have the list. A later removal of other ids made the nodes drop their lists until they had the new one, and the router, which had loaded neither, returned the item. | **None**; it is a [documented limit](../docs/concepts/guarantees.md#leases). Waiting for the router would let one silent router fail every takedown. A node could keep its old list for routers that are behind, which needs the router's sequence number in each sub-query. |
+| 20 | P7, for a lowered limit | Memory pressure on separate machines | In two status samples, 0.3 s apart, a node held 1.2% more than the limit that it had just lowered itself, and 59% of `--index-memory-limit`. From reading: the lowered limit counts the loaded replicas and the free memory, but no running fetch and no merged lists. | **None**, and the check is unchanged. The excess ended with the next eviction, and [the manual](../docs/internals/architecture.md#a-replica) states it. |
 
 ### Changed tests
 

@@ -72,5 +72,5 @@ uniform share by a tenth of the limit, it now restarts once, as for a filter.
 | After, on one node | 0.951 | 0.964 | 0.976 | 0.991 |
 | After, on four | 0.949 | 0.948 | 0.979 | 0.994 |
 
-Exclusions had 0.948 at 200, and now have 0.976. A few blocked items stay below the count that a node can tell from chance, and cost up to 0.01 of recall.
+Exclusions had 0.948 at 200, and now have 0.976. A few blocked items stayed below that count, and cost up to 0.01 of recall, until [the restart became a second pass](ivf-recall-margins.md).
 Random directions have a mean of 0.98 on `als` and 0.96 to 0.98 on `trained`, with first percentiles of 0.80 or more, so they needed no change.

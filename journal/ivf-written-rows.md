@@ -35,6 +35,22 @@ under 4% of a core at 250 a second.
 On 750,000 rows a query is cheaper, and the tiers' fixed costs weigh more. With rule 1 only, at 5% and at 20%: `als` 1.51 and 1.64, `sift` 1.51 and 1.56, `item2vec` 1.46 and
 2.11. On `item2vec` the mixed vectors are 45% of the hits at 20%, so many queries scan them all.
 
+### With the router's plans
+
+The benchmark now searches with the plan that a router would send, without the router's check of the hits. These runs used another training of 45 million items, which has 497 cells, and
+`--commit-size 3000`, on a shared machine with several times as many threads as cores. The version alone scans 78,065 rows, at a recall of 0.949 for the node's best 38. Each rule was switched off alone.
+
+| Written, and rules | Rows scanned | CPU time, relative | Recall |
+|---|---|---|---|
+| 3% | 86,951 | 1.21 | 0.950 |
+| 20% | 97,522 | 1.37 to 1.41 in three runs; 1.53 in one without plans | 0.946 |
+| Without rules 1 and 2 | 93,422 | 1.37 | |
+| Without the nearest cells of rule 3 | 90,069 | 1.32 | |
+| Without rule 4 | 97,522 | 1.34 | |
+| Without all of those and the undivided tier | 85,479 | 1.26 | |
+
+So the rules are a third of the excess, and the target would be missed without them too. The rest comes with 99 ranges in place of 45, in three tiers, and 130 rescored rows in place of 103. No rule was changed.
+
 ## What failed
 
 - **Cells alone.** Searches by the id of a new item had a recall of 0.79. Its hits were new items of other topics, whose biases lie outside those of

@@ -1,6 +1,6 @@
 # Measurements of the search in shared passes
 
-Every run behind [the benchmarks](../docs/benchmarks.md#cost-per-query). Each of three benchmarks had a fresh virtual machine of 32 EPYC
+These runs precede [the later ones](measurements-0.4.0.md). Each of three benchmarks had a fresh virtual machine of 32 EPYC
 cores with AVX2 and no AVX-512. The first two had 512 KiB of L2 per core and 32 MiB of reported L3. Nothing else ran on a machine, and the commits alternated.
 
 ## 45M generated items
@@ -133,3 +133,55 @@ rate, and the script does not print the missed one; * marks a run that followed 
 Faiss is conda-forge's `faiss=1.7.4=*cpu*`, which reports `OPTIMIZE AVX2`. Its 1.9.0 and 1.10.0 report `GENERIC`. The layout is
 `IVF1024,PQ128x4fsr,Refine(SQ8)`; with 512 lists, tuning gave 883 µs against 825 on `trained`, and 774 against 663 on `item2vec`. Tuning ran beside a
 compilation. The [earlier comparison](peer-comparison.md) used Faiss 1.16.1 with AVX-512 and Zipf queries, so its ratios do not compare with these.
+
+## Figures from the development of release 0.3.0
+
+These were in the manual until their mechanisms were replaced or measured again.
+
+TLS costs 12% (`measure_feature_cost.py`).
+
+**`exact`.** One core scans 4.8M items at 30 QPS singly, bound by memory, and at 479 in batches of 64, near its
+multiplication limit (`measure_exact_scan`). The service is 3 times as cheap as Faiss's flat index only at saturation;
+within 30 ms it costs **6 times as much**.
+
+**Interfaces.** On 480,000 `easy` items a call takes 0.8 ms over gRPC, 0.9 over HTTP, 1.1 from Python and 64 from the
+CLI, which starts a process (`time_interfaces.py`, one run on a busy machine).
+
+### Faults and rollouts
+
+One machine, `easy` data (`tail_latency.py`, `rollout.py`, `cutover_cases.py`). The rows of stragglers and of the rollout
+on 12 nodes predate the present index. Overload and failures use 500,000 items, and give the medians of three and two runs.
+
+| Case | Target | Measured |
+|---|---|---|
+| Stragglers, 144 nodes on 8 cores, 200 QPS | 0.1% above 30 ms | **0.13% and 3.3%** on two machines; 39% without hedging |
+| Twice the capacity, 12 nodes; with one down | Goodput 90%, p99 100 ms | 106%, 80 ms; 100%, 93 ms (one run **110**) |
+| One of 12 nodes killed, paused or slow, at 60% load | Worst p99 30 ms | 25, 22, 20 ms; no failure |
+| Rollout on 12 nodes, at 60% load | Worst p99 1.25 times the control's | **2.5, 3.3**, 1.0; with 1.4 times the memory it may now be refused |
+| 300 out-of-distribution queries a second beside 1,000 ordinary ones, on six Xeon cores | No late query | None is late or fails; p99 3, 2, 2 ms |
+| Rollout on 144 nodes, 300 QPS, with the fixes | Worst p99 1.25 times the control's | 0.6, **2.2**; no failure. In a third run, on a busy machine, the control had a p99 of 1 s and 140 queries failed |
+| Twice the capacity, the fault suite's `goodput` | Goodput 90%, p99 100 ms | 95%, 92%, **89%**; **161, 311, 655 ms** |
+
+A change of the space must fail no query and keep the p99 of every 5 s window within 30 ms. These runs use one-thread
+servers with 1.4 times their steady memory, on 32 Intel Xeon cores, where a server can use a second core. Each figure
+is one run. Nine servers hold 2M items, and twelve hold 500,000.
+
+| Servers | Load | Case | Worst window's p99 |
+|---|---|---|---|
+| 9, whole catalog | 40% | No fault | 7, 10, 4, 5 ms, and **37** beside a compilation; no failure |
+| 12, whole catalog | 12,000 QPS (53%) | A kill in the first wave, at the activation, in the restoration | 10, 11, 6 ms; no failure |
+| | | A kill in the main wave (1 s windows) | 14 ms; no failure |
+| | | Clients of the old space, a rollback | 9, 10 ms; no failure |
+| 12, two per copy | 6,000, 9,500 QPS | A kill at the activation (1 s windows) | 11, 8 ms; no failure |
+| 9, and 12 with two per copy | The predicted capacity | Held before the activation, one server down | 9, 9 ms; **31, 97** on one core per server; no failure |
+
+### Control plane
+
+An activation reaches the last of 4 routers in 33 ms (worst 98; `time_activation.py`). With 1,000 stub nodes on a real
+etcd it takes 61 ms (worst **101**, against 100), and all nodes recover from a mass lease expiry within 4 s
+(`experiments/control_plane/run_stub_cluster.sh`). Planning a rollout takes 5 ms for 12 nodes, and up to 785 ms for
+1,000 (`planning_benchmark`). Memory and descriptors stay flat over 400 cutovers (`tests/test_node_resources.py`).
+
+### Builds
+
+45M generated items build in 98 s and 9.2 GiB on 32 cores, and 6 shards refresh in 15 s (two runs).

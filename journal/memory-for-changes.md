@@ -46,6 +46,31 @@ limit. Its limits are now multiples of one version with an estimate of its chang
 is sampled and rarely saw that: its admission counted neither tags and attributes nor the next doubling of buffers that already had rows.
 It now charges each change by its encoded size too, and admits only as many as fit beside the doublings that they can cause.
 
+## The refusals in the peak hour
+
+The peak hour of commit `30eb82bf` refused 3.7% of its changes, which is 11 of 300 s. The first explanation was that two versions with their changes
+fill 1.4 times the steady memory. The nodes' metrics show otherwise. Their limit was 2,818 MiB.
+
+| State of a node | Replicas and lists, MiB | Changes, MiB | Left for writes after the margin, MiB |
+|---|---|---|---|
+| Eight replicas of two versions | 2,682 | At most 59 | At least 62 |
+| After the retirement: six replicas, with lists of 2, 4, 3 and 6 of them | 2,788 | 24 to 25 | None, on five nodes, for 5 to 10 s |
+| In the trim: one of two replicas released, and the merge of the other four begun (calculated) | 2,777 | About 35 | Under 1 |
+
+So merges took the memory. A merge that replaces lists left an eighth of the changes' memory free, while the leader refuses writes below a quarter, and
+estimates up to 2.4 MiB for one write. Such a merge now leaves that quarter, and 1% of the limit for the writes during it. The lists of 3 were needless too:
+see [the time at two replicas](replica-layout.md#the-time-at-two-replicas).
+
+The next peak hour on separate machines refused none of its 3,000,000 changes, at a peak of 1.36 times the steady memory. Fewer bytes per change, or evicting the previous version for writes, would not have helped, and were not built.
+
+## A replica that was loaded again and again
+
+In a history at the memory limit, one node loaded and drained the same staged replica about 25 times. For 30 s after a shortage, it reported its present changes plus what the refused replay had
+needed. A replay that then succeeded counted twice, so the planner cancelled its replica, which lowered the report. Now only another shortage raises the reported requirement.
+
+That replica was optional, too: the planner filled free memory with staged replicas above `--min-replicas` wherever it had no groups. They must now add a fifth to the capacity, as with groups.
+A repetition had more writes and filled the memory sooner, so it is no comparison. It had no such loop, but its staging still took 56 s: each node reports its shortage only once it has a load, and the planner then tries another.
+
 ## What remains
 
 - The estimate is an upper bound for a write's own rows and values, but one row can double a full buffer of up to 4,096. The

@@ -151,6 +151,56 @@ With scores by work, `experiments/replica_layout` gives 24 nodes these capacitie
 replicas, and 0.34 to 0.39 with both. The last was below the gate's 0.45, because the node that every query needed took all its shards whenever the
 cover began with one of its sole shards. Those shards now come last, which gives 0.46.
 
+### The time at two replicas
+
+The peak hour of commit `30eb82bf` had two replicas for 104 s, and shed queries for most of them. Its logs divide that time as follows.
+
+| Seconds | What happened | Change |
+|---|---|---|
+| 143 to 182 | Seven sets of mirrors were trimmed, 10 s after the killed host had returned empty. Its own set could not be. | A wave that cannot complete the staging without a lagging node's replicas waits for them. |
+| 182 to 209 | The eighth set was trimmed, in a further wave. | That wave is gone. |
+| 209 to 224 | `--retain`. Two copies of each version fill the memory, and a rollback needs both of the old one. | None |
+| 224 to 247 | The restoration: 3 s to unload, 6 s to load, and 14 s for two replays and up to four merges on each node. | Replicas that wait for one merge share one replay. |
+
+A replay of 2 million changes took about 5 s, for one shard or for four, and began with the first warm replica. So a node's replicas became routable in two steps, and its
+mirrors divided their lists for each: into 1 and 5, or 3 and 3, before they joined them. Those merges delayed the others on the one merging thread.
+
+With both changes, 12 servers with 1.5M generated `trained` items and 333 changes a second needed one trimming wave after a server had returned empty. In the restoration, each
+of the six that I looked at merged only its new replicas, and then all six. No change was refused. That machine was busy, and its times say nothing about 45M items.
+
+One later peak hour on separate machines had one trimming wave too, of 48 s in place of 66 for two, and each restoring node replayed once. Its hosts were slower, and overloaded throughout: they answered 58,000 of 80,000 QPS.
+There the restoration took 61 s in place of 23, so the time at two replicas rose to 125 s. Unloading took 12 s, for a reason that the metrics do not show, and fetches took 5 to 35 s. They run under `SCHED_IDLE` until they have
+waited ten times their CPU time, which is the likely cause. A higher priority for them while a node sheds queries was not tried.
+
+Fetching the trimming wave's segments into the disk cache beforehand was not built. It might save 5 of that wave's 27 s.
+
+### The capacity gate against the measurements
+
+The nodes reported 53.5 busy threads of 168 at 40,000 QPS, 91 at 80,000, and 115 at their saturation of 105,000.
+
+| State | Predicted from the load at 80,000 QPS | Measured |
+|---|---|---|
+| Three replicas | 147,000 | 105,000 |
+| Two replicas | About 116,000 | About 62,000 |
+| Two replicas and a failed node, which the gate compares with the peak | 69,000 | Not measured |
+
+The gate accepts 60,000 QPS and refuses 80,000, so it refuses no rate that the cluster carried. (These two results and the 69,000 leave out the fixed fifth of a search, which lowers them
+by a few percent.) It is too optimistic, though: the model has neither stolen time, nor the tunnel's cores, nor slower hosts, and its margin for a failed node went to those. Counting stolen time was not built.
+
+On slower hosts, with 81 busy threads at 55,000 QPS, it predicted 48,214 and refused the rollout. Those hosts already shed queries at that rate with three replicas, after the refresh.
+
+### A trim of few shards
+
+The lists of the remaining shards need 26% of their replicas' memory, so evicting fewer than a quarter of a full node's shards frees too little to replace the old lists. The node then dropped them first.
+
+| Option | Outcome |
+|---|---|
+| Withdraw the replicas during the merge | Not built. Mirrors may do so at the same time, and it breaks `--min-replicas`. |
+| Keep groups so small that one eviction always pays for a replacement | Not built. A node with little spare memory would have five lists per query for good, to avoid seconds of slow ones. |
+| Unload staged replicas, and load them again from the disk cache | Chosen. A full rollout needs a third of the steady memory free, which is more than the lists take. |
+
+A node whose memory is full of replicas in use has nothing to unload, as in a refresh with little spare memory. It still drops the lists, and now merges on all threads until it has them again.
+
 ### What still scans rows that a query does not name
 
 - **A refresh,** from its activation until the merge after the retirement: a seventh of the rows on the changed nodes. Whole lists for both

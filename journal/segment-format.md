@@ -4,7 +4,7 @@
 
 A node must know a replica's memory before it fetches it, load it without disturbing queries, and
 survive any damaged file. `exact` and `ivf` need different codes and different row orders, but the
-same ids, vectors and tags. docs/formats.md has the layout.
+same ids, vectors and tags. docs/internals/formats.md has the layout.
 
 ## Decisions
 

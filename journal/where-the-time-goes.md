@@ -96,11 +96,72 @@ and the network stage, which includes the wait for a loop, was 16 ms. Servers no
 This run also showed a mean search time of 37 ms that no node had. A thread took its end time before it waited for the scan's mutex, so a reply could carry a negative time,
 which routers read as an hour and averaged into their hedge delay.
 
+## Cores for each thread, and the memory fix
+
+The questions for separate machines were these. Both depend on the hosts' scheduling and network at 80,000 QPS, which one machine does not have.
+
+1. On twelve servers with `easy` items: does the run hold its recall gates now, and how much of its latency goes with other threads or event loops?
+2. On 24 servers: are changes still refused at 1.4 times the memory, at which rate does the whole timeline fail no query, and what does the loss of a zone cost?
+
+### Twelve servers again
+
+This is `f977f71b` with [cores for each search thread](circular-scan.md#cores-of-their-own), default flags and AVX-512; no host was replaced. The whole timeline at 80,000 QPS
+shed 53 of 24.0M queries, all within one second, instead of 1.2M. The median window's p99 was 99 ms and the worst 199, beside 43 and 87 for the bare round trip.
+The three versions had mean recalls of 0.970 to 0.976, and first percentiles of 0.87 to 0.89. The refresh took 23 s, and the new space 193.
+
+A mean query spent 19 ms in its router: 10.6 on the network or waiting for a loop, 3.5 in the planning of its batch, 2.3 searching, 1.0 in a node's queue and 1.1 in hedges.
+The guess was that sub-queries wait behind the planning in their node's loops. It was wrong, or hidden by the hosts: the latency followed the stolen time, not the design.
+
+| Loops of a server, two runs of 10 s each | Stolen cores | Network stage, ms | p50, ms | p99, ms | The bare round trip's p99, ms |
+|---|---|---|---|---|---|
+| 3 for both roles (kept) | 13.7, 9.9 | 9.9, 7.8 | 25, 24 | 74, 75 | 23, 40 |
+| 4 for both roles | 18.9, 10.8 | 12.2, 7.0 | 32, 22 | 123, 60 | 51, 33 |
+| 3 for the router, and 1 for other routers' sub-queries | 17.8, 14.3 | 10.1, 8.2 | 27, 24 | 84, 66 | 31, 27 |
+| 2 and 2 | 15.4, 16.2 | 9.9, 9.0 | 28, 28 | 95, 94 | 32, 38 |
+
+At 30,000 QPS, with 56 idle cores, the p99 was 42 ms beside 23.
+
+### 24 servers at 55,000 QPS
+
+This is `3aceda68` with cores for each search thread, default flags and AVX-512; no host was replaced. The capacity gate accepted both rollouts.
+**None of 2.7M changes was refused,** and memory peaked at 1.36 times the steady amount. No answer was wrong, and two versions had mean recalls of 0.958 and 0.959.
+But 4.6% of the queries were shed while 70 cores idled, and the new space took 219 s, so the run of 270 s ended before any query used it. The median window's p99 was 170 ms
+and the worst 361, beside 54 and 186 for the bare round trip. The worst window's staleness p99 was 1,215 ms.
+
+The idle cores cannot help, because every query needs one replica of each of the eight groups of shards. The hypervisor took 4.4 to 5.7 of one host's 8 cores
+whenever it was sampled, and 3.5 to 4.5 of three others' at times. That host answered 1,000 to 6,000 sub-queries a second, where an even share is 18,000. While its group had two
+replicas, the other one was saturated, and all routers shed alike. The first host was also the one that the scenario kills, and the activation waited for its shards.
+
+**The loss of a zone** at 60,000 QPS and 10,000 changes a second killed 8 servers, a controller and an etcd member at once. No change failed, the worst window's staleness p99 was 368 ms,
+and every answer was whole; none was recomputed. In the 50 s after it, 18% of the queries were shed, and the windows' p99 rose from 48 to 60 ms to 203 to 379.
+Four of the remaining 16 hosts had 2.8 to 4.5 stolen cores.
+
+### With the slowest hosts replaced
+
+The method allows replacing a host before a run if its bare round trip has a p99 above 12 ms, which no run had used. The question: does the timeline then fail no query,
+at 55,000 QPS with default flags and at 80,000?
+
+**It did not help.** All 32 candidate servers had a p99 of 19 to 61 ms, and all 11 load generators 15 to 121. The 8 servers and 3 generators with the highest median or p99
+were replaced. Under load, other hosts then had 2 to 4.5 stolen cores, and a sub-query took about a fifth longer than on the hosts above. These are three consecutive runs of `db08f24a`.
+
+| Offered QPS | 55,000 | 80,000, with `--force` | 36,000 |
+|---|---|---|---|
+| The new space | Refused: a wave carries 48,214 QPS with a node down | Active after 153 s, complete after 230 | Active after 139 s, complete after 182 |
+| Shed queries | 0.24%, in the 30 s after the refresh | 28%, from the first window on | 0.03%, in two windows |
+| p50; the median window's p99; the worst, ms | 27; 88; 299 | 71; 227; 588 | 23; 63; 276 |
+| The bare round trip's p99: median window; worst | 36; 84 | 46; 292 | 27; 65 |
+| Refused changes; wrong answers | 0; 0 | 0; 0 | 0; 0 |
+| In the first 15 s: cores searching; stolen; idle | 68; 20; 65 | 73; 44; 39 | 47; 20; 92 |
+| Mean ms in the router then: wait and plan, hedge delay, network, node's queue, search | 1.2, 2.1, 7.7, 0.8, 5.6 | 12, 7.4, 33, 19, 13 | 1.0, 1.7, 5.6, 0.4, 4.2 |
+
+At 36,000 QPS the queries' p99 followed the bare round trip's, at about 2.5 times it: a query has two round trips in sequence, and the second is the slowest of eight.
+The two windows that shed had a bare p99 of 65 and 58 ms. The run at 80,000 QPS was far worse than that of `30eb82bf`. It shed from the first window, where nearly the same code
+had carried that rate on the hosts above, so the hosts are the likely cause; the two commits were not alternated.
+Overloaded nodes also needed 61 s to restore the third replicas, against 23 s then. Fetches at idle priority may have starved, which was not isolated.
+
 ## What stands in the way
 
-1. **The hosts.** A bare round trip has a p99 of 17 to 51 ms beside the load. At a quarter of the rate, with 113 idle cores, the queries' p99 was still 31 ms.
-2. **The scan is bound by [memory and arithmetic](ivf-scan-roofline.md)** at about 110 µs per sub-query, and a rollout at 1.4 times the memory leaves 60% of the steady capacity.
+1. **The hosts.** A bare round trip has a p99 of 17 to 54 ms in the median window. At a quarter of the rate, with 113 idle cores, the queries' p99 was still 31 ms.
+2. **The slowest group of replicas limits the cluster.** Placement gives each host equal shares, whatever its speed, and 1.4 times the memory leaves little room to do otherwise.
+3. **The scan is bound by [memory and arithmetic](ivf-scan-roofline.md)** at about 110 µs per sub-query, and a rollout at 1.4 times the memory leaves 60% of the steady capacity.
    It needs fewer rows, or a larger batch without a longer wait, such as from sending similar queries to one replica.
-3. **Threads wait for a core while others idle.** Binding each search thread to a core raised the saturation from 105,000 to 116,000 QPS, and lowered the p99 at 80,000 from
-   113 to 76 ms, in one pair of runs each. It is not built: servers that share a machine must not choose the same cores.
-4. **Memory for the stream.** 3.7% of the changes were refused, because two versions with their changes and merges fill 1.4 times the steady memory.

@@ -18,8 +18,10 @@ list_libraries() {
   ldd "$program" | awk '$3 ~ /^\// && $1 !~ /^lib(c|m|resolv)\.so/ { print $3 }'
 }
 
+# dpkg may record a library with or without /usr. The file name alone would also match the copy in an
+# installed lockstep package.
 list_library_packages() {
-  list_libraries | sed 's|.*/|*/|' | xargs dpkg-query --search | cut -d: -f1 | sort -u
+  list_libraries | sed -E 's|^(/usr)?|*|' | xargs dpkg-query --search | cut -d: -f1 | sort -u
 }
 
 # Debian's copyright files refer to the full texts in /usr/share/common-licenses.

@@ -45,7 +45,7 @@ def save_array(path, array, version=None):
 
 
 def compute_default_shards(ids, shard_count):
-    """The default shard hash of docs/building-versions.md."""
+    """The default shard hash of docs/reference/input-files.md."""
     value = ids.astype(np.uint64) + np.uint64(0x9E3779B97F4A7C15)
     value = (value ^ (value >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
     value = (value ^ (value >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)

@@ -1,12 +1,12 @@
 """A refresh or a write neither takes an id for another item nor changes the type of a value."""
 
-import json
-
 import lockstep
 import numpy as np
 import pytest
 from harness import make_catalog
 from harness.binary import BINARY
+from harness.files import write_lines
+from harness.store import read_segments
 from harness.writes import run_write
 
 ITEM_COUNT = 400
@@ -19,15 +19,6 @@ def build_version(store, name, vectors=None, **options):
     space = None if vectors is None else "model-a"
     options = {"shard_count": 4, "binary": BINARY} | options
     return lockstep.build_version(store.uri, name, space, vectors, **options)
-
-
-def write_lines(path, lines):
-    path.write_text("".join(f"{line}\n" for line in lines))
-    return path
-
-
-def list_segments(store, name):
-    return json.loads((store.path / "manifests" / f"{name}.json").read_text())["segments"]
 
 
 def activate_base(start_cluster):
@@ -63,7 +54,7 @@ def test_refresh_tells_string_ids_with_one_hash_apart(store):
         build_version(store, name, VECTORS[rows], ids=ids[rows], **options)
 
     build_refresh("unchanged", "base", 0, rows[:100])
-    assert list_segments(store, "unchanged") == list_segments(store, "base")
+    assert read_segments(store, "unchanged") == read_segments(store, "base")
     build_refresh("without-first", "base", 0, rows[1:100])
     with pytest.raises(lockstep.BuildError, match=f'duplicate id "{COLLIDING_IDS[1]}"'):
         build_refresh("duplicate", "without-first", 3, [1, *rows[300:]])
@@ -130,7 +121,7 @@ def test_nan_line_is_a_missing_value_unless_the_type_string_is_declared(store, t
     def build_brands(name, attribute, text):
         path = write_lines(tmp_path / "brands.txt", ["acme", text] * (ITEM_COUNT // 2))
         build_version(store, name, VECTORS, attributes={attribute: path})
-        return list_segments(store, name)
+        return read_segments(store, name)
 
     missing = build_brands("missing", "brand", "")
     assert build_brands("nan", "brand", "nan") == build_brands("NaN", "brand", "NaN") == missing

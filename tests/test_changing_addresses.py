@@ -11,8 +11,8 @@ from harness import make_catalog, make_queries, run_lockstep, wait_until
 from harness.proxies import DnsServer, TcpBalancer, serve_in_background
 from harness.recovery import replace_flags
 from harness.servers import reserve_address
+from harness.stock_channel import CHANNEL_OPTIONS_PATH
 from lockstep.v1 import search_pb2
-from test_go_client import CHANNEL_OPTIONS_PATH
 
 
 @pytest.fixture(scope="module")

@@ -10,7 +10,7 @@ from harness.mock_s3 import make_error
 from harness.recovery import delete_item, list_blocked_ids, wait_for_live_nodes
 from lockstep.v1 import admin_pb2
 
-# More than the table remembers.
+# More than the table retains.
 LATER_COMMAND_COUNT = 150
 
 
@@ -128,7 +128,7 @@ def test_controller_refuses_a_replacement_that_lacks_a_blocked_id(store, start_c
 
 
 @pytest.mark.slow
-def test_waiting_takedowns_leave_room_for_other_commands(store, start_cluster):
+def test_waiting_takedowns_leave_capacity_for_other_commands(store, start_cluster):
     def add_id(item_id):
         with pytest.raises(grpc.RpcError, match="node-2"):
             update_blocklist(cluster, f"addition-{item_id}", added_ids=[item_id])

@@ -1,4 +1,4 @@
-"""A version that lost or garbled much of the active catalog needs --accept-content-change."""
+"""A version that lost or corrupted much of the active catalog needs --accept-content-change."""
 
 import json
 from dataclasses import replace

@@ -1,6 +1,7 @@
 """Nodes without --zone, on hosts that are addresses of the loopback interface."""
 
 from harness import make_catalog, make_queries, wait_until
+from harness.recovery import list_problems
 from harness.replicas import has_replica_count
 
 QUERY = make_queries(1)[0]
@@ -10,10 +11,6 @@ def restart_without_zone(node, host):
     node.argv = [flag for flag in node.argv if not flag.startswith(("--zone", "--listen-host"))]
     node.http_address = node.http_address.replace("127.0.0.1", host)
     node.restart(f"--listen-host={host}")
-
-
-def list_problems(status):
-    return [problem["name"] for problem in status["problems"]]
 
 
 def count_default_zones(status):

@@ -80,7 +80,9 @@ def test_pipeline_runs_on_the_release_archive_and_the_wheel(tmp_path):
         run_program(release / "libexec" / program, "version")
     client_directory = install_client(tmp_path / "venv", next(distribution.glob("*.whl")))
     shutil.rmtree(distribution)
-    run_examples("docs/pipeline.md", tmp_path, [tmp_path / "opt/lockstep", client_directory])
+    run_examples(
+        "docs/operations/pipeline.md", tmp_path, [tmp_path / "opt/lockstep", client_directory]
+    )
     shutil.rmtree(tmp_path / "opt")
 
 
@@ -89,7 +91,7 @@ def test_pipeline_runs_on_ivf(tmp_path, client_source):
         prepare_binary(tmp_path, "ivf"),
         install_client(tmp_path / "venv", client_source),
     ]
-    run_examples("docs/pipeline.md", tmp_path, search_path)
+    run_examples("docs/operations/pipeline.md", tmp_path, search_path)
     manifest = json.loads((tmp_path / "store/manifests/tuesday.json").read_text())
     assert manifest["index_type"] == "ivf"
 
@@ -100,10 +102,13 @@ def test_reference_pages_run(tmp_path, index):
     script = "".join(
         [
             REFERENCE_SETUP,
-            join_examples("docs/cli.md").replace("2000 --duration 30s", "20 --duration 1s"),
-            join_examples("docs/building-versions.md").replace("45000000", "20000"),
+            join_examples("docs/reference/cli.md"),
+            join_examples("docs/reference/bench.md").replace(
+                "2000 --duration 30s", "20 --duration 1s"
+            ),
+            join_examples("docs/operations/building-versions.md").replace("45000000", "20000"),
             "lockstep space create model-a --dimension 128 --probes probes.npy\n",
-            join_examples("docs/writes.md"),
+            join_examples("docs/operations/writing.md"),
         ]
     )
     run_script(script, tmp_path, [prepare_binary(tmp_path, index)])
@@ -122,7 +127,7 @@ def test_python_page_runs_on_an_install_from_a_git_url(
     assert list((tmp_path / "venv").glob("lib/*/site-packages/lockstep/py.typed"))
 
     (tmp_path / "cluster").symlink_to(start_cluster().directory)
-    script = "\n".join(code for _, code in list_examples("docs/python.md"))
+    script = "\n".join(code for _, code in list_examples("docs/reference/python.md"))
     run_program(
         python, "-c", script, cwd=tmp_path, env={"PATH": str(prepare_binary(tmp_path, index))}
     )
@@ -130,11 +135,13 @@ def test_python_page_runs_on_an_install_from_a_git_url(
 
 def test_aliases_page_runs(tmp_path, client_source):
     search_path = [BINARY.parent, install_client(tmp_path / "venv", client_source)]
-    run_examples("docs/aliases.md", tmp_path, search_path)
+    run_examples("docs/operations/aliases.md", tmp_path, search_path)
 
 
 def test_security_page_runs(tmp_path):
-    run_examples("docs/security.md", tmp_path, [BINARY.parent, Path(find_tool("grpcurl")).parent])
+    run_examples(
+        "docs/operations/security.md", tmp_path, [BINARY.parent, Path(find_tool("grpcurl")).parent]
+    )
 
 
 def test_readme_serves_vectors(tmp_path, client_source):
@@ -168,7 +175,7 @@ def test_relative_links_resolve():
 
 
 def test_cli_page_names_every_command_and_only_existing_flags():
-    page = (REPOSITORY / "docs/cli.md").read_text()
+    page = (REPOSITORY / "docs/reference/cli.md").read_text()
     overview = run_lockstep("--help").stdout
     commands = re.findall(r"^  ([a-z][a-z-]+) ", overview, re.MULTILINE)
     assert [command for command in commands if f"`{command}`" not in page] == []

@@ -180,7 +180,9 @@ def test_full_etcd_and_its_recovery(store, start_cluster, browser, tmp_path):
         cluster.routers[0].restart(wait_until_ready=False)
         wait_until(lambda: "space exceeded" in cluster.routers[0].read_log(), "the router's log")
 
-        (commands,) = [code for _, code in list_examples("docs/recovery.md") if "defrag" in code]
+        (commands,) = [
+            code for _, code in list_examples("docs/operations/recovery.md") if "defrag" in code
+        ]
         environment = {
             "PATH": f"{Path(find_tool('etcdctl')).parent}:{os.environ['PATH']}",
             "ETCDCTL_ENDPOINTS": member.grpc_address,

@@ -1,6 +1,5 @@
 """A stock Go client, with the published service config and a router beside the caller."""
 
-import json
 import os
 import subprocess
 
@@ -9,17 +8,16 @@ import pytest
 from harness import REPOSITORY, find_tool, make_catalog, wait_until
 from harness.search import make_request
 from harness.servers import reserve_address
+from harness.stock_channel import SERVICE_CONFIG_PATH, open_stock_channel
 
 ITEM_ID = 7
 CALL_COUNT = 500
-SERVICE_CONFIG_PATH = REPOSITORY / "deploy/grpc_service_config.json"
-CHANNEL_OPTIONS_PATH = REPOSITORY / "deploy/grpc_channel_options.json"
 DEBIAN_GO_PATH = "/usr/share/gocode"
 
 
 @pytest.fixture
 def go_client(tmp_path):
-    """Generates the stubs as docs/api.md says, and returns the path of the executable."""
+    """Generates the stubs as docs/reference/clients.md says, and returns the executable."""
     (source_directory := tmp_path / "go/src").mkdir(parents=True)
     protos = sorted((REPOSITORY / "proto/lockstep/v1").glob("*.proto"))
     outputs = [f"--go_out={source_directory}", f"--go-grpc_out={source_directory}"]
@@ -56,15 +54,6 @@ def start_client(go_client, addresses, config_path=SERVICE_CONFIG_PATH):
         # Retries are the default from grpc-go 1.42.
         env={"GRPC_GO_RETRY": "on"},
     )
-
-
-def open_stock_channel(addresses, has_keepalive=True):
-    options = json.loads(CHANNEL_OPTIONS_PATH.read_text()) if has_keepalive else {}
-    options |= {
-        "grpc.service_config": SERVICE_CONFIG_PATH.read_text(),
-        "grpc.enable_http_proxy": 0,
-    }
-    return grpc.insecure_channel("ipv4:" + ",".join(addresses), [*options.items()])
 
 
 @pytest.fixture

@@ -48,7 +48,7 @@ def test_leader_endpoint_names_the_leader_or_fails(store, start_cluster):
         return all(get_leader(controller) == expected for controller in cluster.controllers)
 
     wait_until(is_leader_named, "both controllers to name the leader")
-    # The NOSPACE alarm lets etcd answer reads and delete keys, but elect nobody.
+    # The NOSPACE alarm lets etcd answer reads and delete keys, but elect no controller.
     (etcd,) = cluster.etcd_members
     url = f"http://{etcd.grpc_address}/v3/maintenance/alarm"
     body = {"action": "ACTIVATE", "memberID": 1, "alarm": "NOSPACE"}

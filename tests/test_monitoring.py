@@ -13,7 +13,7 @@ import pytest
 import yaml
 from harness import REPOSITORY, BackgroundLoad, find_tool, make_catalog, make_queries, wait_until
 from harness.prometheus import ALERTS, ALERTS_PATH, run_prometheus
-from test_rollback_writes import write_changes
+from harness.write_calls import write_changes
 
 DASHBOARD = json.loads((REPOSITORY / "deploy/grafana/lockstep.json").read_text())
 METRIC_NAME = re.compile(r"\blockstep_\w+")
@@ -81,12 +81,30 @@ def test_problem_raises_its_alert_while_every_process_is_scraped(tmp_path, probl
         ("restore_needed", "LockstepRestoreNeeded", [1, 11]),
         ("log_diverged", "LockstepRestoreNeeded", [1, 11]),
         ("memory_full", "LockstepMemoryFull", [1, 11]),
+        ("version_lost", "LockstepVersionLost", [1, 11]),
         ("vectors_missing", "LockstepVectorsMissing", [11]),
     ],
 )
 def test_problem_of_the_log_raises_its_alert(tmp_path, problem, alert, firing_minutes):
     series = [{"series": f'lockstep_controller_problems{{name="{problem}"}}', "values": "1x120"}]
     check_firing_minutes(tmp_path, series, alert, (1, 11), firing_minutes)
+
+
+@pytest.mark.parametrize(("failure_count", "firing_minutes"), [(0, []), (2, [5])])
+def test_failing_writes_raise_an_alert(tmp_path, failure_count, firing_minutes):
+    series = [
+        {"series": f'lockstep_router_writes_total{{code="{code}"}}', "values": f"0+{count}x60"}
+        for code, count in [("OK", 100), ("FAILED_PRECONDITION", failure_count)]
+    ]
+    check_firing_minutes(tmp_path, series, "LockstepWritesFailing", (1, 5), firing_minutes)
+
+
+def test_rollouts_of_one_alias_hide_no_stale_version_of_another(tmp_path):
+    series = [
+        {"series": f'lockstep_controller_activation_epoch{{alias="{alias}"}}', "values": values}
+        for alias, values in [("default", "2+1x1200"), ("trial", "1x1200")]
+    ]
+    check_firing_minutes(tmp_path, series, "LockstepVersionStale", (170, 190), [190])
 
 
 def test_prometheus_scrapes_every_process_of_the_example_configuration():
@@ -102,13 +120,13 @@ def test_prometheus_scrapes_every_process_of_the_example_configuration():
 
 
 def test_documentation_lists_every_alert():
-    page = (REPOSITORY / "docs/monitoring.md").read_text()
+    page = (REPOSITORY / "docs/operations/monitoring.md").read_text()
     assert set(re.findall(r"`(Lockstep\w+)`", page)) == {rule["alert"] for rule in ALERTS}
 
 
 def test_dashboard_has_data_and_alerts_follow_failures(store, start_cluster, tmp_path):
     store.build_version("v1", make_catalog())
-    store.build_version("v2", make_catalog(seed=1, space="model-b"))
+    store.build_version("v2", make_catalog(seed=1, space="model-b"), log_position=0)
     cluster = start_cluster(controllers=2)
     cluster.run_command("rollout", "v1")
     cluster.run_command("space", "create", "model-a", "--dimension=32", "--unverified")
@@ -121,13 +139,24 @@ def test_dashboard_has_data_and_alerts_follow_failures(store, start_cluster, tmp
             for panel in DASHBOARD["panels"]
             for target in panel["targets"]
         ]
-        documents = [ALERTS_PATH.read_text(), (REPOSITORY / "docs/monitoring.md").read_text()]
+        documents = [
+            ALERTS_PATH.read_text(),
+            (REPOSITORY / "docs/operations/monitoring.md").read_text(),
+            (REPOSITORY / "docs/reference/metrics.md").read_text(),
+        ]
         for name in METRIC_NAME.findall(" ".join(documents)):
             expressions.append(f'{{__name__=~"{name}(_count)?"}}')
+
+        def has_data(query):
+            # A rate needs a write between two scrapes.
+            if "write" in query or "changes" in query:
+                write_changes(cluster, {"delete": {"id": "123456789"}})
+            return prometheus.evaluate_query(query)
+
         # An exact version has no live recall; tests/test_live_recall.py covers that metric.
         for query in expressions:
             if "live_recall" not in query:
-                wait_until(partial(prometheus.evaluate_query, query), query, interval_s=0.5)
+                wait_until(partial(has_data, query), query, interval_s=0.5)
         wait_until(lambda: not prometheus.list_alerts(), "no alert in a healthy cluster")
 
         cluster.run_command("rollout", "v2")

@@ -9,8 +9,9 @@ import numpy as np
 import pytest
 from harness import make_catalog, make_queries, run_lockstep, wait_until
 from harness.admin import call_admin_service
+from harness.commands import run_commands, run_refused_command
+from harness.write_calls import write_changes
 from lockstep.v1 import admin_pb2
-from test_rollback_writes import run_commands, write_changes
 
 CATALOG = make_catalog()
 
@@ -22,10 +23,6 @@ def cluster(start_cluster):
 
 def get_active_version(cluster):
     return cluster.get_status()["active"]["version"]
-
-
-def run_refused_command(cluster, *arguments):
-    return cluster.run_command(*arguments, expected_status=1).stderr
 
 
 def test_unnamed_commands_print_the_named_one_and_change_nothing(store, cluster):

@@ -170,7 +170,7 @@ def test_full_disk_serves_from_memory(cluster):
     assert node.get_metric("lockstep_failed_cache_writes_total") >= 2 * SHARD_COUNT
 
 
-def test_segment_cache_leaves_room_on_a_small_disk(cluster):
+def test_segment_cache_leaves_free_space_on_a_small_disk(cluster):
     if not can_create_namespaces():
         skip_outside_ci("cannot create a mount namespace")
     node = cluster.nodes[0]

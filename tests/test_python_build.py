@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 from harness import make_catalog
 from harness.binary import BINARY
+from harness.store import read_segments
 
 ROW_COUNT = 40_000
 CATALOG = make_catalog(
@@ -19,11 +20,6 @@ CATALOG = make_catalog(
     tags=[["größe:48", "in stock"][: row % 3] for row in range(ROW_COUNT)],
 )
 OPTIONS = {"shard_count": CATALOG.shard_count, "binary": BINARY}
-
-
-def read_segments(store, name):
-    """Segments are content-addressed, so equal entries mean equal ids, vectors and tags."""
-    return json.loads((store.path / f"manifests/{name}.json").read_text())["segments"]
 
 
 @pytest.fixture

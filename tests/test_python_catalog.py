@@ -17,7 +17,7 @@ SPACE = "model-a"
 NOW_NS = 1_700_000_000_000_000_000
 
 
-def connect(cluster):
+def connect_client(cluster):
     return lockstep.Client(lockstep.read_router_addresses(cluster.cluster_file), timeout_s=30)
 
 
@@ -35,7 +35,7 @@ def cluster(start_module_cluster):
 
 @pytest.fixture(scope="module")
 def client(cluster):
-    with connect(cluster) as client:
+    with connect_client(cluster) as client:
         yield client
 
 
@@ -274,7 +274,7 @@ def test_absent_id_with_the_hash_of_a_present_one_names_nothing(store, start_clu
     SHOP.build_version(store, "v1", rows=np.arange(1, 50), shard_count=3)
     cluster = start_cluster()
     cluster.run_command("rollout", "v1")
-    with connect(cluster) as client:
+    with connect_client(cluster) as client:
         with pytest.raises(lockstep.NotFoundError, match=absent_id):
             client.search_similar(absent_id, 5)
         answer = client.search(QUERIES[0], 50, space=SPACE, exclude_ids=[absent_id])
@@ -326,7 +326,7 @@ def test_writes_tell_colliding_ids_apart(store, start_cluster):
         ({"delete_ids": [second_id]}, {first_id: 3}),
         ({"ids": [first_id], "attributes": {"price": [5]}}, {first_id: 5}),
     ]
-    with connect(cluster) as client:
+    with connect_client(cluster) as client:
         for changes, expected_prices in changes_and_prices:
             lockstep.write_columns(SPACE, cluster=cluster.cluster_file, binary=BINARY, **changes)
             answer = client.search([1.0], 300, space=SPACE, return_attributes=["price"])
@@ -341,7 +341,7 @@ def test_ivf_keeps_its_recall_and_the_limits(store, start_cluster):
     assert "ivf index" in summary
     cluster = start_cluster()
     cluster.run_command("rollout", "v1")
-    with connect(cluster) as client:
+    with connect_client(cluster) as client:
         for conditions in (
             {"filter": TagFilter(ranges=[Range("price", 19.99, 29.99)])},
             {"group_limit": GroupLimit("seller", 3)},
@@ -389,7 +389,7 @@ def test_negative_ids(store, start_cluster):
     cluster = start_cluster()
     cluster.run_command("rollout", "v1")
     expected_ids = [-(2**63), 0, 2**63 - 1]
-    with connect(cluster) as client:
+    with connect_client(cluster) as client:
         assert client.search([1.0], 6, space=SPACE).ids.tolist() == ids.tolist()
         assert client.search_similar(-1, 6, exclude_ids=[-5, 5]).ids.tolist() == expected_ids
     answer = post_search(cluster, item_id=-1, exclude_ids=["-5", 5])
@@ -397,7 +397,7 @@ def test_negative_ids(store, start_cluster):
     output = cluster.run_command("search", "--item-id", -1, "--exclude-ids", "-5,5").stdout
     assert [int(line.split()[1]) for line in output.splitlines()[1:]] == expected_ids
     cluster.run_command("blocklist", "add", -5)
-    with connect_admin(cluster) as admin, connect(cluster) as client:
+    with connect_admin(cluster) as admin, connect_client(cluster) as client:
         admin.block_ids([-1, 5])
         assert client.search([1.0], 6, space=SPACE).ids.tolist() == expected_ids
         with pytest.raises(ValueError, match="string ids"):
@@ -422,6 +422,6 @@ def test_refresh_keeps_the_columns_and_the_gate_notices_their_loss(store, start_
     assert "attribute" in cluster.run_command("rollout", "no-attributes", expected_status=1).stderr
     assert "price (string)" in cluster.run_command("rollout", "text", expected_status=1).stderr
     limit = GroupLimit("seller", 2)
-    with connect(cluster) as client:
+    with connect_client(cluster) as client:
         answer = client.search(QUERIES[0], 50, space=SPACE, group_limit=limit)
     assert answer.string_ids == SHOP.search_ids(QUERIES[0], 50, group_limit=limit)

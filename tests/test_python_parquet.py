@@ -13,64 +13,12 @@ import lockstep
 import numpy as np
 import pytest
 from harness.binary import BINARY, REPOSITORY
+from harness.parquet_datasets import OPTIONS, VECTORS, run_parquet, write_parts
 from harness.store import read_manifest
 
 pa = pytest.importorskip("pyarrow")
 pq = pytest.importorskip("pyarrow.parquet")
 parquet = pytest.importorskip("lockstep.parquet")
-
-VECTORS = np.arange(12, dtype=np.float32).reshape(4, 3)
-OPTIONS = {"shard_count": 2, "binary": BINARY}
-
-
-def write_parts(directory, *parts, **write_options):
-    """Each part has the next 2 rows, and the given columns instead of or beside id and vector."""
-    directory.mkdir(parents=True)
-    (directory / "_SUCCESS").touch()
-    (directory / ".part-0.parquet.crc").write_bytes(b"crc")
-    for index, columns in enumerate(parts):
-        rows = slice(2 * index, 2 * index + 2)
-        table = pa.table({"id": range(4)[rows], "vector": VECTORS[rows].tolist()} | columns)
-        pq.write_table(
-            table, directory / f"part-{index}.parquet", row_group_size=1, **write_options
-        )
-    pq.write_table(pa.table({"id": pa.nulls(0)}), directory / "part-empty.parquet")
-    return directory
-
-
-def serve_version(start_cluster, name):
-    """Returns a cluster on which the version is active, and takes vectors without probes."""
-    cluster = start_cluster()
-    cluster.run_command("rollout", name)
-    cluster.run_command("space", "create", "a", "--dimension=3", "--unverified")
-    return cluster
-
-
-def write_source(cluster, source, **options):
-    options |= {"cluster": cluster.cluster_file, "binary": BINARY}
-    return parquet.write_from_parquet("a", source, **options)
-
-
-def write_row(cluster, path, row, **options):
-    pq.write_table(pa.table({name: [value] for name, value in row.items()}), path)
-    write_source(cluster, path, vector_column="vector" if "vector" in row else None, **options)
-
-
-def search_items(cluster, **options):
-    """Returns the ids of all items, and the Answer."""
-    addresses = lockstep.read_router_addresses(cluster.cluster_file)
-    with lockstep.Client(addresses, timeout_s=30) as client:
-        answer = client.search(np.ones(3), 10, space="a", **options)
-    return answer.string_ids or answer.ids.tolist(), answer
-
-
-def list_ids(cluster, *tags):
-    return sorted(search_items(cluster, filter=lockstep.TagFilter(all_of=tags))[0])
-
-
-def get_prices(cluster):
-    ids, answer = search_items(cluster, return_attributes=["price"])
-    return dict(zip(ids, answer.attributes["price"].tolist(), strict=True))
 
 
 def check_equal_versions(store, source, parquet_options, **array_inputs):
@@ -289,85 +237,6 @@ def test_sigterm_ends_the_builder_and_removes_the_converted_files(tmp_path):
     assert exit_status == 128 + signal.SIGTERM
 
 
-def test_write_keeps_the_tags_of_other_columns(store, start_cluster, tmp_path):
-    columns = {
-        "color": ["red"] * 2,
-        "stock": ["yes"] * 2,
-        "labels": [["sale=1"]] * 2,
-        "flags": ["new"] * 2,
-    }
-    source = write_parts(tmp_path / "all", {"id": ["a", "b"], **columns})
-    options = {"prefixed_tag_columns": ["color", "stock"], "tag_column": ["labels", "flags"]}
-    parquet.build_version_from_parquet(store.uri, "v0", "a", source, **options, binary=BINARY)
-    refresh = options | {"prefixed_tag_columns": ["stock"], "refresh_shards": range(48)}
-    with pytest.raises(lockstep.BuildError, match="--tag-field color, which the refreshed"):
-        parquet.build_version_from_parquet(
-            store.uri, "v1", "a", source, base="v0", **refresh, binary=BINARY
-        )
-    cluster = serve_version(start_cluster, "v0")
-
-    def write_tags(item_id, **values):
-        supplied = {key: [name for name in options[key] if name in values] for key in options}
-        write_row(cluster, tmp_path / "changes.parquet", {"id": item_id} | values, **supplied)
-
-    with pytest.raises(lockstep.WriteError, match=r"also needs --tag-field \*flags"):
-        write_tags("a", labels="old")
-    write_tags("c", stock="no")
-    write_tags("a", stock="no")
-    write_tags("a", labels="old", flags="used")
-    assert list_ids(cluster) == ["a", "b"]
-    assert list_ids(cluster, "color=red", "stock=no", "old", "used") == ["a"]
-    for tag in ["stock=yes", "sale=1", "new"]:
-        assert list_ids(cluster, tag) == ["b"]
-    with pytest.raises(lockstep.WriteError, match="add --tag-field 'color'"):
-        write_tags("b", labels="color=blue", flags="used")
-
-
-def test_null_keeps_the_stored_value_unless_it_is_cleared(store, start_cluster, tmp_path):
-    columns = {"id": ["a", "b"], "price": [1.5, 2.5], "stock": ["yes", "yes"]}
-    options = {"attribute_columns": ["price"], "prefixed_tag_columns": ["stock"]}
-    source = write_parts(tmp_path / "all", columns)
-    parquet.build_version_from_parquet(store.uri, "v1", "a", source, **options, **OPTIONS)
-    cluster = serve_version(start_cluster, "v1")
-    path = tmp_path / "changes.parquet"
-    pq.write_table(pa.table(columns | {"price": [None, 3], "stock": [None, "no"]}), path)
-    write_source(cluster, path, vector_column=None, **options)
-    assert get_prices(cluster) == {"a": 1.5, "b": 3}
-    assert (list_ids(cluster, "stock=yes"), list_ids(cluster, "stock=no")) == (["a"], ["b"])
-    flags = ["--vector-column=", "--attribute-column=price", "--prefixed-tag-column=stock"]
-    result = run_parquet_write(cluster, "--source", path, "--clear-missing", *flags)
-    assert "wrote 2 changes" in result.stdout, result.stderr
-    assert get_prices(cluster) == {"a": None, "b": 3}
-    assert (list_ids(cluster, "stock=yes"), list_ids(cluster, "stock=no")) == ([], ["b"])
-
-
-def test_error_of_a_write_names_the_part_and_changes_nothing(store, start_cluster, tmp_path):
-    source = write_parts(tmp_path / "all", {"price": [1.5, 2.5]})
-    options = {"attribute_columns": ["price"]}
-    parquet.build_version_from_parquet(store.uri, "v1", "a", source, **options, **OPTIONS)
-    cluster = serve_version(start_cluster, "v1")
-    source = write_parts(tmp_path / "changes", {"price": [7.0, 8.0]}, {"price": [1.0, np.inf]})
-    with pytest.raises(lockstep.WriteError, match=r"part-1\.parquet: column 'price': row 1"):
-        write_source(cluster, source, **options)
-    assert get_prices(cluster) == {0: 1.5, 1: 2.5}
-
-
-@pytest.mark.parametrize("ids", [[1, 2], ["a", "b"]])
-def test_write_without_rows_applies_only_its_deletions(store, start_cluster, tmp_path, ids):
-    source = write_parts(tmp_path / "all", {"id": ids, "price": [1.5, 2.5], "tags": ["a", "b"]})
-    options = {"attribute_columns": ["price"], "tag_column": "tags"}
-    parquet.build_version_from_parquet(store.uri, "v1", "a", source, **options, **OPTIONS)
-    cluster = serve_version(start_cluster, "v1")
-    empty_source = write_parts(tmp_path / "empty")
-    options["probes"] = np.random.default_rng(0).standard_normal((8, 3))
-    for _ in range(2):
-        write_source(cluster, empty_source, **options)
-        assert get_prices(cluster) == {ids[0]: 1.5, ids[1]: 2.5}
-        (empty_source / "part-empty.parquet").unlink(missing_ok=True)
-    write_source(cluster, empty_source, delete_ids=ids[:1], **options)
-    assert get_prices(cluster) == {ids[1]: 2.5}
-
-
 def test_enum_members_name_columns_by_their_values(store, tmp_path):
     source = write_parts(tmp_path / "all", {"color": ["red", "blue"], "price": [1.5, 2.5]})
     names = enum.Enum("Column", {"COLOR": "color", "PRICE": "price"}, type=str)
@@ -377,34 +246,8 @@ def test_enum_members_name_columns_by_their_values(store, tmp_path):
     assert "Column." not in manifest and '"price"' in manifest
 
 
-def run_parquet(*arguments):
-    return subprocess.run(
-        [sys.executable, "-m", "lockstep.parquet", f"--binary={BINARY}", *map(str, arguments)],
-        env=os.environ | {"PYTHONPATH": str(REPOSITORY / "python")},
-        capture_output=True,
-        text=True,
-    )
-
-
 def run_parquet_command(store, *arguments):
     return run_parquet(f"--store={store.uri}", "--version=v1", "--space=a", *arguments)
-
-
-def run_parquet_write(cluster, *arguments):
-    return run_parquet("--write", f"--cluster={cluster.cluster_file}", "--space=a", *arguments)
-
-
-def test_write_without_rows_applies_the_deletions_of_a_config_file(tmp_path, store, start_cluster):
-    source = write_parts(tmp_path / "all", {"id": [1, 2]})
-    parquet.build_version_from_parquet(store.uri, "v1", "a", source, binary=BINARY)
-    cluster = serve_version(start_cluster, "v1")
-    np.save(tmp_path / "sold.npy", [1])
-    (tmp_path / "job.toml").write_text(f'delete-ids = "{tmp_path}/sold.npy"')
-    source = write_parts(tmp_path / "empty")
-    result = run_parquet_write(cluster, "--source", source, f"--config={tmp_path}/job.toml")
-    assert list_ids(cluster) == [2], result.stderr
-    result = run_parquet_write(cluster, "--source", write_parts(tmp_path / "new", {"id": [3, 4]}))
-    assert list_ids(cluster) == [2, 3, 4], result.stderr
 
 
 def test_upsert_flag_names_its_replacement(tmp_path, store):
@@ -452,26 +295,6 @@ def test_wrong_page_checksum_is_an_error(tmp_path, store):
     part.write_bytes(part.read_bytes().replace(b"sku-b", b"sku-c"))
     with pytest.raises(ValueError, match=r"part-0.parquet.*checksum"):
         parquet.build_version_from_parquet(store.uri, "v1", "a", source, **OPTIONS)
-
-
-@pytest.mark.parametrize("prefixed_columns", [[], ["stock"]])
-def test_only_tag_column_of_the_base_is_not_erased(
-    store, start_cluster, tmp_path, prefixed_columns
-):
-    columns = {"category": ["bags"] * 2, "promotion": ["sale"] * 2, "stock": [True] * 2}
-    source = write_parts(tmp_path / "base", columns)
-
-    def build_version(name, source, **options):
-        parquet.build_version_from_parquet(store.uri, name, "a", source, **options, **OPTIONS)
-
-    build_version("v1", source, tag_column="category", prefixed_tag_columns=prefixed_columns)
-    with pytest.raises(lockstep.BuildError, match=r"--tag-field \*category"):
-        build_version("v2", source, base="v1", refresh_shards=[0, 1], prefixed_tag_columns="stock")
-    cluster = serve_version(start_cluster, "v1")
-    with pytest.raises(lockstep.WriteError, match=r"--tag-field \*category"):
-        write_source(cluster, source, tag_column="promotion")
-    write_source(cluster, source, prefixed_tag_columns=["stock"])
-    assert list_ids(cluster, "bags", "stock=true") == [0, 1]
 
 
 @pytest.mark.parametrize(

@@ -60,7 +60,7 @@ def convert_to_space(vectors, space):
 
 
 class Pipeline:
-    """Builds and writes from Parquet, and remembers the catalog at each log position."""
+    """Builds and writes from Parquet, and records the catalog at each log position."""
 
     def __init__(self, cluster, admin, directory):
         self._cluster = cluster

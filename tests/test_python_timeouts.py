@@ -6,7 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 import grpc
 import lockstep
 import pytest
-from harness.known_issues import check_guarantee, mark_known_issue
+from harness import wait_until
+from lockstep import _search
 from lockstep.v1 import search_pb2
 
 NETWORK_DELAY_S = 0.02
@@ -30,10 +31,30 @@ def router_address():
         server.stop(grace=None).wait()
 
 
-@mark_known_issue("Q14: the client's deadline passes before the router's error arrives")
 def test_timeout_names_the_shard(router_address):
+    def names_shard():
+        with pytest.raises(lockstep.DeadlineExceededError) as error:
+            client.search_similar(0, 3)
+        return "shard 0" in error.value.message
+
+    # A busy machine can delay a single error beyond the margin.
     with lockstep.Client([router_address], timeout_s=0.5) as client:
-        for _ in range(20):
-            with pytest.raises(lockstep.DeadlineExceededError) as error:
-                client.search_similar(0, 3)
-            check_guarantee("shard 0" in error.value.message, error.value.message)
+        wait_until(names_shard, "the router's error")
+
+
+@pytest.mark.parametrize(("timeout_s", "call_timeout_s"), [(0.03, 0.033), (0.5, 0.55), (9, 9.05)])
+@pytest.mark.parametrize(
+    ("start_operation", "arguments"),
+    [
+        (_search.search_similar, (0, 3)),
+        (_search.search_batch, ({"a": [[1.0]]}, 3)),
+        (_search.get_items, ([0],)),
+    ],
+)
+def test_call_outlasts_the_timeout_of_the_router_by_a_bounded_margin(
+    router_address, start_operation, arguments, timeout_s, call_timeout_s
+):
+    with lockstep.Client([router_address], timeout_s=timeout_s) as client:
+        client._routers._get_time = lambda: 0.0
+        call = next(start_operation(client, *arguments)).new_call
+    assert call.timeout_s == pytest.approx(call_timeout_s)

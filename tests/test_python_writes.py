@@ -302,7 +302,7 @@ def test_change_of_model_with_dual_writes_a_backfill_and_a_rollback(start_cluste
         ({"delete": {"id": 1}}, TypeError, "expected a Put"),
         (Delete(1.0), TypeError, "float"),
         (Put(1, np.ones(DIMENSION)), TypeError, "mapping from space to vector"),
-        (Put(1, {"a": [[1.0]]}), ValueError, "expected 1 axes"),
+        (Put(1, {"a": [[1.0]]}), ValueError, "expected ndim=1"),
         (Put(1, content="text"), ValueError, "no encoders"),
         (Update(1, add_tags="sale"), TypeError, "add_tags is the string"),
         (Update(1, attributes={"price": [1]}), TypeError, "attribute 'price'"),
@@ -314,6 +314,8 @@ def test_malformed_change_is_named_and_not_sent(router, change, error_type, expe
     with lockstep.WriteClient(router.address) as writer:
         with pytest.raises(error_type, match=f"change 1: .*{expected_message}"):
             writer.write([Delete(0), change])
+        with pytest.raises(TypeError, match="changes is one Delete"):
+            writer.write(Delete(0))
         writer.write([])
     assert [len(request.changes) for request in router.requests] == [0]
 

@@ -16,7 +16,7 @@ from lockstep.v1 import search_pb2
 SPACE = "model-a"
 
 
-def connect(cluster):
+def connect_client(cluster):
     addresses = lockstep.read_router_addresses(cluster.cluster_file)
     return lockstep.Client(addresses, timeout_s=120, hedging=False)
 
@@ -47,7 +47,7 @@ def test_equal_scores_ascend_by_signed_id(store, start_cluster, index):
     cluster.run_command("rollout", "v1")
     tied_ids = sorted(ids[:600].tolist())
     assert tied_ids[10] < 0 < tied_ids[100]
-    with connect(cluster) as client:
+    with connect_client(cluster) as client:
         for k in (1, 10, 100, 600):
             answer = client.search(vectors[0], k, space=SPACE, return_attributes=["group"])
             assert answer.ids.tolist() == tied_ids[:k]
@@ -79,7 +79,7 @@ def test_many_blocked_string_ids_take_one_further_pass(store, start_cluster, ind
 
         query_count = count_queries()
         pass_count = router.get_metric("lockstep_router_replans_total")
-        with connect(cluster) as client:
+        with connect_client(cluster) as client:
             answer = client.search(vectors[0], 100, space=SPACE)
         assert len(set(answer.string_ids) & set(ranked_ids[8000:8100])) >= 90
         assert len(answer.string_ids) == 100
@@ -98,7 +98,7 @@ def test_many_excluded_string_ids_take_one_further_pass(store, start_cluster, in
     cluster = start_cluster(routers=1)
     cluster.run_command("rollout", "v1")
     found_count = 0
-    with connect(cluster) as client:
+    with connect_client(cluster) as client:
         for vector in vectors[:20]:
             ranked_ids = [ids[row] for row in np.argsort(-(vectors @ vector))]
             answer = client.search(vector, 10, space=SPACE, exclude_ids=ranked_ids[:3000])
@@ -123,7 +123,7 @@ def test_passes_grow_if_nodes_get_only_part_of_the_exclusions(store, start_clust
     ranked_ids = [ids[row] for row in np.argsort(-(vectors @ vectors[0]))]
     # Sub-queries carry 4 MiB, or 16,385 of these ids.
     options = {"exclude_ids": ranked_ids[:20_000], "return_attributes": list(attributes)}
-    with connect(cluster) as client:
+    with connect_client(cluster) as client:
         answer = client.search(vectors[0], 10, space=SPACE, **options)
     assert len(set(answer.string_ids) & set(ranked_ids[20_000:20_100])) == 10
     [router] = cluster.routers
@@ -152,7 +152,7 @@ def test_large_attributes_are_fetched_in_parts(store, start_cluster):
     build_version(store, vectors, "exact", attributes=attributes)
     cluster = start_cluster(nodes=1, replicas=1, routers=1)
     cluster.run_command("rollout", "v1")
-    with connect(cluster) as client:
+    with connect_client(cluster) as client:
         client.search(vectors[0], 10_000, space=SPACE, return_attributes=list(attributes))
     [router] = cluster.routers
     wait_until(lambda: router.get_metric("lockstep_router_queries_total", code="OK"), "metrics")
@@ -173,7 +173,7 @@ def test_short_attributes_take_few_fetches(store, start_cluster):
         return cluster.nodes[0].get_metric("lockstep_node_sub_queries_total")
 
     earlier_count = count_sub_queries()
-    with connect(cluster) as client:
+    with connect_client(cluster) as client:
         answer = client.search(vectors[0], 10_000, space=SPACE, return_attributes=list(attributes))
     assert list(answer.attributes["text15"]) == [values[row] for row in answer.ids]
     # One search, a first part of 512 hits, and three of up to 4,096.
@@ -211,7 +211,7 @@ def test_fetched_attributes_belong_to_their_hits(store, start_cluster, index, ha
     body = {"changes": changes, "wait_until_visible": True}
     assert cluster.routers[0].request_http("POST", "/v1/write", json=body).json()["errors"] == []
     names = list(make_text_attributes(0))
-    with connect(cluster) as client:
+    with connect_client(cluster) as client:
         for options in [{}, {"group_limit": lockstep.GroupLimit("group", 2)}]:
             expected = client.search(vectors[0], 4000, space=SPACE, **options)
             answer = client.search(
@@ -238,7 +238,7 @@ def test_node_dies_while_attributes_are_fetched(store, start_cluster, replicas):
     def count_sub_queries(node):
         return node.get_metric("lockstep_node_sub_queries_total", outcome="ok")
 
-    with connect(cluster) as client, ThreadPoolExecutor(1) as executor:
+    with connect_client(cluster) as client, ThreadPoolExecutor(1) as executor:
         search = executor.submit(client.search, vectors[0], 10_000, **options)
         # The search has at most two rounds.
         wait_until(lambda: max(map(count_sub_queries, cluster.nodes)) > 2, "a fetch")
@@ -301,7 +301,7 @@ def test_batch_limit_of_strings_does_not_count_integer_ids_and_scores(store, sta
     cluster = start_cluster(nodes=1, replicas=1, routers=1)
     cluster.run_command("rollout", "v1")
     # 3,000,000 hits have 31 MiB of strings, and 72 MiB in all.
-    with connect(cluster) as client:
+    with connect_client(cluster) as client:
         answers = client.search_batch(np.tile(vectors[0], (300, 1)), len(ids), space=SPACE)
     assert [len(answer.ids) for answer in answers] == [len(ids)] * 300
     assert sorted(answers[-1].string_ids) == ids

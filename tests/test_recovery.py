@@ -1,4 +1,4 @@
-"""The procedures of docs/recovery.md."""
+"""The procedures of docs/operations/recovery.md."""
 
 import re
 

@@ -2,6 +2,7 @@
 
 import pytest
 from harness import make_catalog, wait_until
+from harness.commands import run_refused_command
 
 
 @pytest.fixture
@@ -19,14 +20,10 @@ def get_activation(cluster):
     return status["active"]["version"], status["epoch"]
 
 
-def run_refused(cluster, *arguments):
-    return cluster.run_command(*arguments, expected_status=1).stderr
-
-
 def test_second_rollback_changes_nothing(cluster):
     assert "v1: active, epoch 3" in cluster.run_command("rollback", "--from", "v2").stdout
     assert "the active version is v1" in cluster.run_command("rollback", "--from", "v2").stdout
-    run_refused(cluster, "rollback", "--from", "")
+    run_refused_command(cluster, "rollback", "--from", "")
     assert get_activation(cluster) == ("v1", 3)
     cluster.run_command("rollback", "--from", "v1")
     assert get_activation(cluster) == ("v2", 4)
@@ -35,7 +32,7 @@ def test_second_rollback_changes_nothing(cluster):
 @pytest.mark.parametrize("version", ["truncated", "never-built"])
 def test_rollback_after_a_failed_rollout_keeps_the_active_version(cluster, store, version):
     store.build_version("truncated", make_catalog(100))
-    run_refused(cluster, "rollout", version)
+    run_refused_command(cluster, "rollout", version)
     cluster.controllers[0].restart()
     assert "nothing changed" in cluster.run_command("rollback", "--from", version).stdout
     assert get_activation(cluster) == ("v2", 2)
@@ -49,12 +46,12 @@ def test_activate_releases_only_the_intended_version(cluster):
     cluster.run_command("abort", "v3")
     cluster.run_command("rollout", "v4", "--hold")
     assert "activate v4" in cluster.run_command("activate", expected_status=2).stderr
-    assert "the held version is v4" in run_refused(cluster, "activate", "v3")
+    assert "the held version is v4" in run_refused_command(cluster, "activate", "v3")
     assert get_activation(cluster) == ("v2", 2)
     cluster.run_command("activate", "v4")
     # A retried job succeeds, and activates nothing.
     cluster.run_command("activate", "v4")
-    run_refused(cluster, "activate", "v3")
+    run_refused_command(cluster, "activate", "v3")
     assert get_activation(cluster) == ("v4", 3)
 
 

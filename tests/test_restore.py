@@ -1,5 +1,6 @@
 """`lockstep restore` returns to a restored store what the processes hold."""
 
+import contextlib
 import shutil
 import socket
 import threading
@@ -21,6 +22,7 @@ from harness.recovery import (
     wait_for_live_nodes,
     wait_for_problem,
 )
+from harness.write_calls import send_write
 from lockstep.v1 import admin_pb2
 
 pytestmark = pytest.mark.slow
@@ -280,6 +282,27 @@ def test_restore_of_an_intact_store_changes_only_the_epoch(cluster):
     make_changes(cluster)
     assert "recovered 0 log entries" in cluster.run_command("restore").stdout
     check_changes(cluster)
+
+
+def test_restore_succeeds_beside_an_append_of_the_previous_term(cluster):
+    is_stopped = threading.Event()
+
+    def delete_items(server):
+        while not is_stopped.is_set():
+            with contextlib.suppress(SearchError):
+                send_write(server, {"changes": [{"delete": {"id": "100"}}]})
+
+    streams = [threading.Thread(target=delete_items, args=[server]) for server in cluster.servers]
+    for stream in streams:
+        stream.start()
+    try:
+        for _ in range(10):
+            cluster.run_command("blocklist", "add", 2)
+            cluster.run_command("restore")
+    finally:
+        is_stopped.set()
+        for stream in streams:
+            stream.join()
 
 
 def test_repeated_restore_request_raises_the_epoch_once(cluster):

@@ -255,6 +255,27 @@ def test_later_write_supersedes_a_lost_one_and_reused_positions_are_refused(clus
     assert "has reused" in cluster.run_command("rollout", "v4", expected_status=1).stderr
 
 
+def test_position_read_after_the_merge_of_a_longer_fork_is_accepted(cluster, store):
+    *empty, holder = cluster.servers
+    backup = ClusterBackup(cluster)
+    for _ in range(40):
+        delete_item(holder, 5)
+    lost_position = int(cluster.run_command("log-position").stdout)
+    restore_with_empty_disks(cluster, backup, empty)
+    wait_for_answer(cluster, empty[0])
+    delete_item(empty[0], 6)
+    assert int(cluster.run_command("log-position").stdout) < lost_position - 20
+    merge_processes(cluster, [holder])
+
+    store.build_version("v4", CATALOG, log_position=int(cluster.run_command("log-position").stdout))
+    check_items_are_absent(cluster, [5, 6])
+    delete_item(empty[0], 7)
+    cluster.run_command("rollout", "v4")
+    check_items_are_absent(cluster, [7])
+    store.build_version("v5", CATALOG, log_position=lost_position)
+    assert "has reused" in cluster.run_command("rollout", "v5", expected_status=1).stderr
+
+
 def build_version_after_writes(cluster, copy_path):
     """Builds v4 from an export after 20 writes, and copies the store to copy_path."""
     for _ in range(20):

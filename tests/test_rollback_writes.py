@@ -9,6 +9,8 @@ import pytest
 from harness import make_catalog
 from harness.binary import BINARY
 from harness.blocked_reads import BlockedFile, get_manifest_blob_path
+from harness.commands import run_commands
+from harness.write_calls import make_vector, write_changes
 
 ITEM_COUNT = 600
 VECTORS = make_catalog(ITEM_COUNT).vectors
@@ -22,27 +24,12 @@ def cluster(start_cluster):
     return start_cluster(nodes=2, replicas=2, routers=1)
 
 
-def write_changes(cluster, *changes):
-    body = {"changes": changes, "wait_until_visible": True}
-    response = cluster.routers[0].request_http("POST", "/v1/write", json=body)
-    assert response.status_code == 200 and not response.json().get("errors"), response.text
-
-
-def run_commands(cluster, *commands):
-    for command in commands:
-        cluster.run_command(*command.split())
-
-
 def build_export(store, name, space="a", ids=INTEGER_IDS, price=20.0, **options):
     prices = [price] * len(ids) if isinstance(price, str) else np.full(len(ids), price)
     options |= {"ids": ids, "attributes": {"price": prices}, "tags": [["new"]] * len(ids)}
     lockstep.build_version(
         store.uri, name, space, VECTORS, binary=BINARY, log_position=0, **options
     )
-
-
-def make_vector(space, values):
-    return {"space": space, "values": values.tolist()}
 
 
 def read_items(cluster, version, space="a", **options):

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 from harness import BackgroundLoad, SearchError, make_catalog, make_queries
 from harness.replicas import ReplicaCountMonitor, has_replica_count
+from harness.store import get_segment_path
 
 QUERIES = {"model-a": make_queries(20), "model-b": make_queries(20, seed=1001)}
 COLD_FAULTS = {"cold_slowdown": 20, "cold_duration_ms": 6000}
@@ -17,11 +18,6 @@ COLD_FAULTS = {"cold_slowdown": 20, "cold_duration_ms": 6000}
 def build_two_spaces(store, **fields):
     store.build_version("v1", make_catalog(**fields))
     store.build_version("v2", make_catalog(seed=1, space="model-b", **fields))
-
-
-def get_segment_path(store, version, shard, part="blob"):
-    manifest = json.loads((store.path / "manifests" / f"{version}.json").read_text())
-    return store.path / "objects" / manifest["segments"][shard][part]["digest"]
 
 
 def start_rationed_cluster(start_cluster, factor, **flags):

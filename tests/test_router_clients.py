@@ -64,7 +64,7 @@ def make_message(payload, is_compressed=False):
 
 
 @contextlib.contextmanager
-def connect(cluster, send_preface=True):
+def open_connection(cluster, send_preface=True):
     host, port = cluster.routers[0].grpc_address.rsplit(":", 1)
     with socket.create_connection((host, int(port)), timeout=60) as connection:
         if send_preface:
@@ -126,14 +126,14 @@ def test_bad_call_gets_a_status(cluster, path, payload, code):
     ],
 )
 def test_bad_message_ends_only_its_call(cluster, make_body):
-    with connect(cluster) as connection:
+    with open_connection(cluster) as connection:
         connection.sendall(make_call(1, make_body()))
         assert DATA not in read_frame_types(connection, is_end_of_call)
 
 
 @pytest.mark.parametrize("data", [b"GET / HTTP/1.1\r\n\r\n" * 2, random.Random(1).randbytes(4096)])
 def test_other_protocols_are_disconnected(cluster, data):
-    with connect(cluster, send_preface=False) as connection:
+    with open_connection(cluster, send_preface=False) as connection:
         connection.sendall(data)
         wait_for_close(connection)
 
@@ -141,7 +141,7 @@ def test_other_protocols_are_disconnected(cluster, data):
 def test_slow_senders_delay_nobody(cluster):
     call = make_call(1, make_message(make_request(QUERY).SerializeToString()))
     with contextlib.ExitStack() as stack:
-        connections = [stack.enter_context(connect(cluster)) for _ in range(200)]
+        connections = [stack.enter_context(open_connection(cluster)) for _ in range(200)]
         for offset in range(0, len(call), 50):
             for connection in connections:
                 connection.sendall(call[offset : offset + 50])
@@ -151,7 +151,7 @@ def test_slow_senders_delay_nobody(cluster):
 
 def test_client_may_cancel_thousands_of_calls(cluster):
     message = make_message(make_request(QUERY, 1).SerializeToString())
-    with connect(cluster) as connection:
+    with open_connection(cluster) as connection:
         for stream_id in range(1, 4000, 2):
             cancellation = make_frame(RST_STREAM, 0, stream_id, struct.pack(">I", 8))
             connection.sendall(make_call(stream_id, message) + cancellation)
@@ -176,14 +176,17 @@ def test_cancelled_calls_do_not_fail_others_on_their_channel(cluster):
 
 def test_reset_of_an_unopened_stream_is_ignored(cluster):
     message = make_message(make_request(QUERY, 1).SerializeToString())
-    with connect(cluster) as connection:
+    with open_connection(cluster) as connection:
         connection.sendall(make_frame(RST_STREAM, 0, 1, bytes(4)) + make_call(3, message))
         assert DATA in read_frame_types(connection, is_end_of_call)
 
 
 @pytest.mark.slow
 def test_stalled_clients_are_disconnected(cluster):
-    with connect(cluster, send_preface=False) as silent, connect(cluster) as stalled:
+    with (
+        open_connection(cluster, send_preface=False) as silent,
+        open_connection(cluster) as stalled,
+    ):
         stalled.sendall(make_call(1, make_message(b"truncated")[:-1], flags=0))
         wait_for_close(silent)
         wait_for_close(stalled)

@@ -1,6 +1,8 @@
 """Hedging, failover, overload and restarts, as a router's clients see them."""
 
+import functools
 import shutil
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -20,14 +22,8 @@ QUERY = QUERIES[0]
 
 
 @pytest.fixture
-def start_serving(store, start_cluster):
-    def start(**flags):
-        store.build_version("v1", make_catalog())
-        cluster = start_cluster(**({"routers": 1, "enable_fault_injection": True} | flags))
-        cluster.run_command("rollout", "v1", "--wait-for=complete")
-        return cluster
-
-    return start
+def start_serving(start_serving_cluster):
+    return functools.partial(start_serving_cluster, routers=1, enable_fault_injection=True)
 
 
 def list_shards(cluster, node):
@@ -103,11 +99,18 @@ def test_overload_is_shed_and_ends(start_serving):
     for node in cluster.nodes:
         node.inject_faults(slowdown=200)
 
+    # Each response adds a client. A burst of all 64 would be admitted before any reply shows a
+    # queue, and a busy machine does not have its 2 s of CPU time within the timeout.
+    client_permits = threading.Semaphore(4)
+
     def search(_):
+        client_permits.acquire()
         try:
             cluster.search(QUERY, 300, transport="http")
         except SearchError as error:
             return error.code, error.http_status
+        finally:
+            client_permits.release(2)
         return "OK", 200
 
     with ThreadPoolExecutor(64) as pool:

@@ -139,6 +139,8 @@ def test_grpcurl_uses_reflection_and_health(cluster):
     request = json.dumps({"item_id": 5, "k": 3, "timeout_ms": 10_000})
     output = run_grpcurl(router, "lockstep.v1.SearchService/Search", flags=["-d", request])
     assert len(json.loads(output)["ids"]) == 3
+    status = run_grpcurl(cluster.controllers[0], "lockstep.v1.AdminService/GetStatus")
+    assert json.loads(status)["active"]["version"] == cluster.get_status()["active"]["version"]
 
 
 def test_spaces_through_a_rollout(store, start_cluster):

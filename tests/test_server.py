@@ -11,12 +11,9 @@ QUERIES = make_queries(50)
 
 
 @pytest.fixture
-def start_servers(store, start_cluster):
+def start_servers(start_serving_cluster):
     def start(server_count=3, **flags):
-        store.build_version("v1", make_catalog())
-        cluster = start_cluster(servers=server_count, enable_fault_injection=True, **flags)
-        cluster.run_command("rollout", "v1", "--wait-for=complete")
-        return cluster
+        return start_serving_cluster(servers=server_count, enable_fault_injection=True, **flags)
 
     return start
 

@@ -15,8 +15,8 @@ import numpy as np
 import pytest
 from harness import make_catalog, make_queries, run_lockstep
 from harness.search import make_request
+from harness.stock_channel import open_stock_channel
 from lockstep.v1 import search_pb2
-from test_go_client import open_stock_channel
 
 STALL_DELAY_S = 1
 # The client closes the connection after 3 s of silence.

@@ -7,8 +7,8 @@ import lockstep
 import pytest
 from harness import BackgroundLoad, make_catalog, make_queries, wait_until
 from harness.browser import list_texts, wait_for_text
+from harness.write_calls import write_changes
 from selenium.webdriver.common.by import By
-from test_rollback_writes import write_changes
 
 # The table cells and figures that span several lines, and whether the page exceeds the screen.
 LIST_LAYOUT_FAULTS = """

@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from harness import make_catalog
-from harness.recovery import delete_item
+from harness.recovery import delete_item, wait_for_problem
 
 
 @pytest.mark.parametrize("keeps_first_version", [True, False])
@@ -31,6 +31,25 @@ def test_a_new_version_can_become_active(store, start_cluster, keeps_first_versi
         arguments = ["rollout", "mislabelled", "--accept-content-change"]
         assert 'than version "v1"' in cluster.run_command(*arguments, expected_status=1).stderr
     cluster.run_command("rollout", "v3", "--accept-content-change")
+
+
+def test_lost_version_is_reported_and_stops_gc_only_while_it_is_resident(store, start_cluster):
+    catalog = make_catalog()
+    store.build_version("v1", catalog)
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1")
+    for path in {*store.path.glob("objects/*"), *store.path.glob("manifests/*")}:
+        path.unlink(missing_ok=True)
+    assert "the store lacks version v1" in wait_for_problem(cluster, "version_lost")
+    assert "v1" in cluster.run_command("gc", f"--store={store.uri}", expected_status=1).stderr
+
+    store.build_version("v2", catalog.perturb_shards(range(6)))
+    flags = ["--accept-content-change", "--retain=0s", "--wait-for=complete"]
+    cluster.run_command("rollout", "v2", *flags)
+    cluster.run_command("gc", f"--store={store.uri}")
+    cluster.wait_for_status(
+        lambda status: "version_lost" not in [problem["name"] for problem in status["problems"]]
+    )
 
 
 @pytest.mark.parametrize("other_shards", [range(6), [4]], ids=["all_shards", "one_shard"])

@@ -17,17 +17,6 @@ QUERY = make_queries(1)[0]
 BUSY_EXIT_STATUS = 75
 
 
-@pytest.fixture
-def start_serving_cluster(store, start_cluster):
-    def start(**flags):
-        store.build_version("v1", make_catalog())
-        cluster = start_cluster(**flags)
-        cluster.run_command("rollout", "v1", "--wait-for=complete")
-        return cluster
-
-    return start
-
-
 def pause_until_lease_ends(cluster, router):
     router.pause()
     cluster.wait_for_status(

@@ -13,7 +13,7 @@ from harness.etcd import restore_etcd_member, run_etcdctl
 from harness.files import get_file_sizes
 
 QUERY = make_queries(1)[0]
-# Twice what docs/deployment.md allows for a router without a blocklist.
+# Twice what docs/operations/sizing.md allows for a router without a blocklist.
 MAX_ROUTER_BYTES = 200 << 20
 BULK_IDS = range(10**7, 10**7 + 50_000)
 

@@ -1,7 +1,6 @@
 """The recall and the cost of ivf on catalogs whose topics are well separated."""
 
 import re
-import shutil
 from dataclasses import replace
 
 import numpy as np
@@ -9,7 +8,6 @@ import pytest
 from harness import measure_recall, run_lockstep
 from harness.catalog import Catalog
 from harness.known_issues import check_guarantee, mark_known_issue
-from harness.store import Store
 from harness.written_rows import add_rows
 
 pytestmark = pytest.mark.slow
@@ -39,13 +37,6 @@ class TopicModel:
 
 def make_topic_catalog(vectors):
     return Catalog(vectors, np.arange(len(vectors), dtype=np.uint64), shard_count=SHARD_COUNT)
-
-
-@pytest.fixture(scope="module")
-def module_store(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("store")
-    yield Store(directory)
-    shutil.rmtree(directory, ignore_errors=True)
 
 
 @pytest.fixture
@@ -124,9 +115,11 @@ def test_topic_with_fewer_than_k_items_meets_the_recall_target(cluster, base, k)
 
 
 @pytest.fixture(scope="module")
-def measure_refresh_cost(module_store):
+def measure_refresh_cost(module_store, request):
     """Returns a function that replaces variants, and returns how many more rows a query scans."""
-    model, row_count = TopicModel(1, topic_count=100, deviation=0.5), 60_000
+    seed = getattr(request, "param", 1)
+    model, row_count = TopicModel(seed, topic_count=100, deviation=0.5), 60_000
+    base_name = f"variants-{seed}"
 
     def draw_variants(count):
         return model.draw_groups(model.draw_rows(count // 10), 10, 0.1)
@@ -138,13 +131,13 @@ def measure_refresh_cost(module_store):
     base_vectors, queries = draw_variants(row_count), model.draw_rows(1500)
     new_vectors = draw_variants(6000)
     base_count = count_scanned_rows(
-        "variants", base_vectors, queries, shards=SHARD_COUNT, **IVF_FLAGS
+        base_name, base_vectors, queries, shards=SHARD_COUNT, **IVF_FLAGS
     )
 
     def measure_cost(replaced_count):
         vectors = np.vstack([new_vectors[:replaced_count], base_vectors[replaced_count:]])
-        flags = {"base": "variants", "refresh_shards": f"0-{SHARD_COUNT - 1}"}
-        return count_scanned_rows(f"variants-{replaced_count}", vectors, **flags) - base_count
+        flags = {"base": base_name, "refresh_shards": f"0-{SHARD_COUNT - 1}"}
+        return count_scanned_rows(f"{base_name}-{replaced_count}", vectors, **flags) - base_count
 
     return measure_cost
 
@@ -153,8 +146,13 @@ def test_large_refresh_of_product_variants_has_few_outliers(measure_refresh_cost
     assert measure_refresh_cost(6000) < 600
 
 
-@mark_known_issue("B4: the outlier detection takes the variants of a product for a new cluster")
 def test_small_refresh_of_product_variants_has_few_outliers(measure_refresh_cost):
+    assert measure_refresh_cost(2000) < 600
+
+
+@mark_known_issue("B4: a few variants that miss their product make outliers of all changed rows")
+@pytest.mark.parametrize("measure_refresh_cost", [2], indirect=True)
+def test_few_missed_variants_do_not_make_outliers_of_all_rows(measure_refresh_cost):
     row_count = measure_refresh_cost(2000)
     check_guarantee(row_count < 600, f"a query scans {row_count:.0f} more rows, expected under 600")
 

@@ -4,8 +4,8 @@ import signal
 
 from harness import make_catalog, wait_until
 from harness.blocked_reads import BlockedFile
-from test_rollback_writes import write_changes
-from test_rollouts import get_segment_path
+from harness.store import get_segment_path
+from harness.write_calls import write_changes
 
 
 def start_cluster_with_two_spaces(store, start_cluster):

@@ -7,7 +7,7 @@ import lockstep
 import numpy as np
 import pytest
 from harness import run_lockstep
-from test_rollback_writes import make_vector, write_changes
+from harness.write_calls import make_vector, write_changes
 
 STEP_COUNT = 30
 SHARD_COUNT = 4

@@ -15,12 +15,7 @@ from harness.item_model import (
     make_update,
 )
 from harness.replicas import has_replica_count
-from harness.store import read_manifest
-
-
-def count_segment_bytes(store, name):
-    segments = read_manifest(store, name)["segments"]
-    return sum(int(segment["blob"]["size_bytes"]) for segment in segments)
+from harness.store import count_segment_bytes
 
 
 @pytest.mark.parametrize("index", ["exact", "ivf"])

@@ -53,6 +53,26 @@ def check_whole_version(cluster, version):
             check_answer(answer, version, query, 10_000, filter=tag_filter)
 
 
+@pytest.mark.parametrize("first_id", [0, -1000], ids=["unsigned", "signed"])
+def test_integer_ids_are_read_from_text_files(store, start_cluster, tmp_path, first_id):
+    catalog = replace(CATALOG, ids=np.arange(first_id, first_id + ITEM_COUNT))
+    cluster, _ = start_serving(start_cluster, store, catalog)
+    rows = replace(catalog.select_rows([5, 2000]), tags=[["sale"]] * 2)
+    deleted_ids = catalog.ids[[7, 2001]]
+    for name, ids in [("ids.txt", rows.ids), ("deleted.txt", deleted_ids)]:
+        (tmp_path / name).write_text("".join(f"{item_id}\r\n" for item_id in ids))
+    run_write(
+        cluster, ids=tmp_path / "ids.txt", tags=rows.tags, delete_ids=tmp_path / "deleted.txt"
+    )
+
+    def list_ids(**fields):
+        answer = cluster.search(make_queries(1)[0], ITEM_COUNT, **fields)
+        return sorted(np.array(answer.ids, np.uint64).view(np.int64))
+
+    assert list_ids(filter={"all_of": ["sale"]}) == list(rows.ids)
+    assert list_ids() == list(np.setdiff1d(catalog.ids, deleted_ids))
+
+
 @pytest.mark.parametrize("metric", ["dot", "l2"])
 def test_chain_of_writes_serves_the_changed_catalog(store, start_cluster, metric):
     cluster, version = start_serving(start_cluster, store, replace(CATALOG, metric=metric))
@@ -179,11 +199,11 @@ def test_bad_input_is_refused_and_changes_nothing(store, start_cluster, tmp_path
     rotation = np.linalg.qr(make_queries(32))[0]
     whole_rows = {"ids": ids, "vectors": vectors, "tags": tags, "space": "model-a"}
     whole_rows["probes"] = PROBES
-    (tmp_path / "ids.txt").write_text("500\n501\n502\n")
+    (tmp_path / "ids.txt").write_text("500\n501\n0502\n")
     for changed_flags, message in [
         ({"vectors": vectors[:, :8], "probes": PROBES[:, :8]}, "dimension"),
         ({"vectors": vectors[:, :8]}, "the vectors have dimension 8"),
-        ({"delete_ids": tmp_path / "ids.txt"}, "--delete-ids takes an integer .npy file"),
+        ({"delete_ids": tmp_path / "ids.txt"}, "ids.txt: line 3"),
         ({"vectors": vectors * np.float32("nan")}, "row 0"),
         ({"vectors": vectors @ rotation, "probes": PROBES @ rotation}, "another encoder"),
         ({"probes": None}, "probes"),

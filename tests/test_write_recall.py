@@ -2,14 +2,12 @@
 
 import functools
 import re
-import shutil
 from dataclasses import replace
 
 import numpy as np
 import pytest
 from harness import run_lockstep
 from harness.catalog import Catalog
-from harness.store import Store
 from harness.written_rows import add_rows, put_vectors, send_changes
 from lockstep import get_default_shards
 
@@ -29,13 +27,6 @@ def arrays(tmp_path_factory):
     flags = [f"--items={ITEM_COUNT}", f"--dimension={DIMENSION}", "--query-count=200", "--seed=5"]
     run_lockstep("generate", f"--output={directory}", "--distribution=trained", *flags)
     return {path.stem: np.load(path) for path in directory.glob("*.npy")}
-
-
-@pytest.fixture(scope="module")
-def module_store(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("store")
-    yield Store(directory)
-    shutil.rmtree(directory, ignore_errors=True)
 
 
 @pytest.fixture

@@ -1,4 +1,4 @@
-# docs/monitoring.md says what to do about each alert. A standby controller exports zeros, so
+# docs/operations/monitoring.md says what to do about each alert. A standby controller exports zeros, so
 # cluster-wide gauges are read with max().
 groups:
   - name: lockstep-queries
@@ -121,6 +121,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The store has lost log entries; run lockstep restore
+      - alert: LockstepWritesFailing
+        expr: |
+          sum(rate(lockstep_router_writes_total{code!="OK"}[1m])) > 0.01 * sum(rate(lockstep_router_writes_total[1m]))
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanize }} writes per second fail"
       - alert: LockstepMemoryFull
         expr: max(lockstep_controller_problems{name="memory_full"}) > 0
         labels: {severity: critical}
@@ -147,6 +154,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A controller cannot write the store, so writes, takedowns and commands fail
+      - alert: LockstepVersionLost
+        expr: max(lockstep_controller_problems{name="version_lost"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The store lacks a version that the cluster serves
       - alert: LockstepEtcdOutOfSpace
         expr: max(lockstep_controller_problems{name="etcd_out_of_space"}) > 0
         for: 0s
@@ -186,7 +198,9 @@ groups:
         annotations:
           summary: Clients on the old encoder keep the previous version resident
       - alert: LockstepVersionStale
-        expr: max(lockstep_controller_epoch) > 0 and max(lockstep_controller_epoch) == max(lockstep_controller_epoch offset 3h)
+        expr: |
+          max by (alias) (lockstep_controller_activation_epoch)
+            == max by (alias) (lockstep_controller_activation_epoch offset 3h)
         labels: {severity: warning}
         annotations:
-          summary: No version has been activated for 3 hours
+          summary: No version of alias {{ $labels.alias }} has been activated for 3 hours

@@ -13,8 +13,8 @@
 
 #include "index/quantizer.h"
 #include "index/searcher.h"
-#include "manifest/manifest.h"
 #include "node/replicas/version_cache.h"
+#include "version/manifest.h"
 
 namespace lockstep::experiments {
 namespace {
@@ -97,9 +97,9 @@ void MeasureMemory(const std::filesystem::path& store_path, const node::LoadedVe
 
 absl::Status MeasureVersion(const std::string& store_path, const std::string& name) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto store, store::OpenStore(store_path));
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto stored, manifest::ReadManifest(*store, name));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto stored, version::ReadManifest(*store, name));
   cluster::LoadedManifest manifest{.manifest = stored.manifest,
-                                   .schema = manifest::GetSchema(stored.manifest)};
+                                   .schema = version::GetSchema(stored.manifest)};
   if (stored.manifest.has_quantizer()) {
     LOCKSTEP_ASSIGN_OR_RETURN(const auto bytes,
                               store::ReadBlob(*store, stored.manifest.quantizer()));

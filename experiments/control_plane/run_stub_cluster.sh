@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# Measures activations with three etcd members on loopback and stub nodes and routers. Then confines
-# them all to two cores for 15 s, stops the nodes for 6 s, and measures how long the nodes take to hold leases again.
+# Measures activations and the delivery of log entries with three etcd members on loopback and stub
+# nodes and routers. Then confines them all to two cores for 15 s, stops the nodes for 6 s, and
+# measures how long the nodes take to hold leases again.
 #
 #   cmake --build --preset release --target lockstep stub_cluster
 #   experiments/control_plane/run_stub_cluster.sh [NODES=1000] [SHARDS=480] [FIRST_PORT=23790] [FLAG...]
@@ -34,7 +35,17 @@ for index in 0 1 2 3; do
     --first-node $((index * node_count / 4)) >"$directory/nodes-$index.log" &
   pids+=($!)
 done
-timeout 240 "$build/stub_cluster" "${flags[@]}" --nodes "$node_count" --shards "$shard_count" | tail -n 10
+timeout 240 "$build/stub_cluster" "${flags[@]}" --nodes "$node_count" --shards "$shard_count" \
+  >"$directory/leader.log"
+grep -v '^appended' "$directory/leader.log" | tail -n 10
+awk -v node_count="$node_count" '
+  $1 == "appended" { append_time[$2] = $3; expected_count += node_count }
+  $1 == "received" && $2 in append_time {
+    ++received_count
+    if ($3 - append_time[$2] > worst_delay) worst_delay = $3 - append_time[$2]
+  }
+  END { printf "append to a node: worst %.0f ms, %d of %d received\n", 1000 * worst_delay, received_count, expected_count }
+' "$directory/leader.log" "$directory"/nodes-*.log
 echo "expired node leases: $(cat "$directory"/nodes-*.log | grep -c 'has expired' || true)"
 
 "$build/lockstep" controller --name controller --data-directory "$directory/controller" \

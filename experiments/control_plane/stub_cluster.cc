@@ -1,4 +1,4 @@
-// The real leader and real cluster::Member instances on a real etcd, without indexes or queries.
+// The real leader, and real members and log followers, on a real etcd without indexes or queries.
 // run_stub_cluster.sh runs the nodes in some processes, and the leader and routers in another.
 
 #include <spdlog/spdlog.h>
@@ -8,7 +8,8 @@
 #include <deque>
 
 #include "absl/synchronization/mutex.h"
-#include "change_log/log_service.h"
+#include "change_log/follower/log_follower.h"
+#include "change_log/follower/log_service.h"
 #include "cluster/etcd/etcd_client.h"
 #include "cluster/etcd/keys.h"
 #include "cluster/membership/member.h"
@@ -17,6 +18,8 @@
 #include "common/process.h"
 #include "controller/leader/leader.h"
 #include "controller/testing/test_versions.h"
+#include "net/grpc.h"
+#include "store/directory_store.h"
 
 namespace lockstep {
 namespace {
@@ -30,6 +33,66 @@ struct Flags {
   uint32_t shard_count = 480;
   uint32_t router_count = 16;
   uint32_t rollback_count = 10;
+  uint32_t entry_count = 50;
+};
+
+constexpr Duration kEntryInterval = 200ms;
+constexpr uint32_t kChangesPerEntry = 100;
+
+// run_stub_cluster.sh compares the times of all processes, which share the monotonic clock.
+void PrintLogEvent(std::string_view event, uint64_t position, TimePoint time) {
+  fmt::print("{} {} {:.4f}\n", event, position, ToSeconds(time.time_since_epoch()));
+}
+
+std::unique_ptr<store::Store> OpenSharedStore(const Flags& flags) {
+  auto store = store::OpenStore(flags.server.data_directory / "store").value();
+  LOCKSTEP_CHECK(store->CreateIfAbsent().ok());
+  return store;
+}
+
+std::shared_ptr<change_log::LogSource> ConnectLogSource(const std::string& address) {
+  return change_log::ConnectLogSource(address, {});
+}
+
+// Serves a log on a free loopback port.
+class LogServer {
+ public:
+  explicit LogServer(change_log::LogService::SourceGetter get_source)
+      : service_(std::move(get_source)),
+        server_(StartGrpcServer(
+                    {"127.0.0.1", 0}, {}, Audience::kCluster,
+                    [&](grpc::ServerBuilder& builder) { builder.RegisterService(&service_); })
+                    .value()) {}
+
+  std::string GetAddress() const { return fmt::format("127.0.0.1:{}", server_.port); }
+
+ private:
+  change_log::LogService service_;
+  GrpcServer server_;
+};
+
+// Follows and serves the log as a node does, and prints when each entry arrives. Never stopped.
+class StubFollower : public change_log::LogSubscriber {
+ public:
+  StubFollower(const ServerOptions& server, store::Store& store)
+      : local_store_(store::OpenDirectoryStore(server.data_directory / "log")),
+        follower_(
+            change_log::LogFollower::Start({GetThreadScheduler(), store, *local_store_,
+                                            server.cluster_name, server.name, ConnectLogSource},
+                                           *this)),
+        server_([this] { return follower_; }) {}
+
+  void FollowTable(const cluster::TablePointer& table) { follower_->FollowTable(table); }
+  std::string GetAddress() const { return server_.GetAddress(); }
+
+  void ApplyEntry(const change_log::EntryPointer& entry) override {
+    PrintLogEvent("received", entry->GetPosition(), Clock::now());
+  }
+
+ private:
+  const std::unique_ptr<store::Store> local_store_;
+  const std::shared_ptr<change_log::LogFollower> follower_;
+  const LogServer server_;
 };
 
 internal::NodeReport MakeNodeReport(const internal::RoutingTable& table, const std::string& name,
@@ -37,7 +100,6 @@ internal::NodeReport MakeNodeReport(const internal::RoutingTable& table, const s
   internal::NodeReport report;
   report.set_zone(fmt::format("zone-{}", index % 3));
   report.set_query_address("127.0.0.1:1");
-  report.set_grpc_address("127.0.0.1:1");
   report.set_cluster_id(table.cluster_id());
   report.set_table_number(table.number());
   report.mutable_log()->set_is_caught_up(true);
@@ -73,15 +135,19 @@ internal::RouterReport MakeRouterReport(const internal::RoutingTable& table) {
 // A member that reports each table as applied at once.
 class StubMember {
  public:
-  StubMember(const Flags& flags, bool is_router, uint32_t index)
+  StubMember(const Flags& flags, store::Store& store, bool is_router, uint32_t index)
       : is_router_(is_router),
         index_(index),
         name_(fmt::format("{}-{}", is_router ? "router" : "node", index)) {
     ServerOptions server = flags.server;
     server.name = name_;
     server.data_directory /= name_;
-    auto member = cluster::Member::Start(
-        {server, is_router, [this](const cluster::TablePointer& table) { PublishReport(*table); }});
+    if (!is_router) follower_.emplace(server, store);
+    const auto adopt_table = [this](const cluster::TablePointer& table) {
+      if (follower_) follower_->FollowTable(table);
+      PublishReport(*table);
+    };
+    auto member = cluster::Member::Start({server, is_router, adopt_table});
     LOCKSTEP_CHECK(member.ok());
     {
       const absl::MutexLock lock(&mutex_);
@@ -108,6 +174,7 @@ class StubMember {
       return member_->PublishReport(cluster::kRouterKeyPrefix,
                                     MakeRouterReport(table).SerializeAsString());
     internal::NodeReport report = MakeNodeReport(table, name_, index_);
+    report.set_grpc_address(follower_->GetAddress());
     report.set_resident_set_bytes(++report_count_);
     member_->PublishReport(cluster::kNodeKeyPrefix, report.SerializeAsString());
   }
@@ -115,6 +182,7 @@ class StubMember {
   const bool is_router_;
   const uint32_t index_;
   const std::string name_;
+  std::optional<StubFollower> follower_;
   mutable absl::Mutex mutex_;
   uint64_t table_number_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t epoch_ ABSL_GUARDED_BY(mutex_) = 0;
@@ -124,9 +192,10 @@ class StubMember {
 };
 
 void RunNodes(const Flags& flags) {
+  const auto store = OpenSharedStore(flags);
   std::deque<StubMember> nodes;
   for (uint32_t index = 0; index < flags.node_count; ++index) {
-    nodes.emplace_back(flags, false, flags.first_node + index);
+    nodes.emplace_back(flags, *store, false, flags.first_node + index);
   }
   for (size_t index = 0;; ++index) {
     std::this_thread::sleep_for(Duration(1s) / nodes.size());
@@ -174,7 +243,21 @@ void PrintTimes(std::string_view label, std::vector<Duration> times) {
              ToSeconds(times[times.size() / 2]) * 1e3, ToSeconds(times.back()) * 1e3);
 }
 
-void MeasureActivations(Flags flags) {
+// Appends entries of deletions, and prints when each append began.
+void AppendEntries(change_log::LogWriter& writer, uint32_t entry_count) {
+  for (uint32_t entry = 0; entry < entry_count; ++entry) {
+    std::vector<v1::Change> changes(kChangesPerEntry);
+    for (uint32_t index = 0; index < kChangesPerEntry; ++index) {
+      changes[index].mutable_delete_()->set_id(std::to_string(entry * kChangesPerEntry + index));
+    }
+    const TimePoint start_time = Clock::now();
+    PrintLogEvent("appended", writer.AppendChanges(std::move(changes), {}).value().position(),
+                  start_time);
+    std::this_thread::sleep_until(start_time + kEntryInterval);
+  }
+}
+
+[[noreturn]] void RunLeader(Flags flags) {
   flags.server.name = "controller";
   // With a leader, each join would send a table to every node, which takes minutes on a few cores.
   cluster::EtcdClient etcd(flags.server.etcd_endpoints, flags.server.security,
@@ -184,16 +267,20 @@ void MeasureActivations(Flags flags) {
          flags.node_count) {
     std::this_thread::sleep_for(200ms);
   }
-  const auto store = store::OpenStore(flags.server.data_directory / "store").value();
-  LOCKSTEP_CHECK(store->CreateIfAbsent().ok());
-  const auto connect = [](const std::string& address) {
-    return change_log::ConnectLogSource(address, {});
-  };
-  controller::Leader leader(
-      etcd, *store, {.name = flags.server.name, .log = {flags.server.cluster_name, connect}});
+  const auto store = OpenSharedStore(flags);
+  std::atomic<controller::Leader*> started_leader = nullptr;
+  const LogServer log_server([&]() -> absl::StatusOr<std::shared_ptr<change_log::LogSource>> {
+    if (started_leader == nullptr) return absl::UnavailableError("the leader is starting");
+    return started_leader.load()->GetWriter();
+  });
+  controller::Leader leader(etcd, *store,
+                            {.name = flags.server.name,
+                             .log_address = log_server.GetAddress(),
+                             .log = {flags.server.cluster_name, ConnectLogSource}});
+  started_leader = &leader;
   std::deque<StubMember> routers;
   for (uint32_t index = 0; index < flags.router_count; ++index)
-    routers.emplace_back(flags, true, index);
+    routers.emplace_back(flags, *store, true, index);
   WaitForState(leader, [&](const controller::Snapshot& snapshot) {
     return snapshot.reports.nodes.size() == flags.node_count &&
            snapshot.reports.routers.size() == flags.router_count;
@@ -237,6 +324,10 @@ void MeasureActivations(Flags flags) {
   PrintTimes("command to the first router", first_switch_times);
   PrintTimes("command to the last router", switch_times);
   PrintTimes("command to active", command_times);
+  AppendEntries(*leader.GetWriter().value(), flags.entry_count);
+  std::this_thread::sleep_for(3s);
+  // The nodes' calls to log_server would outlive the leader.
+  std::quick_exit(0);
 }
 
 }  // namespace
@@ -244,7 +335,8 @@ void MeasureActivations(Flags flags) {
 
 int main(int argc, char** argv) {
   lockstep::Flags flags;
-  CLI::App command("Measures activations on a real etcd with stub nodes and routers");
+  CLI::App command(
+      "Measures activations and log delivery on a real etcd with stub nodes and routers");
   command.add_option("--etcd-endpoints", flags.server.etcd_endpoints)->required()->delimiter(',');
   command.add_option("--data-directory", flags.server.data_directory)->required();
   command.add_flag("--reserve-etcd-member", flags.server.reserves_etcd_member);
@@ -252,10 +344,11 @@ int main(int argc, char** argv) {
   command.add_option("--shards", flags.shard_count);
   command.add_option("--routers", flags.router_count);
   command.add_option("--rollbacks", flags.rollback_count);
+  command.add_option("--entries", flags.entry_count);
   const CLI::Option* first_node = command.add_option(
       "--first-node", flags.first_node, "Run nodes from this index on, and nothing else");
   CLI11_PARSE(command, argc, argv);
   setlinebuf(stdout);
   spdlog::set_level(spdlog::level::warn);
-  first_node->empty() ? lockstep::MeasureActivations(flags) : lockstep::RunNodes(flags);
+  first_node->empty() ? lockstep::RunLeader(flags) : lockstep::RunNodes(flags);
 }

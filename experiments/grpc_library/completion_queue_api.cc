@@ -9,6 +9,7 @@
 #include "common/process.h"
 #include "lockstep/v1/search.grpc.pb.h"
 #include "net/grpc.h"
+#include "net/testing/call_token.h"
 #include "router/api/grpc_api.h"
 
 namespace lockstep::router {

@@ -13,8 +13,8 @@
 #include "common/file.h"
 #include "index/kernels/score.h"
 #include "index/segment/segment_builder.h"
-#include "manifest/id_hash.h"
-#include "manifest/id_list.h"
+#include "version/id_hash.h"
+#include "version/id_list.h"
 
 namespace lockstep::experiments {
 namespace {
@@ -31,7 +31,7 @@ std::string TrainQuantizer(const CatalogOptions& options, const Catalog& catalog
   std::iota(ids.begin(), ids.end(), 0);
   std::vector<float> sample;
   for (const uint32_t row :
-       manifest::SelectSample(ids, index::GetTrainingRowCount(ids.size(), dimension))) {
+       version::SelectSample(ids, index::GetTrainingRowCount(ids.size(), dimension))) {
     AppendRow(rows, row, sample);
   }
   index::TrainingInput input = options.training;
@@ -72,7 +72,7 @@ index::RowTags MakeTags(const Catalog& catalog, index::MatrixView rows,
   for (const std::string_view kind : {"random", "correlated", "unusual"}) {
     std::vector<std::pair<float, uint32_t>> values;
     for (uint32_t row = 0; row < ids.size(); ++row) {
-      auto value = static_cast<float>(manifest::GetSamplingHash(~ids[row]));
+      auto value = static_cast<float>(version::GetSamplingHash(~ids[row]));
       if (kind == "correlated")
         value = -index::ComputeScore(index::Metric::kCosine, queries.GetRow(0), rows.GetRow(row));
       if (kind == "unusual") value = best_scores[row];
@@ -97,7 +97,7 @@ index::Columns MakeAttributes(std::span<const uint64_t> ids) {
   index::Columns columns = {
       .attributes = {{"price", index::ValueType::kInt64}, {"seller", index::ValueType::kInt64}}};
   for (const uint64_t id : ids) {
-    const uint64_t hash = manifest::GetSamplingHash(id + 2);
+    const uint64_t hash = version::GetSamplingHash(id + 2);
     const double seller = std::pow(1e5, static_cast<double>(hash >> 32) * 0x1p-32);
     columns.attributes[0].values.AppendValue(index::EncodeInteger(hash % 10'000));
     columns.attributes[1].values.AppendValue(index::EncodeInteger(static_cast<int64_t>(seller)));
@@ -110,7 +110,7 @@ std::string BuildShard(const CatalogOptions& options, const Catalog& catalog,
   std::vector<uint64_t> ids;
   std::vector<float> vectors;
   for (uint64_t id = 0; id < catalog.row_count; ++id) {
-    if (manifest::GetDefaultShard(id, options.shard_count) != shard) continue;
+    if (version::GetDefaultShard(id, options.shard_count) != shard) continue;
     ids.push_back(id);
     AppendRow(rows, id, vectors);
   }

@@ -32,7 +32,7 @@
 #include "index/ivf/planning/search_parameters.h"
 #include "index/query_search.h"
 #include "index/searcher.h"
-#include "manifest/id_hash.h"
+#include "version/id_hash.h"
 
 namespace lockstep::experiments {
 namespace {
@@ -54,6 +54,8 @@ struct Options {
   size_t calibrated_shard_count = 48;
   // Each is a case with that many vectors per query.
   std::vector<size_t> vector_counts;
+  // Each is a case without that many of each query's best items. Needs truth_rows.npy.
+  std::vector<size_t> omitted_best_counts;
   std::string case_pattern = ".*";
   bool measures_unusual_queries = false;
   bool plans_in_each_part = false;
@@ -108,6 +110,27 @@ class Benchmark {
           .bytes;
     });
     calibration_ = index::ParseCalibration(calibration).value();
+    const std::string prefix = options.catalog.directory + "/truth_";
+    if (options.catalog.training.total_row_count > 0 ||
+        !std::filesystem::exists(prefix + "rows.npy")) {
+      return;
+    }
+    const auto shape = builder::OpenVectorFile(prefix + "scores.npy").value();
+    const std::string bytes = ReadFile(prefix + "rows.npy").value();
+    best_rows_.resize(shape->GetRowCount());
+    auto input = std::string_view(bytes).substr(
+        bytes.size() - best_rows_.size() * shape->GetDimension() * sizeof(uint32_t));
+    for (std::vector<uint32_t>& rows : best_rows_)
+      LOCKSTEP_CHECK(index::ReadArray(input, shape->GetDimension(), rows));
+  }
+
+  // The following cases block or exclude each query's best `count` items.
+  void OmitBestItems(size_t count, bool excludes_ids) {
+    excludes_ids_ = excludes_ids;
+    omitted_ids_.clear();
+    for (size_t i = 0; count > 0 && i < best_rows_.size(); ++i)
+      std::ranges::sort(
+          omitted_ids_.emplace_back(best_rows_[i].begin(), best_rows_[i].begin() + count));
   }
 
   void MergeParts(size_t part_count) {
@@ -159,6 +182,10 @@ class Benchmark {
   index::SearchQuery MakeSubQuery(index::SearchQuery query, size_t query_index,
                                   const Part& part) const {
     const index::MatrixView queries = {queries_, catalog_.schema.dimension};
+    if (!omitted_ids_.empty()) {
+      query_index %= omitted_ids_.size();
+      (excludes_ids_ ? query.exclude_ids : query.blocked_ids) = omitted_ids_[query_index];
+    }
     query.vector = queries.GetRow(query_index % queries.GetRowCount());
     // The case sets only the number of further vectors.
     const size_t further_count = query.further_vectors.size();
@@ -178,7 +205,7 @@ class Benchmark {
     const index::Quantizer& quantizer = *catalog_.quantizer;
     return !options_.plans_in_each_part && GetShare(parts_[0].segments.size()) < 0.99 &&
            conditions.filter == nullptr && conditions.max_group_count == 0 &&
-           conditions.blocked_ids.size() <= catalog_.row_count * 0.11 &&
+           conditions.blocked_ids.size() <= quantizer.GetModel().row_count * 0.11 &&
            planner.PlanQuery({&quantizer, static_cast<uint64_t>(quantizer.GetModel().row_count),
                               options_.plans_for_written_rows},
                              MakeSubQuery(conditions, query_index, parts_[0]));
@@ -240,18 +267,14 @@ class Benchmark {
   std::vector<std::vector<uint32_t>> FindTrueHits(std::string_view name,
                                                   const index::SearchQuery& conditions) const {
     std::vector<std::vector<uint32_t>> true_hits(options_.checked_count);
-    const std::string prefix = options_.catalog.directory + "/truth_";
-    if (name == "plain" && options_.catalog.training.total_row_count == 0 &&
-        std::filesystem::exists(prefix + "rows.npy")) {
-      const auto shape = builder::OpenVectorFile(prefix + "scores.npy").value();
-      const std::string bytes = ReadFile(prefix + "rows.npy").value();
-      const size_t stride = shape->GetDimension() * sizeof(uint32_t);
+    if ((name == "plain" && !best_rows_.empty()) || !omitted_ids_.empty()) {
       for (size_t i = 0; i < true_hits.size(); ++i) {
-        auto row =
-            std::string_view(bytes).substr(bytes.size() - (shape->GetRowCount() - i) * stride);
-        LOCKSTEP_CHECK(index::ReadArray(row, conditions.k, true_hits[i]));
+        const auto rows =
+            std::span(best_rows_.at(i)).subspan(omitted_ids_.empty() ? 0 : omitted_ids_[i].size());
+        LOCKSTEP_CHECK(rows.size() >= conditions.k);
+        true_hits[i].assign(rows.begin(), rows.begin() + conditions.k);
         std::erase_if(true_hits[i], [&](uint32_t id) {
-          return manifest::GetDefaultShard(id, options_.catalog.shard_count) >=
+          return version::GetDefaultShard(id, options_.catalog.shard_count) >=
                  catalog_.segments.size();
         });
       }
@@ -293,9 +316,11 @@ class Benchmark {
       recalls[i] = 1 - static_cast<double>(missed_count) / std::max<double>(true_hits[i].size(), 1);
     });
     std::ranges::sort(recalls);
-    fmt::print(": recall {:.4f}, first percentile {:.2f}",
-               std::accumulate(recalls.begin(), recalls.end(), 0.0) / recalls.size(),
-               recalls[recalls.size() / 100]);
+    fmt::print(
+        ": recall {:.4f}, first percentile {:.2f}, {:.2f}% below 0.8",
+        std::accumulate(recalls.begin(), recalls.end(), 0.0) / recalls.size(),
+        recalls[recalls.size() / 100],
+        100.0 * (std::ranges::lower_bound(recalls, 0.7999) - recalls.begin()) / recalls.size());
   }
 
   // Keeps all `searches` of `part` in progress, as a node does, from `request_index` on and in
@@ -387,6 +412,10 @@ class Benchmark {
   std::vector<Part> parts_;
   std::vector<float> queries_;
   bool are_items_ = false;
+  // By query: the content of truth_rows.npy, and the ascending ids of OmitBestItems.
+  std::vector<std::vector<uint32_t>> best_rows_;
+  std::vector<std::vector<uint64_t>> omitted_ids_;
+  bool excludes_ids_ = false;
 };
 
 void MeasureAttributeFilters(uint32_t k, Benchmark& benchmark) {
@@ -425,8 +454,10 @@ void MeasureFilters(const Catalog& catalog, uint32_t k, Benchmark& benchmark) {
   MeasureAttributeFilters(k, benchmark);
   for (const uint64_t percentage : {10, 20, 90}) {
     std::vector<uint64_t> blocked_ids;
-    for (uint64_t id = 0; id < catalog.row_count; ++id) {
-      if (manifest::GetSamplingHash(id + 1) % 100 < percentage) blocked_ids.push_back(id);
+    // A search derives the blocked fraction from the size of the catalog of --total-items.
+    const auto item_count = static_cast<uint64_t>(catalog.quantizer->GetModel().row_count);
+    for (uint64_t id = 0; id < item_count; ++id) {
+      if (version::GetSamplingHash(id + 1) % 100 < percentage) blocked_ids.push_back(id);
     }
     const index::IdSet id_set(blocked_ids);
     benchmark.MeasureCase(fmt::format("blocked-{}", percentage),
@@ -479,6 +510,7 @@ int RunBenchmark(int argc, char** argv) {
   app.add_option("--checked-queries", options.checked_count);
   app.add_option("--timed-queries", options.timed_count);
   app.add_option("--vectors", options.vector_counts);
+  app.add_option("--omitted-best", options.omitted_best_counts);
   app.add_option("--cases", options.case_pattern,
                  "A regular expression for the names of the cases");
   app.add_flag("--filters", options.catalog.has_tags);
@@ -506,6 +538,15 @@ int RunBenchmark(int argc, char** argv) {
         benchmark.MeasureCase(fmt::format("{}-vectors", count),
                               {.further_vectors = vectors, .limit = k});
       }
+      for (const size_t count : options.omitted_best_counts) {
+        for (const bool excludes_ids : {false, true}) {
+          benchmark.OmitBestItems(count, excludes_ids);
+          benchmark.MeasureCase(
+              fmt::format("best-{}-{}", count, excludes_ids ? "excluded" : "blocked"),
+              {.limit = k});
+        }
+      }
+      benchmark.OmitBestItems(0, false);
       if (options.catalog.has_tags) MeasureFilters(catalog, k, benchmark);
       if (options.measures_unusual_queries) MeasureUnusualQueries(catalog, k, benchmark);
     }

@@ -16,6 +16,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "catalog.h"
 #include "common/process.h"
+#include "index/catalog_planner.h"
 #include "index/ivf/calibration/calibration.h"
 #include "index/ivf/planning/search_parameters.h"
 #include "index/live/live_shard.h"
@@ -101,6 +102,10 @@ class WrittenNode {
   // Alternates with the version alone, and prints the fastest of each.
   void PrintTime() const {
     const index::MatrixView vectors = {catalog_.queries, catalog_.schema.dimension};
+    constexpr size_t kQueryCount = 4 * kBatchSize;
+    std::vector<std::string> plans(kQueryCount);
+    for (size_t i = 0; i < kQueryCount; ++i)
+      plans[i] = MakePlan(MakeQuery(vectors.GetRow(i % vectors.GetRowCount()), options_.k));
     index::Searcher searcher;
     std::array<double, 2> microseconds = {1e30, 1e30};
     std::array<uint64_t, 2> row_counts = {};
@@ -108,9 +113,9 @@ class WrittenNode {
       const Duration start_time = GetThreadCpuTime();
       std::vector<index::SearchQuery> queries(kBatchSize);
       row_counts[run % 2] = 0;
-      constexpr size_t kQueryCount = 4 * kBatchSize;
       for (size_t i = 0; i < kQueryCount; ++i) {
         queries[i % kBatchSize] = MakeQuery(vectors.GetRow(i % vectors.GetRowCount()), options_.k);
+        queries[i % kBatchSize].plan = plans[i];
         if (run % 2 == 0) queries[i % kBatchSize].segments = catalog_.segments;
         if ((i + 1) % kBatchSize != 0) continue;
         for (const auto& result : searcher.Search(queries, catalog_.quantizer.get()))
@@ -177,6 +182,17 @@ class WrittenNode {
     return query;
   }
 
+  // Returns the plan that a router would send, or an empty one. No check of the hits follows.
+  std::string MakePlan(const index::SearchQuery& query) const {
+    const index::Quantizer* const quantizer = catalog_.quantizer.get();
+    index::CatalogPlanner planner;
+    const index::PlannedCatalog catalog = {
+        .quantizer = quantizer,
+        .row_count = static_cast<uint64_t>(quantizer->GetModel().row_count),
+        .has_written_rows = true};
+    return share_ < 1 && planner.PlanQuery(catalog, query) ? std::string(planner.GetPlan()) : "";
+  }
+
   // Of the node's share of the true hits, by their kind.
   void PrintRecall(std::string_view name, uint32_t k, bool is_item_vector,
                    const std::function<std::span<const float>(size_t)>& get_vector) const {
@@ -189,6 +205,8 @@ class WrittenNode {
       index::SearchQuery true_query = query;
       true_query.limit = std::ceil(share_ * k);
       true_query.is_brute_force = true;
+      const std::string plan = MakePlan(query);
+      query.plan = plan;
       const auto results =
           index::Searcher().Search({{query, true_query}}, catalog_.quantizer.get());
       row_count += results[0].value().scanned_row_count;

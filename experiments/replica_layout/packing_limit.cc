@@ -26,7 +26,7 @@ double FindLowestFactor(double skew, uint64_t seed) {
   LOCKSTEP_CHECK(cluster.CompleteRollout(make_version("v1")).ok());
   // From above, because a user's limit must work whenever it is at least the result.
   for (int percent = 145;; --percent) {
-    cluster.RationMemory(percent / 100.0);
+    cluster.LimitMemory(percent / 100.0);
     if (!cluster.PredictWaves(make_version("v2")).ok()) return (percent + 1) / 100.0;
   }
 }

@@ -131,7 +131,7 @@ void CompareStates(uint32_t node_count, std::string_view name, bool is_grouped) 
                                      controller::MakeEvenSizes(kShardCount, seed));
   };
   LOCKSTEP_CHECK(cluster.CompleteRollout(make_version("v1", 1)).ok());
-  cluster.RationMemory(1.4);
+  cluster.LimitMemory(1.4);
   print_with_failed_node("steady");
 
   v1::RolloutOptions hold;

@@ -1,4 +1,4 @@
-"""The choice of routers, failover and hedging, as docs/api.md specifies them. No I/O."""
+"""The choice of routers, failover and hedging, as in docs/reference/clients.md. No I/O."""
 
 import collections
 import math
@@ -26,7 +26,7 @@ LATENCY_WINDOW_SIZE = 200
 MIN_LATENCY_COUNT = 20
 HEDGE_QUANTILE = 0.98
 MIN_HEDGE_DELAY_S = 0.002
-# A hedge and a retry of a shed call take one token. Each call earns TOKENS_PER_CALL.
+# A hedge and a retry of a shed call take one token. Each call adds TOKENS_PER_CALL.
 TOKENS_PER_CALL = 0.05
 MAX_TOKEN_COUNT = 100.0
 # After this fraction of the timeout, an attempt is repeated on the next router. That takes no token

@@ -84,7 +84,7 @@ def convert_vectors(vectors: Vectors, space: str | None, axis_count: int) -> Vec
     for name, array in arrays.items():
         if array.ndim != axis_count:
             raise ValueError(
-                f"the array in space {name!r} has shape {array.shape}; expected {axis_count} axes"
+                f"the array in space {name!r} has shape {array.shape}; expected ndim={axis_count}"
             )
     return arrays
 

@@ -79,7 +79,10 @@ class WriteSession(Connection):
                 raise error
             self._router_index = (self._router_index + 1) % len(self._addresses)
             if time.monotonic() + delay_s >= deadline:
-                message = f"the write was not acknowledged, and may have been applied: {error}"
+                message = (
+                    "the write was not acknowledged, and may have been applied; "
+                    f"last attempt: {error}"
+                )
                 raise make_error("UNAVAILABLE", message)
             yield Wait(delay_s)
             delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
@@ -160,6 +163,8 @@ def write(
     """
     if (sequence is None) != (session._producer_id is None):
         raise ValueError("a write takes a sequence if and only if the client has a producer_id")
+    if isinstance(changes, Change):
+        raise TypeError(f"changes is one {type(changes).__name__}; expected a sequence of changes")
     check_column(changes, "changes", is_ordered=True)
     check_column(encoders, "encoders", is_ordered=False)
     template = WriteRequest(wait_until_visible=wait_until_visible, all_or_nothing=all_or_nothing)

@@ -1,4 +1,4 @@
-"""The search clients. Their methods are documented in _search.py."""
+"""The search clients. Their methods are documented in _search.py and _encoded_search.py."""
 
 import asyncio
 import functools
@@ -11,13 +11,14 @@ from typing import Any
 
 import grpc
 
-from lockstep import _search
+from lockstep import _encoded_search, _search
 from lockstep._asyncio_driver import AsyncConnection, make_async
 from lockstep._blocking_driver import BlockingConnection, make_blocking
 from lockstep._connection import convert_rpc_error
 from lockstep._fork import fork_monitor
 from lockstep._hedging import FAILOVER_CODES
 from lockstep._operation import Operation
+from lockstep._search_session import SERVICE, SearchSession
 from lockstep.errors import LockstepError
 from lockstep.types import EpochInfo
 
@@ -26,15 +27,15 @@ _RECONNECT_DELAY_S = 0.1
 _POLL_INTERVAL_S = 1.0
 
 
-def _open_epoch_stream(session: _search.SearchSession, address: str) -> Any:
-    watch_epoch = session._get_channel(address).unary_stream(_search.SERVICE + "WatchEpoch")
+def _open_epoch_stream(session: SearchSession, address: str) -> Any:
+    watch_epoch = session._get_channel(address).unary_stream(SERVICE + "WatchEpoch")
     return watch_epoch(b"", metadata=session._metadata)
 
 
 class _EpochWatch:
     """Joins the WatchEpoch streams of successive routers into one sequence of changes."""
 
-    def __init__(self, session: _search.SearchSession) -> None:
+    def __init__(self, session: SearchSession) -> None:
         self._session = session
         self._addresses = itertools.cycle(session._addresses)
         self.address = ""
@@ -81,9 +82,7 @@ class _EpochWatch:
             raise error from None
 
 
-def _poll_routers(
-    _session: _search.SearchSession, watch: _EpochWatch
-) -> Operation[EpochInfo | None]:
+def _poll_routers(_session: SearchSession, watch: _EpochWatch) -> Operation[EpochInfo | None]:
     return watch.poll_routers()
 
 
@@ -97,7 +96,7 @@ def _read_stream(stream: Any, events: queue.SimpleQueue[Any]) -> None:
         events.put(error)
 
 
-class Client(_search.SearchSession, BlockingConnection):
+class Client(SearchSession, BlockingConnection):
     """Searches through a set of routers, with failover, hedging and monotonic epochs.
 
     Thread-safe. Share one instance, and close it or use it in a `with` block.
@@ -107,7 +106,7 @@ class Client(_search.SearchSession, BlockingConnection):
     search_batch = make_blocking(_search.search_batch)
     search_multi = make_blocking(_search.search_multi)
     search_similar = make_blocking(_search.search_similar)
-    encode_and_search = make_blocking(_search.encode_and_search)
+    encode_and_search = make_blocking(_encoded_search.encode_and_search)
     get_items = make_blocking(_search.get_items)
     get_epoch = make_blocking(_search.get_epoch)
 
@@ -157,14 +156,14 @@ class Client(_search.SearchSession, BlockingConnection):
         return super()._get_method(address, method)
 
 
-class AsyncClient(_search.SearchSession, AsyncConnection):
+class AsyncClient(SearchSession, AsyncConnection):
     """Client for asyncio. An instance belongs to the event loop of its first call."""
 
     search = make_async(_search.search)
     search_batch = make_async(_search.search_batch)
     search_multi = make_async(_search.search_multi)
     search_similar = make_async(_search.search_similar)
-    encode_and_search = make_async(_search.encode_and_search)
+    encode_and_search = make_async(_encoded_search.encode_and_search)
     get_items = make_async(_search.get_items)
     get_epoch = make_async(_search.get_epoch)
 

@@ -28,7 +28,7 @@ class FailedPreconditionError(LockstepError):
 
 
 class OverloadedError(LockstepError):
-    """The routers shed the request, or the cluster has no room for a write."""
+    """The routers shed the request, or the cluster has no memory for a write."""
 
 
 class UnavailableError(LockstepError):

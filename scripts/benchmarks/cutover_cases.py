@@ -2,7 +2,7 @@
 """Changes the space of loaded servers with rationed memory, and prints one JSON line per case.
 
 The cases kill a server in each phase, keep clients on the old space, or roll back. The exit status
-is 1 if a query fails or a window's p99 exceeds 30 ms. The results are in docs/benchmarks.md.
+is 1 if a query fails or a window's p99 exceeds 30 ms.
 """
 
 import argparse

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 import time
 import urllib.request
@@ -15,6 +16,8 @@ import psutil
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("LOCKSTEP_BINARY", REPOSITORY / "build/release/lockstep"))
+# The second is that of release 0.3.0.
+CLUSTER_STATE_DIRECTORIES = ("clusters", "control")
 HTTP_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -80,6 +83,9 @@ def request_http(process: dict[str, Any], path: str, body: object = None) -> str
 def start_cluster(
     directory: Path, store: Path | str, *up_flags: object, binary: Path = BINARY
 ) -> Iterator[LocalCluster]:
+    """Deletes the state of earlier clusters from a directory store, so that none is resumed."""
+    for name in CLUSTER_STATE_DIRECTORIES:
+        shutil.rmtree(Path(store, name), ignore_errors=True)
     cluster = LocalCluster(directory / "cluster.json", binary)
     command = [binary, "up", "--directory", directory, "--store", store, *up_flags]
     with subprocess.Popen(list(map(str, command)), stdout=subprocess.DEVNULL) as launcher:

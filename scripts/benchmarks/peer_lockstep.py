@@ -2,7 +2,6 @@
 
 import hashlib
 import json
-import shutil
 from contextlib import ExitStack
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -51,8 +50,6 @@ def build_store(dataset: Dataset, binary: Path, flags: list[str]) -> tuple[Path,
         summary_path.write_text(
             run_lockstep("build", "--store", store, "--queries", queries, *flags, binary=binary)
         )
-    # A new cluster would inherit the blocklist of an earlier run.
-    shutil.rmtree(store / "control", ignore_errors=True)
     return store, summary_path.read_text()
 
 

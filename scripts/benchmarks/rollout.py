@@ -52,6 +52,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--load-fraction", type=float, default=0.6, help="of measured capacity")
     parser.add_argument("--steady-seconds", type=int, default=20)
     parser.add_argument("--cold-seconds", type=int, default=0, help="new replicas are 5x slower")
+    parser.add_argument("--force", action="store_true", help="overrides the capacity gate")
     parser.add_argument("--node-flag", action="append", default=[])
     parser.add_argument("--router-flag", action="append", default=[])
     parser.add_argument("--stop-after", choices=["build", "capacity", "steady"])
@@ -70,6 +71,7 @@ def build_versions(arguments: argparse.Namespace) -> Path:
             "generate",
             f"--output={source}",
             f"--items={arguments.items}",
+            "--distribution=trained",
             "--space-seed",
             space_seed,
         )
@@ -202,7 +204,7 @@ def measure_memory(cluster: LocalCluster) -> dict[str, float]:
     }
 
 
-def run_rollout(cluster: LocalCluster, cold_seconds: int) -> dict[str, Any]:
+def run_rollout(cluster: LocalCluster, cold_seconds: int, is_forced: bool) -> dict[str, Any]:
     if cold_seconds > 0:
         for node in cluster.list_processes("node"):
             faults = {"cold_slowdown": 5, "cold_duration_ms": cold_seconds * 1000}
@@ -211,6 +213,7 @@ def run_rollout(cluster: LocalCluster, cold_seconds: int) -> dict[str, Any]:
     # With cold replicas, the waves that restore the replica count would only repeat the first.
     phase = "active" if cold_seconds > 0 else "complete"
     command = [BINARY, "rollout", VERSIONS[1], f"--wait-for={phase}", "--retain=5s"]
+    command += ["--force"] * is_forced
     with subprocess.Popen(
         [*map(str, command), f"--cluster={cluster.cluster_file}"], stdout=subprocess.DEVNULL
     ) as rollout:
@@ -246,7 +249,7 @@ def measure_under_load(
             }
             if arguments.stop_after != "steady":
                 start_time = time.monotonic()
-                figures |= run_rollout(cluster, arguments.cold_seconds)
+                figures |= run_rollout(cluster, arguments.cold_seconds, arguments.force)
                 rollout_seconds = time.monotonic() - start_time
                 # The control: as long a period without a rollout.
                 time.sleep(rollout_seconds + WINDOW_SECONDS)

@@ -157,10 +157,10 @@ SCENARIOS: dict[str, Callable[[argparse.Namespace], None]] = {
 
 
 def build_version(directory: Path, item_count: int, binary: Path) -> None:
-    if (directory / "store/manifests/v1.json").exists():
+    if any(directory.glob("store/*/v1.json")):
         return
     data = directory / "data"
-    run_lockstep("generate", "--output", data, "--items", item_count)
+    run_lockstep("generate", "--output", data, "--items", item_count, "--distribution=trained")
     run_lockstep(
         *("build", "--store", directory / "store", "--version=v1", "--space=a", "--index=ivf"),
         *("--vectors", data / "vectors.npy", "--queries", data / "calibration_queries.npy"),

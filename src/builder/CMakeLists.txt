@@ -1,3 +1,3 @@
 lockstep_add_module(builder
-  DEPENDENCIES lockstep_manifest lockstep_validation Eigen3::Eigen TBB::tbb
+  DEPENDENCIES lockstep_version lockstep_validation Eigen3::Eigen TBB::tbb
   TEST_DEPENDENCIES lockstep_generator lockstep_store_testing)

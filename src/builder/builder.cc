@@ -6,20 +6,20 @@
 #include <optional>
 
 #include "builder/export_position.h"
+#include "builder/input/probe_files.h"
+#include "builder/input/shard_list.h"
 #include "builder/input/vector_file.h"
-#include "builder/outlier_ids.h"
-#include "builder/probe_files.h"
 #include "builder/refresh_check.h"
-#include "builder/shard_builder.h"
-#include "builder/shard_list.h"
-#include "builder/string_id_resolver.h"
-#include "builder/tag_fields.h"
+#include "builder/segment/outlier_ids.h"
+#include "builder/segment/shard_builder.h"
+#include "builder/segment/string_id_resolver.h"
+#include "builder/tags/tag_fields.h"
 #include "builder/version_calibration.h"
-#include "change_log/log_garbage.h"
+#include "change_log/storage/log_garbage.h"
+#include "common/byte_view.h"
 #include "common/process.h"
-#include "manifest/byte_view.h"
-#include "manifest/id_list.h"
-#include "manifest/id_overrides.h"
+#include "version/id_list.h"
+#include "version/id_overrides.h"
 
 namespace lockstep::builder {
 namespace {
@@ -77,17 +77,17 @@ absl::Status VerifyRefreshRecall(store::Store& store, std::span<const uint32_t> 
 
 // Returns where `base` has the items of `input`, whose string ids get the integer ids of those
 // items.
-absl::StatusOr<manifest::RowLocations> LocateInputRows(store::Store& store,
-                                                       const internal::Manifest& base,
-                                                       BuildInput& input) {
-  if (!input.columns.string_ids) return manifest::LocateRows(store, base, input.ids);
+absl::StatusOr<version::RowLocations> LocateInputRows(store::Store& store,
+                                                      const internal::Manifest& base,
+                                                      BuildInput& input) {
+  if (!input.columns.string_ids) return version::LocateRows(store, base, input.ids);
   std::vector<std::string_view> string_ids;
   string_ids.reserve(input.ids.size());
   for (size_t row = 0; row < input.ids.size(); ++row)
     string_ids.push_back(input.columns.string_ids->GetValue(row));
   LOCKSTEP_ASSIGN_OR_RETURN(ResolvedIds resolved, ResolveStringIds(store, base, string_ids));
   input.ids = std::move(resolved.ids);
-  manifest::RowLocations locations;
+  version::RowLocations locations;
   for (const uint64_t id : input.ids) locations.push_back(resolved.base_locations[id]);
   return locations;
 }
@@ -98,7 +98,7 @@ absl::StatusOr<bool> VerifyRefreshProbes(std::span<const std::string> paths,
                                          const BuildInput& input, internal::Manifest& refresh) {
   if (refresh.probes().empty()) {
     LOCKSTEP_ASSIGN_OR_RETURN(const auto probes, ReadProbeFiles(paths, refresh.dimension()));
-    refresh.set_probes(std::string(manifest::ViewBytes(probes)));
+    refresh.set_probes(std::string(ViewBytes(probes)));
     return false;
   }
   if (input.ids.empty() && paths.empty()) return false;
@@ -113,15 +113,15 @@ uint64_t GetDefaultBuildMemoryLimit() {
   return std::min(uint64_t{12} << 30, GetAvailableMemoryBytes() / 2);
 }
 
-absl::StatusOr<manifest::StoredManifest> BuildVersion(store::Store& store,
-                                                      const BuildOptions& options) {
+absl::StatusOr<version::StoredManifest> BuildVersion(store::Store& store,
+                                                     const BuildOptions& options) {
   LOCKSTEP_ASSIGN_OR_RETURN(const BuildInput input,
                             LoadBuildInput(options.files, options.version.shard_count));
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder, BuildSegments(store, options, input));
   if (!options.files.shard_assignment.empty())
     LOCKSTEP_RETURN_IF_ERROR(CheckCollidingIdsShareShard(store, builder.manifest));
   LOCKSTEP_RETURN_IF_ERROR(
-      manifest::SetIdOverrides(store, !options.files.shard_assignment.empty(), builder.manifest));
+      version::SetIdOverrides(store, !options.files.shard_assignment.empty(), builder.manifest));
   return PublishVersion(store, builder);
 }
 
@@ -146,11 +146,11 @@ absl::StatusOr<ManifestBuilder> BuildSegments(store::Store& store, const BuildOp
   return BuildAllShards(store, version, input, options.memory_limit_bytes);
 }
 
-absl::StatusOr<manifest::StoredManifest> BuildRefresh(store::Store& store,
-                                                      const BuildOptions& options,
-                                                      const manifest::StoredManifest& base,
-                                                      const std::vector<uint32_t>& shards,
-                                                      bool trust_space) {
+absl::StatusOr<version::StoredManifest> BuildRefresh(store::Store& store,
+                                                     const BuildOptions& options,
+                                                     const version::StoredManifest& base,
+                                                     const std::vector<uint32_t>& shards,
+                                                     bool trust_space) {
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder,
                             DeriveManifestBuilder(store, options.version, base));
   LOCKSTEP_RETURN_IF_ERROR(
@@ -161,7 +161,7 @@ absl::StatusOr<manifest::StoredManifest> BuildRefresh(store::Store& store,
       VerifyRefreshProbes(options.version.probe_files, input, builder.manifest));
   LOCKSTEP_RETURN_IF_ERROR(
       CheckRefreshTagFields(store, base.manifest, input, options.version.tag_fields));
-  LOCKSTEP_ASSIGN_OR_RETURN(const manifest::RowLocations base_locations,
+  LOCKSTEP_ASSIGN_OR_RETURN(const version::RowLocations base_locations,
                             LocateInputRows(store, base.manifest, input));
   if (input.tags.has_value()) AddFoundTagFields(input.tags->names, builder.manifest);
   const auto replay_log = std::bind_front(change_log::ReplayStoredChanges, std::ref(store),
@@ -181,7 +181,7 @@ absl::StatusOr<manifest::StoredManifest> BuildRefresh(store::Store& store,
     LOCKSTEP_RETURN_IF_ERROR(
         VerifyRefreshRecall(store, shards, options.memory_limit_bytes, builder));
   LOCKSTEP_RETURN_IF_ERROR(CheckCollidingIdsShareShard(store, builder.manifest));
-  LOCKSTEP_RETURN_IF_ERROR(manifest::UpdateIdOverrides(
+  LOCKSTEP_RETURN_IF_ERROR(version::UpdateIdOverrides(
       store, base.manifest, shards, !options.files.shard_assignment.empty(), builder.manifest));
   return PublishVersion(store, builder);
 }

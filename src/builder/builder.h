@@ -10,8 +10,8 @@
 #include "builder/input/build_input.h"
 #include "builder/manifest_builder.h"
 #include "common/status.h"
-#include "manifest/manifest.h"
 #include "store/store.h"
+#include "version/manifest.h"
 
 namespace lockstep::builder {
 
@@ -29,18 +29,18 @@ struct BuildOptions {
 
 // Builds an exact index instead of an ivf index that cannot beat it or has too few queries. A
 // rebuild keeps an ivf index at any cost, and fails if that cannot meet the recall target.
-absl::StatusOr<manifest::StoredManifest> BuildVersion(store::Store& store,
-                                                      const BuildOptions& options);
+absl::StatusOr<version::StoredManifest> BuildVersion(store::Store& store,
+                                                     const BuildOptions& options);
 // Builds the segments of all shards from `input`, in place of `options.files`, and calibrates them.
 absl::StatusOr<ManifestBuilder> BuildSegments(store::Store& store, const BuildOptions& options,
                                               const BuildInput& input);
 
 // Replaces the ascending `shards` of `base`, from which the schema comes. If `base` has probes, the
 // refresh must bring the same ones.
-absl::StatusOr<manifest::StoredManifest> BuildRefresh(store::Store& store,
-                                                      const BuildOptions& options,
-                                                      const manifest::StoredManifest& base,
-                                                      const std::vector<uint32_t>& shards,
-                                                      bool trust_space);
+absl::StatusOr<version::StoredManifest> BuildRefresh(store::Store& store,
+                                                     const BuildOptions& options,
+                                                     const version::StoredManifest& base,
+                                                     const std::vector<uint32_t>& shards,
+                                                     bool trust_space);
 
 }  // namespace lockstep::builder

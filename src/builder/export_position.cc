@@ -1,7 +1,7 @@
 #include "builder/export_position.h"
 
 #include "change_log/history.h"
-#include "change_log/log_garbage.h"
+#include "change_log/storage/log_garbage.h"
 
 namespace lockstep::builder {
 

@@ -1,10 +1,10 @@
 // Reads the input as each kind of flag value. What parses must be in range, or survive formatting.
 
 #include "builder/input/attribute_file.h"
-#include "builder/shard_list.h"
+#include "builder/input/shard_list.h"
 #include "common/units.h"
-#include "manifest/column_schema.h"
 #include "net/address.h"
+#include "version/column_schema.h"
 
 namespace lockstep::builder {
 namespace {
@@ -24,11 +24,11 @@ void ParseAsEveryType(const std::string& text) {
     LOCKSTEP_CHECK(!shards->empty() && shards->back() < kShardCount);
   }
   for (const v1::IdType type : {v1::ID_TYPE_UNSIGNED, v1::ID_TYPE_SIGNED}) {
-    if (const auto id = manifest::ParseIntegerId(text, type); id.ok()) {
-      LOCKSTEP_CHECK(manifest::ParseIntegerId(manifest::FormatIntegerId(*id, type), type) == id);
+    if (const auto id = version::ParseIntegerId(text, type); id.ok()) {
+      LOCKSTEP_CHECK(version::ParseIntegerId(version::FormatIntegerId(*id, type), type) == id);
     }
   }
-  manifest::ValidateStringId(text).IgnoreError();
+  version::ValidateStringId(text).IgnoreError();
   ParseAttributeArgument(text).IgnoreError();
 }
 

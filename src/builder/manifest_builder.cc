@@ -4,19 +4,19 @@
 
 #include <cmath>
 
-#include "builder/probe_files.h"
-#include "builder/tag_field_spelling.h"
-#include "builder/tag_fields.h"
-#include "builder/vector_storage.h"
+#include "builder/input/probe_files.h"
+#include "builder/segment/vector_storage.h"
+#include "builder/tags/tag_field_spelling.h"
+#include "builder/tags/tag_fields.h"
 #include "builder/version_calibration.h"
+#include "common/byte_view.h"
 #include "common/digest.h"
 #include "common/parallel.h"
 #include "index/ivf/calibration/calibration.h"
 #include "index/ivf/training/training.h"
 #include "index/kernels/score.h"
-#include "manifest/byte_view.h"
-#include "manifest/fingerprint.h"
-#include "manifest/id_list.h"
+#include "version/id_list.h"
+#include "version/vector_sample.h"
 
 namespace lockstep::builder {
 namespace {
@@ -34,19 +34,19 @@ absl::StatusOr<std::vector<float>> ChooseSampleQueries(const VersionOptions& opt
                                                        const BuildInput& input) {
   const bool is_ivf = options.index_type == index::IndexType::kIvf;
   if (!options.queries_file.empty()) {
-    return ReadSampleQueries(options.queries_file,
-                             is_ivf ? index::kMaxCalibrationQueryCount : kExactSampleQueryCount,
-                             {options.metric, options.index_type, input.vectors->GetDimension()});
+    return ReadQueryFile(options.queries_file,
+                         is_ivf ? index::kMaxCalibrationQueryCount : kExactSampleQueryCount,
+                         {options.metric, options.index_type, input.vectors->GetDimension()});
   }
   if (!input.default_queries.empty()) return input.default_queries;
   if (is_ivf) return absl::InvalidArgumentError("--index ivf requires --queries");
   return ReadVectors(input, options.metric,
-                     manifest::SelectSample(input.ids, kExactSampleQueryCount));
+                     version::SelectSample(input.ids, kExactSampleQueryCount));
 }
 
 absl::Status TrainVersionQuantizer(const BuildInput& input, uint64_t total_row_count,
                                    ManifestBuilder& builder) {
-  const index::Schema schema = manifest::GetSchema(builder.manifest);
+  const index::Schema schema = version::GetSchema(builder.manifest);
   const size_t max_row_count = index::GetTrainingRowCount(total_row_count, schema.dimension);
   const size_t row_count = std::min(max_row_count, input.ids.size());
   const size_t min_row_count =
@@ -59,7 +59,7 @@ absl::Status TrainVersionQuantizer(const BuildInput& input, uint64_t total_row_c
   spdlog::info("training the quantizer on {} rows", row_count);
   LOCKSTEP_ASSIGN_OR_RETURN(
       const std::vector<float> values,
-      ReadVectors(input, schema.metric, manifest::SelectSample(input.ids, row_count)));
+      ReadVectors(input, schema.metric, version::SelectSample(input.ids, row_count)));
   LOCKSTEP_ASSIGN_OR_RETURN(builder.quantizer,
                             index::TrainQuantizer({.schema = schema,
                                                    .rows = {values, schema.dimension},
@@ -81,9 +81,9 @@ absl::Status CheckBlobExists(store::Store& store, const internal::BlobReference&
 absl::StatusOr<bool> HasAttributeValues(store::Store& store, const internal::Manifest& manifest,
                                         std::string_view name) {
   for (int shard = 0; shard < manifest.segments_size(); ++shard) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto fingerprint,
-                              manifest::ReadFingerprint(store, manifest, shard));
-    for (const auto& attribute : fingerprint.summary().attribute_counts()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto vector_sample,
+                              version::ReadVectorSample(store, manifest, shard));
+    for (const auto& attribute : vector_sample.summary().attribute_counts()) {
       if (attribute.name() == name && attribute.row_count() > 0) return true;
     }
   }
@@ -123,7 +123,7 @@ absl::StatusOr<ManifestBuilder> CreateManifestBuilder(const VersionOptions& opti
   if (input.ids.empty()) return absl::InvalidArgumentError(input.files.vectors + " has no rows");
   ManifestBuilder builder;
   internal::Manifest& manifest = builder.manifest;
-  manifest.set_format_version(manifest::kFormatVersion);
+  manifest.set_format_version(version::kFormatVersion);
   manifest.set_name(options.name);
   manifest.set_space(options.space);
   manifest.set_metric(std::string(index::GetMetricName(options.metric)));
@@ -134,7 +134,7 @@ absl::StatusOr<ManifestBuilder> CreateManifestBuilder(const VersionOptions& opti
   SetLogPosition(options.log_position, builder);
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> probes,
                             ReadProbeFiles(options.probe_files, manifest.dimension()));
-  manifest.set_probes(std::string(manifest::ViewBytes(probes)));
+  manifest.set_probes(std::string(ViewBytes(probes)));
   for (size_t shard = 0; shard < input.shard_rows.size(); ++shard) {
     manifest.add_segments();
     builder.samples.add_segment_answers();
@@ -150,7 +150,7 @@ absl::StatusOr<ManifestBuilder> CreateManifestBuilder(const VersionOptions& opti
   DeclareTagFields(options.tag_fields, options.derived_tag_fields, manifest, builder.samples);
   LOCKSTEP_ASSIGN_OR_RETURN(
       const std::vector<float> sample_values,
-      ReadVectors(input, options.metric, manifest::SelectSample(input.ids, kCheckedRowCount)));
+      ReadVectors(input, options.metric, version::SelectSample(input.ids, kCheckedRowCount)));
   LOCKSTEP_RETURN_IF_ERROR(
       AddContext(index::ValidateCatalogNorms(options.metric, {sample_values, manifest.dimension()}),
                  input.files.vectors));
@@ -171,7 +171,7 @@ absl::StatusOr<ManifestBuilder> CreateManifestBuilder(const VersionOptions& opti
 absl::StatusOr<ManifestBuilder> LoadManifestBuilder(store::Store& store,
                                                     const internal::Manifest& manifest) {
   ManifestBuilder builder{.manifest = manifest};
-  LOCKSTEP_ASSIGN_OR_RETURN(builder.samples, manifest::ReadSamples(store, manifest));
+  LOCKSTEP_ASSIGN_OR_RETURN(builder.samples, version::ReadSampleQueries(store, manifest));
   if (manifest.has_quantizer()) {
     LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes,
                               store::ReadBlob(store, manifest.quantizer()));
@@ -182,7 +182,7 @@ absl::StatusOr<ManifestBuilder> LoadManifestBuilder(store::Store& store,
 
 absl::StatusOr<ManifestBuilder> DeriveManifestBuilder(store::Store& store,
                                                       const VersionOptions& options,
-                                                      const manifest::StoredManifest& base) {
+                                                      const version::StoredManifest& base) {
   if (!options.space.empty() && options.space != base.manifest.space()) {
     return absl::InvalidArgumentError(fmt::format(
         "space \"{}\" differs from space \"{}\" of base \"{}\"; a new space needs a full build",
@@ -211,10 +211,10 @@ absl::Status PutSharedBlobs(store::Store& store, ManifestBuilder& builder) {
   return absl::OkStatus();
 }
 
-absl::StatusOr<manifest::StoredManifest> PublishVersion(store::Store& store,
-                                                        ManifestBuilder& builder) {
+absl::StatusOr<version::StoredManifest> PublishVersion(store::Store& store,
+                                                       ManifestBuilder& builder) {
   LOCKSTEP_RETURN_IF_ERROR(PutSharedBlobs(store, builder));
-  const std::vector<internal::BlobReference> blobs = manifest::ListBlobs(builder.manifest);
+  const std::vector<internal::BlobReference> blobs = version::ListBlobs(builder.manifest);
   LOCKSTEP_RETURN_IF_ERROR(RunInParallel(
       blobs.size(), [&](size_t index) { return CheckBlobExists(store, blobs[index]); }));
   LOCKSTEP_RETURN_IF_ERROR(AddMergedTagSizes(store, builder.base_merged_sizes,
@@ -222,7 +222,7 @@ absl::StatusOr<manifest::StoredManifest> PublishVersion(store::Store& store,
   LOCKSTEP_RETURN_IF_ERROR(ConfirmDefaultTypes(store, builder.manifest));
   if (builder.manifest.build_id().empty())
     builder.manifest.set_build_id(ComputeBuildId(builder.manifest));
-  return manifest::PublishManifest(store, builder.manifest);
+  return version::PublishManifest(store, builder.manifest);
 }
 
 }  // namespace lockstep::builder

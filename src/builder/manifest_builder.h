@@ -8,10 +8,10 @@
 #include <string>
 
 #include "builder/input/build_input.h"
-#include "builder/merged_tag_size.h"
+#include "builder/segment/merged_tag_size.h"
 #include "common/status.h"
 #include "index/quantizer.h"
-#include "manifest/manifest.h"
+#include "version/manifest.h"
 
 namespace lockstep::builder {
 
@@ -42,7 +42,7 @@ struct VersionOptions {
   // Whose log `log_position` refers to.
   std::string cluster_name = "default";
   std::vector<std::string> probe_files;
-  // As in SampleSet. False only for the rebuild of a version that lacks it.
+  // As in SampleQueries. False only for the rebuild of a version that lacks it.
   bool tags_keep_selectors = true;
   // The input is a stored version, whose `index_type`, `fallback_reason` and tag fields are kept.
   bool is_copy = false;
@@ -53,7 +53,7 @@ struct VersionOptions {
 // `manifest.segments` and `samples.segment_answers` have one element per shard.
 struct ManifestBuilder {
   internal::Manifest manifest;
-  internal::SampleSet samples;
+  internal::SampleQueries samples;
   // Null for an exact index.
   std::shared_ptr<const index::Quantizer> quantizer;
   // Those of the base, for a refresh.
@@ -81,14 +81,14 @@ absl::StatusOr<ManifestBuilder> LoadManifestBuilder(store::Store& store,
 // space, the tag fields and the log position are used.
 absl::StatusOr<ManifestBuilder> DeriveManifestBuilder(store::Store& store,
                                                       const VersionOptions& options,
-                                                      const manifest::StoredManifest& base);
+                                                      const version::StoredManifest& base);
 
 // Writes the samples and the quantizer, and refers to them in the manifest.
 absl::Status PutSharedBlobs(store::Store& store, ManifestBuilder& builder);
 
 // Publishes the version after checking that the store has every blob of it. A version without a
 // build id gets one that depends only on its name and its segments.
-absl::StatusOr<manifest::StoredManifest> PublishVersion(store::Store& store,
-                                                        ManifestBuilder& builder);
+absl::StatusOr<version::StoredManifest> PublishVersion(store::Store& store,
+                                                       ManifestBuilder& builder);
 
 }  // namespace lockstep::builder

@@ -2,8 +2,8 @@
 
 #include "builder/progress_bar.h"
 #include "builder/stored_rows.h"
-#include "manifest/rebuild_source.h"
-#include "manifest/stored_shard.h"
+#include "version/rebuild_source.h"
+#include "version/stored_shard.h"
 
 namespace lockstep::builder {
 namespace {
@@ -12,7 +12,7 @@ absl::StatusOr<BuildInput> ReadAllRows(store::Store& store, const internal::Mani
   LOCKSTEP_ASSIGN_OR_RETURN(StoredRows rows, StoredRows::Create(source));
   ProgressBar progress("reading segments", source.segments_size());
   for (int shard = 0; shard < source.segments_size(); ++shard) {
-    manifest::StoredShard stored(store, source.segments(shard));
+    version::StoredShard stored(store, source.segments(shard));
     LOCKSTEP_ASSIGN_OR_RETURN(const index::Segment* const segment, stored.LoadSegment());
     LOCKSTEP_RETURN_IF_ERROR(rows.AppendRows(*segment, segment->GetRowsById(), shard));
     progress.AddWork(1);
@@ -38,13 +38,13 @@ void CopyExportPositions(const internal::Manifest& source, internal::Manifest& t
 
 absl::StatusOr<ManifestBuilder> RebuildSegments(store::Store& store, BuildOptions options,
                                                 const internal::Manifest& source,
-                                                const internal::SampleSet& samples,
+                                                const internal::SampleQueries& samples,
                                                 BuildInput input) {
   VersionOptions& version = options.version;
   version.is_copy = true;
   version.space = source.space();
-  version.metric = manifest::GetSchema(source).metric;
-  version.index_type = manifest::GetSchema(source).type;
+  version.metric = version::GetSchema(source).metric;
+  version.index_type = version::GetSchema(source).type;
   version.target_recall = source.recall().target();
   if (source.vector_type() == "float16") version.vector_type = index::VectorType::kFloat16;
   if (source.vector_type().empty()) version.vector_type = index::VectorType::kFloat32;
@@ -60,12 +60,12 @@ absl::StatusOr<ManifestBuilder> RebuildSegments(store::Store& store, BuildOption
   return builder;
 }
 
-absl::StatusOr<manifest::StoredManifest> RebuildVersion(store::Store& store, BuildOptions options,
-                                                        const manifest::StoredManifest& source) {
+absl::StatusOr<version::StoredManifest> RebuildVersion(store::Store& store, BuildOptions options,
+                                                       const version::StoredManifest& source) {
   LOCKSTEP_ASSIGN_OR_RETURN(options.version.rebuild_source,
-                            manifest::ResolveRebuildSource(store, source));
-  LOCKSTEP_ASSIGN_OR_RETURN(const internal::SampleSet samples,
-                            manifest::ReadSamples(store, source.manifest));
+                            version::ResolveRebuildSource(store, source));
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::SampleQueries samples,
+                            version::ReadSampleQueries(store, source.manifest));
   LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, ReadAllRows(store, source.manifest));
   LOCKSTEP_ASSIGN_OR_RETURN(
       ManifestBuilder builder,

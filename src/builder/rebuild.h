@@ -2,8 +2,8 @@
 
 #include "builder/builder.h"
 #include "common/status.h"
-#include "manifest/manifest.h"
 #include "store/store.h"
+#include "version/manifest.h"
 
 namespace lockstep::builder {
 
@@ -12,12 +12,12 @@ namespace lockstep::builder {
 // source and the memory limit are used; without a query file, the queries are those of `samples`.
 absl::StatusOr<ManifestBuilder> RebuildSegments(store::Store& store, BuildOptions options,
                                                 const internal::Manifest& source,
-                                                const internal::SampleSet& samples,
+                                                const internal::SampleQueries& samples,
                                                 BuildInput input);
 
 // Publishes the rows of `source` as a full version with the same shards and export positions.
 // `options` is as in RebuildSegments.
-absl::StatusOr<manifest::StoredManifest> RebuildVersion(store::Store& store, BuildOptions options,
-                                                        const manifest::StoredManifest& source);
+absl::StatusOr<version::StoredManifest> RebuildVersion(store::Store& store, BuildOptions options,
+                                                       const version::StoredManifest& source);
 
 }  // namespace lockstep::builder

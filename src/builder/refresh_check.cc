@@ -7,20 +7,20 @@
 #include <ranges>
 #include <set>
 
-#include "builder/row_metadata.h"
-#include "builder/tag_field_spelling.h"
-#include "manifest/fingerprint.h"
-#include "manifest/id_list.h"
-#include "manifest/manifest.h"
-#include "manifest/stored_shard.h"
+#include "builder/segment/row_metadata.h"
+#include "builder/tags/tag_field_spelling.h"
 #include "validation/space_check.h"
+#include "version/id_list.h"
+#include "version/manifest.h"
+#include "version/stored_shard.h"
+#include "version/vector_sample.h"
 
 namespace lockstep::builder {
 namespace {
 
 // Fails if an id of the input is in a shard of the base that stays.
 absl::Status CheckNoDuplicateIds(const internal::Manifest& base, const BuildInput& input,
-                                 const manifest::RowLocations& base_locations,
+                                 const version::RowLocations& base_locations,
                                  std::span<const uint32_t> shards) {
   for (const uint32_t row : input.shard_rows | std::views::join) {
     const auto& location = base_locations[row];
@@ -36,7 +36,7 @@ absl::Status CheckNoDuplicateIds(const internal::Manifest& base, const BuildInpu
 // Returns a hash-chosen sample of those `rows` whose ids are in the base. It is limited to
 // `known_vectors` if that leaves enough rows.
 std::vector<uint32_t> SampleCommonRows(const BuildInput& input, std::span<const uint32_t> rows,
-                                       const manifest::RowLocations& base_locations,
+                                       const version::RowLocations& base_locations,
                                        const validation::VectorsById& known_vectors) {
   std::vector<uint32_t> common_rows;
   std::vector<uint64_t> common_ids;
@@ -48,7 +48,7 @@ std::vector<uint32_t> SampleCommonRows(const BuildInput& input, std::span<const 
   std::vector<uint32_t> sample;
   std::vector<uint32_t> known_sample;
   for (const uint32_t position :
-       manifest::SelectSample(common_ids, manifest::kFingerprintRowCount)) {
+       version::SelectSample(common_ids, version::kVectorSampleRowCount)) {
     sample.push_back(common_rows[position]);
     if (known_vectors.contains(common_ids[position])) known_sample.push_back(sample.back());
   }
@@ -57,7 +57,7 @@ std::vector<uint32_t> SampleCommonRows(const BuildInput& input, std::span<const 
 
 absl::Status AddShardVectors(store::Store& store, const internal::SegmentReference& segment,
                              const std::vector<uint64_t>& ids, validation::VectorsById& vectors) {
-  manifest::StoredShard stored(store, segment);
+  version::StoredShard stored(store, segment);
   LOCKSTEP_ASSIGN_OR_RETURN(const auto found, stored.FindRows(ids));
   for (const uint32_t row : found.rows)
     vectors[found.segment->GetIds()[row]] = found.segment->GetVector(row);
@@ -67,16 +67,16 @@ absl::Status AddShardVectors(store::Store& store, const internal::SegmentReferen
 // Returns the sampled pairs by the shard of the refresh.
 absl::StatusOr<std::vector<std::vector<validation::VectorPair>>> CollectPairs(
     store::Store& store, const internal::Manifest& base, const BuildInput& input,
-    const manifest::RowLocations& base_locations) {
+    const version::RowLocations& base_locations) {
   std::set<uint32_t> base_shards;
   for (const uint32_t row : input.shard_rows | std::views::join) {
     if (base_locations[row]) base_shards.insert(base_locations[row]->shard);
   }
   validation::VectorsById base_vectors;
   for (const uint32_t shard : base_shards) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto fingerprint,
-                              manifest::ReadFingerprint(store, base, shard));
-    validation::AddVectors(fingerprint, base.dimension(), base_vectors);
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto vector_sample,
+                              version::ReadVectorSample(store, base, shard));
+    validation::AddVectors(vector_sample, base.dimension(), base_vectors);
   }
   std::vector<uint32_t> rows;
   std::vector<uint32_t> row_shards;
@@ -95,7 +95,7 @@ absl::StatusOr<std::vector<std::vector<validation::VectorPair>>> CollectPairs(
     LOCKSTEP_RETURN_IF_ERROR(AddShardVectors(store, base.segments(shard), ids, base_vectors));
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const auto values,
-                            ReadVectors(input, manifest::GetSchema(base).metric, rows));
+                            ReadVectors(input, version::GetSchema(base).metric, rows));
   std::vector<std::vector<validation::VectorPair>> shard_pairs(base.segments_size());
   for (size_t index = 0; index < rows.size(); ++index) {
     const auto vector = index::MatrixView{values, base.dimension()}.GetRow(index);
@@ -128,7 +128,7 @@ absl::Status CheckRefreshInput(const internal::Manifest& base, const BuildInput&
 
 absl::Status CheckRefreshSpace(store::Store& store, const internal::Manifest& base,
                                const internal::Manifest& refresh, const BuildInput& input,
-                               const manifest::RowLocations& base_locations, bool trust_space,
+                               const version::RowLocations& base_locations, bool trust_space,
                                const validation::LogReplayer& replay_log) {
   if (input.ids.empty()) return absl::OkStatus();
   const auto is_in_base = [](const auto& location) { return location.has_value(); };
@@ -157,7 +157,8 @@ absl::Status CheckRefreshTagFields(store::Store& store, const internal::Manifest
                                    const BuildInput& input,
                                    std::span<const std::string> tag_fields) {
   if (tag_fields.empty()) return absl::OkStatus();
-  LOCKSTEP_ASSIGN_OR_RETURN(const internal::SampleSet samples, manifest::ReadSamples(store, base));
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::SampleQueries samples,
+                            version::ReadSampleQueries(store, base));
   for (const std::string& field : samples.tag_fields()) {
     if (std::ranges::count(tag_fields, field) > 0) continue;
     if (HasNoPrefix(field) && std::ranges::count(tag_fields, kOtherTagsField) > 0) continue;
@@ -171,7 +172,7 @@ absl::Status CheckRefreshTagFields(store::Store& store, const internal::Manifest
 
 absl::Status CheckRefresh(store::Store& store, const internal::Manifest& base,
                           const internal::Manifest& refresh, const BuildInput& input,
-                          const manifest::RowLocations& base_locations,
+                          const version::RowLocations& base_locations,
                           std::span<const uint32_t> shards, bool trust_space,
                           const validation::LogReplayer& replay_log) {
   LOCKSTEP_RETURN_IF_ERROR(CheckRefreshInput(base, input, shards));

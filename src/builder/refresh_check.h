@@ -7,9 +7,9 @@
 
 #include "builder/input/build_input.h"
 #include "common/status.h"
-#include "manifest/id_list.h"
 #include "store/store.h"
 #include "validation/written_ids.h"
+#include "version/id_list.h"
 
 namespace lockstep::builder {
 
@@ -24,7 +24,7 @@ absl::Status CheckRefreshTagFields(store::Store& store, const internal::Manifest
 // with few or no ids in common with the base. Reads no segment of another shard.
 absl::Status CheckRefresh(store::Store& store, const internal::Manifest& base,
                           const internal::Manifest& refresh, const BuildInput& input,
-                          const manifest::RowLocations& base_locations,
+                          const version::RowLocations& base_locations,
                           std::span<const uint32_t> shards, bool trust_space,
                           const validation::LogReplayer& replay_log);
 

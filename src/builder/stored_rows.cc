@@ -4,10 +4,10 @@
 
 #include <memory>
 
+#include "common/byte_view.h"
 #include "common/file.h"
 #include "index/columns/string_ids.h"
-#include "manifest/byte_view.h"
-#include "manifest/id_hash.h"
+#include "version/id_hash.h"
 
 namespace lockstep::builder {
 namespace {
@@ -29,8 +29,7 @@ class SpilledRows final : public RowSource {
       segment.ReadVectors(rows[index], std::span(values).subspan(index * dimension_, dimension_));
     }
     const uint64_t first_row = std::exchange(row_count_, row_count_ + rows.size());
-    return file_.WriteAt(first_row * dimension_ * sizeof(float),
-                         manifest::ViewBytes(std::span(values)));
+    return file_.WriteAt(first_row * dimension_ * sizeof(float), ViewBytes(std::span(values)));
   }
 
  private:
@@ -61,7 +60,7 @@ absl::Status StoredRows::AppendRows(const index::Segment& segment, std::span<con
   for (size_t index = 0; index < rows.size(); ++index) {
     const uint64_t id = segment.GetIds()[rows[index]];
     const uint64_t key = input_.id_type == v1::ID_TYPE_STRING ? index::GetStringHash(id) : id;
-    input_.shard_rows[shard.value_or(manifest::GetDefaultShard(key, input_.shard_rows.size()))]
+    input_.shard_rows[shard.value_or(version::GetDefaultShard(key, input_.shard_rows.size()))]
         .push_back(metadata_.ids.size() + index);
   }
   builder::AppendRows(SelectRows(segment, rows), metadata_);

@@ -7,7 +7,7 @@
 #include <span>
 
 #include "builder/input/build_input.h"
-#include "builder/row_metadata.h"
+#include "builder/segment/row_metadata.h"
 #include "common/status.h"
 #include "index/segment/segment.h"
 

@@ -8,8 +8,8 @@
 #include "builder/input/vector_file.h"
 #include "common/parallel.h"
 #include "index/kernels/score.h"
-#include "manifest/id_hash.h"
-#include "manifest/stored_shard.h"
+#include "version/id_hash.h"
+#include "version/stored_shard.h"
 
 namespace lockstep::builder {
 namespace {
@@ -47,10 +47,10 @@ absl::Status LoadShards(store::Store& store, const ManifestBuilder& builder,
   std::ranges::copy(SelectShards(manifest, kept_shards, shards.empty(), remaining_bytes),
                     std::back_inserter(shards));
   spdlog::info("calibrating on {} of {} shards", shards.size(), manifest.segments_size());
-  loaded.stored_shards = std::vector<std::optional<manifest::StoredShard>>(shards.size());
+  loaded.stored_shards = std::vector<std::optional<version::StoredShard>>(shards.size());
   loaded.segments.resize(shards.size());
   return RunInParallel(shards.size(), [&](size_t i) -> absl::Status {
-    manifest::StoredShard& stored =
+    version::StoredShard& stored =
         loaded.stored_shards[i].emplace(store, manifest.segments(shards[i]));
     LOCKSTEP_ASSIGN_OR_RETURN(loaded.segments[i], stored.LoadSegment());
     return absl::OkStatus();
@@ -59,8 +59,8 @@ absl::Status LoadShards(store::Store& store, const ManifestBuilder& builder,
 
 }  // namespace
 
-absl::StatusOr<std::vector<float>> ReadSampleQueries(const std::string& path, size_t max_count,
-                                                     const index::Schema& schema) {
+absl::StatusOr<std::vector<float>> ReadQueryFile(const std::string& path, size_t max_count,
+                                                 const index::Schema& schema) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto file, OpenVectorFile(path));
   if (file->GetDimension() != schema.dimension) {
     return absl::InvalidArgumentError(
@@ -74,9 +74,9 @@ absl::StatusOr<std::vector<float>> ReadSampleQueries(const std::string& path, si
   std::vector<uint64_t> rows(count);
   for (size_t i = 0; i < count; ++i) {
     const uint64_t first = i * row_count / count;
-    rows[i] = first + manifest::HashId(i) % ((i + 1) * row_count / count - first);
+    rows[i] = first + version::HashId(i) % ((i + 1) * row_count / count - first);
   }
-  std::ranges::sort(rows, {}, manifest::GetSamplingHash);
+  std::ranges::sort(rows, {}, version::GetSamplingHash);
   std::vector<float> values(count * schema.dimension);
   for (size_t i = 0; i < count; ++i) {
     const auto vector = std::span(values).subspan(i * schema.dimension, schema.dimension);
@@ -88,10 +88,10 @@ absl::StatusOr<std::vector<float>> ReadSampleQueries(const std::string& path, si
 }
 
 absl::Status ReplaceSampleQueries(const std::string& path, ManifestBuilder& builder) {
-  const index::Schema schema = manifest::GetSchema(builder.manifest);
+  const index::Schema schema = version::GetSchema(builder.manifest);
   LOCKSTEP_ASSIGN_OR_RETURN(
       const std::vector<float> values,
-      ReadSampleQueries(path, index::kMaxCalibrationQueryCount - kAnsweredQueryCount, schema));
+      ReadQueryFile(path, index::kMaxCalibrationQueryCount - kAnsweredQueryCount, schema));
   // A few queries add to the base's, because they cannot establish the recall by themselves.
   const size_t count = values.size() / schema.dimension;
   const size_t kept_count = count >= kMinCalibrationQueryCount

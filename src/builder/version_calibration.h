@@ -12,15 +12,15 @@
 #include "builder/manifest_builder.h"
 #include "common/status.h"
 #include "index/ivf/calibration/calibration.h"
-#include "manifest/stored_shard.h"
 #include "store/store.h"
+#include "version/stored_shard.h"
 
 namespace lockstep::builder {
 
 // Returns up to `max_count` rows of the file at `path`. They are a uniform sample in random order,
 // because a query log is often sorted by time, language or category.
-absl::StatusOr<std::vector<float>> ReadSampleQueries(const std::string& path, size_t max_count,
-                                                     const index::Schema& schema);
+absl::StatusOr<std::vector<float>> ReadQueryFile(const std::string& path, size_t max_count,
+                                                 const index::Schema& schema);
 
 // For a refresh: replaces the sample queries with those of the file at `path`, but for the first
 // ones, whose expected answers the unchanged shards keep.
@@ -33,7 +33,7 @@ struct CalibrationSegments {
   size_t item_segment_count = 0;
   double row_fraction = 1;
   // The owners of `segments`.
-  std::vector<std::optional<manifest::StoredShard>> stored_shards;
+  std::vector<std::optional<version::StoredShard>> stored_shards;
 };
 
 // Loads the ascending `new_shards`, or evenly spaced ones of them, and then others, as far as half

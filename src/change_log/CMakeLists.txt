@@ -1,3 +1,3 @@
 lockstep_add_module(change_log
-  DEPENDENCIES lockstep_manifest lockstep_net lockstep_proto_grpc lockstep_store
+  DEPENDENCIES lockstep_version lockstep_net lockstep_proto_grpc lockstep_store
   TEST_DEPENDENCIES lockstep_store_testing)

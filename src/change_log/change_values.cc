@@ -60,6 +60,18 @@ std::optional<std::string> ConvertValue(const v1::AttributeValue& value, index::
   }
 }
 
+v1::AttributeValue DecodeValue(std::string_view bytes, index::ValueType type) {
+  v1::AttributeValue value;
+  if (type == index::ValueType::kString) {
+    value.set_string_value(std::string(bytes));
+  } else if (type == index::ValueType::kInt64) {
+    value.set_integer_value(index::DecodeInteger(bytes));
+  } else {
+    value.set_float_value(index::DecodeFloat(bytes));
+  }
+  return value;
+}
+
 std::string FormatValue(const v1::AttributeValue& value) {
   if (value.has_string_value()) return value.string_value();
   return value.has_integer_value() ? fmt::to_string(value.integer_value())

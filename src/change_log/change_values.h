@@ -27,6 +27,8 @@ std::optional<uint64_t> ConvertId(std::string_view id, v1::IdType id_type);
 
 // Returns the encoding of index/columns/value.h, or nothing if `type` cannot hold the value.
 std::optional<std::string> ConvertValue(const v1::AttributeValue& value, index::ValueType type);
+// The inverse of ConvertValue, for `bytes` that are not empty.
+v1::AttributeValue DecodeValue(std::string_view bytes, index::ValueType type);
 std::string FormatValue(const v1::AttributeValue& value);
 // Returns the message of the error for a value that ConvertValue refuses.
 std::string DescribeUnfitValue(std::string_view attribute, std::string_view type_name,

@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace lockstep::change_log {
+namespace {
+
+uint64_t GetEndPosition(const internal::MergedFork& fork) {
+  return fork.term_ends().empty() ? 0 : fork.term_ends().rbegin()->position();
+}
+
+}  // namespace
 
 internal::LogPoint GetPoint(const internal::LogHistory& history, uint64_t position) {
   const auto next_term =
@@ -11,6 +18,15 @@ internal::LogPoint GetPoint(const internal::LogHistory& history, uint64_t positi
   point.set_position(position);
   if (next_term != history.term_starts().begin()) point.set_term(std::prev(next_term)->term());
   return point;
+}
+
+uint64_t GetNextPosition(const internal::LogHistory& history, uint64_t position) {
+  for (const internal::MergedFork& fork : history.merged_forks()) {
+    if (fork.merge_position() > 0 && fork.merge_position() <= position) {
+      position = std::max(position, GetEndPosition(fork));
+    }
+  }
+  return position + 1;
 }
 
 bool ContainsPoint(const internal::LogHistory& history, const internal::LogPoint& point) {
@@ -39,8 +55,7 @@ bool IsMergedPoint(const internal::LogHistory& history, const internal::LogPoint
 
 bool IsReusedPosition(const internal::LogHistory& history, uint64_t position) {
   return std::ranges::any_of(history.merged_forks(), [&](const internal::MergedFork& fork) {
-    return position > fork.base_position() && !fork.term_ends().empty() &&
-           position <= fork.term_ends().rbegin()->position();
+    return position > fork.base_position() && position <= GetEndPosition(fork);
   });
 }
 

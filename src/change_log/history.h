@@ -12,6 +12,13 @@ namespace lockstep::change_log {
 // Requires that `position` is at most the end of `history`.
 internal::LogPoint GetPoint(const internal::LogHistory& history, uint64_t position);
 
+// Returns the position of the first entry after `position`, also if that entry is not yet written.
+// Positions are consecutive, except that the log skips those of a longer fork that it has merged.
+uint64_t GetNextPosition(const internal::LogHistory& history, uint64_t position);
+inline uint64_t GetNextPosition(const internal::LogHistory& history) {
+  return GetNextPosition(history, history.end().position());
+}
+
 // True for position 0.
 bool ContainsPoint(const internal::LogHistory& history, const internal::LogPoint& point);
 

@@ -3,13 +3,14 @@
 #include <algorithm>
 
 #include "change_log/change_values.h"
+#include "change_log/history.h"
 #include "lockstep/internal/table.pb.h"
 
 namespace lockstep::change_log {
 
 absl::Status AdvanceHistory(const Entry& entry, internal::LogHistory& history) {
   const internal::LogEntry& message = entry.message;
-  if (entry.GetPosition() != history.end().position() + 1 ||
+  if (entry.GetPosition() != GetNextPosition(history) ||
       message.previous_digest() != history.end_digest()) {
     return absl::DataLossError(fmt::format("log entry {} does not follow entry {}",
                                            entry.GetPosition(), history.end().position()));

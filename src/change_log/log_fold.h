@@ -42,7 +42,7 @@ class LogFold {
                                             uint64_t sequence) const;
   std::optional<uint64_t> FindReceipt(uint64_t request_hash) const;
 
-  // Also forgets the producers beyond kMaxProducerCount.
+  // Also evicts the producers beyond kMaxProducerCount.
   internal::LogCheckpoint StartCheckpoint();
 
  private:

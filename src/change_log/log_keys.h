@@ -9,7 +9,7 @@
 #include <string_view>
 
 #include "lockstep/internal/manifest.pb.h"
-#include "manifest/names.h"
+#include "version/names.h"
 
 namespace lockstep::change_log {
 
@@ -21,7 +21,7 @@ inline constexpr std::string_view kPartPrefix = "parts/";
 inline constexpr std::string_view kOrphanPrefix = "orphans/";
 
 inline std::string GetClusterPrefix(std::string_view cluster_name) {
-  return fmt::format("{}{}/", kClustersPrefix, manifest::EscapeName(cluster_name));
+  return fmt::format("{}{}/", kClustersPrefix, version::EscapeName(cluster_name));
 }
 
 inline std::string GetEntryKey(uint64_t position) {

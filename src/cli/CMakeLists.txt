@@ -1,5 +1,5 @@
 # Commands register themselves, so their objects go into the executable and not into an archive.
-file(GLOB sources CONFIGURE_DEPENDS *.cc)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
 add_executable(lockstep ${sources})
 lockstep_use_precompiled_headers(lockstep product)
 target_compile_definitions(lockstep PRIVATE LOCKSTEP_VERSION="${PROJECT_VERSION}")

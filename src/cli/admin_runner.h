@@ -1,11 +1,11 @@
-// What the commands that talk to the controller share.
+// What the commands that call the controller share.
 
 #pragma once
 
 #include <functional>
 
-#include "cli/cluster_flags.h"
 #include "cli/command.h"
+#include "cli/flags/cluster_flags.h"
 #include "client/admin_client.h"
 
 namespace lockstep::cli {

@@ -5,7 +5,7 @@
 #include "absl/strings/ascii.h"
 #include "common/file.h"
 #include "common/units.h"
-#include "manifest/names.h"
+#include "version/names.h"
 
 namespace lockstep::cli {
 namespace {
@@ -97,9 +97,9 @@ void AddSecurityFlags(CLI::App& command, Security& security) {
 }
 
 void AddClusterNameFlag(CLI::App& command, std::string& cluster_name) {
-  command.add_option("--cluster-name", cluster_name, "With the store, it identifies the cluster")
+  command.add_option("--cluster-name", cluster_name, "The name of the cluster within its store")
       ->check([](const std::string& name) {
-        return std::string(manifest::ValidateName("cluster", name).message());
+        return std::string(version::ValidateName("cluster", name).message());
       })
       ->capture_default_str();
 }
@@ -131,7 +131,7 @@ void AddServerFlags(CLI::App& command, ServerOptions& options) {
 
 absl::Status CompleteServerOptions(ServerOptions& options) {
   if (options.name.empty()) options.name = boost::asio::ip::host_name();
-  LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateName("process", options.name, kMaxHostNameBytes));
+  LOCKSTEP_RETURN_IF_ERROR(version::ValidateName("process", options.name, kMaxHostNameBytes));
   if (options.advertise_host.empty()) {
     const bool is_wildcard = options.listen_host == "0.0.0.0" || options.listen_host == "::";
     options.advertise_host = is_wildcard ? boost::asio::ip::host_name() : options.listen_host;

@@ -10,7 +10,7 @@
 
 #include "absl/synchronization/mutex.h"
 #include "cli/command.h"
-#include "cli/flag_sources.h"
+#include "cli/flags/flag_sources.h"
 #include "common/logging.h"
 #include "common/process.h"
 

@@ -17,8 +17,8 @@ struct ComparedVersion {
   std::vector<std::optional<v1::SearchRequest>> requests;
 };
 
-// Returns the JSON document of `lockstep compare` (docs/cli.md). Recall is measured on the first
-// `recall_query_count` answers of each approximate version.
+// Returns the JSON document of `lockstep compare` (docs/reference/cli.md). Recall is measured on
+// the first `recall_query_count` answers of each approximate version.
 absl::StatusOr<nlohmann::ordered_json> CompareVersions(const ComparedVersion& active,
                                                        const ComparedVersion& candidate,
                                                        size_t recall_query_count,

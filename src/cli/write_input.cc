@@ -8,9 +8,10 @@
 #include "absl/container/flat_hash_set.h"
 #include "builder/input/id_file.h"
 #include "builder/input/vector_file.h"
+#include "change_log/change_values.h"
 #include "common/text.h"
 #include "index/live/item_change.h"
-#include "manifest/column_schema.h"
+#include "version/column_schema.h"
 
 namespace lockstep::cli {
 namespace {
@@ -24,7 +25,7 @@ std::string FormatId(const std::optional<index::ValueList>& string_ids,
   // Integer ids of a version with string ids have no strings.
   return string_ids && row < string_ids->GetRowCount()
              ? std::string(string_ids->GetValue(row))
-             : manifest::FormatIntegerId(ids[row], id_type);
+             : version::FormatIntegerId(ids[row], id_type);
 }
 
 // Reads the files in the types of the catalog.
@@ -138,14 +139,7 @@ void SetAttributes(const index::Columns& columns, size_t row, bool clears_missin
       if (clears_missing) update.add_clear_attributes(attribute.name);
       continue;
     }
-    v1::AttributeValue& value = (*update.mutable_attributes())[attribute.name];
-    if (attribute.type == index::ValueType::kString) {
-      value.set_string_value(std::string(bytes));
-    } else if (attribute.type == index::ValueType::kInt64) {
-      value.set_integer_value(index::DecodeInteger(bytes));
-    } else {
-      value.set_float_value(index::DecodeFloat(bytes));
-    }
+    (*update.mutable_attributes())[attribute.name] = change_log::DecodeValue(bytes, attribute.type);
   }
 }
 
@@ -210,7 +204,7 @@ absl::Status AddDeletions(const WriteInput& input, v1::IdType id_type, v1::Write
       is_text ? builder::ReadStringIdFile(path) : builder::ReadIntegerIdFile(path);
   LOCKSTEP_RETURN_IF_ERROR(AddContext(
       file.status(), is_text ? "--delete-ids takes text with one id per line"
-                             : "--delete-ids takes an integer .npy file for integer ids"));
+                             : "--delete-ids takes a .npy or .txt file for integer ids"));
   const builder::IdList& list = *file;
   LOCKSTEP_RETURN_IF_ERROR(builder::CheckIdType(list, path, id_type));
   absl::flat_hash_set<std::string> written_ids;

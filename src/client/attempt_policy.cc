@@ -81,7 +81,7 @@ std::optional<size_t> AttemptPolicy::ChooseHedgeRouter(std::span<const size_t> u
                            std::ranges::all_of(used_routers, [&](size_t used_router) {
                              return IsSuspect(routers_[used_router], now);
                            });
-  if (!is_failover && !SpendBudget()) return std::nullopt;
+  if (!is_failover && !ConsumeBudget()) return std::nullopt;
   return router;
 }
 
@@ -89,7 +89,7 @@ std::optional<size_t> AttemptPolicy::ChooseRetryRouter(std::span<const size_t> u
                                                        absl::StatusCode code, TimePoint now) {
   const std::optional<size_t> router = FindBestRouter(used_routers, now);
   if (!router || !IsTransient(code)) return std::nullopt;
-  if (code == absl::StatusCode::kResourceExhausted && !SpendBudget()) return std::nullopt;
+  if (code == absl::StatusCode::kResourceExhausted && !ConsumeBudget()) return std::nullopt;
   return router;
 }
 
@@ -158,7 +158,7 @@ std::optional<size_t> AttemptPolicy::FindBestRouter(std::span<const size_t> used
   return best;
 }
 
-bool AttemptPolicy::SpendBudget() {
+bool AttemptPolicy::ConsumeBudget() {
   if (budget_ < 1) return false;
   budget_ -= 1;
   return true;

@@ -1,5 +1,5 @@
 // Decides which router gets each attempt of a call, and when a call is hedged or retried.
-// docs/api.md is the specification, which the Python client shares.
+// docs/reference/clients.md is the specification, which the Python client shares.
 
 #pragma once
 
@@ -72,7 +72,7 @@ class AttemptPolicy {
   bool IsStalled(const Router& router, TimePoint now) const;
   bool IsSuspect(const Router& router, TimePoint now) const;
   std::optional<size_t> FindBestRouter(std::span<const size_t> used_routers, TimePoint now) const;
-  bool SpendBudget();
+  bool ConsumeBudget();
 
   HedgingOptions options_;
   std::vector<Router> routers_;

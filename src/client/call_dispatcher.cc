@@ -245,7 +245,7 @@ class AsioCallDispatcher final : public CallDispatcher {
     }
     const bool has_connection = std::ranges::any_of(channels_, &RouterChannel::IsConnected);
     if (!has_connection && call->running_attempt_ids.empty()) RetryDisconnectedRouters(call, now);
-    // A router that may be gone for good does not delay the error of a connected one.
+    // A router that may never return does not delay the error of a connected one.
     return std::ranges::any_of(call->running_attempt_ids, [&](uint64_t id) {
       const Attempt& attempt = attempts_.at(id);
       return attempt.kind != AttemptKind::kWaitForConnection || !has_connection ||

@@ -3,6 +3,7 @@
 #include "common/testing/assertions.h"
 #include "lockstep/v1/search.grpc.pb.h"
 #include "net/grpc.h"
+#include "net/testing/call_token.h"
 
 namespace lockstep::client {
 namespace {

@@ -106,8 +106,8 @@ absl::StatusOr<v1::WriteResponse> WriteClient::SendRequest(const v1::WriteReques
     router_index_ = (router_index_ + 1) % stubs_.size();
     const Duration delay = backoff.TakeDelay();
     if (Clock::now() + delay >= deadline || !SleepFor(delay, options_.stop_token)) {
-      return absl::UnavailableError(
-          fmt::format("the write was not acknowledged, and may have been applied: {}", status));
+      return absl::UnavailableError(fmt::format(
+          "the write was not acknowledged, and may have been applied; last attempt: {}", status));
     }
   }
 }

@@ -55,14 +55,14 @@ class Alias {
 
   bool HasActive() const { return FindByAlias(table_->active_versions(), name_) != nullptr; }
   bool HasPrevious() const { return FindByAlias(table_->previous_versions(), name_) != nullptr; }
-  bool HasNext() const { return FindByAlias(table_->next_versions(), name_) != nullptr; }
-  bool HasVersions() const { return HasActive() || HasNext(); }
+  bool HasStaged() const { return FindByAlias(table_->staged_versions(), name_) != nullptr; }
+  bool HasVersions() const { return HasActive() || HasStaged(); }
 
   const internal::VersionEntry& GetActive() const { return GetEntry(table_->active_versions()); }
   const internal::VersionEntry& GetPrevious() const {
     return GetEntry(table_->previous_versions());
   }
-  const internal::VersionEntry& GetNext() const { return GetEntry(table_->next_versions()); }
+  const internal::VersionEntry& GetStaged() const { return GetEntry(table_->staged_versions()); }
   const internal::CachedVersion& GetRollbackTarget() const {
     return GetEntry(table_->controller().rollback_targets());
   }

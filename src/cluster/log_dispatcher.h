@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "change_log/log_follower.h"
+#include "change_log/follower/log_follower.h"
 #include "cluster/blocklist/blocklist.h"
 
 namespace lockstep::cluster {

@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "absl/synchronization/mutex.h"
-#include "change_log/log_follower.h"
-#include "change_log/log_service.h"
+#include "change_log/follower/log_follower.h"
+#include "change_log/follower/log_service.h"
 #include "cluster/blobs/blob_cache.h"
 #include "cluster/diagnostic_service.h"
 #include "cluster/log_dispatcher.h"

@@ -23,7 +23,8 @@ bool SupersedesTable(const internal::RoutingTable& candidate,
 
 std::vector<const internal::VersionEntry*> ListVersions(const internal::RoutingTable& table) {
   std::vector<const internal::VersionEntry*> versions = ListVersionsInUse(table);
-  for (const internal::VersionEntry& version : table.next_versions()) versions.push_back(&version);
+  for (const internal::VersionEntry& version : table.staged_versions())
+    versions.push_back(&version);
   return versions;
 }
 

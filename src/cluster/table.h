@@ -15,8 +15,8 @@ namespace lockstep::cluster {
 
 using TablePointer = std::shared_ptr<const internal::RoutingTable>;
 
-// Fails with FAILED_PRECONDITION if `table`, which etcd holds, has another cluster name. A table of
-// release 0.3.0 has none.
+// Fails with FAILED_PRECONDITION if `table`, which etcd holds, has another cluster name. A table
+// from before `migrate` has none.
 absl::Status CheckClusterName(const internal::RoutingTable& table, const std::string& cluster_name);
 
 // Returns whether a process that holds `current` adopts `candidate`. Within a cluster, a higher
@@ -24,7 +24,7 @@ absl::Status CheckClusterName(const internal::RoutingTable& table, const std::st
 bool SupersedesTable(const internal::RoutingTable& candidate,
                      const internal::RoutingTable& current);
 
-// Returns the active, the previous and the next versions of all aliases, in that order.
+// Returns the active, the previous and the staged versions of all aliases, in that order.
 std::vector<const internal::VersionEntry*> ListVersions(const internal::RoutingTable& table);
 // Returns the active and the previous versions.
 std::vector<const internal::VersionEntry*> ListVersionsInUse(const internal::RoutingTable& table);

@@ -1,2 +1,2 @@
-lockstep_add_module(controller DEPENDENCIES lockstep_cluster lockstep_status_page lockstep_validation
+lockstep_add_module(controller DEPENDENCIES lockstep_cluster lockstep_query lockstep_status_page lockstep_validation
   TEST_DEPENDENCIES lockstep_cluster_testing lockstep_store_testing)

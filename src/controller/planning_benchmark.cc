@@ -15,7 +15,7 @@ void MeasureRollout(benchmark::State& state) {
   for ([[maybe_unused]] auto iteration : state) {
     TestCluster cluster(state.range(0));
     LOCKSTEP_CHECK(cluster.CompleteRollout(make_version("v1", 1)).ok());
-    cluster.RationMemory(state.range(2) / 100.0);
+    cluster.LimitMemory(state.range(2) / 100.0);
     const Candidate version = make_version("v2", 2);
 
     TimePoint start_time = Clock::now();

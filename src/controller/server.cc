@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "absl/cleanup/cleanup.h"
-#include "change_log/log_service.h"
+#include "change_log/follower/log_service.h"
 #include "cluster/etcd/etcd_client.h"
 #include "cluster/membership/rejoin_service.h"
 #include "common/process.h"
@@ -19,7 +19,6 @@
 #include "net/grpc.h"
 #include "net/http/http_server.h"
 #include "status_page/status_page.h"
-#include "store/migration_check.h"
 
 namespace lockstep::controller {
 namespace {
@@ -28,7 +27,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kMetricsInterval = 250ms;
 constexpr Duration kShutdownGracePeriod = 200ms;
-// A router's largest request, with room for its conversion from JSON.
+// A router's largest request, with a margin for its conversion from JSON.
 constexpr int kMaxWriteRequestBytes = 128 << 20;
 // Each write and each follower's ReadLog occupies a thread.
 constexpr int kMaxLogThreadCount = 2048;
@@ -36,22 +35,25 @@ constexpr size_t kMaxLogBufferBytes = size_t{1} << 30;
 constexpr Duration kBlocklistInterval = 100ms;
 constexpr Duration kVersionNameInterval = 5s;
 
-// Both steps fail on a standby and during a store outage, and are then repeated.
+// The steps fail on a standby and during a store outage, and are then repeated.
 void RunMaintenance(const std::stop_token& stop_token, const Leader& leader, TakedownLog& takedowns,
-                    store::Store& store) {
+                    store::Store& store, DependencyMonitor& dependencies) {
   SetThreadName("maintenance");
   TimePoint version_name_time;
   while (SleepFor(kBlocklistInterval, stop_token)) {
     // Keeps the count in the status current.
-    if (!takedowns.ReadBlocklist().ok() || Clock::now() < version_name_time) continue;
+    takedowns.ReadBlocklist().IgnoreError();
+    if (Clock::now() < version_name_time) continue;
     RestoreVersionNames(leader, store).IgnoreError();
+    dependencies.SetLostVersions(ListLostVersions(leader, store));
     version_name_time = Clock::now() + kVersionNameInterval;
   }
 }
 
 }  // namespace
 
-absl::Status RunController(const ControllerOptions& options, const std::stop_token& stop_token) {
+absl::Status RunController(const ControllerOptions& options, const StoreCheck& check_store,
+                           const std::stop_token& stop_token) {
   // Without this reference, oneTBB detaches its workers whenever a validation's thread ends, and
   // pthread_detach can read the unmapped stack of a worker that has just exited.
   static const auto* const worker_pool [[maybe_unused]] =
@@ -95,7 +97,7 @@ absl::Status RunController(const ControllerOptions& options, const std::stop_tok
   const auto connect = [&](const std::string& address) {
     return change_log::ConnectLogSource(address, server.security);
   };
-  const auto check_new_store = [&] { return store::CheckStoreIsMigrated(*store); };
+  const auto check_new_store = [&] { return check_store(*store); };
   leader.emplace(etcd, *store,
                  LeaderOptions{.name = server.name,
                                .log_address = server.GetAdvertisedAddress(log_server.port),
@@ -108,7 +110,7 @@ absl::Status RunController(const ControllerOptions& options, const std::stop_tok
   TakedownLog takedowns(*leader);
   AdminService admin(server, options.core, *leader, takedowns, *store, *monitor);
   const std::jthread maintenance(RunMaintenance, std::cref(*leader), std::ref(takedowns),
-                                 std::ref(*store));
+                                 std::ref(*store), std::ref(dependencies));
 
   LOCKSTEP_ASSIGN_OR_RETURN(const auto admin_server,
                             StartAdminServer(server, admin, monitor->GetCommandLog()));

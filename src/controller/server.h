@@ -1,11 +1,13 @@
 #pragma once
 
+#include <functional>
 #include <stop_token>
 
 #include "common/status.h"
 #include "controller/core/snapshot.h"
 #include "controller/monitoring/monitor.h"
 #include "net/server_options.h"
+#include "store/store.h"
 
 namespace lockstep::controller {
 
@@ -17,7 +19,11 @@ struct ControllerOptions {
   MonitorOptions monitor;
 };
 
+// Returns an error if no log may be started in the store.
+using StoreCheck = std::function<absl::Status(store::Store&)>;
+
 // Runs a controller until `stop_token` is stopped.
-absl::Status RunController(const ControllerOptions& options, const std::stop_token& stop_token);
+absl::Status RunController(const ControllerOptions& options, const StoreCheck& check_store,
+                           const std::stop_token& stop_token);
 
 }  // namespace lockstep::controller

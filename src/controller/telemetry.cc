@@ -63,7 +63,12 @@ void ExportVersions(const v1::ClusterStatus& status) {
   std::map<prometheus::Labels, double> item_counts;
   std::map<prometheus::Labels, double> missing_counts;
   std::map<prometheus::Labels, double> recalls;
+  std::map<prometheus::Labels, double> activation_epochs;
   for (const v1::AliasStatus& alias : status.aliases()) {
+    if (alias.has_active()) {
+      activation_epochs[{{"alias", alias.alias()}}] =
+          static_cast<double>(alias.active().activation_epoch());
+    }
     for (const auto& [role, version] :
          {std::pair("active", &alias.active()), std::pair("previous", &alias.previous()),
           std::pair("next", &alias.next())}) {
@@ -79,6 +84,8 @@ void ExportVersions(const v1::ClusterStatus& status) {
     for (const v1::LiveRecall& recall : alias.live_recall())
       recalls[{{"kind", recall.kind()}, {"space", alias.active().space()}}] = recall.mean();
   }
+  ReplaceGauges("lockstep_controller_activation_epoch",
+                "The epoch of each alias's last activation.", activation_epochs);
   ReplaceGauges("lockstep_controller_version_items", "Items of each resident version.",
                 item_counts);
   ReplaceGauges("lockstep_controller_missing_vectors",

@@ -39,8 +39,7 @@ bool VectorPlanner::PlanVector(const PlannedCatalog& catalog, const SearchQuery&
            .list_sizes = quantizer.GetListSizes(),
            .row_count = model.row_count,
            .named_fraction = static_cast<float>(catalog.row_count) / model.row_count,
-           .passing_fraction =
-               static_cast<float>(query.k) / static_cast<float>(query.k + catalog.excluded_count),
+           .excluded_share = GetExcludedShare(query),
            .k = query.k,
            .limit = query.k,
            .represented_k = catalog.represented_k,

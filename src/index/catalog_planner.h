@@ -27,8 +27,6 @@ struct PlannedCatalog {
   uint64_t row_count = 0;
   // The parts may have rows that were written after the build.
   bool has_written_rows = false;
-  // The query omits this many items, which may be its best.
-  uint32_t excluded_count = 0;
   // For calibration: the rows are a sample, and the query's k stands for this k of the catalog.
   uint32_t represented_k = 0;
 };
@@ -40,8 +38,9 @@ class CatalogPlanner {
   ~CatalogPlanner();
 
   // Returns false if the query needs more than one pass, such as a probe. Uses only the valid
-  // vectors, `calibration`, `k`, `search_depth_factor` and `is_item_vector` of `query`, which has
-  // no filter. The quantizer and the calibration outlive AcceptsHits.
+  // vectors, `calibration`, `k`, `search_depth_factor`, `is_item_vector` and the number of
+  // exclusions of `query`, which has no filter. The quantizer and the calibration outlive
+  // AcceptsHits.
   bool PlanQuery(const PlannedCatalog& catalog, const SearchQuery& query);
   // The value of SearchQuery::plan.
   std::string_view GetPlan() const;

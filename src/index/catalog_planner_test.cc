@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "index/ivf/planning/plan_codec.h"
+#include "index/rescorer.h"
 #include "index/searcher.h"
 #include "index/testing/test_ivf_version.h"
 
@@ -129,13 +130,102 @@ TEST_F(CatalogPlannerTest, DecodesTheEncodedCells) {
   }
 }
 
-// Each list of a part is shorter than a block, whose rows then differ widely in norm.
-TEST(SmallPartTest, PlannedSearchKeepsItsRecallWithHeavyTailedNorms) {
+std::vector<TestItem> MakeItemsWithHeavyTailedNorms() {
   std::vector<TestItem> items = MakeGaussianItems(30'000, 32, 1);
   const std::vector<float> exponents = MakeGaussianVector(items.size(), 2);
   for (size_t i = 0; i < items.size(); ++i) {
     for (float& value : items[i].vector) value *= std::exp(0.8F * exponents[i]);
   }
+  return items;
+}
+
+// The parameter is the number of nodes. Several follow a router's plan.
+class RejectedRowsTest : public ::testing::TestWithParam<uint32_t> {
+ protected:
+  static constexpr uint32_t kHitCount = 300;
+
+  struct Measurement {
+    double recall = 0;
+    // Per sub-query.
+    double pass_count = 0;
+  };
+
+  // Each query has the conditions of `query`, and its best `best_count` items in `omitted_ids`.
+  Measurement MeasureQueries(SearchQuery query, uint32_t best_count = 0,
+                             std::span<const uint64_t> SearchQuery::* omitted_ids = nullptr) const {
+    Measurement measurement;
+    for (const TestItem& item : queries_) {
+      query.vector = item.vector;
+      std::vector<uint64_t> ids;
+      if (best_count > 0) {
+        for (const Hit& hit :
+             SearchByBruteForce(Metric::kDot, items_, {.vector = item.vector, .limit = best_count})
+                 .hits)
+          ids.push_back(hit.id);
+        std::ranges::sort(ids);
+        query.*omitted_ids = ids;
+      }
+      query.k = query.limit = kHitCount;
+      const std::vector<Hit> expected = SearchByBruteForce(Metric::kDot, items_, query).hits;
+      const SearchResult result = SearchNodes(query);
+      EXPECT_EQ(std::ranges::adjacent_find(result.hits), result.hits.end());
+      std::vector<Hit> found;
+      std::ranges::set_intersection(result.hits, expected, std::back_inserter(found), RanksBefore);
+      measurement.recall += static_cast<double>(found.size()) / kHitCount / queries_.size();
+      measurement.pass_count +=
+          static_cast<double>(result.round_count) / GetParam() / queries_.size();
+    }
+    return measurement;
+  }
+
+ private:
+  SearchResult SearchNodes(SearchQuery query) const {
+    query.calibration = &version_.parameters;
+    query.merged_lists = version_.merged_lists;
+    CatalogPlanner planner;
+    if (GetParam() > 1) {
+      if (planner.PlanQuery({version_.quantizer.get(), items_.size()}, query))
+        query.plan = planner.GetPlan();
+      query.limit = 3 * kHitCount / GetParam() / 2;
+    }
+    SearchResult result;
+    for (const Segment* segment : version_.segments) {
+      query.segments = {&segment, 1};
+      MergeResults({.limit = kHitCount},
+                   GetValue(Searcher().Search({&query, 1}, version_.quantizer.get())[0]), result);
+    }
+    return result;
+  }
+
+  const std::vector<TestItem> items_ = MakeItemsWithHeavyTailedNorms();
+  const std::vector<TestItem> queries_ = MakeGaussianItems(40, 32, 4);
+  const TestIvfVersion version_ = BuildTestIvfVersion(
+      Metric::kDot, items_, MakeGaussianItems(900, 32, 3), GetParam(), 0.95, 16);
+};
+
+TEST_P(RejectedRowsTest, KeepsTheRecallAndAddsAPassOnlyForUnexpectedRejections) {
+  const Measurement plain = MeasureQueries({});
+  EXPECT_GE(plain.recall, 0.95);
+  const Measurement blocked = MeasureQueries({}, 30, &SearchQuery::blocked_ids);
+  EXPECT_GE(blocked.recall, plain.recall);
+  EXPECT_LE(blocked.pass_count, plain.pass_count + 1.25);
+
+  const Measurement excluded = MeasureQueries({}, 60, &SearchQuery::exclude_ids);
+  EXPECT_GE(excluded.recall, plain.recall);
+  EXPECT_LE(excluded.pass_count, plain.pass_count + 0.05);
+
+  std::vector<uint64_t> uniform_ids;
+  for (uint64_t id = 0; id < 30'000; id += 20) uniform_ids.push_back(id);
+  const Measurement uniform = MeasureQueries({.blocked_ids = uniform_ids});
+  EXPECT_GE(uniform.recall, 0.95);
+  EXPECT_LE(uniform.pass_count, plain.pass_count + 0.05);
+}
+
+INSTANTIATE_TEST_SUITE_P(NodeCounts, RejectedRowsTest, ::testing::Values(1, 4));
+
+// Each list of a part is shorter than a block, whose rows then differ widely in norm.
+TEST(SmallPartTest, PlannedSearchKeepsItsRecallWithHeavyTailedNorms) {
+  const std::vector<TestItem> items = MakeItemsWithHeavyTailedNorms();
   const TestIvfVersion version =
       BuildTestIvfVersion(Metric::kDot, items, MakeGaussianItems(900, 32, 3), 48, 0.95, 16);
   std::vector<std::shared_ptr<const MergedLists>> merged_lists;

@@ -66,7 +66,7 @@ void Rescorer::StartQuery(const SearchQuery& query, Metric metric, InstructionSe
   hits_.clear();
   groups_.clear();
   displaced_ids_.clear();
-  selected_count_ = rejected_count_ = 0;
+  selected_count_ = checked_count_ = rejected_count_ = 0;
 }
 
 void Rescorer::ComputeScores(std::span<const RowReference> rows) {
@@ -103,6 +103,7 @@ void Rescorer::AddScoredRows(std::span<const RowReference> rows, SortKey min_key
       const Hit hit = {ids[i], DecodeSortKey(std::exchange(score_keys_[batch[i]], kLowestKey)),
                        row.GetLocation()};
       if (!CanChangeResult(hit)) continue;
+      ++checked_count_;
       if ((excluded >> i & 1) != 0 || row.segment->IsDeleted(row.row) ||
           row.HasBlockedStringId(*query_) ||
           (query_->max_group_count > 0 && !AddToGroup(row, hit))) {

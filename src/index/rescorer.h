@@ -49,7 +49,9 @@ class Rescorer {
 
   // The hits that decide the result: the limit, and one more that shows whether it is truncated.
   size_t GetRequiredHitCount() const { return required_count_; }
-  // The rows that would have been hits, at least for a while.
+  // The rows that could change the result when they were rescored, and those of them that the query
+  // has rejected.
+  size_t GetCheckedCount() const { return checked_count_; }
   size_t GetRejectedCount() const { return rejected_count_; }
   // No row with a lower score can change the result. Never decreases during a query.
   float GetThreshold() const { return cutoff_.score; }
@@ -79,6 +81,7 @@ class Rescorer {
   std::vector<Hit> hits_;
   // The size of `hits_` after the last selection.
   size_t selected_count_ = 0;
+  size_t checked_count_ = 0;
   size_t rejected_count_ = 0;
   // By value of the query's group_attribute: a heap with the group's worst hit on top.
   absl::flat_hash_map<std::string_view, absl::InlinedVector<Hit, 3>> groups_;

@@ -142,8 +142,9 @@ struct SearchQuery {
   const IdSet* blocked_id_set = nullptr;
   // Optional, for segments with string ids: returns whether to omit an item.
   std::function<bool(std::string_view)> is_blocked_string_id;
-  // `is_blocked_string_id` includes exclusions of the request, which may be its best items.
-  bool excludes_string_ids = false;
+  // `is_blocked_string_id` includes this many exclusions of the request, which may be its best
+  // items.
+  uint32_t excluded_string_id_count = 0;
   RankOrder rank_order;
   // If positive, an `ivf` search may omit an item if this many better ones have its value of
   // `group_attribute`.
@@ -156,6 +157,9 @@ struct SearchQuery {
   std::span<const std::shared_ptr<const MergedLists>> merged_lists;
   // Scores every row that passes, whatever the index type: the true hits, for measuring recall.
   bool is_brute_force = false;
+  // For calibration on a sample of the rows: scans no row outside the selected lists. The rest of
+  // a block would be a far larger part of a cell than it is in the catalog.
+  bool is_sample = false;
 };
 
 struct SearchResult {

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "builder/segment_writer.h"
+#include "builder/segment/segment_writer.h"
 #include "common/status.h"
 #include "lockstep/internal/legacy.pb.h"
 #include "store/store.h"

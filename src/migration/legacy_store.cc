@@ -9,8 +9,8 @@
 #include <set>
 
 #include "common/digest.h"
-#include "manifest/manifest.h"
-#include "store/migration_check.h"
+#include "migration/migration_check.h"
+#include "version/manifest.h"
 
 namespace lockstep::migration {
 namespace {
@@ -25,9 +25,9 @@ constexpr std::string_view kSecondFormatMarker = "v2\n";
 // directory leaves `record` unchanged.
 absl::Status ReadLatestRecord(store::Store& store, const std::string& cluster_id,
                               std::string_view directory, google::protobuf::MessageLite& record) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto objects,
-                            store.ListObjects(fmt::format("{}{}/{}/", store::kLegacyControlPrefix,
-                                                          cluster_id, directory)));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const auto objects,
+      store.ListObjects(fmt::format("{}{}/{}/", kLegacyControlPrefix, cluster_id, directory)));
   const store::ObjectInfo* latest = nullptr;
   for (const store::ObjectInfo& object : objects) {
     const std::string name = std::filesystem::path(object.key).filename();
@@ -45,7 +45,7 @@ absl::Status ReadLatestRecord(store::Store& store, const std::string& cluster_id
 
 absl::StatusOr<LegacyCluster> SelectCluster(store::Store& store, const std::string& cluster_id) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto objects,
-                            store.ListObjects(std::string(store::kLegacyControlPrefix)));
+                            store.ListObjects(std::string(kLegacyControlPrefix)));
   std::set<std::string> ids;
   for (const store::ObjectInfo& object : objects) {
     const std::filesystem::path directory = std::filesystem::path(object.key).parent_path();
@@ -97,7 +97,7 @@ absl::StatusOr<internal::Takedown> ReadBlocklist(store::Store& store,
 
 absl::StatusOr<PageBuffer> ReadLegacyBlob(store::Store& store,
                                           const internal::BlobReference& blob) {
-  const std::string key = fmt::format("{}{}", store::kLegacyBlobPrefix, blob.digest());
+  const std::string key = fmt::format("{}{}", store::kUnmigratedBlobPrefix, blob.digest());
   absl::Status loss =
       absl::DataLossError(fmt::format("{} in store {} is missing or corrupt", key, store.GetUri()));
   if (!IsDigest(blob.digest())) return loss;
@@ -136,13 +136,13 @@ absl::StatusOr<legacy::Manifest> ReadLegacyManifest(store::Store& store,
 absl::StatusOr<std::map<std::string, internal::BlobReference>> ListLegacyVersions(
     store::Store& store) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto objects,
-                            store.ListObjects(std::string(store::kLegacyVersionPrefix)));
+                            store.ListObjects(std::string(kLegacyVersionPrefix)));
   std::map<std::string, internal::BlobReference> versions;
   for (const store::ObjectInfo& object : objects) {
     if (!object.key.ends_with(".json")) continue;
     LOCKSTEP_ASSIGN_OR_RETURN(
         const std::string bytes,
-        store::ReadWholeObject(store, object.key, manifest::kMaxManifestBytes));
+        store::ReadWholeObject(store, object.key, version::kMaxManifestBytes));
     const internal::BlobReference blob = store::MakeBlobReference(bytes);
     // The content-addressed copy is the checksum of the named one.
     LOCKSTEP_RETURN_IF_ERROR(AddContext(ReadLegacyBlob(store, blob).status(), object.key));

@@ -8,16 +8,16 @@
 #include <optional>
 
 #include "change_log/history.h"
-#include "change_log/log_writer.h"
+#include "change_log/writer/log_writer.h"
 #include "cluster/alias.h"
 #include "common/digest.h"
-#include "controller/core/versions.h"
+#include "controller/core/rollouts/versions.h"
 #include "lockstep/internal/table.pb.h"
 #include "migration/legacy_store.h"
+#include "migration/migration_check.h"
 #include "migration/upsert_converter.h"
 #include "migration/version_converter.h"
-#include "net/json.h"
-#include "store/migration_check.h"
+#include "net/json/json.h"
 #include "store/store_lock.h"
 
 namespace lockstep::migration {
@@ -85,8 +85,7 @@ absl::StatusOr<internal::VersionEntry> ConvertEntry(VersionConverter& converter,
                                                     const std::string& log_cluster_id,
                                                     const legacy::VersionEntry& source,
                                                     internal::LogCommands& commands) {
-  const absl::StatusOr<manifest::StoredManifest> stored =
-      converter.GetConversion(source.manifest());
+  const absl::StatusOr<version::StoredManifest> stored = converter.GetConversion(source.manifest());
   LOCKSTEP_RETURN_IF_ERROR(AddContext(
       stored.status(), fmt::format("the old cluster uses version \"{}\"", source.name())));
   if (const std::string& id = stored->manifest.log_cluster_id();
@@ -269,8 +268,8 @@ absl::StatusOr<MigrationResult> MigrateStore(store::Store& store, const Migratio
   LOCKSTEP_RETURN_IF_ERROR(store.CreateIfAbsent());
   // The `gc` of every release respects this lock.
   LOCKSTEP_ASSIGN_OR_RETURN(const auto locked, store::LockStore(store, store::LockRole::kBuild));
-  const std::string key = fmt::format("{}{}.json", store::kMigratedClusterPrefix,
-                                      manifest::EscapeName(options.cluster_name));
+  const std::string key =
+      fmt::format("{}{}.json", kMigratedClusterPrefix, version::EscapeName(options.cluster_name));
   LOCKSTEP_ASSIGN_OR_RETURN(const auto earlier, ReadRecord(*locked, key));
   VersionConverter converter(*locked, options.memory_limit_bytes);
   LegacyCluster cluster;

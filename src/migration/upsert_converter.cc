@@ -7,11 +7,11 @@
 #include <set>
 #include <utility>
 
-#include "builder/row_metadata.h"
+#include "builder/segment/row_metadata.h"
 #include "change_log/change_values.h"
-#include "manifest/column_schema.h"
 #include "migration/legacy_shard.h"
 #include "migration/legacy_store.h"
+#include "version/column_schema.h"
 
 namespace lockstep::migration {
 namespace {
@@ -37,14 +37,7 @@ struct ChangedFields {
 void SetAttribute(const index::Attribute& attribute, size_t row, v1::UpdateItem& update) {
   const std::string_view bytes = attribute.values.GetValue(row);
   if (bytes.empty()) return update.add_clear_attributes(attribute.name);
-  v1::AttributeValue& value = (*update.mutable_attributes())[attribute.name];
-  if (attribute.type == index::ValueType::kString) {
-    value.set_string_value(std::string(bytes));
-  } else if (attribute.type == index::ValueType::kInt64) {
-    value.set_integer_value(index::DecodeInteger(bytes));
-  } else {
-    value.set_float_value(index::DecodeFloat(bytes));
-  }
+  (*update.mutable_attributes())[attribute.name] = change_log::DecodeValue(bytes, attribute.type);
 }
 
 class UpsertConverter {
@@ -138,7 +131,7 @@ class UpsertConverter {
   ChangedFields& AddItem(uint64_t stored_id) {
     ChangedFields& fields = items_[GetKey(stored_id)];
     if (id_type_ != v1::ID_TYPE_STRING || !index::IsHashedId(stored_id))
-      fields.ids.insert(manifest::FormatIntegerId(stored_id, id_type_));
+      fields.ids.insert(version::FormatIntegerId(stored_id, id_type_));
     return fields;
   }
 
@@ -191,7 +184,7 @@ class UpsertConverter {
       const std::string id =
           metadata.columns.string_ids
               ? std::string(metadata.columns.string_ids->GetValue(index))
-              : manifest::FormatIntegerId(metadata.ids[index], version.columns().id_type());
+              : version::FormatIntegerId(metadata.ids[index], version.columns().id_type());
       fields.ids.insert(id);
       present_ids.insert(id);
       v1::ItemVector vector;

@@ -5,7 +5,7 @@
 #include <functional>
 #include <vector>
 
-#include "change_log/log_writer.h"
+#include "change_log/writer/log_writer.h"
 #include "common/status.h"
 #include "lockstep/internal/legacy.pb.h"
 #include "store/store.h"

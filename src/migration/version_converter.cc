@@ -8,18 +8,18 @@
 #include "builder/progress_bar.h"
 #include "builder/rebuild.h"
 #include "builder/stored_rows.h"
-#include "builder/tag_fields.h"
+#include "builder/tags/tag_fields.h"
 #include "builder/version_calibration.h"
+#include "common/byte_view.h"
 #include "common/digest.h"
 #include "common/parallel.h"
 #include "index/binary_format.h"
 #include "index/segment/segment_builder.h"
-#include "manifest/byte_view.h"
-#include "manifest/id_overrides.h"
 #include "migration/legacy_shard.h"
 #include "migration/legacy_store.h"
-#include "net/json.h"
-#include "store/migration_check.h"
+#include "migration/migration_check.h"
+#include "net/json/json.h"
+#include "version/id_overrides.h"
 
 namespace lockstep::migration {
 namespace {
@@ -39,7 +39,7 @@ absl::StatusOr<builder::ManifestBuilder> ConvertHeader(store::Store& store,
                                                        const legacy::Manifest& source) {
   builder::ManifestBuilder builder;
   internal::Manifest& manifest = builder.manifest;
-  manifest.set_format_version(manifest::kFormatVersion);
+  manifest.set_format_version(version::kFormatVersion);
   manifest.set_name(source.name());
   manifest.set_space(source.space());
   manifest.set_metric(source.metric());
@@ -59,9 +59,9 @@ absl::StatusOr<builder::ManifestBuilder> ConvertHeader(store::Store& store,
     manifest.add_segments();
     builder.samples.add_segment_answers();
   }
-  LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateManifestHeader(manifest));
+  LOCKSTEP_RETURN_IF_ERROR(version::ValidateManifestHeader(manifest));
   LOCKSTEP_ASSIGN_OR_RETURN(const PageBuffer bytes, ReadLegacyBlob(store, source.samples()));
-  legacy::SampleSet samples;
+  legacy::SampleQueries samples;
   if (!samples.ParseFromString(std::string(bytes.GetStringView())))
     return absl::DataLossError(fmt::format("blob {} is no sample set", source.samples().digest()));
   *builder.samples.mutable_query_values() = samples.query_values();
@@ -152,7 +152,7 @@ std::vector<std::string> ListShardKeys(const legacy::Manifest& source,
   const std::span<const float> queries = builder.GetQueries().values;
   const std::string context =
       source.vector_type() + builder.manifest.quantizer().digest() +
-      ComputeDigest(manifest::ViewBytes(queries.first(
+      ComputeDigest(ViewBytes(queries.first(
           std::min<size_t>(queries.size(), builder::kAnsweredQueryCount * source.dimension()))));
   std::vector<std::string> keys;
   for (const legacy::Shard& shard : source.segments())
@@ -182,15 +182,14 @@ absl::StatusOr<std::vector<std::string>> VersionConverter::ConvertNewVersions() 
       LOCKSTEP_RETURN_IF_ERROR(AddContext(
           ConvertVersion(digest, source).status(),
           fmt::format("cannot convert version \"{}\" (to omit it, move {}{}.json out of the store)",
-                      source.name(), store::kLegacyVersionPrefix,
-                      manifest::EscapeName(source.name()))));
+                      source.name(), kLegacyVersionPrefix, version::EscapeName(source.name()))));
       names.push_back(source.name());
     }
   }
   return names;
 }
 
-absl::StatusOr<manifest::StoredManifest> VersionConverter::GetConversion(
+absl::StatusOr<version::StoredManifest> VersionConverter::GetConversion(
     const internal::BlobReference& legacy_blob) {
   LOCKSTEP_ASSIGN_OR_RETURN(auto converted, FindConversion(legacy_blob.digest()));
   if (converted.has_value()) return *std::move(converted);
@@ -198,7 +197,7 @@ absl::StatusOr<manifest::StoredManifest> VersionConverter::GetConversion(
   return ConvertVersion(legacy_blob.digest(), source);
 }
 
-absl::StatusOr<std::optional<manifest::StoredManifest>> VersionConverter::FindConversion(
+absl::StatusOr<std::optional<version::StoredManifest>> VersionConverter::FindConversion(
     const std::string& legacy_digest) {
   if (!IsDigest(legacy_digest)) return std::nullopt;
   const std::string key = GetConversionKey(legacy_digest);
@@ -207,14 +206,14 @@ absl::StatusOr<std::optional<manifest::StoredManifest>> VersionConverter::FindCo
   LOCKSTEP_RETURN_IF_ERROR(bytes.status());
   legacy::VersionEntry record;
   LOCKSTEP_RETURN_IF_ERROR(AddContext(ParseJson(*bytes, record), key));
-  absl::StatusOr<manifest::StoredManifest> stored = manifest::ReadManifest(store_, record.name());
+  absl::StatusOr<version::StoredManifest> stored = version::ReadManifest(store_, record.name());
   if (absl::IsNotFound(stored.status())) return std::nullopt;
   LOCKSTEP_RETURN_IF_ERROR(stored.status());
   if (stored->blob.digest() != record.manifest().digest()) return std::nullopt;
   return *std::move(stored);
 }
 
-absl::StatusOr<manifest::StoredManifest> VersionConverter::ConvertVersion(
+absl::StatusOr<version::StoredManifest> VersionConverter::ConvertVersion(
     const std::string& legacy_digest, const legacy::Manifest& source) {
   spdlog::info("converting version \"{}\"", source.name());
   LOCKSTEP_ASSIGN_OR_RETURN(const auto base, FindConversion(source.base_manifest_digest()));
@@ -237,15 +236,14 @@ absl::StatusOr<manifest::StoredManifest> VersionConverter::ConvertVersion(
   if (exported.point.position() > 0) *manifest.mutable_log_point() = exported.point;
   for (internal::SegmentReference& segment : *manifest.mutable_segments())
     segment.set_log_position(exported.point.position());
-  LOCKSTEP_RETURN_IF_ERROR(
-      manifest::SetIdOverrides(store_, /*has_assigned_shards=*/true, manifest));
+  LOCKSTEP_RETURN_IF_ERROR(version::SetIdOverrides(store_, /*has_assigned_shards=*/true, manifest));
   if (base.has_value()) {
     manifest.set_base_name(base->manifest.name());
     manifest.set_base_manifest_digest(base->blob.digest());
     manifest.set_build_id(base->manifest.build_id());
     builder.base_merged_sizes = builder::ListMergedSizes(base->manifest);
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(manifest::StoredManifest published,
+  LOCKSTEP_ASSIGN_OR_RETURN(version::StoredManifest published,
                             builder::PublishVersion(store_, builder));
   legacy::VersionEntry record;
   record.set_name(source.name());

@@ -10,8 +10,8 @@
 #include "builder/manifest_builder.h"
 #include "common/status.h"
 #include "lockstep/internal/legacy.pb.h"
-#include "manifest/manifest.h"
 #include "store/store.h"
+#include "version/manifest.h"
 
 namespace lockstep::migration {
 
@@ -36,8 +36,7 @@ class VersionConverter {
   absl::StatusOr<std::vector<std::string>> ConvertNewVersions();
 
   // Returns the conversion of the manifest `legacy_blob`, and repeats it if `gc` has deleted it.
-  absl::StatusOr<manifest::StoredManifest> GetConversion(
-      const internal::BlobReference& legacy_blob);
+  absl::StatusOr<version::StoredManifest> GetConversion(const internal::BlobReference& legacy_blob);
 
  private:
   struct ConvertedShard {
@@ -51,10 +50,10 @@ class VersionConverter {
   };
 
   // Returns nothing if the version is not converted, or its conversion was deleted.
-  absl::StatusOr<std::optional<manifest::StoredManifest>> FindConversion(
+  absl::StatusOr<std::optional<version::StoredManifest>> FindConversion(
       const std::string& legacy_digest);
-  absl::StatusOr<manifest::StoredManifest> ConvertVersion(const std::string& legacy_digest,
-                                                          const legacy::Manifest& source);
+  absl::StatusOr<version::StoredManifest> ConvertVersion(const std::string& legacy_digest,
+                                                         const legacy::Manifest& source);
   // `base` is the conversion of the version's base, or null.
   absl::StatusOr<builder::ManifestBuilder> ConvertContent(const legacy::Manifest& source,
                                                           const internal::Manifest* base);

@@ -105,14 +105,6 @@ void PrepareCall(grpc::ClientContext& context, Duration timeout, const std::stri
   if (!token.empty()) context.AddMetadata("authorization", "Bearer " + token);
 }
 
-absl::Status CheckCallToken(const grpc::ServerContextBase& context,
-                            std::string_view expected_token) {
-  if (expected_token.empty()) return absl::OkStatus();
-  const auto entry = context.client_metadata().find("authorization");
-  if (entry == context.client_metadata().end()) return CheckAuthorization("", expected_token);
-  return CheckAuthorization({entry->second.data(), entry->second.size()}, expected_token);
-}
-
 grpc::Status ToGrpcStatus(const absl::Status& status) {
   // The message travels percent-encoded in a header, and clients refuse headers above 8 KiB.
   constexpr size_t kMaxStatusMessageBytes = 2048;

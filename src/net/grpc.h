@@ -46,10 +46,6 @@ std::shared_ptr<grpc::Channel> CreateChannel(const std::string& address, const S
 // Sets the deadline and, unless `token` is empty, the authorization metadata.
 void PrepareCall(grpc::ClientContext& context, Duration timeout, const std::string& token = "");
 
-// Fails with UNAUTHENTICATED unless the call carries `expected_token` or that is empty.
-absl::Status CheckCallToken(const grpc::ServerContextBase& context,
-                            std::string_view expected_token);
-
 grpc::Status ToGrpcStatus(const absl::Status& status);
 absl::Status FromGrpcStatus(const grpc::Status& status);
 

@@ -2,7 +2,7 @@
 
 #include "common/testing/assertions.h"
 #include "lockstep/v1/search.pb.h"
-#include "net/json.h"
+#include "net/json/json.h"
 
 namespace lockstep {
 namespace {

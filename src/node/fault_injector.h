@@ -7,7 +7,7 @@
 #include "common/status.h"
 #include "common/time.h"
 #include "lockstep/internal/faults.pb.h"
-#include "node/catalog.h"
+#include "node/replica_snapshot.h"
 
 namespace lockstep::node {
 

@@ -2,7 +2,7 @@
 
 #include "common/process.h"
 #include "common/testing/assertions.h"
-#include "net/json.h"
+#include "net/json/json.h"
 
 namespace lockstep::node {
 namespace {

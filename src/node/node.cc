@@ -6,11 +6,11 @@
 #include "cluster/blobs/blob_receiver.h"
 #include "common/process.h"
 #include "common/units.h"
-#include "net/json.h"
+#include "net/json/json.h"
 #include "node/node_reporter.h"
 #include "node/replicas/replica_manager.h"
-#include "node/serving/exact_search.h"
-#include "node/serving/missing_vectors.h"
+#include "node/serving/search/exact_search.h"
+#include "node/serving/search/missing_vectors.h"
 
 namespace lockstep::node {
 namespace {
@@ -37,7 +37,7 @@ class NodeRole final : public Node {
                       [&runtime](uint64_t position, const auto& visitor) {
                         return runtime.GetLogFollower().ReplayChanges(position, visitor);
                       }},
-                 runtime.GetBlobCache(), pacer_, faults_, catalog_) {}
+                 runtime.GetBlobCache(), pacer_, faults_, snapshot_holder_) {}
 
   absl::StatusOr<QueryServer*> StartQueryServer(
       std::vector<boost::asio::io_context*> shared_contexts) override {
@@ -49,7 +49,7 @@ class NodeRole final : public Node {
              .thread_count = options_.thread_count,
              .on_newer_table = std::bind_front(&NodeRole::RecordNewerTable, this),
              .shared_contexts = std::move(shared_contexts)},
-            catalog_, faults_, statistics_));
+            snapshot_holder_, faults_, statistics_));
     return query_server_.get();
   }
 
@@ -112,12 +112,12 @@ class NodeRole final : public Node {
   absl::Status SearchExactly(const internal::ExactSearchRequest& request,
                              const std::function<bool()>& is_cancelled,
                              internal::ExactSearchResponse& response) override {
-    return node::SearchExactly(request, catalog_, is_cancelled, response);
+    return node::SearchExactly(request, snapshot_holder_, is_cancelled, response);
   }
 
   absl::Status ListShardMissingVectors(const internal::ShardMissingVectorsRequest& request,
                                        internal::ShardMissingVectorsResponse& response) override {
-    return ListMissingVectors(*catalog_.GetCatalog(), request, response);
+    return ListMissingVectors(*snapshot_holder_.GetSnapshot(), request, response);
   }
 
   absl::Status CheckReadiness() const override {
@@ -125,7 +125,7 @@ class NodeRole final : public Node {
     if (!runtime_.GetMember().IsInitialized())
       return absl::UnavailableError("the node has not reached etcd");
     const cluster::TablePointer table = manager_.GetTable();
-    if (!table->active_versions().empty() && !catalog_.GetCatalog()->log.can_answer) {
+    if (!table->active_versions().empty() && !snapshot_holder_.GetSnapshot()->log.can_answer) {
       return absl::UnavailableError(
           runtime_.GetLogFollower().GetStatus()->is_diverged
               ? "the node holds entries that the store's change log lacks: run `lockstep restore`"
@@ -227,7 +227,7 @@ class NodeRole final : public Node {
   prometheus::Gauge& staging_rate_gauge_ =
       GetGauge("lockstep_node_staging_bytes_per_second", "The current limit of the staging rate.");
   FaultInjector faults_;
-  CatalogHolder catalog_;
+  ReplicaSnapshotHolder snapshot_holder_;
   QueryStatistics statistics_;
   StagingPacer pacer_;
   ReplicaManager manager_;

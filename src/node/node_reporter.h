@@ -6,7 +6,7 @@
 #include "lockstep/internal/reports.pb.h"
 #include "node/core/batch_costs.h"
 #include "node/core/report_throttle.h"
-#include "node/serving/circular_scan.h"
+#include "node/serving/scheduling/circular_scan.h"
 
 namespace lockstep::node {
 

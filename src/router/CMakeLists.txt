@@ -1,1 +1,1 @@
-lockstep_add_module(router DEPENDENCIES lockstep_cluster)
+lockstep_add_module(router DEPENDENCIES lockstep_cluster lockstep_query)

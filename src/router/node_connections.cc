@@ -19,7 +19,7 @@ void NodeConnections::SetRoutes(RoutesPointer routes) {
   if (local_node_ != nullptr) local_index_ = FindNodeByAddress(*routes_, local_address_);
 }
 
-void NodeConnections::AttachLocalNode(cluster::LocalNode& node, std::string query_address) {
+void NodeConnections::AttachLocalNode(query::LocalNode& node, std::string query_address) {
   local_node_ = &node;
   local_address_ = std::move(query_address);
   node.ConnectRouter([this](const internal::ReplyFrame& frame) {

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "cluster/local_node.h"
 #include "net/frames/frame_connection.h"
+#include "query/local_node.h"
 #include "router/core/dispatch/outbox.h"
 
 namespace lockstep::router {
@@ -35,7 +35,7 @@ class NodeConnections final : public NodeTransport {
   void SetRoutes(RoutesPointer routes);
 
   // Frames for the node at `query_address` go to `node`. Must precede SetRoutes.
-  void AttachLocalNode(cluster::LocalNode& node, std::string query_address);
+  void AttachLocalNode(query::LocalNode& node, std::string query_address);
 
   void SendFrame(NodeIndex node, const internal::RequestFrame& frame) override;
   void FetchTable(NodeIndex node) override;
@@ -56,7 +56,7 @@ class NodeConnections final : public NodeTransport {
   const NodeConnectionOptions options_;
   const Handlers handlers_;
   RoutesPointer routes_;
-  cluster::LocalNode* local_node_ = nullptr;
+  query::LocalNode* local_node_ = nullptr;
   std::string local_address_;
   // Empty while the table does not list `local_address_`.
   std::optional<NodeIndex> local_index_;

@@ -8,8 +8,8 @@
 #include "common/metrics.h"
 #include "common/process.h"
 #include "index/quantizer.h"
-#include "manifest/manifest.h"
 #include "router/core/queries/query_planning.h"
+#include "version/manifest.h"
 
 namespace lockstep::router {
 namespace {
@@ -171,7 +171,7 @@ absl::StatusOr<PreparedVersion> RoutesSource::LoadVersion(const internal::Versio
   LOCKSTEP_ASSIGN_OR_RETURN(const cluster::LoadedBlob bytes,
                             cache_.LoadBlob({entry.manifest(), cluster::ChoosePeers(table, "")}));
   LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest manifest,
-                            manifest::ParseManifest(bytes.buffer.GetStringView()));
+                            version::ParseManifest(bytes.buffer.GetStringView()));
   PreparedVersion prepared = {.allows_plans = index::IsCalibratedForPlans(manifest.calibration())};
   for (const internal::SegmentReference& segment : manifest.segments()) {
     prepared.row_counts.push_back(segment.row_count());

@@ -68,7 +68,7 @@ void Worker::StopLoop() {
   if (thread_.joinable()) thread_.join();
 }
 
-void Worker::AttachLocalNode(cluster::LocalNode& node, std::string query_address) {
+void Worker::AttachLocalNode(query::LocalNode& node, std::string query_address) {
   boost::asio::post(context_, [this, &node, address = std::move(query_address)] {
     local_node_ = &node;
     connections_.AttachLocalNode(node, address);

@@ -41,7 +41,7 @@ class Worker {
   void SubmitCall(SearchCall call);
   // The worker's loop then runs the searches of `node`, which stays valid until StopLoop has
   // returned. Must precede the first routes.
-  void AttachLocalNode(cluster::LocalNode& node, std::string query_address);
+  void AttachLocalNode(query::LocalNode& node, std::string query_address);
   // While this worker is saturated, it passes calls to the idle ones among `siblings`, so that one
   // connection can use all cores. They stay valid until StopLoop has returned.
   void SetSiblings(std::vector<Worker*> siblings);
@@ -71,7 +71,7 @@ class Worker {
   Pacer pacer_;
   // The calls of the next group.
   std::vector<SearchCall> gathered_calls_;
-  cluster::LocalNode* local_node_ = nullptr;
+  query::LocalNode* local_node_ = nullptr;
   std::vector<Worker*> siblings_;
   // When the loop last waited for an event.
   TimePoint idle_time_;

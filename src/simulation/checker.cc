@@ -206,7 +206,7 @@ uint32_t Checker::CountAnsweringReplicas(const internal::RoutingTable& table,
 
 void Checker::CheckAliases(const internal::RoutingTable& table) {
   for (const cluster::Alias& alias : cluster::ListAliases(table)) {
-    if (alias.HasPrevious() && alias.HasNext())
+    if (alias.HasPrevious() && alias.HasStaged())
       RecordViolation("P7: three versions of an alias are resident");
   }
   std::map<std::string_view, std::string_view> aliases_by_space;
@@ -269,7 +269,7 @@ void Checker::CheckActivation(const cluster::Alias& earlier, const cluster::Alia
 }
 
 // An activation whose append was slow reaches etcd with the node failures and the repairs of the
-// time in between. It is judged by what the leader knew when it decided.
+// time in between. It is judged by the leader's state when it decided.
 void Checker::CheckRefilledActivation(const cluster::Alias& earlier,
                                       const internal::RoutingTable& logged) {
   internal::RoutingTable base = earlier.GetTable();

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "controller/core/snapshot.h"
-#include "simulation/simulated_router.h"
+#include "simulation/processes/simulated_router.h"
 #include "simulation/write_model.h"
 
 namespace lockstep::simulation {
@@ -22,8 +22,8 @@ struct QueryStart {
   Takedowns takedowns;
 };
 
-// Compares what happens with the promises of docs/guarantees.md, using the true state of every
-// process. It keeps the first violation.
+// Compares what happens with the promises of docs/concepts/guarantees.md, using the true state of
+// every process. It keeps the first violation.
 class Checker {
  public:
   // All arguments must outlive the checker.

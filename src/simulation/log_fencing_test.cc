@@ -1,9 +1,9 @@
-// Writers that all believe that they are elected compete for one log, with pauses, beside gc.
+// Writers that all act as the elected leader compete for one log, with pauses, beside gc.
 
-#include "change_log/log_store.h"
-#include "change_log/log_writer.h"
+#include "change_log/storage/log_store.h"
+#include "change_log/writer/log_writer.h"
 #include "common/testing/assertions.h"
-#include "simulation/simulated_store.h"
+#include "simulation/processes/simulated_store.h"
 
 namespace lockstep::simulation {
 namespace {

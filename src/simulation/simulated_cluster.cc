@@ -18,7 +18,7 @@ std::string DescribeTable(const internal::RoutingTable& table) {
   for (const cluster::Alias& alias : cluster::ListAliases(table)) {
     text +=
         fmt::format("; {}: active {:?}, previous {:?}, next {:?}", alias.GetName(),
-                    alias.GetActive().name(), alias.GetPrevious().name(), alias.GetNext().name());
+                    alias.GetActive().name(), alias.GetPrevious().name(), alias.GetStaged().name());
   }
   for (const internal::NodeEntry& node : table.nodes()) {
     text += fmt::format("\n          {} {}{}{}:", node.name(), node.zone(),

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "simulation/checker.h"
-#include "simulation/simulated_controller.h"
+#include "simulation/processes/simulated_controller.h"
 
 namespace lockstep::simulation {
 

@@ -4,11 +4,11 @@
 #include <array>
 
 #include "cluster/testing/default_alias.h"
-#include "controller/core/versions.h"
+#include "controller/core/rollouts/versions.h"
 #include "controller/testing/test_versions.h"
-#include "simulation/takedown_client.h"
-#include "simulation/workload.h"
-#include "simulation/write_client.h"
+#include "simulation/clients/takedown_client.h"
+#include "simulation/clients/workload.h"
+#include "simulation/clients/write_client.h"
 
 namespace lockstep::simulation {
 namespace {

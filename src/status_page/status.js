@@ -62,7 +62,7 @@ function renderSummary(status) {
   const countRunning = (running, missing, severity) =>
     markSeverity(`${running.length} of ${running.length + missing.length}`, severity || (missing.length > 0 && "warning"));
   const liveCount = status.nodes.filter((node) => node.live).length;
-  // Without a router, nobody measures the queries.
+  // Without a router, no process measures the queries.
   const ifMeasured = (figure) => (hasNoRouter ? markSeverity("unknown", "critical") : figure);
   const figures = {
     Epoch: status.epoch,

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "net/json.h"
+#include "net/json/json.h"
 
 namespace lockstep::status_page {
 namespace {

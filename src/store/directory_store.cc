@@ -8,7 +8,6 @@
 #include <filesystem>
 
 #include "common/file.h"
-#include "store/migration_check.h"
 
 namespace lockstep::store {
 namespace {
@@ -122,12 +121,12 @@ class DirectoryStore final : public Store {
   absl::Status CheckMounted() const {
     std::error_code error;
     if (std::filesystem::is_directory(root_ / kBlobPrefix, error) ||
-        std::filesystem::is_directory(root_ / kLegacyBlobPrefix, error)) {
+        std::filesystem::is_directory(root_ / kUnmigratedBlobPrefix, error)) {
       return absl::OkStatus();
     }
     return absl::UnavailableError(fmt::format(
-        "store {} has no objects directory: it is not mounted, or no version was built in it",
-        uri_));
+        "store {} has no objects directory: it is not mounted, or it is new and needs `mkdir {}`",
+        uri_, (root_ / kBlobPrefix).string()));
   }
 
   absl::Status ClassifyError(const absl::Status& status) const {

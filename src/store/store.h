@@ -20,6 +20,8 @@ namespace lockstep::store {
 
 inline constexpr size_t kMaxChunkBytes = 1 << 20;
 inline constexpr std::string_view kBlobPrefix = "objects/";
+// The blobs that `migrate` converts.
+inline constexpr std::string_view kUnmigratedBlobPrefix = "blobs/";
 // Short, because servers have other sources and their own retry loops.
 inline constexpr Duration kDefaultRetryPeriod = std::chrono::seconds(2);
 // For `build` and `gc`, which have minutes of work to lose.

@@ -1,3 +1,3 @@
 lockstep_add_module(validation
-  DEPENDENCIES lockstep_change_log lockstep_manifest Eigen3::Eigen
+  DEPENDENCIES lockstep_change_log lockstep_version Eigen3::Eigen
   TEST_DEPENDENCIES lockstep_builder_testing lockstep_store_testing)

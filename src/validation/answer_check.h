@@ -1,4 +1,4 @@
-// Runs a version's sample queries on its fingerprints, which hold their best hits, and finds hits
+// Runs a version's sample queries on its vector samples, which hold their best hits, and finds hits
 // that no ordinary change explains. A few hundred such rows fill every answer of any catalog.
 
 #pragma once

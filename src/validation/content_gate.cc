@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "manifest/manifest.h"
 #include "validation/content_checks.h"
+#include "version/manifest.h"
 
 namespace lockstep::validation {
 namespace {
@@ -19,7 +19,7 @@ std::optional<uint32_t> FindEmptiedShard(const internal::Manifest& active,
   for (int shard = 0; shard < active.segments_size(); ++shard) {
     const uint64_t row_count = active.segments(shard).row_count();
     if (row_count == 0 || candidate.segments(shard).row_count() > 0) continue;
-    if (emptied || ComputeShare(row_count, manifest::GetRowCount(active)) > kMaxLostItemShare) {
+    if (emptied || ComputeShare(row_count, version::GetRowCount(active)) > kMaxLostItemShare) {
       return std::nullopt;
     }
     emptied = shard;

@@ -1,5 +1,5 @@
-// Detects a version that lost or garbled much of the active catalog. docs/rollouts.md lists the
-// checks, and journal/content-gate.md explains their limits.
+// Detects a version that lost or corrupted much of the active catalog. docs/reference/gates.md
+// lists the checks, and journal/content-gate.md explains their limits.
 
 #pragma once
 

@@ -2,9 +2,9 @@
 
 #include "builder/testing/test_version.h"
 #include "common/testing/assertions.h"
-#include "manifest/fingerprint.h"
 #include "store/testing/test_store.h"
 #include "validation/testing/test_log.h"
+#include "version/vector_sample.h"
 
 namespace lockstep::validation {
 namespace {
@@ -15,14 +15,14 @@ class ContentGateTest : public ::testing::Test {
   internal::Manifest AddTag(const std::string& name) {
     internal::Manifest manifest = manifest_;
     for (internal::SegmentReference& segment : *manifest.mutable_segments()) {
-      internal::Fingerprint fingerprint =
-          manifest::ReadFingerprintBlob(*store_, segment.fingerprint(), manifest.dimension())
+      internal::VectorSample vector_sample =
+          version::ReadVectorSampleBlob(*store_, segment.fingerprint(), manifest.dimension())
               .value();
-      auto& tag = *fingerprint.mutable_summary()->add_tag_counts();
+      auto& tag = *vector_sample.mutable_summary()->add_tag_counts();
       tag.set_name(name);
       tag.set_row_count(segment.row_count());
       *segment.mutable_fingerprint() =
-          store::PutBlob(*store_, fingerprint.SerializeAsString()).value();
+          store::PutBlob(*store_, vector_sample.SerializeAsString()).value();
     }
     return manifest;
   }

@@ -7,10 +7,10 @@
 #include "change_log/change_values.h"
 #include "common/parallel.h"
 #include "common/text.h"
-#include "manifest/fingerprint.h"
-#include "manifest/id_hash.h"
-#include "manifest/manifest.h"
-#include "manifest/stored_shard.h"
+#include "version/id_hash.h"
+#include "version/manifest.h"
+#include "version/stored_shard.h"
+#include "version/vector_sample.h"
 
 namespace lockstep::validation {
 namespace {
@@ -20,7 +20,7 @@ constexpr size_t kMaxConcurrentReadCount = 8;
 // Adds the counts of `summary` times `factor`.
 void AddSummary(const internal::ContentSummary& summary, double factor, ContentProfile& profile) {
   for (const auto& tag : summary.tag_counts()) {
-    // The stored form of one input depends on the release that built it.
+    // Only a version with SampleQueries.tags_keep_selectors stores the selectors of its tags.
     ContentProfile::Tag& entry = profile.tags[NormalizeText(tag.name(), /*strips_selectors=*/true)];
     entry.item_count += factor * tag.row_count();
     entry.sampled_ids.insert(tag.sampled_ids().begin(), tag.sampled_ids().end());
@@ -29,26 +29,28 @@ void AddSummary(const internal::ContentSummary& summary, double factor, ContentP
     profile.attribute_counts[attribute.name()] += factor * attribute.row_count();
 }
 
-void AddShard(const internal::SegmentReference& segment, const internal::Fingerprint& fingerprint,
-              uint32_t dimension, ContentProfile& profile) {
+void AddShard(const internal::SegmentReference& segment,
+              const internal::VectorSample& vector_sample, uint32_t dimension,
+              ContentProfile& profile) {
   const uint64_t item_count = segment.row_count();
   profile.item_count += item_count;
-  AddSummary(fingerprint.summary(), 1, profile);
-  AddVectors(fingerprint, dimension, profile.sampled_vectors);
-  for (const uint64_t id : fingerprint.ids())
-    profile.sample_weights[id] = GetSampleWeight(segment, fingerprint);
-  AddVectors(fingerprint, dimension, profile.known_vectors);
-  AddVectors(fingerprint.hits(), dimension, profile.known_vectors);
-  profile.hit_ids.insert(fingerprint.hits().ids().begin(), fingerprint.hits().ids().end());
-  if (static_cast<uint64_t>(fingerprint.ids_size()) < item_count) {
+  AddSummary(vector_sample.summary(), 1, profile);
+  AddVectors(vector_sample, dimension, profile.sampled_vectors);
+  for (const uint64_t id : vector_sample.ids())
+    profile.sample_weights[id] = GetSampleWeight(segment, vector_sample);
+  AddVectors(vector_sample, dimension, profile.known_vectors);
+  AddVectors(vector_sample.hits(), dimension, profile.known_vectors);
+  profile.hit_ids.insert(vector_sample.hits().ids().begin(), vector_sample.hits().ids().end());
+  if (static_cast<uint64_t>(vector_sample.ids_size()) < item_count) {
     uint64_t hash_limit = 0;
-    for (const uint64_t id : fingerprint.ids())
-      hash_limit = std::max(hash_limit, manifest::GetSamplingHash(id));
+    for (const uint64_t id : vector_sample.ids())
+      hash_limit = std::max(hash_limit, version::GetSamplingHash(id));
     profile.complete_hash_limit = std::min(profile.complete_hash_limit, hash_limit);
   }
 }
 
-void AddAnswers(const internal::SampleSet& samples, uint32_t dimension, ContentProfile& profile) {
+void AddAnswers(const internal::SampleQueries& samples, uint32_t dimension,
+                ContentProfile& profile) {
   const index::MatrixView queries{
       std::span(samples.query_values().data(), samples.query_values_size()), dimension};
   for (const internal::SegmentAnswers& segment : samples.segment_answers()) {
@@ -67,7 +69,7 @@ void AddAnswers(const internal::SampleSet& samples, uint32_t dimension, ContentP
 }
 
 // Counts the tags and attribute values of `segment` that `written` covers, under the names that its
-// fingerprint uses.
+// vector sample uses.
 internal::ContentSummary SummarizeWrittenRows(const index::Segment& segment,
                                               const WrittenIds& written) {
   internal::ContentSummary summary;
@@ -88,7 +90,7 @@ internal::ContentSummary SummarizeWrittenRows(const index::Segment& segment,
   auto& infrequent_entry = *summary.add_tag_counts();
   for (size_t tag = 0; tag < tags.GetTagCount(); ++tag) {
     const index::TaggedRows rows = tags.GetRows(tag);
-    const bool is_counted = manifest::IsCountedTag(rows.row_count, ids.size());
+    const bool is_counted = version::IsCountedTag(rows.row_count, ids.size());
     auto& entry = is_counted ? *summary.add_tag_counts() : infrequent_entry;
     if (is_counted) entry.set_name(std::string(tags.GetName(tag)));
     const std::string_view field = change_log::GetTagField(tags.GetName(tag));
@@ -104,27 +106,27 @@ internal::ContentSummary SummarizeWrittenRows(const index::Segment& segment,
 absl::StatusOr<ContentProfile> ReadContentProfile(store::Store& store,
                                                   const internal::Manifest& manifest,
                                                   std::optional<uint32_t> omitted_shard) {
-  std::vector<internal::Fingerprint> fingerprints(manifest.segments_size());
+  std::vector<internal::VectorSample> vector_samples(manifest.segments_size());
   const auto read_shard = [&](size_t shard) -> absl::Status {
-    LOCKSTEP_ASSIGN_OR_RETURN(fingerprints[shard],
-                              manifest::ReadFingerprint(store, manifest, shard));
+    LOCKSTEP_ASSIGN_OR_RETURN(vector_samples[shard],
+                              version::ReadVectorSample(store, manifest, shard));
     return absl::OkStatus();
   };
   LOCKSTEP_RETURN_IF_ERROR(
-      AddContext(RunInParallel(fingerprints.size(), read_shard, kMaxConcurrentReadCount),
+      AddContext(RunInParallel(vector_samples.size(), read_shard, kMaxConcurrentReadCount),
                  fmt::format("cannot compare the content of version \"{}\"", manifest.name())));
 
-  ContentProfile profile{.name = manifest.name(), .metric = manifest::GetSchema(manifest).metric};
-  LOCKSTEP_ASSIGN_OR_RETURN(const internal::SampleSet samples,
-                            manifest::ReadSamples(store, manifest));
+  ContentProfile profile{.name = manifest.name(), .metric = version::GetSchema(manifest).metric};
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::SampleQueries samples,
+                            version::ReadSampleQueries(store, manifest));
   AddAnswers(samples, manifest.dimension(), profile);
   profile.omitted_shard = omitted_shard;
-  for (uint32_t shard = 0; shard < fingerprints.size(); ++shard) {
+  for (uint32_t shard = 0; shard < vector_samples.size(); ++shard) {
     const internal::SegmentReference& segment = manifest.segments(static_cast<int>(shard));
-    const auto& ids = fingerprints[shard].ids();
+    const auto& ids = vector_samples[shard].ids();
     profile.shards.push_back({segment.row_count(), {ids.begin(), ids.end()}});
     if (shard != omitted_shard)
-      AddShard(segment, fingerprints[shard], manifest.dimension(), profile);
+      AddShard(segment, vector_samples[shard], manifest.dimension(), profile);
   }
   return profile;
 }
@@ -141,7 +143,7 @@ absl::Status SubtractWrittenCounts(store::Store& store, const internal::Manifest
                                    const WrittenIds& written, ContentProfile& profile) {
   std::mutex mutex;
   const auto subtract_shard = [&](size_t shard) -> absl::Status {
-    manifest::StoredShard stored(store, manifest.segments(static_cast<int>(shard)));
+    version::StoredShard stored(store, manifest.segments(static_cast<int>(shard)));
     LOCKSTEP_ASSIGN_OR_RETURN(const index::Segment* const segment, stored.LoadMetadata());
     const uint64_t item_count =
         std::ranges::count_if(segment->GetIds(), [&](uint64_t id) { return written.HasItem(id); });

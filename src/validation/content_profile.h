@@ -1,5 +1,5 @@
-// What the content gate knows about a version. It comes from the manifest and the fingerprints, so
-// its size depends on the shard count and not on the item count.
+// What the content gate knows about a version. It comes from the manifest and the vector samples,
+// so its size depends on the shard count and not on the item count.
 
 #pragma once
 
@@ -52,7 +52,7 @@ struct ContentProfile {
   std::vector<Answer> answers;
   // The best hits of each segment.
   absl::flat_hash_set<uint64_t> hit_ids;
-  // The sampled rows, and the hits whose vectors are in the fingerprints.
+  // The sampled rows, and the hits whose vectors are in the vector samples.
   VectorsById known_vectors;
   // Those of `known_vectors` that the log has changed. Their scores still bound those of the
   // unknown rows.

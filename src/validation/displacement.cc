@@ -4,9 +4,9 @@
 #include <algorithm>
 #include <numeric>
 
-#include "manifest/fingerprint.h"
-#include "manifest/id_hash.h"
-#include "manifest/manifest.h"
+#include "version/id_hash.h"
+#include "version/manifest.h"
+#include "version/vector_sample.h"
 
 namespace lockstep::validation {
 namespace {
@@ -15,7 +15,7 @@ namespace {
 constexpr double kMaxDisplacementRatio = 1.0 / 3;
 // Keeps a tolerance when the sampled items are all alike.
 constexpr double kMinSpreadPerNorm = 0.1;
-// Bounds the fingerprints that MeasureCatalogSpread reads.
+// Bounds the vector samples that MeasureCatalogSpread reads.
 constexpr int kMaxSpreadShardCount = 64;
 
 Eigen::VectorXd ConvertVector(const std::vector<float>& values, bool normalize) {
@@ -39,9 +39,9 @@ double ComputeWeightedMedian(std::span<const double> values, std::span<const Vec
   return values[order.back()];
 }
 
-std::vector<float> CopyVector(const internal::Fingerprint& fingerprint, int row,
+std::vector<float> CopyVector(const internal::VectorSample& vector_sample, int row,
                               int64_t dimension) {
-  const auto begin = fingerprint.values().begin() + row * dimension;
+  const auto begin = vector_sample.values().begin() + row * dimension;
   return {begin, begin + dimension};
 }
 
@@ -53,14 +53,14 @@ absl::StatusOr<Displacements> MeasureCatalogSpread(store::Store& store,
   const int stride = ((manifest.segments_size() - 1) / kMaxSpreadShardCount) + 1;
   for (int shard = 0; shard < manifest.segments_size(); shard += stride) {
     if (manifest.segments(shard).row_count() == 0) continue;
-    const auto fingerprint = manifest::ReadFingerprint(store, manifest, shard);
+    const auto vector_sample = version::ReadVectorSample(store, manifest, shard);
     // The remaining shards estimate the spread as well.
-    if (absl::IsDataLoss(fingerprint.status())) continue;
-    LOCKSTEP_RETURN_IF_ERROR(fingerprint.status());
-    const double weight = GetSampleWeight(manifest.segments(shard), *fingerprint);
-    for (int row = 0; row < fingerprint->ids_size(); ++row) {
-      const std::vector<float> vector = CopyVector(*fingerprint, row, manifest.dimension());
-      pairs.push_back({vector, vector, fingerprint->ids(row), weight});
+    if (absl::IsDataLoss(vector_sample.status())) continue;
+    LOCKSTEP_RETURN_IF_ERROR(vector_sample.status());
+    const double weight = GetSampleWeight(manifest.segments(shard), *vector_sample);
+    for (int row = 0; row < vector_sample->ids_size(); ++row) {
+      const std::vector<float> vector = CopyVector(*vector_sample, row, manifest.dimension());
+      pairs.push_back({vector, vector, vector_sample->ids(row), weight});
     }
   }
   if (pairs.empty()) return Displacements{};
@@ -71,8 +71,8 @@ absl::StatusOr<Displacements> MeasureCatalogSpread(store::Store& store,
 absl::Status CheckPooledPairs(store::Store& store, const internal::Manifest& reference,
                               const internal::Manifest& candidate, std::vector<VectorPair> pairs,
                               std::string_view location) {
-  const bool normalize = manifest::GetSchema(reference).metric == index::Metric::kCosine ||
-                         manifest::GetSchema(candidate).metric == index::Metric::kCosine;
+  const bool normalize = version::GetSchema(reference).metric == index::Metric::kCosine ||
+                         version::GetSchema(candidate).metric == index::Metric::kCosine;
   SortPairs(pairs);
   // A cosine similarity would not do: it is near 1 for any two vectors of a model whose embeddings
   // share a large mean.
@@ -99,7 +99,7 @@ void Displacements::WidenSpread(const Displacements& catalog) {
 
 void SortPairs(std::vector<VectorPair>& pairs) {
   std::ranges::sort(pairs, {},
-                    [](const VectorPair& pair) { return manifest::GetSamplingHash(pair.id); });
+                    [](const VectorPair& pair) { return version::GetSamplingHash(pair.id); });
 }
 
 Displacements MeasureDisplacements(std::span<const VectorPair> pairs, bool normalize) {
@@ -120,14 +120,14 @@ Displacements MeasureDisplacements(std::span<const VectorPair> pairs, bool norma
 }
 
 double GetSampleWeight(const internal::SegmentReference& segment,
-                       const internal::Fingerprint& fingerprint) {
-  return static_cast<double>(segment.row_count()) / std::max(fingerprint.ids_size(), 1);
+                       const internal::VectorSample& vector_sample) {
+  return static_cast<double>(segment.row_count()) / std::max(vector_sample.ids_size(), 1);
 }
 
-void AddVectors(const internal::Fingerprint& fingerprint, uint32_t dimension,
+void AddVectors(const internal::VectorSample& vector_sample, uint32_t dimension,
                 VectorsById& vectors) {
-  for (int row = 0; row < fingerprint.ids_size(); ++row) {
-    vectors.try_emplace(fingerprint.ids(row), CopyVector(fingerprint, row, dimension));
+  for (int row = 0; row < vector_sample.ids_size(); ++row) {
+    vectors.try_emplace(vector_sample.ids(row), CopyVector(vector_sample, row, dimension));
   }
 }
 

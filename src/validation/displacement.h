@@ -32,7 +32,7 @@ struct VectorPair {
 // Returns the rows of `segment` per row of its `fingerprint`. A sample has the same size for
 // every shard, so a statistic over unequal shards needs these weights.
 double GetSampleWeight(const internal::SegmentReference& segment,
-                       const internal::Fingerprint& fingerprint);
+                       const internal::VectorSample& vector_sample);
 
 // Orders `pairs` by the sampling hashes of their ids, which makes any range of them a random
 // sample.
@@ -59,7 +59,8 @@ struct Displacements {
 Displacements MeasureDisplacements(std::span<const VectorPair> pairs, bool normalize);
 
 // Adds the rows of `fingerprint` whose ids `vectors` lacks.
-void AddVectors(const internal::Fingerprint& fingerprint, uint32_t dimension, VectorsById& vectors);
+void AddVectors(const internal::VectorSample& vector_sample, uint32_t dimension,
+                VectorsById& vectors);
 
 // `shard_pairs` is indexed by shard. Judges the median of each shard that has kMinPairCount pairs,
 // and that of the other shards together if they have `min_pooled_count`. Fails with

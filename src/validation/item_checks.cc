@@ -1,9 +1,9 @@
 // Checks that the candidate has the active version's items and column types.
 
-#include "manifest/column_schema.h"
-#include "manifest/id_hash.h"
-#include "manifest/manifest.h"
 #include "validation/content_checks.h"
+#include "version/column_schema.h"
+#include "version/id_hash.h"
+#include "version/manifest.h"
 
 namespace lockstep::validation {
 namespace {
@@ -14,7 +14,7 @@ constexpr double kMaxLostShareOfChangedShards = 0.5;
 uint64_t CountChangedItems(const internal::Manifest& manifest, const ContentProfile& profile,
                            const internal::Manifest& other) {
   uint64_t item_count = 0;
-  for (const uint32_t shard : manifest::ListUnsharedShards(manifest, other)) {
+  for (const uint32_t shard : version::ListUnsharedShards(manifest, other)) {
     if (shard != profile.omitted_shard) item_count += profile.shards[shard].item_count;
   }
   return item_count;
@@ -27,8 +27,8 @@ void CompareItemCounts(ContentComparison& comparison) {
       active.item_count +
       (active.omitted_shard ? active.shards[*active.omitted_shard].item_count : 0);
   const bool omits_written_items =
-      active_count != manifest::GetRowCount(comparison.active_manifest) ||
-      candidate.item_count != manifest::GetRowCount(comparison.candidate_manifest);
+      active_count != version::GetRowCount(comparison.active_manifest) ||
+      candidate.item_count != version::GetRowCount(comparison.candidate_manifest);
   const std::string_view remark = omits_written_items ? ", apart from written items" : "";
   comparison.AddCheck("lost_items", ComputeLostShare(active_count, candidate.item_count),
                       kMaxLostItemShare,
@@ -52,7 +52,7 @@ void CompareIds(ContentComparison& comparison) {
   size_t sampled_count = 0;
   size_t lost_count = 0;
   for (const auto& [id, vector] : active.sampled_vectors) {
-    if (manifest::GetSamplingHash(id) > hash_limit) continue;
+    if (version::GetSamplingHash(id) > hash_limit) continue;
     ++sampled_count;
     if (!candidate.sampled_vectors.contains(id)) ++lost_count;
   }
@@ -66,11 +66,11 @@ void CompareColumnTypes(ContentComparison& comparison) {
   const internal::Manifest& candidate = comparison.candidate_manifest;
   if (active.has_columns() || candidate.has_columns()) {
     comparison.AddCheck("changed_column_type",
-                        manifest::AreTypesCompatible(active.columns(), candidate.columns()) ? 0 : 1,
+                        version::AreTypesCompatible(active.columns(), candidate.columns()) ? 0 : 1,
                         0,
                         fmt::format("it has {}, and the active version has {}",
-                                    manifest::DescribeColumns(candidate.columns()),
-                                    manifest::DescribeColumns(active.columns())));
+                                    version::DescribeColumns(candidate.columns()),
+                                    version::DescribeColumns(active.columns())));
   }
 }
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
-#include "manifest/fingerprint.h"
-#include "manifest/manifest.h"
+#include "version/manifest.h"
+#include "version/vector_sample.h"
 
 namespace lockstep::validation {
 namespace {
@@ -12,33 +12,34 @@ namespace {
 using PairsById = absl::flat_hash_map<uint64_t, VectorPair>;
 
 void AddReferenceRows(const internal::Manifest& reference, uint32_t shard,
-                      const internal::Fingerprint& fingerprint, PairsById& rows) {
+                      const internal::VectorSample& vector_sample, PairsById& rows) {
   VectorsById vectors;
-  AddVectors(fingerprint, reference.dimension(), vectors);
-  const double weight = GetSampleWeight(reference.segments(shard), fingerprint);
+  AddVectors(vector_sample, reference.dimension(), vectors);
+  const double weight = GetSampleWeight(reference.segments(shard), vector_sample);
   for (auto& [id, vector] : vectors)
     rows[id] = {.reference = std::move(vector), .id = id, .weight = weight};
 }
 
-// Compares the fingerprints of `candidate` with `reference_rows`, which may lack shards if
+// Compares the vector samples of `candidate` with `reference_rows`, which may lack shards if
 // `has_loss`.
 absl::Status CompareRows(store::Store& store, const internal::Manifest& reference,
                          const internal::Manifest& candidate, PairsById reference_rows,
                          bool has_loss, const LogReplayer& replay_log) {
   std::vector<std::vector<VectorPair>> shard_pairs(candidate.segments_size());
   bool sampled_all_rows = true;
-  for (const uint32_t shard : manifest::ListUnsharedShards(candidate, reference)) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto fingerprint,
-                              manifest::ReadFingerprint(store, candidate, shard));
-    sampled_all_rows &= candidate.segments(shard).row_count() <= manifest::kFingerprintRowCount;
+  for (const uint32_t shard : version::ListUnsharedShards(candidate, reference)) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto vector_sample,
+                              version::ReadVectorSample(store, candidate, shard));
+    sampled_all_rows &= candidate.segments(shard).row_count() <= version::kVectorSampleRowCount;
     VectorsById vectors;
-    AddVectors(fingerprint, candidate.dimension(), vectors);
+    AddVectors(vector_sample, candidate.dimension(), vectors);
     for (auto& [id, vector] : vectors) {
       auto entry = reference_rows.extract(id);
       if (!entry) continue;
       VectorPair& pair = shard_pairs[shard].emplace_back(std::move(entry.mapped()));
       pair.candidate = std::move(vector);
-      pair.weight = std::max(pair.weight, GetSampleWeight(candidate.segments(shard), fingerprint));
+      pair.weight =
+          std::max(pair.weight, GetSampleWeight(candidate.segments(shard), vector_sample));
     }
   }
   return CheckUnwrittenPairs(store, reference, candidate, std::move(shard_pairs),
@@ -77,15 +78,15 @@ absl::Status CheckSameSpace(store::Store& store, const internal::Manifest& refer
   absl::Status loss;
   PairsById reference_rows;
   std::vector<uint32_t> lost_shards;
-  for (const uint32_t shard : manifest::ListUnsharedShards(reference, candidate)) {
-    const auto fingerprint = manifest::ReadFingerprint(store, reference, shard);
-    if (absl::IsDataLoss(fingerprint.status())) {
-      loss.Update(fingerprint.status());
+  for (const uint32_t shard : version::ListUnsharedShards(reference, candidate)) {
+    const auto vector_sample = version::ReadVectorSample(store, reference, shard);
+    if (absl::IsDataLoss(vector_sample.status())) {
+      loss.Update(vector_sample.status());
       lost_shards.push_back(shard);
       continue;
     }
-    LOCKSTEP_RETURN_IF_ERROR(fingerprint.status());
-    AddReferenceRows(reference, shard, *fingerprint, reference_rows);
+    LOCKSTEP_RETURN_IF_ERROR(vector_sample.status());
+    AddReferenceRows(reference, shard, *vector_sample, reference_rows);
   }
   const auto compare_rows = [&] {
     return CompareRows(store, reference, candidate, reference_rows, !loss.ok(), replay_log);
@@ -93,12 +94,12 @@ absl::Status CheckSameSpace(store::Store& store, const internal::Manifest& refer
   absl::Status status = compare_rows();
   if (absl::IsFailedPrecondition(status) && !loss.ok()) {
     // The remaining shards may hold only items that really changed. Segments are much larger than
-    // fingerprints, so they are read only to confirm a refusal.
+    // vector samples, so they are read only to confirm a refusal.
     for (const uint32_t shard : lost_shards) {
-      const auto fingerprint = manifest::ResampleShard(store, reference, shard);
-      if (absl::IsDataLoss(fingerprint.status())) continue;
-      LOCKSTEP_RETURN_IF_ERROR(fingerprint.status());
-      AddReferenceRows(reference, shard, *fingerprint, reference_rows);
+      const auto vector_sample = version::ResampleShard(store, reference, shard);
+      if (absl::IsDataLoss(vector_sample.status())) continue;
+      LOCKSTEP_RETURN_IF_ERROR(vector_sample.status());
+      AddReferenceRows(reference, shard, *vector_sample, reference_rows);
     }
     status = compare_rows();
   }

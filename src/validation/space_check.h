@@ -1,5 +1,5 @@
 // Verifies a space name: the items common to two versions of one space have similar vectors. This
-// finds another model in most of a shard. Only probes (manifest/probes.h) find it in fewer rows.
+// finds another model in most of a shard. Only probes (version/probes.h) find it in fewer rows.
 
 #pragma once
 
@@ -22,8 +22,8 @@ absl::Status CheckUnwrittenPairs(store::Store& store, const internal::Manifest& 
                                  uint64_t position);
 
 // Fails with FAILED_PRECONDITION if `candidate` has the space label of `reference` and the
-// readable rows contradict it, or else with DATA_LOSS if a fingerprint is missing or corrupt. Other
-// errors are transient. Versions with other labels, or without common sampled ids, pass.
+// readable rows contradict it, or else with DATA_LOSS if a vector sample is missing or corrupt.
+// Other errors are transient. Versions with other labels, or without common sampled ids, pass.
 absl::Status CheckSameSpace(store::Store& store, const internal::Manifest& reference,
                             const internal::Manifest& candidate, const LogReplayer& replay_log);
 

@@ -4,13 +4,13 @@
 #include <numeric>
 
 #include "index/kernels/score.h"
-#include "manifest/fingerprint.h"
-#include "manifest/id_hash.h"
-#include "manifest/id_list.h"
-#include "manifest/manifest.h"
 #include "validation/answer_check.h"
 #include "validation/content_checks.h"
 #include "validation/neighbour_check.h"
+#include "version/id_hash.h"
+#include "version/id_list.h"
+#include "version/manifest.h"
+#include "version/vector_sample.h"
 
 namespace lockstep::validation {
 namespace {
@@ -53,7 +53,7 @@ Displacements MeasureSpread(const ContentProfile& profile, bool normalize) {
   for (const auto& [id, vector] : profile.sampled_vectors) ids.push_back(id);
   std::vector<VectorPair> pairs;
   // The lowest hashes are a uniform sample up to the size of one shard's.
-  for (const uint32_t index : manifest::SelectSample(ids, manifest::kFingerprintRowCount)) {
+  for (const uint32_t index : version::SelectSample(ids, version::kVectorSampleRowCount)) {
     const std::vector<float>& vector = profile.sampled_vectors.at(ids[index]);
     pairs.push_back({vector, vector});
   }
@@ -74,7 +74,7 @@ void CompareVectors(ContentComparison& comparison) {
   const ContentProfile& candidate = comparison.candidate;
   std::vector<VectorPair> pairs;
   for (const uint32_t shard :
-       manifest::ListUnsharedShards(comparison.candidate_manifest, comparison.active_manifest)) {
+       version::ListUnsharedShards(comparison.candidate_manifest, comparison.active_manifest)) {
     for (const uint64_t id : candidate.shards[shard].sampled_ids) {
       if (comparison.IsSampledInBoth(id)) pairs.push_back(MakePair(comparison, id));
     }
@@ -114,12 +114,11 @@ void CompareNeighbours(ContentComparison& comparison) {
     if (candidate.sampled_vectors.contains(id)) ids.push_back(id);
   }
   std::vector<VectorPair> pairs;
-  for (const uint32_t index : manifest::SelectSample(ids, kMaxSimilarityPairCount))
+  for (const uint32_t index : version::SelectSample(ids, kMaxSimilarityPairCount))
     pairs.push_back(MakePair(comparison, ids[index]));
   if (pairs.size() < ids.size()) {
     // No shard is sampled above the hash of the last pair.
-    const double min_weight =
-        std::ldexp(1 / (manifest::GetSamplingHash(pairs.back().id) + 1.0), 64);
+    const double min_weight = std::ldexp(1 / (version::GetSamplingHash(pairs.back().id) + 1.0), 64);
     for (VectorPair& pair : pairs) pair.weight = std::max(pair.weight, min_weight);
   }
   if (const std::optional<double> share = EstimateUnrelatedShare(pairs)) {

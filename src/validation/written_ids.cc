@@ -5,7 +5,7 @@
 #include <set>
 
 #include "change_log/change_values.h"
-#include "manifest/manifest.h"
+#include "version/manifest.h"
 
 namespace lockstep::validation {
 namespace {
@@ -20,7 +20,7 @@ bool ContainsId(const auto& ids_by_name, std::string_view name, uint64_t id) {
 uint64_t FindOldestPosition(const internal::Manifest& left, const internal::Manifest& right) {
   uint64_t position = std::numeric_limits<uint64_t>::max();
   for (const auto& [version, other] : {std::pair(&left, &right), std::pair(&right, &left)}) {
-    for (const uint32_t shard : manifest::ListUnsharedShards(*version, *other))
+    for (const uint32_t shard : version::ListUnsharedShards(*version, *other))
       position = std::min(position, version->segments(static_cast<int>(shard)).log_position());
   }
   return position;

@@ -129,7 +129,7 @@ def check_exact_hits(answer, reference, rows, missed_rows):
     return answer.make_violation(promise, f"{message} are missing")
 
 
-class RecallTally:
+class RecallCounter:
     """The recall of each ivf version and of all together: overall, by shard and on changed rows."""
 
     def __init__(self, get_reference):
@@ -195,7 +195,7 @@ class AnswerChecker:
         self._get_reference = cache(lambda version: Reference(dataset, version, record.writes))
         self._blocklist = BlocklistHistory(record)
         self._first_answers = {}
-        self.tally = RecallTally(self._get_reference)
+        self.recall_counter = RecallCounter(self._get_reference)
 
     def check_answer(self, answer):
         """Returns the answer's first violation, or None."""
@@ -207,7 +207,7 @@ class AnswerChecker:
         if violation:
             return violation
         if not self._is_exact:
-            return self.tally.add_answer(answer, true_rows, missed_rows)
+            return self.recall_counter.add_answer(answer, true_rows, missed_rows)
         return self._compare_bits(answer, true_rows)
 
     def _compare_answer(self, answer, write_count):
@@ -241,4 +241,4 @@ def check_answers(record, dataset):
     answers = (answer for answer in record.list_answers() if not answer.kind)
     yield from filter(None, map(checker.check_answer, answers))
     if dataset.options.index == "ivf":
-        yield from checker.tally.check_recall(record.recalls)
+        yield from checker.recall_counter.check_recall(record.recalls)

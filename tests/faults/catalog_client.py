@@ -18,7 +18,7 @@ from array import array
 from pathlib import Path
 
 HEDGE_DELAY_S = 0.5
-# As in docs/api.md.
+# As in docs/reference/clients.md.
 ROUND_DELAYS_S = [0.05, 0.1, 0.2, 0.4, 0.4, 0.4, 0.4, 0.4]
 
 

@@ -10,6 +10,7 @@ from random import Random
 
 import numpy as np
 from harness import Store
+from harness.files import write_lines
 
 REQUESTS_PER_KIND = 100
 EXCLUDED_ID_COUNT = 20
@@ -78,11 +79,6 @@ def list_tags(fields):
     """Returns the list of tag names of each row."""
     names = np.array(list(fields.tags))
     return [names[row].tolist() for row in np.transpose(list(fields.tags.values()))]
-
-
-def write_lines(path, values):
-    path.write_text("".join(f"{value}\n" for value in values))
-    return path
 
 
 def write_field_files(directory, vectors, field_names):

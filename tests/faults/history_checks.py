@@ -24,7 +24,7 @@ from faults.workload import PADDING_IDS, SHORTFALL_MESSAGE
 
 # A node's memory apart from its index bytes: code, threads, buffers and the allocator's slack.
 MAX_OVERHEAD_BYTES = 160 << 20
-# The limit on a router's request buffers, from docs/api.md. Only disruptive clients fill them.
+# The limit on a router's request buffers (docs/reference/api.md). Only disruptive clients reach it.
 MAX_BUFFER_BYTES = 512 << 20
 # After these a router still has to answer every query by itself.
 ROUTER_PRESERVING_ACTIONS = {

@@ -77,7 +77,7 @@ def crash_repeatedly(deployment, servers, random):
 
 
 def restart_in_turn(deployment, servers, random, signal_number=signal.SIGTERM):
-    """Follows the procedure for an upgrade in docs/deployment.md."""
+    """Follows the procedure for a restart in docs/operations/deployment.md."""
     for server in random.sample(servers, len(servers)):
         server.stop(signal_number)
         server.start()

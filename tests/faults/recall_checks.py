@@ -1,4 +1,4 @@
-"""P4 for `ivf`: samples of recall against the gates of the default --recall (docs/index.md)."""
+"""P4 for `ivf`: recall samples against the default --recall gates (docs/concepts/indexes.md)."""
 
 import math
 

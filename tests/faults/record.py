@@ -23,7 +23,7 @@ LEASE_PRESERVING_ACTIONS = REPLICA_PRESERVING_ACTIONS | {"cold", "cut_from_nodes
 
 @dataclass(frozen=True)
 class Violation:
-    # A promise of docs/guarantees.md, such as "P1".
+    # A promise of docs/concepts/guarantees.md, such as "P1".
     promise: str
     # Unix time.
     time: float

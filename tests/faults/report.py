@@ -66,7 +66,7 @@ def format_violations(record, violations):
     """Groups violations by promise and by the latest fault before them."""
     groups = defaultdict(list)
     for violation in sorted(violations, key=lambda violation: violation.time):
-        # A query that was sent just before a fault can suffer from it.
+        # A query that was sent just before a fault can be affected by it.
         faults = record.list_faults(0, violation.time + 0.1)
         cause = describe_fault(faults[-1]) if faults else "no fault"
         groups[violation.promise, cause].append(violation)

@@ -8,7 +8,7 @@ from harness import BackgroundLoad, make_catalog, make_queries, wait_until
 from harness.item_model import WriteError, make_item_model, make_put
 from harness.recovery import replace_flags
 from harness.replicas import has_replica_count
-from harness.store import read_manifest
+from harness.store import count_segment_bytes, read_manifest
 
 SPACES = ["model-a", "model-b"]
 DIMENSION = 128
@@ -41,11 +41,6 @@ def test_peak_resident_set_follows_the_limit(store, start_cluster):
     growth_bytes = [read_memory_bytes(node, "VmHWM") - empty_bytes[node] for node in cluster.nodes]
     print(f"limit {limit_bytes}, growth {growth_bytes}")
     assert steady_bytes < max(growth_bytes) <= limit_bytes + MAX_GROWTH_BEYOND_LIMIT_BYTES
-
-
-def count_segment_bytes(store, name):
-    segments = read_manifest(store, name)["segments"]
-    return sum(int(segment["blob"]["size_bytes"]) for segment in segments)
 
 
 def check_peaks(cluster, limit_bytes):

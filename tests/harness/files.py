@@ -1,4 +1,4 @@
-"""Access to directories in which running processes create, rename and delete files."""
+"""Text files, and directories in which running processes create, rename and delete files."""
 
 import contextlib
 import shutil
@@ -21,3 +21,8 @@ def remove_live_directory(directory):
     target = Path(tempfile.mkdtemp(dir=directory.parent))
     directory.rename(target)
     shutil.rmtree(target, ignore_errors=True)
+
+
+def write_lines(path, lines):
+    path.write_text("".join(f"{line}\n" for line in lines))
+    return path

@@ -6,6 +6,7 @@ import shutil
 
 import pytest
 
+from harness.catalog import make_catalog
 from harness.cluster import Cluster
 from harness.credentials import Credentials
 from harness.mock_s3 import MockS3
@@ -39,11 +40,31 @@ def store(tmp_path):
     shutil.rmtree(tmp_path / "store", ignore_errors=True)
 
 
+@pytest.fixture(scope="module")
+def module_store(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("store")
+    yield Store(directory)
+    shutil.rmtree(directory, ignore_errors=True)
+
+
 @pytest.fixture
 def start_cluster(tmp_path, store):
     """Starts clusters, by default on the store fixture, that stop when the test ends."""
     with manage_clusters(tmp_path, store) as start:
         yield start
+
+
+@pytest.fixture
+def start_serving_cluster(store, start_cluster):
+    """Like start_cluster, and completes the rollout of make_catalog() as version v1."""
+
+    def start(**flags):
+        store.build_version("v1", make_catalog())
+        cluster = start_cluster(**flags)
+        cluster.run_command("rollout", "v1", "--wait-for=complete")
+        return cluster
+
+    return start
 
 
 @pytest.fixture(scope="module")

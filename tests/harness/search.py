@@ -9,7 +9,7 @@ from lockstep.v1 import search_pb2
 
 from harness.catalog import DEFAULT_SPACE
 
-# Generous, because tests share their cores. A test of deadlines passes its own timeout_ms.
+# Long, because tests share their cores. A test of deadlines passes its own timeout_ms.
 DEFAULT_TIMEOUT_MS = 10_000
 
 

@@ -2,7 +2,7 @@
 
 import json
 import tempfile
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
@@ -55,11 +55,6 @@ class Store:
             environment=self.environment | (environment or {}),
         )
 
-    def rebuild_version(self, name, source_name, **flags):
-        self.run_rebuild(name, source_name, **flags)
-        self.versions[name] = replace(self.versions[source_name], name=name)
-        return self.versions[name]
-
     def run_build(self, name, catalog, queries=None, expected_status=0, **flags):
         """Runs `lockstep build` on the rows of catalog and returns the finished command."""
         flags |= {"store": self.uri, "version": name, "space": catalog.space}
@@ -88,3 +83,16 @@ class Store:
 
 def read_manifest(store, name):
     return json.loads((store.path / "manifests" / f"{name}.json").read_text())
+
+
+def read_segments(store, name):
+    """Segments are content-addressed, so equal entries mean equal ids, vectors and tags."""
+    return read_manifest(store, name)["segments"]
+
+
+def count_segment_bytes(store, name):
+    return sum(int(segment["blob"]["size_bytes"]) for segment in read_segments(store, name))
+
+
+def get_segment_path(store, name, shard, part="blob"):
+    return store.path / "objects" / read_segments(store, name)[shard][part]["digest"]

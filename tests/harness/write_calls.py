@@ -45,3 +45,13 @@ def send_write(router, body, transport="http", token=None, timeout_s=60):
         return call(convert_request(body), timeout=timeout_s, metadata=metadata)
     except grpc.RpcError as error:
         raise SearchError(error.code().name, error.details()) from None
+
+
+def write_changes(cluster, *changes):
+    body = {"changes": changes, "wait_until_visible": True}
+    response = cluster.routers[0].request_http("POST", "/v1/write", json=body)
+    assert response.status_code == 200 and not response.json().get("errors"), response.text
+
+
+def make_vector(space, values):
+    return {"space": space, "values": values.tolist()}

@@ -4,12 +4,19 @@ import itertools
 from functools import partial
 
 import numpy as np
-from lockstep.v1.search_pb2 import ITEM_STATE_ABSENT, ITEM_STATE_BLOCKED, ITEM_STATE_LIVE, Item
+from lockstep.v1.search_pb2 import (
+    ITEM_STATE_ABSENT,
+    ITEM_STATE_BLOCKED,
+    ITEM_STATE_LIVE,
+    ITEM_STATE_MISSING_VECTOR,
+    Item,
+)
 
 from history.clients import list_ids
 from history.model import (
     LOT_SIZE,
     SPACES,
+    SPACES_BY_ALIAS,
     TAGS,
     decode_vector,
     encode_vectors,
@@ -25,23 +32,9 @@ class AnswerChecker:
     def __init__(self, record, timeline, report):
         self.settings, self.catalog, self.exports = record.settings, record.catalog, record.exports
         self.timeline, self.report = timeline, report
-        self.rows, self.write_counts = self.catalog.initial_rows.copy(), [0] * len(timeline.writes)
+        self.rows = timeline.rows
         self.norms = np.linalg.norm(self.catalog.contents, axis=1)
         self.lots = np.arange(self.catalog.key_count) // LOT_SIZE
-
-    def seek_rows(self, write_counts):
-        """Applies or undoes writes until `rows` has write_counts of each producer."""
-        for producer, writes in enumerate(self.timeline.writes):
-            current, target = self.write_counts[producer], write_counts[producer]
-            for write in writes[current:target]:
-                self.rows[write.keys] = write.after
-            for write in reversed(writes[target:current]):
-                self.rows[write.keys] = write.before
-        self.write_counts = write_counts
-
-    def get_scales(self, version):
-        export = self.exports[version]
-        return np.where(self.rows["vector_sequence"] <= export.sequences, export.scales, 1)
 
     def compute_scores(self, query, scales):
         contents, query_norm = self.rows["content"], np.linalg.norm(query)
@@ -93,12 +86,14 @@ class AnswerChecker:
 
     def compare_hits(self, request, response, keys, may_be_blocked, is_known):
         """Returns the offending keys by promise, and the recall, for the current `rows`."""
-        scales, scores = self.get_scales(response.version), np.array(response.scores)
+        export, scores = self.exports[response.version], np.array(response.scores)
+        scales, lacks_vector = export.get_scales(self.rows), export.lacks_vectors(self.rows)
+        is_present = (self.rows["content"] >= 0) & ~lacks_vector
         if request.string_item_id:
             [key] = self.catalog.parse_ids([request.string_item_id])
             if not is_known[key]:
                 return {}, None
-            if self.rows["content"][key] < 0:
+            if not is_present[key]:
                 return {"P1 item_id is present": [key]}, None
             queries = [self.catalog.contents[self.rows["content"][key]] * scales[key]]
         else:
@@ -109,9 +104,10 @@ class AnswerChecker:
             ]
         true_scores = np.max([self.compute_scores(query, scales) for query in queries], axis=0)
         tolerance = SCORE_TOLERANCE * np.abs(true_scores[keys]).max(initial=0.1)
-        is_present, passes = self.rows["content"] >= 0, self.match_request(request)
+        passes = self.match_request(request)
         is_wrong = {
-            "P1 hits are present": ~is_present[keys],
+            "P1 hits are present": self.rows["content"][keys] < 0,
+            "P2 hits have a vector in the space": lacks_vector[keys],
             "P1 true scores": np.abs(scores - true_scores[keys]) > tolerance,
             "P1 filters and exclusions": ~passes[keys],
             "P1 attributes": self.find_wrong_attributes(response, keys),
@@ -119,6 +115,9 @@ class AnswerChecker:
         offenders = {promise: keys[mask & is_known[keys]] for promise, mask in is_wrong.items()}
         is_missed = is_present & passes & is_known & ~may_be_blocked
         is_missed[keys] = False
+        for shards in (self.catalog.shards, self.catalog.default_shards):
+            if response.missing_shards:
+                is_missed &= ~np.isin(shards, response.missing_shards)
         if len(keys) == request.k:
             is_missed &= true_scores > scores[-1] + tolerance
         if limit := request.group_limit.max_count:
@@ -158,7 +157,7 @@ class AnswerChecker:
             candidates = [self.timeline.count_writes(fork, np.inf)]
         results = []
         for write_counts in candidates:
-            self.seek_rows(write_counts)
+            self.timeline.seek_rows(write_counts)
             results.append(compare(is_known))
             if not any(map(len, results[-1][0].values())):
                 self.report.notes["answers with a write before its position"] += len(results) > 1
@@ -176,7 +175,11 @@ class AnswerChecker:
         keys, scores = self.catalog.parse_ids(list_ids(response)), np.array(response.scores)
         is_valid = len(set(keys)) == len(keys) == len(scores) <= request.k and (keys >= 0).all()
         is_valid &= [v.attribute for v in response.attributes] == list(request.return_attributes)
-        is_valid &= not response.missing_shards and bool((scores[:-1] >= scores[1:]).all())
+        is_valid &= bool((scores[:-1] >= scores[1:]).all())
+        if response.missing_shards:
+            self.report.notes["partial answers"] += 1
+            faults = self.timeline.list_faults(call.start_time, call.end_time)
+            is_valid &= request.allow_partial and bool(faults or request.version)
         spaces = [vector.space for vector in request.vectors] or SPACES
         has_space = self.exports[response.version].space == response.space in spaces
         if not check_promise("P3 form", is_valid) or not check_promise("P2 space", has_space):
@@ -191,14 +194,15 @@ class AnswerChecker:
             self.report.recalls[query_kind].append(recall)
             check_promise("P4 recall of at least 0.3", recall >= 0.3, f"recall {recall:.2f}")
 
-    def is_item_right(self, item, key, response):
+    def is_item_right(self, item, key, space, scale, lacks_vector):
         row = self.rows[key]
         if row["content"] < 0:
             return item == Item(id=item.id, state=ITEM_STATE_ABSENT)
-        vector = encode_vectors(self.catalog.contents[row["content"]], response.space)
-        vector = vector * self.get_scales(response.version)[key]
+        vector = encode_vectors(self.catalog.contents[row["content"]], space) * scale
+        vector = [] if lacks_vector else vector
         return (
-            item.state == ITEM_STATE_LIVE
+            item.state == (ITEM_STATE_MISSING_VECTOR if lacks_vector else ITEM_STATE_LIVE)
+            and len(item.vector) == len(vector)
             and np.allclose(item.vector, vector, rtol=1e-5, atol=0)
             and list(item.tags) == sorted(list_item_tags(key, row["tags"]))
             and dict(item.attributes) == make_attributes(row)
@@ -210,12 +214,14 @@ class AnswerChecker:
             return self.report.check_promise(promise, is_kept, call, f"{name} {description}")
 
         def compare_items(is_known):
+            export = self.exports[response.version]
+            scales, lacks_vector = export.get_scales(self.rows), export.lacks_vectors(self.rows)
             wrong_keys = [
                 key
                 for key, item in zip(keys, response.items, strict=True)
                 if item.state != ITEM_STATE_BLOCKED
                 and is_known[key]
-                and not self.is_item_right(item, key, response)
+                and not self.is_item_right(item, key, export.space, scales[key], lacks_vector[key])
             ]
             return {"P1 items by id": wrong_keys}, None
 
@@ -228,14 +234,16 @@ class AnswerChecker:
             self.check_at_position(call, response.log_position, compare_items, check_promise)
 
     def check_not_found(self, call):
-        """The item must be blocked, or absent at some time near that of call."""
+        """The item must be blocked, absent or without a vector at some time near that of call."""
         [key] = self.catalog.parse_ids([call.request.string_item_id])
         if self.timeline.get_blocked_keys(call)[1][key] or self.timeline.find_fork(call):
             return
+        space_indexes = list(map(SPACES.index, SPACES_BY_ALIAS[call.request.alias]))
         is_absent = self.catalog.initial_rows["content"][key] < 0
         for write in self.timeline.writes[key % len(self.timeline.writes)]:
             if write.start_time < call.end_time and key in write.keys:
                 is_recent = write.end_time > call.start_time - 30
-                is_deleted = write.after["content"][write.keys == key][0] < 0
+                row = write.after[write.keys == key][0]
+                is_deleted = row["content"] < 0 or not row["has_vector"][space_indexes].all()
                 is_absent = is_deleted or (is_absent and is_recent)
         self.report.check_promise("P1 NOT_FOUND is true", is_absent, call, call.message)

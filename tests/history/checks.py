@@ -1,15 +1,21 @@
-"""Checks a record against the promises of docs/guarantees.md and docs/api.md."""
+"""Checks a record against the promises of docs/concepts/guarantees.md and docs/reference/api.md."""
 
+import collections
 import re
 
 import numpy as np
 
 from history.answer_checks import AnswerChecker
 from history.cluster import get_alias_status
+from history.missing_vector_checks import MissingVectorChecker
 from history.model import SPACES_BY_ALIAS
 from history.timeline import HighestValues, Report, Timeline
 
 RECALL_TARGET = 0.95
+# For a write with its retries: a lease expires, a leader is elected, and attempts time out.
+MAX_WRITE_DURATION_S = 20
+# The last line of a rollout that is refused for lack of memory, or waits for it.
+MEMORY_SHORTFALL_PATTERN = r"(does not fit in|waiting for .* of) index memory.*$"
 RETRYABLE_CODES = ("UNAVAILABLE", "DEADLINE_EXCEEDED", "RESOURCE_EXHAUSTED", "CANCELLED")
 
 
@@ -23,6 +29,11 @@ def list_answers(call):
 def get_alias(request):
     spaces = tuple(dict.fromkeys(vector.space for vector in getattr(request, "vectors", [])))
     return request.alias or ("trial" if spaces == SPACES_BY_ALIAS["trial"] else "default")
+
+
+def is_write_path_intact(faults):
+    """Whether faults leave etcd's quorum, a controller, the store and two zones."""
+    return len(faults) < 2 and not any(f.target in ("store", "control_plane") for f in faults)
 
 
 class HistoryChecker:
@@ -46,6 +57,8 @@ class HistoryChecker:
             if call.request.wait_until_visible and not call.is_duplicate
         )
         self.activations = [c for c in timeline.commands if hasattr(c, "activates")]
+        # For each promise that holds for 99% of the answers: whether it holds, and the call.
+        self.samples = collections.defaultdict(list)
 
     def get_required(self, values, call, age_s=0):
         start_time = self.timeline.get_last_fork_time(call)
@@ -66,9 +79,12 @@ class HistoryChecker:
         return {command.activates for command in started[first_index:]}
 
     def is_answer_required(self, call, requests):
-        return not self.timeline.list_faults(call.start_time, call.end_time) and not any(
+        """Only a single fault that spares the router is tolerated, and may delay the log."""
+        faults = self.timeline.list_faults(call.start_time, call.end_time)
+        return not self.may_lack_lease(call) and not any(
             request.version
-            or request.max_staleness_ms
+            or 0 < request.max_staleness_ms < (np.inf if faults else 2000)
+            or (faults and (request.min_log_position or request.min_epoch))
             or getattr(request, "string_item_id", "")
             or "" in self.list_allowed_versions(call, get_alias(request))
             for request in requests
@@ -82,6 +98,7 @@ class HistoryChecker:
         position = response.log_position
         name = f"{response.version}@{position} in epoch {response.epoch}"
         self.check_promise("P14 min_log_position", position >= request.min_log_position, call, name)
+        self.check_promise("P5 min_epoch", response.epoch >= request.min_epoch, call, name)
         is_fresh = response.staleness_ms <= (request.max_staleness_ms or np.inf)
         self.check_promise("P14 max_staleness_ms", is_fresh, call, name)
         required = self.get_required(
@@ -89,8 +106,14 @@ class HistoryChecker:
         )
         description = f"{name} lacks {required}, with a staleness of {response.staleness_ms} ms"
         self.check_promise("P14 staleness_ms is true", position >= required, call, description)
-        if not self.timeline.list_faults(call.start_time - 1, call.end_time):
-            self.freshness.append(position >= self.get_required(self.durable_positions, call, 1))
+        faults = self.timeline.list_faults(call.start_time - 1, call.end_time)
+        is_fresh = position >= self.get_required(self.durable_positions, call, 1)
+        if not faults:
+            self.samples["P14 99% within 1 s"].append((is_fresh, call))
+            is_confirmed = response.staleness_ms <= 1000
+            self.samples["P14 99% with a staleness_ms of 1,000"].append((is_confirmed, call))
+        elif is_write_path_intact(faults) and call.server not in faults[0].names:
+            self.samples["P14 99% within 1 s beside a fault"].append((is_fresh, call))
         if request.version:
             self.check_promise("P1 named version", response.version == request.version, call, name)
         elif not self.may_lack_lease(call):
@@ -121,12 +144,14 @@ class HistoryChecker:
                 self.check_promise("P14 positions never decrease", is_ordered, call, positions)
 
     def check_searches(self):
-        answer_checker, self.freshness = AnswerChecker(self.record, self.timeline, self.report), []
+        answer_checker = AnswerChecker(self.record, self.timeline, self.report)
         for call in self.searches:
             description = f"{call.code} {call.message}"
             requests = [call.request] if call.kind == "Search" else call.request.requests
             if self.is_answer_required(call, requests):
-                self.check_promise("P8 answered without a fault", call.response, call, description)
+                answers = list_answers(call) if call.response else []
+                is_complete = answers and not any(answer[2].missing_shards for answer in answers)
+                self.check_promise("P8 answered", is_complete, call, description)
             is_expected = call.code in ("OK", "NOT_FOUND", "FAILED_PRECONDITION", *RETRYABLE_CODES)
             self.check_promise("API error codes", is_expected, call, description)
             if call.kind == "Search" and call.code == "NOT_FOUND":
@@ -137,7 +162,7 @@ class HistoryChecker:
                 answer_checker.check_answer(call, query_kind, request, response)
         for call in self.events["GetItems"]:
             if self.is_answer_required(call, [call.request]):
-                self.check_promise("P8 items without a fault", call.response, call, call.message)
+                self.check_promise("P8 items are read", call.response, call, call.message)
             if call.response:
                 self.check_search_labels(call, call.request, call.response)
                 answer_checker.check_items(call)
@@ -146,8 +171,10 @@ class HistoryChecker:
             margin = 3 * np.std(recalls) / len(recalls) ** 0.5
             is_met = np.mean(recalls) + margin >= RECALL_TARGET
             self.check_promise("P4 mean recall", is_met, last_call, kind)
-        fraction = np.mean(self.freshness or [1])
-        self.check_promise("P14 99% within 1 s", fraction >= 0.99, last_call, fraction)
+        for promise, samples in self.samples.items():
+            times = [round(call.start_time, 1) for is_kept, call in samples if not is_kept]
+            description = f"{len(times)} of {len(samples)} are not, at {times[:40]}"
+            self.check_promise(promise, len(times) <= len(samples) / 100, last_call, description)
         for call in self.events["failover_search"]:
             faults = self.timeline.list_faults(call.start_time, call.end_time)
             if len(faults) < 2 and not any(re.search("restarted|only", f.action) for f in faults):
@@ -156,11 +183,17 @@ class HistoryChecker:
                 )
 
     def check_writes(self):
+        for call in self.events["mislabelled_write"]:
+            self.check_promise("P2 wrong probes are refused", not call.response, call)
         first_positions = {}
         for call in self.events["Write"]:
             description = f"{call.code} {call.message} {call.response}"
-            is_valid = call.response and not call.response.errors
-            is_valid = is_valid and call.response.last_sequence >= call.request.sequence
+            error_indexes = {error.index for error in call.response.errors} if call.response else {}
+            is_valid = call.response and error_indexes <= getattr(call, "stale_indexes", set())
+            is_valid = is_valid and (
+                call.response.last_sequence >= call.request.sequence or not call.request.changes
+            )
+            self.report.notes["vectors refused by if_unchanged_since"] += len(error_indexes)
             is_retryable = call.code in RETRYABLE_CODES or "lockstep restore" in call.message
             self.check_promise("API valid writes", is_valid or is_retryable, call, description)
             if call.response and call.response.last_sequence == call.request.sequence:
@@ -169,6 +202,14 @@ class HistoryChecker:
                 first = first_positions.setdefault(key, position)
                 self.report.notes["repeated writes"] += call.is_duplicate
                 self.report.notes["repeated writes with a later position"] += position > first
+
+    def check_write_durations(self):
+        for write in self.events["write"] + self.events["refused_write"]:
+            if is_write_path_intact(self.timeline.list_faults(write.start_time, write.end_time)):
+                is_timely = write.end_time - write.start_time < MAX_WRITE_DURATION_S
+                self.check_promise("P8 writes continue", is_timely, write)
+        for kind in ("write", "refused_write", "clock_step"):
+            self.report.notes[f"{kind} events"] = len(self.events[kind])
 
     def check_statuses(self):
         samples = [call for call in self.events["GetStatus"] if call.response]
@@ -210,8 +251,12 @@ class HistoryChecker:
         for command in self.timeline.commands:
             name, description = command.arguments[0], f"{command.arguments} {command.stderr[-400:]}"
             self.report.notes[f"{name} exited with {command.exit_status}"] += 1
-            if not self.timeline.list_faults(command.start_time - 10, command.end_time):
+            if hasattr(command, "is_corrupt"):
+                self.check_promise("P10 corrupt version", command.exit_status != 0, command)
+            elif not self.timeline.list_faults(command.start_time - 10, command.end_time):
                 is_done = command.exit_status in (0, 75) or "has reused" in command.stderr
+                if self.settings.memory_factor:
+                    is_done |= bool(re.search(MEMORY_SHORTFALL_PATTERN, command.stderr))
                 self.check_promise("API commands without a fault", is_done, command, description)
             if name == "log-position" and command.exit_status == 0:
                 is_current = int(command.stdout) >= self.get_required(
@@ -230,14 +275,15 @@ class HistoryChecker:
             self.check_promise("P8 P9 recovery ends", False, event, event.message[-700:])
         for fault in self.timeline.faults:
             self.report.notes[f"faults: {fault.action}"] += 1
-        self.report.notes["writes"] = len(self.events["write"])
 
 
 def check_record(record):
     checker = HistoryChecker(record)
     checker.check_commands()
     checker.check_writes()
+    checker.check_write_durations()
     checker.check_statuses()
+    MissingVectorChecker(record, checker.timeline, checker.report).check_record()
     checker.check_search_order()
     checker.check_searches()
     return checker.report

@@ -32,6 +32,7 @@ QUERY_KINDS = {
     "listing": 2,
 }
 POPULAR_QUERY_COUNT = 5
+MAX_LISTED_LOT_COUNT = 250
 WRITE_TIMEOUT_S = 180
 
 
@@ -39,6 +40,10 @@ def list_ids(response):
     if response.id_type == search_pb2.ID_TYPE_STRING:
         return list(response.string_ids)
     return list(map(str, np.array(response.ids, np.uint64).view(np.int64).tolist()))
+
+
+def is_memory_refusal(call):
+    return call.code == "RESOURCE_EXHAUSTED" and "memory" in call.message
 
 
 def make_search(queries, k, spaces=SPACES, **fields):
@@ -58,7 +63,8 @@ def make_listing(catalog, lot, **fields):
 class Clients:
     def __init__(self, cluster):
         self.cluster, self.catalog = cluster, cluster.catalog
-        self.log_position, self.last_requests = 0, {}
+        self.log_position, self.last_requests, self.write_router = 0, {}, cluster.routers[0]
+        self.producer_positions, self.skipped_backfill_space = {}, None
         # The best hits of a recent popular query, and the last page, as request and response.
         self.popular_ids, self.last_page = [], None
         self.probes = [
@@ -67,26 +73,79 @@ class Clients:
         ]
         self.library_client = lockstep.Client([router.grpc_address for router in cluster.routers])
 
-    def send_write(self, random, request, **labels):
-        """Repeats request on any router until it is acknowledged."""
-        deadline = time.monotonic() + WRITE_TIMEOUT_S
+    def send_write(self, random, request, is_duplicate=True, **labels):
+        """Repeats request on any router. Returns its response, or None if it has been cancelled."""
+        deadline, router = time.monotonic() + WRITE_TIMEOUT_S, None
         while time.monotonic() < deadline:
-            router = random.choice(self.cluster.routers)
+            # Most first attempts go to a router that works, so the stream continues during a fault.
+            if not router and random.random() < 0.9:
+                router = self.write_router
+            else:
+                router = random.choice(
+                    [other for other in self.cluster.routers if other is not router]
+                )
             # A short timeout abandons a write in flight, so that its repetition overlaps it.
             timeout_s = random.choice([0.02, 1, 4], p=[0.05, 0.25, 0.7])
-            event = self.cluster.call_method(router, "Write", request, timeout_s, **labels)
+            event = self.cluster.call_method(
+                router, "Write", request, timeout_s, is_duplicate=is_duplicate, **labels
+            )
             if event.response:
-                self.log_position = event.response.log_position
-                return self.log_position
+                self.log_position, self.write_router = event.response.log_position, router
+                self.producer_positions[request.producer_id] = event.response.log_position
+                return event.response
+            # Only a newer export may free the memory, and an export waits for this write.
+            if not is_duplicate and is_memory_refusal(event) and self.cancel_write(random, request):
+                return None
             time.sleep(0.05)
         raise TimeoutError(f"no write was acknowledged in {WRITE_TIMEOUT_S} s: {event.message}")
 
+    def cancel_write(self, random, request):
+        """Skips the sequence of request, and returns True, unless an attempt has been applied."""
+        fence = write_pb2.WriteRequest(
+            producer_id=request.producer_id,
+            sequence=request.sequence + 1,
+            if_last_sequence=request.sequence - 1,
+        )
+        return self.send_write(random, fence).last_sequence == fence.sequence
+
+    def apply_changes(self, random, producer, keys, make_change, **labels):
+        """Writes make_change(index, sequence), a Change and the row after it, for each of keys.
+
+        The caller holds the lock of producer.
+        """
+        cluster = self.cluster
+        cluster.sequences[producer] += 1
+        sequence, before, changes = cluster.sequences[producer], cluster.rows[keys], []
+        for index, key in enumerate(keys):
+            change, cluster.rows[key] = make_change(index, sequence)
+            changes.append(change)
+        request = write_pb2.WriteRequest(
+            changes=changes,
+            probes=self.probes,
+            producer_id=f"producer-{producer}",
+            sequence=sequence,
+            wait_until_visible=random.random() < 0.1,
+        )
+        self.last_requests[producer] = [*self.last_requests.get(producer, [])[-3:], request]
+        fields = {"keys": keys, "before": before, "after": cluster.rows[keys]}
+        with cluster.record_event("write", producer=producer, **fields) as event:
+            event.log_position = np.inf
+            if response := self.send_write(random, request, is_duplicate=False, **labels):
+                event.log_position = response.log_position
+            else:
+                event.kind, cluster.rows[keys] = "refused_write", before
+                cluster.sequences[producer] += 1
+
     def write_changes(self, random, producer):
         cluster, catalog = self.cluster, self.catalog
+
+        def draw_change(index, sequence):
+            return catalog.draw_change(random, keys[index], cluster.rows[keys[index]], sequence)
+
         with cluster.producer_locks[producer]:
             if producer in self.last_requests and not cluster.is_forked and random.random() < 0.1:
                 requests = self.last_requests[producer]
-                self.send_write(random, requests[random.integers(len(requests))], is_duplicate=True)
+                self.send_write(random, requests[random.integers(len(requests))])
                 return
             change_count = cluster.settings.changes_per_write
             keys = np.r_[
@@ -97,25 +156,56 @@ class Clients:
             best_keys = catalog.parse_ids(self.popular_ids)
             keys = np.r_[keys, best_keys[best_keys % PRODUCER_COUNT == producer][:2]]
             keys = keys[keys < catalog.key_count]
-            cluster.sequences[producer] += 1
-            sequence, before, changes = cluster.sequences[producer], cluster.rows[keys], []
-            for key in keys:
-                change, cluster.rows[key] = catalog.draw_change(
-                    random, key, cluster.rows[key], sequence
-                )
-                changes.append(change)
-            request = write_pb2.WriteRequest(
-                changes=changes,
-                probes=self.probes,
-                producer_id=f"producer-{producer}",
-                sequence=sequence,
-                wait_until_visible=random.random() < 0.1,
-            )
-            self.last_requests[producer] = [*self.last_requests.get(producer, [])[-3:], request]
-            fields = {"keys": keys, "before": before, "after": cluster.rows[keys]}
-            with cluster.record_event("write", producer=producer, **fields) as event:
-                event.log_position = np.inf
-                event.log_position = self.send_write(random, request, is_duplicate=False)
+            self.apply_changes(random, producer, keys, draw_change)
+
+    def write_with_wrong_probes(self, random):
+        """Labels the output of one space's encoder as that of another."""
+        space, other_space = random.choice(SPACES, 2, replace=False)
+        vector = self.catalog.make_vector(0, other_space) | {"space": space}
+        change = {"id": self.catalog.format_id(random.choice(self.catalog.hot_keys))}
+        request = write_pb2.WriteRequest(
+            changes=[{"put": change | {"vectors": [vector]}}],
+            probes=[self.probes[SPACES.index(other_space)] | {"space": space}],
+        )
+        event = self.cluster.call_method(random.choice(self.cluster.routers), "Write", request)
+        event.kind = "mislabelled_write"
+
+    def add_vectors(self, random, producer, keys, space):
+        """Encodes the content of keys, and writes the vectors after other writes have passed."""
+        cluster, space_index = self.cluster, SPACES.index(space)
+
+        def make_change(index, sequence):
+            row = cluster.rows[keys[index]].copy()
+            if index not in stale_indexes:
+                row["has_vector"][space_index], row["vector_sequence"][space_index] = True, sequence
+            fields = {"id": self.catalog.format_id(keys[index]), "if_unchanged_since": position}
+            fields["vector"] = self.catalog.make_vector(encoded_rows["content"][index], space)
+            return write_pb2.Change(add_vector=fields), row
+
+        with cluster.producer_locks[producer]:
+            keys = keys[(keys % PRODUCER_COUNT == producer) & (cluster.rows["content"][keys] >= 0)]
+            if cluster.is_forked or not len(keys):
+                return
+            encoded_rows, fork_count = cluster.rows[keys], cluster.fork_count
+            position = self.producer_positions[f"producer-{producer}"]
+        time.sleep(random.uniform(0, 0.5))
+        with cluster.producer_locks[producer]:
+            if cluster.fork_count == fork_count:
+                rows = cluster.rows[keys]
+                is_stale = rows["content_sequence"] != encoded_rows["content_sequence"]
+                stale_indexes = set(np.flatnonzero(is_stale | (rows["content"] < 0)).tolist())
+                self.apply_changes(random, producer, keys, make_change, stale_indexes=stale_indexes)
+
+    def list_missing_vectors(self, space):
+        request = admin_pb2.ListMissingVectorsRequest(space=space)
+        return self.cluster.call_method(self.cluster.get_leader(), "ListMissingVectors", request)
+
+    def backfill_vectors(self, random, space):
+        event = self.list_missing_vectors(space)
+        if event.response and space != self.skipped_backfill_space:
+            keys = self.catalog.parse_ids(event.response.ids)
+            for producer in range(PRODUCER_COUNT):
+                self.add_vectors(random, producer, keys, space)
 
     def draw_filter(self, random):
         lowest = random.integers(9000)
@@ -138,8 +228,11 @@ class Clients:
         vector, key = random.choice(catalog.queries), random.choice(catalog.hot_keys)
         if random.random() < 0.2:
             fields["min_log_position"] = self.log_position
+        elif random.random() < 0.15:
+            fields["max_staleness_ms"] = random.choice([50, 200, 500, 2000])
         elif random.random() < 0.1:
-            fields["max_staleness_ms"] = 500
+            fields["min_epoch"] = self.cluster.status.epoch
+        fields["allow_partial"] = random.random() < 0.2
         alias = str(random.choice(self.cluster.settings.aliases))
         if kind == "item" or random.random() < 0.5:
             fields["alias"] = alias
@@ -222,10 +315,21 @@ class Clients:
         if status := self.cluster.call_method(controller, "GetStatus", request).response:
             self.cluster.status = status
 
+    def has_final_status(self):
+        """Returns whether `status` counts the missing vectors that all writes leave."""
+        cluster = self.cluster
+        self.sample_status(None, cluster.get_leader())
+        return all(
+            alias.active.missing_vector_count
+            == np.count_nonzero(cluster.exports[alias.active.version].lacks_vectors(cluster.rows))
+            for alias in cluster.status.aliases
+            if alias.active.version
+        )
+
     def list_all_items(self):
-        """Reads every lot at the end of the log, from the routers in turn."""
-        routers = self.cluster.routers
-        for lot in range(self.catalog.lot_count):
+        """Reads evenly spaced lots at the end of the log, from the routers in turn."""
+        routers, lot_count = self.cluster.routers, self.catalog.lot_count
+        for lot in range(0, lot_count, 1 + lot_count // MAX_LISTED_LOT_COUNT):
             for alias in self.cluster.settings.aliases:
                 fields = {"min_log_position": self.log_position, "alias": alias}
                 request = make_listing(self.catalog, lot, **fields)

@@ -19,6 +19,7 @@ from history.stores import DirectoryStore, SlowS3Store
 
 CLONE_NEWNET = 0x40000000
 REPLICA_COUNT = 3
+AMPLE_MEMORY_FACTOR = 100
 METHODS = {
     method.name: (f"/{service.full_name}/{method.name}", getattr(module, method.output_type.name))
     for module in (search_pb2, write_pb2, admin_pb2)
@@ -28,6 +29,7 @@ METHODS = {
 }
 CHANNEL_OPTIONS = [
     ("grpc.enable_http_proxy", 0),
+    ("grpc.use_local_subchannel_pool", 1),
     ("grpc.max_receive_message_length", -1),
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 100),
@@ -62,11 +64,16 @@ class RecordedCluster(Deployment):
         self.operator_locks = {alias: threading.Lock() for alias in settings.aliases}
         # Keeps builds and `gc` apart from backups and restores.
         self.store_lock = threading.Lock()
-        self.is_forked, self.stop_event = False, threading.Event()
-        self._channels = {
-            server.name: grpc.insecure_channel(server.grpc_address, CHANNEL_OPTIONS)
-            for server in [*self.routers, *self.controllers]
-        }
+        self.is_forked, self.fork_count, self.backup_time = False, 0, 0
+        self.stop_event = threading.Event()
+        self._channels = {}
+        self.open_channels([*self.routers, *self.controllers])
+
+    def open_channels(self, servers):
+        for server in servers:
+            self._channels[server.name] = grpc.insecure_channel(
+                server.grpc_address, CHANNEL_OPTIONS
+            )
 
     def start_servers(self, version_names):
         version_bytes = sum(
@@ -74,13 +81,14 @@ class RecordedCluster(Deployment):
             for name in version_names
             for segment in json.loads(self.store.read_object(f"manifests/{name}.json"))["segments"]
         )
-        limit = int(self.settings.memory_factor * REPLICA_COUNT * version_bytes / len(self.nodes))
+        memory_factor = self.settings.memory_factor or AMPLE_MEMORY_FACTOR
+        limit = int(memory_factor * REPLICA_COUNT * version_bytes / len(self.nodes))
         flags = {
             "controller": {"idle_period": "2s", "repair_grace_period": "8s"},
             "router": {"threads": 2},
             "node": {"threads": 2, "index_memory_limit": limit},
         }
-        self.start(self.store.uri, flags, False, self.store.environment)
+        self.start(self.store.uri, flags, self.settings.clock_steps, self.store.environment)
 
     @contextlib.contextmanager
     def record_event(self, kind, **fields):

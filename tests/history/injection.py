@@ -6,14 +6,20 @@ import shutil
 import signal
 import threading
 import time
+from random import Random
+from types import SimpleNamespace
 
+from faults.injection import corrupt_disk
 from harness import wait_until
 
 from history.stores import SlowS3Store
 
-# Until a healed partition is no longer a fault; see "Redundancy" in docs/guarantees.md.
+# Until a healed partition is no longer a fault; see "Redundancy" in docs/concepts/guarantees.md.
 RECONNECTION_S = 3
-ACTIONS = ("kill", "terminate", "empty_disk", "old_disk", "full_disk", "pause", "cut", "cut_etcd")
+ACTIONS = ("kill", "terminate", "pause", "cut", "cut_etcd")
+ACTIONS += ("empty_disk", "old_disk", "corrupt_disk", "full_disk")
+# The hosts drop all packets until their replicas have been rebuilt, and return with empty disks.
+LOSS_FAULTS, LOSS_DURATION_S = [("node", "loss"), ("zone", "loss")], 40
 
 
 def get_disk(server):
@@ -40,13 +46,30 @@ def wait_until_ready(cluster, servers):
     wait_until(lambda: cluster.check_readiness(servers), f"{[s.name for s in servers]}", 90, 0.3)
 
 
+def step_clocks(cluster, random):
+    """Steps some wall clocks, and corrects them. That is no fault, so no check is suspended."""
+    servers = [server for server in cluster.servers if server.role != "etcd"]
+    servers = random.choice(servers, random.choice([1, 3, len(servers)]), replace=False)
+    offsets_s = random.choice([1, 5, 90, 3600, 200_000], len(servers))
+    offsets_s *= random.choice([-1, 1], len(servers))
+    offsets_by_name = {
+        server.name: int(offset) for server, offset in zip(servers, offsets_s, strict=True)
+    }
+    with cluster.record_event("clock_step", offsets_s=offsets_by_name):
+        for server in servers:
+            server.set_clock_offset(offsets_by_name[server.name])
+        cluster.stop_event.wait(random.uniform(1, 12))
+        for server in servers:
+            server.set_clock_offset(0)
+
+
 class FaultInjector:
     def __init__(self, cluster):
         self.cluster, self.lock = cluster, threading.Lock()
         self.busy_servers, self.partitions = set(), {}
 
     def draw_fault(self, random):
-        """Returns an action and its servers, whose TARGET:ACTION matches --fault-pattern."""
+        """Returns a TARGET and an ACTION that match --fault-pattern, and the target's servers."""
         cluster, zone = self.cluster, f"zone-{random.integers(3)}"
         targets = {
             "node": [random.choice(cluster.nodes)],
@@ -57,11 +80,12 @@ class FaultInjector:
             "control_plane": cluster.etcd_members + cluster.controllers,
         }
         faults = list(itertools.product([*targets, "node", "node", "leader"], ACTIONS))
+        faults += LOSS_FAULTS
         if isinstance(cluster.store, SlowS3Store):
             faults += 4 * [("store", action) for action in SlowS3Store.FAULTS]
         pattern = cluster.settings.fault_pattern
         target, action = random.choice([f for f in faults if re.search(pattern, ":".join(f))])
-        return str(action), targets.get(target, [])
+        return str(target), str(action), targets.get(target, [])
 
     def set_partition(self, servers, others):
         hosts, other_hosts = ([server.host for server in group] for group in (servers, others))
@@ -82,6 +106,16 @@ class FaultInjector:
             self.set_partition(servers, [server for server in others if server not in servers])
             time.sleep(duration_s)
             self.set_partition(servers, [])
+        elif action == "loss":
+            others = [server for server in cluster.servers if server not in servers]
+            self.set_partition(servers, [*others, SimpleNamespace(host=cluster.client_host)])
+            for server in servers:
+                cluster.stop_server(server)
+            time.sleep(LOSS_DURATION_S)
+            self.set_partition(servers, [])
+            # TCP's backoff would keep the connections to the lost hosts open for many seconds.
+            cluster.open_channels(servers)
+            self.apply_action("empty_disk", servers, 0)
         elif action == "full_disk":
             # A tmpfs refuses every new file once it has no free inode.
             for delay_s in (duration_s, 0):
@@ -97,7 +131,9 @@ class FaultInjector:
                 )
             for server in servers:
                 old_disk = cluster.scratch_directory / f"old-{server.name}"
-                if action.endswith("_disk") and server.role != "etcd":
+                if action == "corrupt_disk" and server.role != "etcd":
+                    corrupt_disk(server, Random(cluster.settings.seed))
+                elif action.endswith("_disk") and server.role != "etcd":
                     replace_disk(server, old_disk if action == "old_disk" else None)
                 elif server.role != "etcd" and not old_disk.exists():
                     shutil.copytree(get_disk(server), old_disk)
@@ -107,13 +143,13 @@ class FaultInjector:
 
     def inject_fault(self, random):
         cluster, duration_s = self.cluster, random.choice([0.3, 2, 6, 13], p=[0.2, 0.3, 0.35, 0.15])
-        action, servers = self.draw_fault(random)
+        target, action, servers = self.draw_fault(random)
         names = {server.name for server in servers} or {"store"}
         with self.lock:
             if names & self.busy_servers:
                 return
             self.busy_servers |= names
-        with cluster.record_event("fault", action=action, names=sorted(names)):
+        with cluster.record_event("fault", target=target, action=action, names=sorted(names)):
             if not servers:
                 cluster.store.fault = action
                 time.sleep(duration_s)

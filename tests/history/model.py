@@ -1,7 +1,9 @@
 """The catalog as a function of the writes. An item is a *key*, which indexes an array of rows."""
 
+import itertools
 from dataclasses import dataclass
 
+import lockstep
 import numpy as np
 from harness import run_lockstep
 from harness.binary import format_flags
@@ -12,20 +14,25 @@ from lockstep.v1.write_pb2 import Change
 PRODUCER_COUNT = 3
 SPACES = ("model-a", "model-b", "model-c")
 SPACES_BY_ALIAS = {"default": SPACES[:2], "trial": SPACES[2:]}
+# Of the changes with a vector. They leave the item without one in the other spaces.
+SINGLE_SPACE_FRACTION = 0.2
 TAGS = ("half", "tenth", "rare")
 TAG_FRACTIONS = (0.5, 0.1, 0.005)
 # Each item also has the tag lot=N, for its key divided by this. A search can list a whole lot.
 LOT_SIZE = 500
 TOPIC_COUNT, TOPIC_SIZE = 4, 500
 # `content` indexes Catalog.contents, and is -1 for an absent item. A missing price is NaN, and a
-# missing seller -1. `vector_sequence` is that of the write that last gave the item a vector.
+# missing seller -1. `content_sequence` is that of the write that last replaced the item's vectors.
+# By space: whether the writes have left it a vector, and the last write that set or removed that.
 ROW_TYPE = np.dtype(
     [
         ("content", "i4"),
         ("price", "f4"),
         ("seller", "i4"),
         ("tags", "u1"),
-        ("vector_sequence", "i4"),
+        ("content_sequence", "i4"),
+        ("has_vector", "?", len(SPACES)),
+        ("vector_sequence", "i4", len(SPACES)),
     ]
 )
 
@@ -37,6 +44,17 @@ class Export:
     space: str
     scales: np.ndarray
     sequences: np.ndarray
+
+    def includes_vectors(self, rows):
+        return rows["vector_sequence"][:, SPACES.index(self.space)] <= self.sequences
+
+    def get_scales(self, rows):
+        return np.where(self.includes_vectors(rows), self.scales, 1)
+
+    def lacks_vectors(self, rows):
+        """Returns a mask of the items that exist, and that the version omits."""
+        has_vector = rows["has_vector"][:, SPACES.index(self.space)] | self.includes_vectors(rows)
+        return (rows["content"] >= 0) & ~has_vector
 
 
 def encode_vectors(vectors, space):
@@ -92,6 +110,17 @@ class Catalog:
         self.initial_rows["content"][self.item_count :] = -1
         # Most writes and takedowns concern these, so that answers often show them.
         self.hot_keys = np.r_[: 4 * LOT_SIZE, self.item_count : self.item_count + 2 * LOT_SIZE]
+        ids = list(map(self.format_id, range(self.key_count)))
+        ids = ids if self.id_type == "string" else list(map(int, ids))
+        # A put moves an item from its assigned shard to its default shard.
+        self.default_shards = np.array(lockstep.get_default_shards(ids, settings.shard_count))
+        self.shards = self.default_shards
+        if settings.assigned_shards:
+            # By the first vector's direction, so that a query's hits are in few shards.
+            centers = self.queries[-settings.shard_count :]
+            centers = centers - centers.mean(axis=0)
+            centers /= np.linalg.norm(centers, axis=1, keepdims=True)
+            self.shards = (self.contents[: self.key_count] @ centers.T).argmax(axis=1)
 
     def draw_rows(self, random, row_count):
         rows = np.zeros(row_count, ROW_TYPE)
@@ -102,6 +131,7 @@ class Catalog:
         )
         rows["price"] = random.integers(40_000, size=row_count) / 4
         rows["price"][random.random(row_count) < 0.05] = np.nan
+        rows["has_vector"] = True
         rows["seller"] = random.integers(-1, 60, row_count)
         rows["tags"] = (random.random((row_count, len(TAGS))) < TAG_FRACTIONS) @ [1, 2, 4]
         return rows
@@ -123,19 +153,22 @@ class Catalog:
         ]
         return np.where(np.array(is_valid, bool), np.array(keys, int), -1)
 
+    def make_vector(self, content, space):
+        return {"space": space, "values": encode_vectors(self.contents[content], space).tolist()}
+
     def draw_change(self, random, key, row, sequence):
         """Returns a Change of the item whose state is row, and its state afterwards."""
         drawn, result = self.draw_rows(random, 1)[0], row.copy()
-        drawn["vector_sequence"] = sequence
+        drawn["content_sequence"] = drawn["vector_sequence"] = sequence
+        if random.random() < SINGLE_SPACE_FRACTION:
+            drawn["has_vector"] = np.arange(len(SPACES)) == random.integers(len(SPACES))
         kind = random.choice(["put", "put", "vector", "price", "price", "seller", "tags", "delete"])
         fields = {"id": self.format_id(key)}
         if kind in ("put", "vector"):
-            vector = self.contents[drawn["content"]]
-            fields["vectors"] = [
-                {"space": space, "values": encode_vectors(vector, space).tolist()}
-                for space in SPACES
-            ]
-            result["content"], result["vector_sequence"] = drawn["content"], sequence
+            spaces = itertools.compress(SPACES, drawn["has_vector"])
+            fields["vectors"] = [self.make_vector(drawn["content"], space) for space in spaces]
+            for name in ("content", "content_sequence", "has_vector", "vector_sequence"):
+                result[name] = drawn[name]
         values = make_attributes(drawn)
         if kind == "put":
             fields |= {"tags": list_item_tags(key, drawn["tags"]), "attributes": values}

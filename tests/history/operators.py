@@ -2,15 +2,18 @@
 
 import contextlib
 import itertools
+import json
 import shutil
 import time
 
-import lockstep
 import numpy as np
 from harness.binary import format_flags
 
 from history.cluster import get_alias_status
 from history.model import PRODUCER_COUNT, SPACES, SPACES_BY_ALIAS, Export, encode_vectors
+
+# A vector that has been missing for this long stops an activation. The promise is 60 s.
+MISSING_VECTOR_TIMEOUT_S = 62
 
 
 class Operator:
@@ -18,16 +21,9 @@ class Operator:
         self.cluster, self.clients = cluster, clients
         self.catalog, self.settings = cluster.catalog, cluster.settings
         self.version_numbers, self.keys = itertools.count(1), np.arange(self.catalog.key_count)
-        self.blocked_keys, self.used_keys = [], set()
-        ids = list(map(self.catalog.format_id, self.keys))
-        ids = ids if self.settings.id_type == "string" else list(map(int, ids))
-        self.shards = np.array(lockstep.get_default_shards(ids, self.settings.shard_count))
-        if self.settings.assigned_shards:
-            # By the first vector's direction, so that a query's hits are in few shards.
-            centers = self.catalog.queries[-self.settings.shard_count :]
-            centers = centers - centers.mean(axis=0)
-            centers /= np.linalg.norm(centers, axis=1, keepdims=True)
-            self.shards = (self.catalog.contents[self.keys] @ centers.T).argmax(axis=1)
+        # The time and the key of each takedown that is in force, oldest first.
+        self.takedowns, self.used_keys = [], set()
+        self.must_delay_backfill = self.settings.overdue_vectors
 
     def build_version(self, space, base=None, refresh_shards=()):
         """Returns the name of a new version with the current rows, or None."""
@@ -41,7 +37,7 @@ class Operator:
                 position = int(event.stdout)
         # Each version has slightly different scores, so an answer that mixes two is detected.
         name, scale = f"v{number}", 1 + 0.002 * (1 + number % 16)
-        is_built = np.isin(self.shards, refresh_shards) if base else self.keys >= 0
+        is_built = np.isin(self.catalog.shards, refresh_shards) if base else self.keys >= 0
         earlier = cluster.exports[base] if base else Export(space, 0, 0)
         cluster.exports[name] = Export(
             space,
@@ -60,7 +56,7 @@ class Operator:
             flags |= {"index": self.settings.index, "require_index": True}
         if self.settings.assigned_shards:
             flags["shard_assignment"] = directory / "shards.npy"
-            np.save(flags["shard_assignment"], self.shards[keys])
+            np.save(flags["shard_assignment"], self.catalog.shards[keys])
         with cluster.store_lock:
             event = cluster.run_command("build", *format_flags(flags), timeout_s=600)
         shutil.rmtree(directory)
@@ -73,9 +69,24 @@ class Operator:
             flags = format_flags({"dimension": self.settings.dimension, "probes": path})
             self.cluster.repeat_command("space", "create", space, *flags)
 
+    def activate_with_overdue_vectors(self, name, flags):
+        """Runs `activate` before and after a late backfill. Returns False if the hold fails."""
+        cluster = self.cluster
+        if cluster.run_command("rollout", name, "--hold", *flags).exit_status != 0:
+            return False
+        self.clients.skipped_backfill_space = cluster.exports[name].space
+        cluster.stop_event.wait(MISSING_VECTOR_TIMEOUT_S + 5)
+        cluster.run_command("activate", name, alias="default", activates=name)
+        self.clients.skipped_backfill_space = None
+        cluster.repeat_command("activate", name, alias="default", activates=name)
+        return True
+
     def roll_out(self, random, alias, name):
         cluster, flags = self.cluster, ["--retain=3s", f"--alias={alias}"]
         replaced = get_alias_status(cluster.status, alias).active.version
+        if self.must_delay_backfill and alias == "default":
+            self.must_delay_backfill = not self.activate_with_overdue_vectors(name, flags)
+            return
         ending = random.choice(["direct", "direct", "activate", "abort", "rollback"])
         if ending in ("activate", "abort") and replaced:
             if cluster.run_command("rollout", name, "--hold", *flags).exit_status == 0:
@@ -88,13 +99,26 @@ class Operator:
             time.sleep(random.uniform(0, 8))
             cluster.run_command("rollback", "--from", name, alias=alias, activates=replaced)
 
+    def roll_out_corrupt_refresh(self, random, base):
+        cluster, shard = self.cluster, random.integers(self.settings.shard_count)
+        # A restore of the store could repair the segment.
+        if self.settings.faults == "restores":
+            return
+        if name := self.build_version(base.space, base.version, [shard]):
+            manifest = json.loads(cluster.store.read_object(f"manifests/{name}.json"))
+            key = f"objects/{manifest['segments'][shard]['blob']['digest']}"
+            content = bytearray(cluster.store.read_object(key))
+            content[random.integers(len(content))] ^= 1
+            cluster.store.replace_object(key, bytes(content))
+            cluster.run_command("rollout", name, is_corrupt=True)
+
     def change_versions(self, random, alias):
         cluster = self.cluster
         with cluster.operator_locks[alias]:
             # Until `status` shows the last step.
             time.sleep(1)
             status = get_alias_status(cluster.status, alias)
-            other_steps = ["gc", "drain"] if alias == "default" else ["delete"]
+            other_steps = ["gc", "drain", "corrupt"] if alias == "default" else ["delete"]
             step = random.choice(["full", "refresh"] * 2 + other_steps)
             if status.next.version:
                 cluster.run_command("abort", status.next.version)
@@ -105,6 +129,8 @@ class Operator:
                 shards = sorted(random.choice(self.settings.shard_count, 3, replace=False))
                 if name := self.build_version(status.active.space, status.active.version, shards):
                     self.roll_out(random, alias, name)
+            elif step == "corrupt":
+                self.roll_out_corrupt_refresh(random, status.active)
             elif step == "gc":
                 # --min-age would not protect a version that another alias is about to roll out.
                 with contextlib.ExitStack() as stack:
@@ -118,8 +144,8 @@ class Operator:
                 cluster.run_command("alias", "delete", alias, alias=alias, activates="")
 
     def toggle_drain(self, random):
-        """With restores, or with no fault: a drain would leave too few nodes for the others."""
-        if self.settings.faults in ("none", "restores"):
+        """Does nothing if faults of nodes or a memory limit need all nodes."""
+        if self.settings.faults in ("none", "restores") and not self.settings.memory_factor:
             drained = [node.name for node in self.cluster.status.nodes if node.draining]
             name = drained[0] if drained else random.choice(self.cluster.nodes).name
             arguments = ["undrain-node", name] if drained else ["drain-node", name, "--no-wait"]
@@ -128,8 +154,12 @@ class Operator:
     def change_blocklist(self, random):
         """Blocks a key at most once, so that it has one period of being blocked."""
         with self.cluster.takedown_lock:
-            if len(self.blocked_keys) > 20 and not self.cluster.is_forked and random.random() < 0.2:
-                action, keys = "remove", [self.blocked_keys.pop(0) for _ in range(2)]
+            # The merge of a fork repeats the takedowns since its backup, also after a removal.
+            may_remove = len(self.takedowns) > 20 and (
+                not self.cluster.is_forked or self.takedowns[1][0] < self.cluster.backup_time
+            )
+            if may_remove and random.random() < 0.3:
+                action, keys = "remove", [self.takedowns.pop(0)[1] for _ in range(2)]
             else:
                 best_keys = self.catalog.parse_ids(self.clients.popular_ids)[
                     : random.choice([2, 2, 60])
@@ -137,7 +167,8 @@ class Operator:
                 candidates = {*best_keys.tolist(), *random.choice(self.catalog.hot_keys, 2)}
                 action, keys = "add", sorted(candidates - self.used_keys)
                 self.used_keys |= candidates
-                self.blocked_keys += keys
             if keys:
                 ids = map(self.catalog.format_id, keys)
                 self.cluster.repeat_command("blocklist", action, "--", *ids, keys=keys)
+            if action == "add":
+                self.takedowns += [(time.monotonic(), key) for key in keys]

@@ -1,4 +1,4 @@
-"""Restores etcd, the store or both, twice from one backup, as docs/recovery.md describes."""
+"""Restores etcd, the store or both, twice from one backup (docs/operations/recovery.md)."""
 
 import contextlib
 import itertools
@@ -89,7 +89,7 @@ class Restorer:
         if condition == "old_disks":
             restarted = [[server for server in self.holders if server.zone == "zone-0"]]
         names = [server.name for server in [*paused, *itertools.chain(*restarted)]]
-        fields = {"action": f"restore {target}:{condition}", "names": names}
+        fields = {"target": "store", "action": f"restore {target}:{condition}", "names": names}
         with cluster.record_event("fault", **fields):
             with cluster.store_lock:
                 for server in paused:
@@ -129,7 +129,8 @@ class Restorer:
         cluster = self.cluster
         holder = random.choice(cluster.nodes if condition == "only_node" else cluster.routers)
         others = [server for server in self.holders if server is not holder]
-        fields = {"action": f"restore {target}:{condition}", "backup_time": backup.time}
+        fields = {"target": "store", "action": f"restore {target}:{condition}"}
+        fields |= {"backup_time": backup.time}
         fields |= {"names": [server.name for server in cluster.servers], "log_position": 0}
         with contextlib.ExitStack() as stack:
             for lock in cluster.operator_locks.values():
@@ -137,7 +138,7 @@ class Restorer:
             with cluster.takedown_lock, cluster.suspend_writes():
                 time.sleep(2)
                 fault = stack.enter_context(cluster.record_event("fault", **fields))
-                cluster.is_forked = True
+                cluster.is_forked, cluster.fork_count = True, cluster.fork_count + 1
                 holder.send_signal(signal.SIGSTOP)
                 for server in [*cluster.controllers, *others]:
                     cluster.stop_server(server)
@@ -169,6 +170,7 @@ class Restorer:
             self.pending_scenarios = random.permutation(selected).tolist()
         target, condition = self.pending_scenarios.pop().split(":")
         backup = self.save_backup()
+        self.cluster.backup_time = backup.time
         restore = self.fork_log if condition.startswith("only") else self.restore_beside_holders
         for _ in range(2):
             time.sleep(random.uniform(2, 8))

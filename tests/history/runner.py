@@ -1,6 +1,7 @@
 """Runs the clients, the operator and the faults, and saves the record."""
 
 import argparse
+import contextlib
 import pickle
 import shutil
 import subprocess
@@ -16,7 +17,7 @@ from harness import start_lockstep, wait_until
 
 from history.clients import Clients
 from history.cluster import RecordedCluster
-from history.injection import FaultInjector
+from history.injection import FaultInjector, step_clocks
 from history.model import PRODUCER_COUNT, SPACES, SPACES_BY_ALIAS, encode_vectors
 from history.operators import Operator
 from history.restores import Restorer
@@ -30,10 +31,12 @@ def parse_settings(arguments=None):
     add("--duration-s", type=int, default=120)
     add("--faults", choices=["none", "single", "overlapping", "restores"], default="single")
     add("--fault-pattern", default="", help="selects faults or restores, such as ^leader:|:pause")
+    add("--clock-steps", action="store_true", help="steps wall clocks, also during the faults")
+    add("--overdue-vectors", action="store_true", help="delays one backfill by over a minute")
     add("--servers", action="store_true", help="in place of nodes and routers")
     add("--aliases", nargs="+", choices=SPACES_BY_ALIAS, default=list(SPACES_BY_ALIAS))
     add("--node-count", type=int, default=6)
-    add("--memory-factor", type=float, default=100, help="a node's limit over its first bytes")
+    add("--memory-factor", type=float, help="a node's limit over its first bytes")
     add("--s3-latency-ms", type=int, help="selects a mock of S3, and injects its faults too")
     add("--index", choices=["exact", "ivf"], default="exact")
     add("--metric", choices=["dot", "cosine", "l2"], default="dot")
@@ -94,8 +97,11 @@ def run_workload(cluster, executor):
         *[(partial(clients.search_router, router=r), search_interval_s) for r in cluster.routers],
         (clients.search_with_failover, 0.05),
         (clients.get_items, 0.3),
+        (clients.write_with_wrong_probes, 2),
         *[(partial(operator.change_versions, alias=alias), 3) for alias in settings.aliases],
         (operator.change_blocklist, 0.7),
+        *[(partial(clients.backfill_vectors, space=space), 3) for space in SPACES],
+        *[(partial(step_clocks, cluster), 3)] * settings.clock_steps,
     ]
     futures = [executor.submit(repeat_step, cluster, i, *step) for i, step in enumerate(steps)]
     bench = start_bench(cluster) if settings.bench_qps else None
@@ -126,6 +132,12 @@ def run_workload(cluster, executor):
         bench.wait()
     clients.list_all_items()
     clients.library_client.close()
+    # The nodes report their missing vectors periodically. The checks report a count that differs.
+    with contextlib.suppress(TimeoutError):
+        wait_until(clients.has_final_status, timeout_s=15, interval_s=0.3)
+    for space in SPACES:
+        clients.list_missing_vectors(space)
+    clients.sample_status(None, cluster.get_leader())
     cluster.run_command("blocklist", "list")
     cluster.run_command("status")
 

@@ -23,8 +23,11 @@ class DirectoryStore:
     def read_object(self, key):
         return (self.uri / key).read_bytes()
 
+    def replace_object(self, key, content):
+        (self.uri / key).write_bytes(content)
+
     def save_backup(self):
-        """Follows docs/recovery.md, so the copy can have a gap."""
+        """Follows docs/operations/recovery.md, so the copy can have a gap."""
         backup = self._make_path()
         for name in ("clusters", "manifests", "objects"):
             copy_directory(self.uri / name, backup / name)
@@ -73,6 +76,10 @@ class SlowS3Store(MockS3):
 
     def read_object(self, key):
         return self.objects[key][0]
+
+    def replace_object(self, key, content):
+        with self._lock:
+            self.objects[key] = (content, *self.objects[key][1:])
 
     def save_backup(self):
         with self._lock:

@@ -36,6 +36,7 @@ class Timeline:
         self._positions = [np.array([w.log_position for w in writes]) for writes in self.writes]
         self._start_times = [np.array([w.start_time for w in writes]) for writes in self.writes]
         self.takedown_times = self._index_takedowns(record.catalog.key_count)
+        self.rows, self._write_counts = record.catalog.initial_rows.copy(), [0] * PRODUCER_COUNT
         self._key_count, self._forked_keys = record.catalog.key_count, {}
 
     def _index_takedowns(self, key_count):
@@ -79,6 +80,16 @@ class Timeline:
         if fork := self.find_fork(call):
             is_certain &= (add_end < fork.backup_time) | (add_start > fork.start_time)
         return is_certain, is_possible
+
+    def seek_rows(self, write_counts):
+        """Applies or undoes writes until `rows` has write_counts of each producer."""
+        for producer, writes in enumerate(self.writes):
+            current, target = self._write_counts[producer], write_counts[producer]
+            for write in writes[current:target]:
+                self.rows[write.keys] = write.after
+            for write in reversed(writes[target:current]):
+                self.rows[write.keys] = write.before
+        self._write_counts = write_counts
 
     def count_writes(self, call, position):
         """Returns how many writes of each producer the position includes at the time of call."""

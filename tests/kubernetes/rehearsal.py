@@ -124,7 +124,7 @@ def test_chart_serves_through_updates_scaling_and_evictions(control_plane, tmp_p
     labels = {"pod-security.kubernetes.io/enforce": "restricted"}
     control_plane.call_api("PATCH", "namespaces/default", {"metadata": {"labels": labels}})
     control_plane.call_api("POST", "namespaces/default/persistentvolumeclaims", STORE_CLAIM)
-    [(_, create_secrets), *_] = list_examples("docs/kubernetes.md")
+    [(_, create_secrets), *_] = list_examples("docs/operations/kubernetes.md")
     run_program("bash", "-ec", create_secrets, env=os.environ)
     (tmp_path / "values.json").write_text(json.dumps(VALUES))
     ingest = "ingest.count=1,ingest.topic=changes,ingest.brokers={127.0.0.1:9092}"

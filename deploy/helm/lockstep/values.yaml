@@ -1,4 +1,4 @@
-# docs/kubernetes.md explains the installation.
+# docs/operations/kubernetes.md explains the installation.
 
 image:
   # Required. No image is published: build deploy/Containerfile.

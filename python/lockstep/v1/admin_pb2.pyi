@@ -928,7 +928,9 @@ class Activation(google.protobuf.message.Message):
 global___Activation = Activation
 
 class Problem(google.protobuf.message.Message):
-    """A condition that needs an operator's attention. docs/monitoring.md lists the names."""
+    """A condition that needs an operator's attention.
+    docs/operations/monitoring.md lists the names.
+    """
     DESCRIPTOR: google.protobuf.descriptor.Descriptor
     NAME_FIELD_NUMBER: builtins.int
     CRITICAL_FIELD_NUMBER: builtins.int

@@ -9,7 +9,7 @@
 #include "builder/input/text_type.h"
 #include "builder/input/vector_file.h"
 #include "common/text.h"
-#include "manifest/names.h"
+#include "version/names.h"
 
 namespace lockstep::builder {
 namespace {
@@ -88,7 +88,7 @@ absl::StatusOr<ConvertedAttribute> ReadTextAttribute(const AttributeFile& file,
   LOCKSTEP_RETURN_IF_ERROR(ReadTextValues(file.path, [&](std::string_view value) {
     lines.AppendValue(file.type != ValueType::kString && IsNanText(value) ? "" : value);
     return value.empty() ? absl::OkStatus()
-                         : manifest::ValidateText("the value", value, index::kMaxValueBytes);
+                         : version::ValidateText("the value", value, index::kMaxValueBytes);
   }));
   const ValueType file_type = file.type ? *file.type : InferTextType(lines);
   const ValueType type = stored_type.value_or(file_type);
@@ -173,7 +173,7 @@ absl::StatusOr<AttributeFile> ParseAttributeArgument(std::string_view argument) 
     }
     file.name.resize(colon);
   }
-  LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateName("attribute", file.name));
+  LOCKSTEP_RETURN_IF_ERROR(version::ValidateName("attribute", file.name));
   return file;
 }
 

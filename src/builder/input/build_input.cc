@@ -11,9 +11,9 @@
 #include "common/text.h"
 #include "index/columns/string_ids.h"
 #include "index/kernels/score.h"
-#include "manifest/column_schema.h"
-#include "manifest/id_hash.h"
-#include "manifest/manifest.h"
+#include "version/column_schema.h"
+#include "version/id_hash.h"
+#include "version/manifest.h"
 
 namespace lockstep::builder {
 namespace {
@@ -76,11 +76,11 @@ absl::Status AssignShards(BuildInput& input, uint32_t shard_count) {
     const uint64_t key =
         input.columns.string_ids ? index::GetStringHash(input.ids[row]) : input.ids[row];
     const uint64_t shard =
-        path.empty() ? manifest::GetDefaultShard(key, shard_count) : shards.ids[row];
+        path.empty() ? version::GetDefaultShard(key, shard_count) : shards.ids[row];
     if (shard >= shard_count) {
       return absl::InvalidArgumentError(
           fmt::format("{}: row {}: shard {} is out of range: the shard count is {}", path, row,
-                      manifest::FormatIntegerId(shard, shards.type), shard_count));
+                      version::FormatIntegerId(shard, shards.type), shard_count));
     }
     input.shard_rows[shard].push_back(row);
   }
@@ -105,7 +105,7 @@ absl::Status LoadAttribute(BuildInput& input, size_t position, const internal::C
   if (base == nullptr) {
     LOCKSTEP_ASSIGN_OR_RETURN(attribute, ReadAttributeFile(file));
   } else {
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto type, manifest::GetAttributeType(*base, file.name));
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto type, version::GetAttributeType(*base, file.name));
     LOCKSTEP_ASSIGN_OR_RETURN(ConvertedAttribute converted, ReadAttributeFile(file, type));
     attribute = std::move(converted.attribute);
     if (converted.has_numbers_as_strings && HasDefaultType(*base, file.name) &&
@@ -150,7 +150,7 @@ absl::StatusOr<std::vector<AttributeFile>> SelectAttributeFiles(
           fmt::format("--attribute {0}:if-string needs --attribute {0}=FILE too", file.name));
     }
     if (base == nullptr) continue;
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto type, manifest::GetAttributeType(*base, file.name));
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto type, version::GetAttributeType(*base, file.name));
     if (type == index::ValueType::kString && !HasDefaultType(*base, file.name)) *primary = file;
   }
   return selected;
@@ -172,7 +172,7 @@ absl::StatusOr<BuildInput> LoadInput(const InputFiles& files, std::optional<uint
       return AssignShards(input, shard_count.value_or(GetDefaultShardCount(input.ids.size())));
     return task == 1 ? LoadTags(input) : LoadAttribute(input, task - 2, base);
   }));
-  LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateColumnSchema(MakeColumnSchema(input)));
+  LOCKSTEP_RETURN_IF_ERROR(version::ValidateColumnSchema(MakeColumnSchema(input)));
   return input;
 }
 
@@ -207,14 +207,14 @@ absl::Status GatherChunk(const BuildInput& input, index::Metric metric,
 
 std::string BuildInput::FormatId(uint32_t row) const {
   return columns.string_ids ? QuoteText(columns.string_ids->GetValue(row))
-                            : manifest::FormatIntegerId(ids[row], id_type);
+                            : version::FormatIntegerId(ids[row], id_type);
 }
 
 uint32_t GetDefaultShardCount(uint64_t row_count) {
   constexpr uint64_t kMaxMeanShardRowCount = 8'000'000;
   uint32_t shard_count = 48;
   while (row_count > shard_count * kMaxMeanShardRowCount &&
-         2 * shard_count <= manifest::kMaxShardCount) {
+         2 * shard_count <= version::kMaxShardCount) {
     shard_count *= 2;
   }
   return shard_count;

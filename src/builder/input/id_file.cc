@@ -9,13 +9,13 @@
 #include "builder/input/vector_file.h"
 #include "common/text.h"
 #include "index/columns/string_ids.h"
-#include "manifest/column_schema.h"
-#include "manifest/id_list.h"
+#include "version/column_schema.h"
+#include "version/id_list.h"
 
 namespace lockstep::builder {
 namespace {
 
-using manifest::IdPosition;
+using version::IdPosition;
 
 absl::Status MakeDuplicateError(const std::string& path, std::string_view id, uint32_t first_row,
                                 uint32_t second_row) {
@@ -45,9 +45,31 @@ absl::Status SeparateStringIds(std::span<IdPosition> entries, const index::Value
   return absl::OkStatus();
 }
 
+absl::StatusOr<IdList> ReadDecimalIdFile(const std::string& path) {
+  LOCKSTEP_ASSIGN_OR_RETURN(IdList list, ReadStringIdFile(path));
+  const index::ValueList lines = *std::exchange(list.string_ids, std::nullopt);
+  list.type = v1::ID_TYPE_UNSIGNED;
+  for (size_t row = 0; row < list.ids.size(); ++row) {
+    if (lines.GetValue(row).starts_with('-')) list.type = v1::ID_TYPE_SIGNED;
+  }
+  for (size_t row = 0; row < list.ids.size(); ++row) {
+    const std::string_view line = lines.GetValue(row);
+    const absl::StatusOr<uint64_t> id = version::ParseIntegerId(line, list.type);
+    // A code such as 007 is a string id.
+    if (!id.ok() || version::FormatIntegerId(*id, list.type) != line) {
+      return absl::InvalidArgumentError(
+          fmt::format("{}: line {}: {} is not a 64-bit integer without leading zeros", path,
+                      row + 1, QuoteText(line)));
+    }
+    list.ids[row] = *id;
+  }
+  return list;
+}
+
 }  // namespace
 
 absl::StatusOr<IdList> ReadIntegerIdFile(const std::string& path) {
+  if (path.ends_with(".txt")) return ReadDecimalIdFile(path);
   LOCKSTEP_ASSIGN_OR_RETURN(NumberArray array, ReadNumberFile(path));
   if (auto* const ids = std::get_if<std::vector<uint64_t>>(&array.values)) {
     return IdList{.ids = std::move(*ids)};
@@ -77,7 +99,7 @@ absl::StatusOr<IdList> ReadStringIdFile(const std::string& path) {
     if (has_empty_line)
       return absl::InvalidArgumentError("the previous line is empty, expected an id");
     string_ids.AppendValue(line);
-    return manifest::ValidateStringId(line);
+    return version::ValidateStringId(line);
   }));
   list.ids.resize(string_ids.GetRowCount());
   tbb::parallel_for(size_t{0}, list.ids.size(), [&](size_t row) {
@@ -98,16 +120,16 @@ absl::Status CheckIdType(const IdList& list, const std::string& path, v1::IdType
   }
   return absl::InvalidArgumentError(fmt::format(
       "{} has {} ids, but the version has {} ids; only a full build changes the id type", path,
-      manifest::GetIdTypeName(list.type), manifest::GetIdTypeName(id_type)));
+      version::GetIdTypeName(list.type), version::GetIdTypeName(id_type)));
 }
 
 absl::Status MakeIdsUnique(IdList& list, const std::string& path) {
-  std::vector<IdPosition> sorted = manifest::SortIds(list.ids);
+  std::vector<IdPosition> sorted = version::SortIds(list.ids);
   for (auto first = sorted.begin();;) {
     first = std::ranges::adjacent_find(first, sorted.end(), {}, &IdPosition::id);
     if (first == sorted.end()) return absl::OkStatus();
     if (!list.string_ids) {
-      return MakeDuplicateError(path, manifest::FormatIntegerId(first->id, list.type),
+      return MakeDuplicateError(path, version::FormatIntegerId(first->id, list.type),
                                 first[0].position, first[1].position);
     }
     const auto end = std::ranges::upper_bound(first, sorted.end(), first->id, {}, &IdPosition::id);

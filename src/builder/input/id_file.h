@@ -20,7 +20,8 @@ struct IdList {
   std::optional<index::ValueList> string_ids;
 };
 
-// The type is ID_TYPE_SIGNED if an id is negative.
+// A .txt file has one decimal id per line; any other is a .npy file. The type is ID_TYPE_SIGNED if
+// an id is negative.
 absl::StatusOr<IdList> ReadIntegerIdFile(const std::string& path);
 absl::StatusOr<IdList> ReadStringIdFile(const std::string& path);
 

@@ -7,7 +7,7 @@
 #include "absl/strings/str_split.h"
 #include "builder/input/text_lines.h"
 #include "common/text.h"
-#include "manifest/names.h"
+#include "version/names.h"
 
 namespace lockstep::builder {
 
@@ -73,7 +73,7 @@ absl::Status CheckCommaIsSeparator(const std::filesystem::path& path, const inde
 }
 
 absl::Status ValidateTag(const std::string& tag, bool has_declared_separator) {
-  absl::Status status = manifest::ValidateName("tag", tag, kMaxTagBytes);
+  absl::Status status = version::ValidateName("tag", tag, kMaxTagBytes);
   if (status.ok() || has_declared_separator || tag.find_first_of("\t;|") == std::string_view::npos)
     return status;
   const char character = tag[tag.find_first_of("\t;|")];

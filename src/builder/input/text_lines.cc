@@ -65,9 +65,10 @@ absl::Status ReadTextLines(const std::filesystem::path& path, const TextConsumer
     // The count includes the line feed, if there was one.
     const std::string_view line(buffer.data(), stream.gcount() - (stream.good() ? 1 : 0));
     if (row == 0 && line.starts_with(kParquetPrefix)) {
-      return absl::InvalidArgumentError(fmt::format(
-          "{} is a Parquet file, expected text with one line per row; see docs/parquet.md",
-          path.string()));
+      return absl::InvalidArgumentError(
+          fmt::format("{} is a Parquet file, expected text with one line per row; see "
+                      "docs/reference/parquet.md",
+                      path.string()));
     }
     const absl::Status status = stream.fail()
                                     ? absl::InvalidArgumentError(fmt::format(

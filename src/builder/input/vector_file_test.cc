@@ -5,9 +5,9 @@
 #include <array>
 
 #include "builder/input/npy.h"
+#include "common/byte_view.h"
 #include "common/testing/assertions.h"
 #include "common/testing/temporary_directory.h"
-#include "manifest/byte_view.h"
 
 namespace lockstep::builder {
 namespace {
@@ -36,17 +36,16 @@ TEST_F(VectorFileTest, RefusesSizesThatContradictTheHeader) {
   const std::array<uint64_t, 2> overflowing_shape = {uint64_t{1} << 62, 4};
   EXPECT_THAT(ReadBytesAs("a.npy", FormatNpyHeader("<f4", overflowing_shape)),
               IsInvalid("a.npy is truncated at row 0"));
-  EXPECT_THAT(ReadBytesAs("a.fbin", manifest::ViewBytes(std::array{2, 2, 0, 0, 0})),
+  EXPECT_THAT(ReadBytesAs("a.fbin", ViewBytes(std::array{2, 2, 0, 0, 0})),
               IsInvalid("a.fbin is truncated at row 1"));
-  EXPECT_THAT(ReadBytesAs("a.fbin", manifest::ViewBytes(std::array{1, 1, 0, 0})),
-              IsInvalid("4 bytes after"));
-  EXPECT_THAT(ReadBytesAs("a.fvecs", manifest::ViewBytes(std::array{2, 0, 0, 2, 0})),
+  EXPECT_THAT(ReadBytesAs("a.fbin", ViewBytes(std::array{1, 1, 0, 0})), IsInvalid("4 bytes after"));
+  EXPECT_THAT(ReadBytesAs("a.fvecs", ViewBytes(std::array{2, 0, 0, 2, 0})),
               IsInvalid("a.fvecs is truncated at row 1"));
   EXPECT_THAT(ReadBytesAs("a.npy", ""), HasError(StatusCode::kDataLoss, "a.npy is truncated"));
 }
 
 TEST_F(VectorFileTest, RefusesFvecsRowsOfAnotherDimension) {
-  EXPECT_THAT(ReadBytesAs("a.fvecs", manifest::ViewBytes(std::array{1, 0, 1, 0, 3, 0})),
+  EXPECT_THAT(ReadBytesAs("a.fvecs", ViewBytes(std::array{1, 0, 1, 0, 3, 0})),
               IsInvalid("row 2: the dimension is 3, but row 0 has 1"));
 }
 

@@ -5,9 +5,9 @@
 
 #include "builder/builder.h"
 #include "builder/input/npy.h"
+#include "common/byte_view.h"
 #include "common/file.h"
 #include "common/testing/temporary_directory.h"
-#include "manifest/byte_view.h"
 #include "tools/generator/generator.h"
 
 namespace lockstep::builder {
@@ -21,7 +21,7 @@ std::vector<float> MakeGaussianValues(size_t count, uint64_t seed) {
       .value();
 }
 
-manifest::StoredManifest BuildTestVersion(store::Store& store, const TestVersion& version) {
+version::StoredManifest BuildTestVersion(store::Store& store, const TestVersion& version) {
   const TemporaryDirectory directory;
   const BuildOptions options{
       .version = {version.name, version.space, version.shard_count, version.metric},
@@ -31,11 +31,10 @@ manifest::StoredManifest BuildTestVersion(store::Store& store, const TestVersion
   const std::array<uint64_t, 2> shape = {ids.size(), version.dimension};
   std::string vector_file = FormatNpyHeader("<f4", shape);
   std::string id_file = FormatNpyHeader("<u8", std::span(shape).first(1));
-  LOCKSTEP_CHECK(WriteFileAtomically(options.files.vectors,
-                                     vector_file.append(manifest::ViewBytes(version.values)))
-                     .ok());
   LOCKSTEP_CHECK(
-      WriteFileAtomically(options.files.ids, id_file.append(manifest::ViewBytes(ids))).ok());
+      WriteFileAtomically(options.files.vectors, vector_file.append(ViewBytes(version.values)))
+          .ok());
+  LOCKSTEP_CHECK(WriteFileAtomically(options.files.ids, id_file.append(ViewBytes(ids))).ok());
   return BuildVersion(store, options).value();
 }
 

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "manifest/manifest.h"
 #include "store/store.h"
+#include "version/manifest.h"
 
 namespace lockstep::builder {
 
@@ -23,6 +23,6 @@ struct TestVersion {
 std::vector<float> MakeGaussianValues(size_t count, uint64_t seed);
 
 // Builds and publishes an exact version.
-manifest::StoredManifest BuildTestVersion(store::Store& store, const TestVersion& version);
+version::StoredManifest BuildTestVersion(store::Store& store, const TestVersion& version);
 
 }  // namespace lockstep::builder

@@ -5,7 +5,7 @@
 #include <filesystem>
 
 #include "change_log/history.h"
-#include "change_log/log_garbage.h"
+#include "change_log/storage/log_garbage.h"
 #include "common/testing/assertions.h"
 
 namespace lockstep::change_log {
@@ -58,14 +58,14 @@ absl::Status TestSubscriber::LoadBlocklist(const internal::LogHistory& history,
   BlockedIds blocked;
   LOCKSTEP_RETURN_IF_ERROR(read_takedowns(std::bind_front(&BlockedIds::ApplyTakedown, &blocked)));
   const absl::MutexLock lock(&mutex_);
-  position_ = history.end().position();
+  history_ = history;
   blocked_ = std::move(blocked);
   return absl::OkStatus();
 }
 
 void TestSubscriber::ApplyEntry(const EntryPointer& entry) {
   const absl::MutexLock lock(&mutex_);
-  EXPECT_EQ(entry->GetPosition(), ++position_);
+  EXPECT_EQ(AdvanceHistory(*entry, history_), absl::OkStatus());
   for (const auto& takedown : entry->message.commands().takedowns()) {
     blocked_.ApplyTakedown(takedown);
   }

@@ -8,9 +8,9 @@
 #include <string>
 
 #include "absl/synchronization/mutex.h"
+#include "change_log/follower/log_follower.h"
 #include "change_log/log_fold.h"
-#include "change_log/log_follower.h"
-#include "change_log/log_writer.h"
+#include "change_log/writer/log_writer.h"
 #include "store/testing/test_store.h"
 
 namespace lockstep::change_log {
@@ -63,7 +63,7 @@ class TestSubscriber final : public LogSubscriber {
 
  private:
   mutable absl::Mutex mutex_;
-  uint64_t position_ ABSL_GUARDED_BY(mutex_) = 0;
+  internal::LogHistory history_ ABSL_GUARDED_BY(mutex_);
   BlockedIds blocked_ ABSL_GUARDED_BY(mutex_);
 };
 

@@ -88,7 +88,6 @@ class BlobCache {
   // at most `spare_bytes`.
   void TrimCache(const std::set<std::string>& kept_digests, uint64_t spare_bytes);
 
-  store::Store& GetStore() const { return store_; }
   // The parsed blobs that are in use, which versions, and the roles of a server, share. By digest.
   SharedValues<index::Quantizer>& GetQuantizers() { return quantizers_; }
 

@@ -15,7 +15,7 @@
 namespace lockstep::cluster {
 
 // Fails with RESOURCE_EXHAUSTED if the disk of `directory` is too full for `added_bytes` of cache
-// files. The cache can be refilled, so it leaves room for what cannot: the routing table, the
+// files. The cache can be refilled, so it leaves disk space for what cannot: the routing table, the
 // change log, and an etcd member on the same disk.
 absl::Status CheckDiskReserve(const std::filesystem::path& directory, uint64_t added_bytes);
 

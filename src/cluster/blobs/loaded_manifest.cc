@@ -5,7 +5,7 @@
 #include "absl/random/random.h"
 #include "common/memory_headroom.h"
 #include "index/quantizer.h"
-#include "manifest/manifest.h"
+#include "version/manifest.h"
 
 namespace lockstep::cluster {
 namespace {
@@ -30,9 +30,8 @@ absl::StatusOr<std::shared_ptr<const LoadedManifest>> LoadManifest(
   loaded->digest = manifest_blob.digest();
   LOCKSTEP_ASSIGN_OR_RETURN(const LoadedBlob bytes,
                             cache.LoadBlob({manifest_blob, peer_addresses}));
-  LOCKSTEP_ASSIGN_OR_RETURN(loaded->manifest,
-                            manifest::ParseManifest(bytes.buffer.GetStringView()));
-  loaded->schema = manifest::GetSchema(loaded->manifest);
+  LOCKSTEP_ASSIGN_OR_RETURN(loaded->manifest, version::ParseManifest(bytes.buffer.GetStringView()));
+  loaded->schema = version::GetSchema(loaded->manifest);
   if (!loaded->manifest.has_quantizer()) return loaded;
 
   const internal::BlobReference& blob = loaded->manifest.quantizer();

@@ -6,8 +6,8 @@
 
 #include "cluster/blobs/blob_cache.h"
 #include "cluster/table.h"
+#include "index/search_traits.h"
 #include "index/types.h"
-#include "manifest/search_traits.h"
 
 namespace lockstep::cluster {
 
@@ -19,8 +19,8 @@ struct LoadedManifest {
   // Null for an exact index.
   std::shared_ptr<const index::Quantizer> quantizer;
 
-  lockstep::manifest::SearchTraits GetSearchTraits() const {
-    return lockstep::manifest::GetSearchTraits(schema.type);
+  lockstep::index::SearchTraits GetSearchTraits() const {
+    return lockstep::index::GetSearchTraits(schema.type);
   }
 };
 

@@ -6,7 +6,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "index/columns/string_ids.h"
-#include "manifest/column_schema.h"
+#include "version/column_schema.h"
 
 namespace lockstep::cluster {
 namespace {
@@ -89,7 +89,7 @@ void Blocklist::ChangeEntries(const internal::Takedown& takedown) {
 absl::StatusOr<internal::Takedown> Blocklist::MakeTakedown(
     const v1::UpdateBlocklistRequest& request) const {
   for (const std::string& string_id : request.added_string_ids()) {
-    LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateStringId(string_id));
+    LOCKSTEP_RETURN_IF_ERROR(version::ValidateStringId(string_id));
   }
   if (request.replace_without_unblocking()) {
     if (request.replace() || request.removed_ids_size() + request.removed_string_ids_size() > 0) {

@@ -20,9 +20,9 @@ constexpr int64_t kRevision = 7;
 // A member whose last write has kRevision, and whose role permits only keys with kKeyPrefix. Like
 // releases after the bundled one, it reports no progress to a watch that starts at a later
 // revision.
-class QuietMember final : public etcd::KV::Service, public etcd::Watch::Service {
+class IdleMember final : public etcd::KV::Service, public etcd::Watch::Service {
  public:
-  QuietMember() {
+  IdleMember() {
     grpc::ServerBuilder builder;
     builder.AddListeningPort("127.0.0.1:0", grpc::InsecureServerCredentials(), &port_);
     builder.RegisterService(static_cast<etcd::KV::Service*>(this));
@@ -67,7 +67,7 @@ class QuietMember final : public etcd::KV::Service, public etcd::Watch::Service 
   std::unique_ptr<grpc::Server> server_;
 };
 
-std::jthread StartQuietWatch(EtcdClient& client) {
+std::jthread StartIdleWatch(EtcdClient& client) {
   return std::jthread([&client](const std::stop_token& stop_token) {
     client.WatchPrefix(
         kKeyPrefix, stop_token, [](const EtcdListing&) {},
@@ -75,21 +75,21 @@ std::jthread StartQuietWatch(EtcdClient& client) {
   });
 }
 
-TEST(EtcdClientTest, QuietWatchStaysOpenAndRepeatsNoChange) {
-  QuietMember member;
+TEST(EtcdClientTest, IdleWatchStaysOpenAndRepeatsNoChange) {
+  IdleMember member;
   EtcdClient client({member.GetAddress()}, {});
-  const std::jthread watcher = StartQuietWatch(client);
+  const std::jthread watcher = StartIdleWatch(client);
   ASSERT_TRUE(WaitUntil([&] { return member.progress_request_count >= 6; }));
   EXPECT_EQ(member.watch_count, 1);
 }
 
 TEST(EtcdClientTest, WatchReturnsToAMemberThatPermitsOnlyTheKeyPrefix) {
-  QuietMember first;
-  QuietMember second;
-  QuietMember& preferred = first.GetAddress() < second.GetAddress() ? first : second;
+  IdleMember first;
+  IdleMember second;
+  IdleMember& preferred = first.GetAddress() < second.GetAddress() ? first : second;
   preferred.is_available = false;
   EtcdClient client({first.GetAddress(), second.GetAddress()}, {}, EtcdPriority::kHigh);
-  const std::jthread watcher = StartQuietWatch(client);
+  const std::jthread watcher = StartIdleWatch(client);
   ASSERT_TRUE(WaitUntil([&] { return first.watch_count + second.watch_count == 1; }));
   preferred.is_available = true;
   EXPECT_TRUE(WaitUntil([&] { return preferred.watch_count == 1; }));

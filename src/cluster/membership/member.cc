@@ -95,7 +95,7 @@ class CoordinatedMember final : public Member {
     if (!saved.ok() && !absl::IsNotFound(saved.status())) {
       spdlog::warn("ignoring the saved routing table: {}", saved.status());
     }
-    // The table of release 0.3.0 has no name, and the migrated cluster replaces it.
+    // A table without a cluster name precedes `migrate`, whose cluster replaces it.
     if (!saved.ok() || saved->cluster_name().empty()) saved = internal::RoutingTable();
     auto table = std::make_shared<const internal::RoutingTable>(*std::move(saved));
     const TaskMutexLock adoption_lock(&adoption_mutex_);

@@ -12,8 +12,8 @@ inline bool HasActive(const internal::RoutingTable& table) {
 inline bool HasPrevious(const internal::RoutingTable& table) {
   return cluster::GetDefaultAlias(table).HasPrevious();
 }
-inline bool HasNext(const internal::RoutingTable& table) {
-  return cluster::GetDefaultAlias(table).HasNext();
+inline bool HasStaged(const internal::RoutingTable& table) {
+  return cluster::GetDefaultAlias(table).HasStaged();
 }
 
 inline const internal::VersionEntry& GetActive(const internal::RoutingTable& table) {
@@ -22,8 +22,8 @@ inline const internal::VersionEntry& GetActive(const internal::RoutingTable& tab
 inline const internal::VersionEntry& GetPrevious(const internal::RoutingTable& table) {
   return cluster::GetDefaultAlias(table).GetPrevious();
 }
-inline const internal::VersionEntry& GetNext(const internal::RoutingTable& table) {
-  return cluster::GetDefaultAlias(table).GetNext();
+inline const internal::VersionEntry& GetStaged(const internal::RoutingTable& table) {
+  return cluster::GetDefaultAlias(table).GetStaged();
 }
 
 // These add the entry if it is missing.
@@ -38,8 +38,8 @@ inline internal::VersionEntry& EditActive(internal::RoutingTable& table) {
 inline internal::VersionEntry& EditPrevious(internal::RoutingTable& table) {
   return EditDefaultEntry(*table.mutable_previous_versions());
 }
-inline internal::VersionEntry& EditNext(internal::RoutingTable& table) {
-  return EditDefaultEntry(*table.mutable_next_versions());
+inline internal::VersionEntry& EditStaged(internal::RoutingTable& table) {
+  return EditDefaultEntry(*table.mutable_staged_versions());
 }
 
 }  // namespace lockstep

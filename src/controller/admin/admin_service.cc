@@ -6,12 +6,13 @@
 #include "absl/cleanup/cleanup.h"
 #include "common/memory_headroom.h"
 #include "controller/admin/log_checks.h"
-#include "controller/core/lineage.h"
-#include "controller/core/problems.h"
-#include "controller/core/status.h"
-#include "controller/core/versions.h"
-#include "manifest/names.h"
+#include "controller/admin/version_names.h"
+#include "controller/core/rollouts/lineage.h"
+#include "controller/core/rollouts/versions.h"
+#include "controller/core/status/problems.h"
+#include "controller/core/status/status.h"
 #include "store/store_lock.h"
+#include "version/names.h"
 
 namespace lockstep::controller {
 namespace {
@@ -43,7 +44,7 @@ CommandResult RecordDrain(TableUpdate& update, const std::string& name, bool is_
 // A validation is the alias's latest rollout, unless another is pending.
 void AddValidation(const v1::StartRolloutRequest& request, v1::ClusterStatus& status) {
   const std::string name(cluster::GetAliasName(request));
-  if (!manifest::ValidateName("alias", name).ok()) return;
+  if (!version::ValidateName("alias", name).ok()) return;
   v1::AliasStatus* alias = cluster::FindByAlias(*status.mutable_aliases(), name);
   if (alias == nullptr) alias = status.add_aliases();
   alias->set_alias(name);
@@ -255,7 +256,7 @@ absl::Status AdminService::UndrainNode(const rpc::BlockingCall&, const v1::NodeR
 absl::Status AdminService::RemoveNode(const rpc::BlockingCall&, const v1::NodeRequest& request,
                                       v1::CommandResponse& response) {
   // A controller may have the name of a node on its host.
-  const bool was_controller = monitor_.GetDependencies().ForgetController(request.node());
+  const bool was_controller = monitor_.GetDependencies().RemoveController(request.node());
   const auto command = [&](TableUpdate& update) {
     CommandResult result = controller::RemoveNode(update, request.node());
     return was_controller && !result.ok() ? MakeResponse(0) : result;
@@ -280,12 +281,18 @@ absl::Status AdminService::ListReferences(const rpc::BlockingCall&,
   // The append proves leadership, and follows every earlier one whose outcome is unknown.
   v1::CommandHeader header;
   header.set_request_id(fmt::format("references-{:016x}", leader_.GetScheduler().DrawRandomBits()));
-  const auto list_references = [&](const auto& /*log*/, const auto& table, auto& /*commands*/) {
-    response = ListStoreReferences(table);
+  internal::RoutingTable table;
+  const auto copy_table = [&](const auto& /*log*/, const auto& current_table, auto& /*commands*/) {
+    table = current_table;
     return absl::OkStatus();
   };
   v1::CommandResponse command_response;
-  LOCKSTEP_RETURN_IF_ERROR(RunLogCommand(header, list_references, command_response));
+  LOCKSTEP_RETURN_IF_ERROR(RunLogCommand(header, copy_table, command_response));
+  // The collector refuses to run if a version is missing. Nothing can replace a rollback target.
+  auto& targets = *table.mutable_controller()->mutable_rollback_targets();
+  const auto is_lost = [&](const auto& target) { return IsVersionLost(store_, target.version()); };
+  targets.erase(std::remove_if(targets.begin(), targets.end(), is_lost), targets.end());
+  response = ListStoreReferences(table);
   for (const Validation& validation : validations) {
     response.add_validating_versions(validation.request.version());
   }
@@ -391,7 +398,7 @@ absl::Status AdminService::AdmitRollout(const rpc::BlockingCall& call,
   const auto admit_version = [&](const internal::LogState& log, const internal::RoutingTable& table,
                                  internal::LogCommands& commands) {
     const std::string& digest = candidate.version.manifest().digest();
-    const bool is_admitted = cluster::ContainsManifest(table.next_versions(), digest) ||
+    const bool is_admitted = cluster::ContainsManifest(table.staged_versions(), digest) ||
                              cluster::ContainsManifest(table.active_versions(), digest);
     return is_admitted ? AdmitVersion(version.stored.manifest, version.source_digest, log, commands)
                        : absl::OkStatus();
@@ -402,7 +409,7 @@ absl::Status AdminService::AdmitRollout(const rpc::BlockingCall& call,
 absl::StatusOr<ValidatedVersion> AdminService::ReadCandidate(
     const v1::StartRolloutRequest& request) {
   const std::string_view alias_name = cluster::GetAliasName(request);
-  LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateName("alias", alias_name));
+  LOCKSTEP_RETURN_IF_ERROR(version::ValidateName("alias", alias_name));
   LOCKSTEP_ASSIGN_OR_RETURN(const auto writer, leader_.WaitForWriter());
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
   // Each call has its own thread, so the next validation may use another arena than this one.

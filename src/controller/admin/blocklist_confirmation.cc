@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "controller/core/takedown_confirmation.h"
+#include "controller/core/nodes/takedown_confirmation.h"
 
 namespace lockstep::controller {
 namespace {

@@ -5,9 +5,9 @@
 
 #include "change_log/history.h"
 #include "cluster/table.h"
-#include "controller/core/versions.h"
-#include "manifest/column_schema.h"
-#include "manifest/probes.h"
+#include "controller/core/rollouts/versions.h"
+#include "version/column_schema.h"
+#include "version/probes.h"
 
 namespace lockstep::controller {
 namespace {
@@ -52,7 +52,7 @@ absl::Status CheckDimension(const internal::Space& space, uint32_t dimension) {
 
 absl::Status AdmitSpace(const internal::Manifest& manifest, bool was_accepted,
                         const internal::LogState& log, internal::LogCommands& commands) {
-  const std::vector<float> probes = manifest::GetProbeValues(manifest);
+  const std::vector<float> probes = version::GetProbeValues(manifest);
   const auto found = log.spaces().find(manifest.space());
   if (found != log.spaces().end()) {
     const internal::Space& space = found->second;
@@ -65,7 +65,7 @@ absl::Status AdmitSpace(const internal::Manifest& manifest, bool was_accepted,
                         space.name(), manifest.name()));
       }
       return AddContext(
-          manifest::CheckProbes(GetProbes(space), probes, space.dimension()),
+          version::CheckProbes(GetProbes(space), probes, space.dimension()),
           fmt::format("version {} is not in space {:?}", manifest.name(), space.name()));
     }
     // Giving an existing space its probes makes its producers' writes fail, so `space create` does.
@@ -82,7 +82,7 @@ absl::Status AdmitSpace(const internal::Manifest& manifest, bool was_accepted,
 
 absl::Status CheckLogReachesBack(const internal::Manifest& manifest,
                                  const internal::LogState& log) {
-  const uint64_t position = manifest::GetExportPosition(manifest);
+  const uint64_t position = version::GetExportPosition(manifest);
   if (position >= log.history().truncated_position()) return absl::OkStatus();
   return absl::FailedPreconditionError(fmt::format(
       "version {} has --log-position {}, but the change log reaches back only to {}; build it from "
@@ -109,7 +109,7 @@ absl::Status AdmitVersion(const internal::Manifest& manifest, const std::string&
 
 absl::Status AddSpace(const v1::CreateSpaceRequest& request, const internal::LogState& log,
                       internal::LogCommands& commands) {
-  LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateName("space", request.name()));
+  LOCKSTEP_RETURN_IF_ERROR(version::ValidateName("space", request.name()));
   if (request.dimension() == 0 || request.dimension() > index::kMaxDimension) {
     return absl::InvalidArgumentError(fmt::format("dimension is {}, expected 1 to {}",
                                                   request.dimension(), index::kMaxDimension));
@@ -118,7 +118,7 @@ absl::Status AddSpace(const v1::CreateSpaceRequest& request, const internal::Log
     return absl::InvalidArgumentError("exactly one of probe_values and unverified must be set");
   }
   if (!request.unverified()) {
-    LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateProbes(GetProbes(request), request.dimension()));
+    LOCKSTEP_RETURN_IF_ERROR(version::ValidateProbes(GetProbes(request), request.dimension()));
   }
   if (const auto found = log.spaces().find(request.name()); found != log.spaces().end()) {
     const internal::Space& space = found->second;
@@ -129,7 +129,7 @@ absl::Status AddSpace(const v1::CreateSpaceRequest& request, const internal::Log
             fmt::format("space {:?} has probes, so it cannot become unverified", space.name()));
       }
       return AddContext(
-          manifest::CheckProbes(GetProbes(space), GetProbes(request), space.dimension()),
+          version::CheckProbes(GetProbes(space), GetProbes(request), space.dimension()),
           fmt::format("space {:?} exists with other probes", space.name()));
     }
   }
@@ -143,7 +143,7 @@ absl::Status AddSpace(const v1::CreateSpaceRequest& request, const internal::Log
 
 absl::Status AddAttribute(const v1::CreateAttributeRequest& request, const internal::LogState& log,
                           const internal::RoutingTable& table, internal::LogCommands& commands) {
-  LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateName("attribute", request.name()));
+  LOCKSTEP_RETURN_IF_ERROR(version::ValidateName("attribute", request.name()));
   if (!index::ParseValueType(request.type())) {
     return absl::InvalidArgumentError(fmt::format(
         "type is {:?}, expected string, int64, float16, float32 or float64", request.type()));

@@ -8,7 +8,7 @@
 #include "lockstep/internal/change_log.pb.h"
 #include "lockstep/internal/table.pb.h"
 #include "lockstep/v1/admin.pb.h"
-#include "manifest/manifest.h"
+#include "version/manifest.h"
 
 namespace lockstep::controller {
 

@@ -6,21 +6,21 @@
 #include "cluster/table.h"
 #include "common/parallel.h"
 #include "controller/admin/log_checks.h"
-#include "controller/core/versions.h"
+#include "controller/core/rollouts/versions.h"
 #include "controller/leader/leader_log.h"
-#include "manifest/fingerprint.h"
-#include "manifest/rebuild_source.h"
 #include "validation/content_gate.h"
 #include "validation/space_check.h"
+#include "version/rebuild_source.h"
+#include "version/vector_sample.h"
 
 namespace lockstep::controller {
 namespace {
 
 constexpr size_t kMaxConcurrentReadCount = 8;
 
-absl::Status VerifyFingerprints(store::Store& store, const internal::Manifest& manifest) {
+absl::Status VerifyVectorSamples(store::Store& store, const internal::Manifest& manifest) {
   const auto verify_shard = [&](size_t shard) {
-    return manifest::ReadFingerprint(store, manifest, shard).status();
+    return version::ReadVectorSample(store, manifest, shard).status();
   };
   return RunInParallel(manifest.segments_size(), verify_shard, kMaxConcurrentReadCount);
 }
@@ -47,17 +47,17 @@ absl::Status CompareSpaces(store::Store& store, const internal::RoutingTable& ta
   }
   for (const internal::VersionEntry* earlier : earlier_versions) {
     if (earlier->space() != candidate.space()) continue;
-    const auto reference = manifest::ReadManifestBlob(store, earlier->manifest());
+    const auto reference = version::ReadManifestBlob(store, earlier->manifest());
     absl::Status status = reference.ok()
                               ? validation::CheckSameSpace(store, *reference, candidate, replay_log)
                               : reference.status();
     if (!absl::IsDataLoss(status)) return status;
-    LOCKSTEP_RETURN_IF_ERROR(VerifyFingerprints(store, candidate));
+    LOCKSTEP_RETURN_IF_ERROR(VerifyVectorSamples(store, candidate));
     first_loss.Update(MakeUncomparedError(earlier->name(), status));
   }
   for (const v1::Activation& activation : std::views::reverse(table.controller().history())) {
     if (activation.space() != candidate.space()) continue;
-    const auto reference = manifest::ReadManifest(store, activation.version());
+    const auto reference = version::ReadManifest(store, activation.version());
     // Garbage collection does not keep these versions.
     if (absl::IsNotFound(reference.status())) continue;
     // After a restore, the candidate can have the name of a lost version.
@@ -66,7 +66,7 @@ absl::Status CompareSpaces(store::Store& store, const internal::RoutingTable& ta
                                                                       candidate, replay_log)
                                          : reference.status();
     if (!absl::IsDataLoss(status)) return status;
-    LOCKSTEP_RETURN_IF_ERROR(VerifyFingerprints(store, candidate));
+    LOCKSTEP_RETURN_IF_ERROR(VerifyVectorSamples(store, candidate));
     first_loss.Update(MakeUncomparedError(activation.version(), status));
   }
   uncompared = first_loss;
@@ -79,7 +79,7 @@ absl::Status VerifyChangedSegments(store::Store& store, const cluster::Alias& al
   const auto verify_shard = [&](size_t shard) {
     const internal::SegmentReference& segment = candidate.segments(static_cast<int>(shard));
     if (active.contains(segment.blob().digest())) return absl::OkStatus();
-    return AddContext(manifest::VerifyRefreshBlobs(store, segment), fmt::format("shard {}", shard));
+    return AddContext(version::VerifyRefreshBlobs(store, segment), fmt::format("shard {}", shard));
   };
   return RunInParallel(candidate.segments_size(), verify_shard, kMaxConcurrentReadCount);
 }
@@ -91,7 +91,7 @@ absl::Status RunContentGate(store::Store& store, const cluster::Alias& alias,
     return absl::OkStatus();
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest active,
-                            manifest::ReadManifestBlob(store, alias.GetActive().manifest()));
+                            version::ReadManifestBlob(store, alias.GetActive().manifest()));
   LOCKSTEP_ASSIGN_OR_RETURN(candidate.content_checks,
                             validation::CompareContent(store, active, manifest, replay_log));
   return validation::CheckContentLimits(candidate.content_checks);
@@ -141,11 +141,11 @@ absl::StatusOr<ValidatedVersion> ValidateVersion(store::Store& store, change_log
                                                  const cluster::Alias& alias,
                                                  const std::string& name) {
   const internal::RoutingTable& table = alias.GetTable();
-  absl::StatusOr<manifest::StoredManifest> stored = manifest::ReadManifest(store, name);
+  absl::StatusOr<version::StoredManifest> stored = version::ReadManifest(store, name);
   LOCKSTEP_RETURN_IF_ERROR(MapStoreError(stored.status()));
   const internal::Manifest& manifest = stored->manifest;
   // A rebuild has the items of its source, so the log accepts both or neither.
-  const auto source = manifest::ResolveRebuildSource(store, *stored);
+  const auto source = version::ResolveRebuildSource(store, *stored);
   LOCKSTEP_RETURN_IF_ERROR(GetTransientError(source.status()));
   // Nodes reject a version whose samples are unreadable.
   const std::string source_digest = source.ok() ? source->manifest_digest() : stored->blob.digest();
@@ -153,7 +153,7 @@ absl::StatusOr<ValidatedVersion> ValidateVersion(store::Store& store, change_log
   LOCKSTEP_RETURN_IF_ERROR(AdmitVersion(manifest, source_digest, *writer.GetState(), commands));
   LOCKSTEP_ASSIGN_OR_RETURN(
       const uint64_t checked_position,
-      CheckChangesFit(writer, manifest, manifest::GetExportPosition(manifest)));
+      CheckChangesFit(writer, manifest, version::GetExportPosition(manifest)));
   const validation::LogReplayer replay_log =
       std::bind_front(&change_log::LogWriter::ReplayChanges, &writer);
   absl::Status content_check = VerifyChangedSegments(store, alias, manifest);
@@ -178,7 +178,7 @@ absl::StatusOr<ValidatedVersion> ValidateVersion(store::Store& store, change_log
     candidate.content_gate.Update(uncompared_space);
   }
   if (content_check.ok() && alias.HasActive()) {
-    candidate.source_check = manifest::CheckRebuildOfActive(
+    candidate.source_check = version::CheckRebuildOfActive(
         store, manifest, alias.GetActive().name(), alias.GetActive().manifest());
     LOCKSTEP_RETURN_IF_ERROR(GetTransientError(candidate.source_check));
   }
@@ -189,8 +189,8 @@ absl::StatusOr<ValidatedVersion> ValidateVersion(store::Store& store, change_log
 absl::StatusOr<internal::VersionEntry> ReadRollbackTarget(
     store::Store& store, const internal::LogState& log,
     const internal::VersionReference& reference) {
-  const absl::StatusOr<manifest::StoredManifest> stored =
-      manifest::ReadManifest(store, reference.name());
+  const absl::StatusOr<version::StoredManifest> stored =
+      version::ReadManifest(store, reference.name());
   LOCKSTEP_RETURN_IF_ERROR(MapStoreError(stored.status()));
   LOCKSTEP_RETURN_IF_ERROR(CheckLogReachesBack(stored->manifest, log));
   return MakeVersionEntry(stored->manifest, stored->blob);

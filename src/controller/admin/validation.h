@@ -2,15 +2,15 @@
 
 #include <string>
 
-#include "change_log/log_writer.h"
+#include "change_log/writer/log_writer.h"
 #include "controller/core/commands.h"
-#include "manifest/manifest.h"
+#include "version/manifest.h"
 
 namespace lockstep::controller {
 
 struct ValidatedVersion {
   Candidate candidate;
-  manifest::StoredManifest stored;
+  version::StoredManifest stored;
   // The manifest digest of the version that it rebuilds, or else its own.
   std::string source_digest;
   // The changes up to this position fit the version.

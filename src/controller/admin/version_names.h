@@ -5,8 +5,15 @@
 namespace lockstep::controller {
 
 // Writes again the names of the versions in use that the store lacks. `gc` deletes a name before it
-// learns that a rollout of that version has just started, and may die before it has written the
+// learns that a rollout of that version has just started, and may crash before it has written the
 // name again. Blocks.
 absl::Status RestoreVersionNames(const Leader& leader, store::Store& store);
+
+// Returns whether the store is reachable and lacks the manifest of `version`, as after it was
+// restored from an earlier backup. Blocks.
+bool IsVersionLost(store::Store& store, const internal::VersionEntry& version);
+
+// Returns the names of the resident versions that are lost; none on a standby. Blocks.
+std::vector<std::string> ListLostVersions(const Leader& leader, store::Store& store);
 
 }  // namespace lockstep::controller

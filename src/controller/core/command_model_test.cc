@@ -5,7 +5,7 @@
 
 #include "cluster/testing/default_alias.h"
 #include "common/testing/assertions.h"
-#include "controller/core/versions.h"
+#include "controller/core/rollouts/versions.h"
 #include "controller/testing/test_cluster.h"
 
 namespace lockstep::controller {
@@ -166,7 +166,7 @@ class CommandModel {
     if (!ApplyCommand("rollback --from " + name, MakeRollbackFromCommand(name, stored), on_success))
       return;
     EXPECT_EQ(has_started, IsDerivedFrom(active, name) && !target.empty());
-    EXPECT_NE(GetNext(table_).name(), name);
+    EXPECT_NE(GetStaged(table_).name(), name);
   }
 
   void RunRollbackTo() {

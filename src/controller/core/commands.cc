@@ -5,10 +5,10 @@
 #include <algorithm>
 
 #include "cluster/table.h"
-#include "controller/core/lineage.h"
-#include "controller/core/rollout.h"
-#include "controller/core/versions.h"
-#include "manifest/names.h"
+#include "controller/core/rollouts/lineage.h"
+#include "controller/core/rollouts/rollout.h"
+#include "controller/core/rollouts/versions.h"
+#include "version/names.h"
 
 namespace lockstep::controller {
 namespace {
@@ -36,14 +36,14 @@ absl::Status MakeUnnamedCommandError(const internal::RoutingTable& table,
                                      std::string_view command) {
   const bool is_rollback = command == "rollback";
   const cluster::Alias alias = cluster::GetDefaultAlias(table);
-  const std::string& version = is_rollback ? alias.GetActive().name() : alias.GetNext().name();
+  const std::string& version = is_rollback ? alias.GetActive().name() : alias.GetStaged().name();
   return absl::InvalidArgumentError(fmt::format("name the version: {}{} {}", command,
                                                 is_rollback ? " --from" : "",
                                                 version.empty() ? "VERSION" : version));
 }
 
 absl::Status SelectAlias(TableUpdate& update, std::string_view name) {
-  LOCKSTEP_RETURN_IF_ERROR(manifest::ValidateName("alias", name));
+  LOCKSTEP_RETURN_IF_ERROR(version::ValidateName("alias", name));
   update.alias_name = name;
   if (name == cluster::kDefaultAlias || update.GetAlias().HasVersions()) return absl::OkStatus();
   return absl::NotFoundError(fmt::format("no alias is named {:?}", name));

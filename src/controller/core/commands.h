@@ -8,10 +8,10 @@
 #include <string_view>
 
 #include "common/status.h"
-#include "controller/core/rollback.h"
-#include "controller/core/rollout_admission.h"
+#include "controller/core/rollouts/rollback.h"
+#include "controller/core/rollouts/rollout_admission.h"
+#include "controller/core/rollouts/validations.h"
 #include "controller/core/table_update.h"
-#include "controller/core/validations.h"
 
 namespace lockstep::controller {
 

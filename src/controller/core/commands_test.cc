@@ -27,8 +27,8 @@ class CommandsTest : public TwoVersionFixture {
 TEST_F(CommandsTest, StagedRollbackTargetHasNoEpoch) {
   cluster_.routers.at("router-0").prepares_versions = false;
   RunCommand(MakeRollbackFromCommand("v2"));
-  ASSERT_EQ(GetNext(GetTable()).name(), first_.version.name());
-  EXPECT_EQ(GetNext(GetTable()).activation_epoch(), 0);
+  ASSERT_EQ(GetStaged(GetTable()).name(), first_.version.name());
+  EXPECT_EQ(GetStaged(GetTable()).activation_epoch(), 0);
 }
 
 TEST_F(CommandsTest, RemovalOfARouterWithALeaseNamesTheCause) {
@@ -57,12 +57,12 @@ TEST_F(CommandsTest, FailedReplicasOfThePreviousVersionRejectOnlyIfTheyFailAgain
     if (!fails_again) cluster_.corrupt_digests.clear();
     cluster_.RunUntilStable();
     EXPECT_EQ(GetActiveName(), fails_again ? "v3" : "v2");
-    EXPECT_FALSE(HasNext(GetTable()));
+    EXPECT_FALSE(HasStaged(GetTable()));
   }
 }
 
 TEST_F(CommandsTest, RollbackNeedsNoReplicaThatHasNoMemory) {
-  cluster_.RationMemory(1.5);
+  cluster_.LimitMemory(1.5);
   v1::RolloutOptions options;
   options.set_retain_ms(3'600'000);
   RunRollout(third_, options);
@@ -101,7 +101,7 @@ TEST_F(CommandsTest, ActivateAndAbortRefuseTheSuccessorOfTheNamedVersion) {
               HasError(StatusCode::kFailedPrecondition, "the held version is v4"));
   EXPECT_THAT(cluster_.ApplyCommand(MakeAbortCommand("v3")),
               HasError(StatusCode::kFailedPrecondition, "no rollout of version"));
-  EXPECT_EQ(GetNext(GetTable()).name(), "v4");
+  EXPECT_EQ(GetStaged(GetTable()).name(), "v4");
 }
 
 TEST_F(CommandsTest, RepeatedActivationSucceeds) {
@@ -114,15 +114,15 @@ TEST_F(CommandsTest, RepeatedActivationSucceeds) {
 TEST_F(CommandsTest, DropsARolloutOrAStagedVersionThatLacksTheOther) {
   RunRollout(third_, MakeHoldOptions());
   RunCommand([](TableUpdate& update) {
-    update.table.clear_next_versions();
+    update.table.clear_staged_versions();
     return MakeResponse(0);
   });
   EXPECT_EQ(cluster_.GetRollout().phase(), v1::ROLLOUT_PHASE_REJECTED);
   RunCommand([&](TableUpdate& update) {
-    EditNext(update.table) = third_.version;
+    EditStaged(update.table) = third_.version;
     return MakeResponse(0);
   });
-  EXPECT_FALSE(HasNext(GetTable()));
+  EXPECT_FALSE(HasStaged(GetTable()));
 }
 
 TEST_F(CommandsTest, RepeatedRolloutJoinsItsUnconfirmedActivation) {

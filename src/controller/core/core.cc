@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "controller/core/capacity_gate.h"
-#include "controller/core/membership.h"
-#include "controller/core/query_load.h"
-#include "controller/core/versions.h"
+#include "controller/core/nodes/membership.h"
+#include "controller/core/nodes/query_load.h"
+#include "controller/core/rollouts/capacity_gate.h"
+#include "controller/core/rollouts/versions.h"
 
 namespace lockstep::controller {
 namespace {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "common/status.h"
-#include "controller/core/rollout.h"
+#include "controller/core/rollouts/rollout.h"
 #include "controller/core/table_update.h"
 
 namespace lockstep::controller {

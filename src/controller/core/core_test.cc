@@ -1,15 +1,13 @@
 #include "controller/core/core.h"
 
-#include <bit>
-
 #include "cluster/etcd/table_codec.h"
 #include "cluster/testing/default_alias.h"
 #include "common/digest.h"
 #include "common/testing/assertions.h"
-#include "controller/core/membership.h"
-#include "controller/core/versions.h"
-#include "controller/testing/rollout_fixture.h"
-#include "manifest/manifest.h"
+#include "controller/core/nodes/membership.h"
+#include "controller/core/rollouts/versions.h"
+#include "controller/testing/core_fixture.h"
+#include "version/manifest.h"
 
 namespace lockstep::controller {
 namespace {
@@ -19,24 +17,6 @@ using absl::StatusCode;
 using ::testing::Each;
 using ::testing::HasSubstr;
 using ::testing::SizeIs;
-
-Candidate MakeVersion(const std::string& name, const std::string& space) {
-  return MakeCandidate(name, space, MakeEvenSizes(12));
-}
-
-class CoreTest : public RolloutFixture {
- protected:
-  CoreTest() {
-    EXPECT_OK(cluster_.CompleteRollout(first_));
-    cluster_.RationMemory(3);
-  }
-
-  v1::RolloutPhase GetPhase() const { return cluster_.GetRollout().phase(); }
-  TestRouter& GetRouter() { return cluster_.routers.at("router-1"); }
-
-  const Candidate first_ = MakeVersion("v1", "a");
-  const Candidate second_ = MakeVersion("v2", "b");
-};
 
 TEST_F(CoreTest, WritesNothingWhileNothingChanges) {
   cluster_.AdvanceTime(48h);
@@ -162,14 +142,6 @@ TEST_F(CoreTest, ActivationThatNoProcessHasReceivedIsNotReported) {
   EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_ACTIVE);
 }
 
-TEST_F(CoreTest, IgnoresNodeReportsFromBeforeAnAdoptedTable) {
-  const Reports& reports = cluster_.GetSnapshot().reports;
-  EXPECT_THAT(SelectValidReports(reports, GetTable()).nodes, SizeIs(6));
-  internal::RoutingTable adopted = GetTable();
-  adopted.mutable_controller()->set_adoption_table_number(adopted.number() + 1);
-  EXPECT_THAT(SelectValidReports(reports, adopted).nodes, SizeIs(0));
-}
-
 TEST_F(CoreTest, RefusesAVersionWhoseTableEtcdWouldRefuse) {
   EXPECT_THAT(cluster_.BeginRollout(MakeCandidate("v2", "b", MakeEvenSizes(5000))),
               HasError(StatusCode::kResourceExhausted, "fewer --shards"));
@@ -213,7 +185,7 @@ TEST_F(CoreTest, RollbackOfARetiredVersionReturnsToTheSameNodes) {
 }
 
 TEST_F(CoreTest, AbortRestoresTheReplicaCount) {
-  cluster_.RationMemory(1.4);
+  cluster_.LimitMemory(1.4);
   RunRollout(second_, MakeHoldOptions());
   EXPECT_EQ(cluster_.fewest_active_replicas, 2);
   RunCommand(MakeAbortCommand("v2"));
@@ -245,105 +217,6 @@ TEST_F(CoreTest, ForceOverridesAStaleBaseButNotAWrongSpace) {
   refresh.content_check = absl::OkStatus();
   RunRollout(refresh, force);
   EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_ACTIVE);
-}
-
-TEST_F(CoreTest, CapacityGateUsesThePeakOfTheLast24Hours) {
-  cluster_.cpu_seconds_per_shard_query = {{"v1", 1e-4}, {"v2", 1e-3}};
-  GetRouter().query_qps = 1000;
-  cluster_.RunUntilStable();
-  GetRouter().query_qps = 0;
-  cluster_.AdvanceTime(23h);
-  RunRollout(second_);
-  EXPECT_THAT(cluster_.GetRollout().reason(), HasSubstr("peak of 1000 QPS"));
-  cluster_.AdvanceTime(2h);
-  RunRollout(second_);
-  EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_ACTIVE);
-}
-
-TEST_F(CoreTest, CapacityGatePassesAnEqualCostAndAForcedRollout) {
-  cluster_.cpu_seconds_per_shard_query = {{"v1", 1e-3}, {"v2", 1.2e-3}, {"v3", 1}};
-  GetRouter().query_qps = 1e6;
-  EXPECT_OK(cluster_.CompleteRollout(second_));
-  v1::RolloutOptions force;
-  force.set_force(true);
-  RunRollout(MakeVersion("v3", "c"), force);
-  EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_ACTIVE);
-}
-
-// Rolls out a version after an overload of six nodes. Bit i of `node_mask` gives node i the
-// `cost_factors`. Returns the phase in which the rollout settles.
-v1::RolloutPhase RollOutAfterOverload(uint32_t node_mask,
-                                      const std::map<std::string, double>& cost_factors) {
-  TestCluster cluster(6);
-  cluster.cpu_seconds_per_shard_query = {{"v1", 1e-3}, {"v2", 1e-3}};
-  for (uint32_t index = 0; index < 6; ++index) {
-    if ((node_mask >> index) % 2 == 1) cluster.GetNode(index).cost_factors = cost_factors;
-  }
-  cluster.routers.at("router-0").query_qps = 1e6;
-  EXPECT_OK(cluster.CompleteRollout(MakeVersion("v1", "a")));
-  cluster.routers.at("router-0").query_qps = 100;
-  EXPECT_OK(cluster.BeginRollout(MakeVersion("v2", "b")));
-  cluster.RunUntilStable();
-  return cluster.GetRollout().phase();
-}
-
-TEST(CapacityGateTest, PassesAVersionThatCostsNoMoreWhicheverNodesAreSlow) {
-  for (uint32_t node_mask = 0; node_mask < 64; ++node_mask) {
-    for (const double next_factor : {5.0, 2.5}) {
-      EXPECT_EQ(RollOutAfterOverload(node_mask, {{"v1", 5}, {"v2", next_factor}}),
-                v1::ROLLOUT_PHASE_ACTIVE)
-          << "node_mask " << node_mask;
-    }
-  }
-}
-
-TEST(CapacityGateTest, RejectsOnlyIfMostNodesMeasureAHigherCost) {
-  for (uint32_t node_mask = 0; node_mask < 64; ++node_mask) {
-    EXPECT_EQ(RollOutAfterOverload(node_mask, {{"v2", 5}}),
-              std::popcount(node_mask) > 3 ? v1::ROLLOUT_PHASE_REJECTED : v1::ROLLOUT_PHASE_ACTIVE)
-        << "node_mask " << node_mask;
-  }
-}
-
-TEST(CapacityGateTest, RejectsAVersionOnAMinorityOfNodesThatLackTheActiveOne) {
-  TestCluster cluster(24);
-  cluster.cpu_seconds_per_shard_query = {{"v1", 1e-3}, {"v2", 1e-2}};
-  cluster.routers.at("router-0").query_qps = 1e6;
-  ASSERT_OK(cluster.CompleteRollout(MakeCandidate("v1", "a", MakeEvenSizes(2))));
-  ASSERT_OK(cluster.BeginRollout(MakeCandidate("v2", "b", MakeEvenSizes(2))));
-  cluster.RunUntilStable();
-  EXPECT_THAT(cluster.GetRollout().reason(), HasSubstr("10.0x the active version"));
-  EXPECT_EQ(cluster.GetTable().epoch(), 1);
-}
-
-TEST_F(CoreTest, NodesMissingInTwoZonesStopActivation) {
-  RunRollout(second_, MakeHoldOptions());
-  cluster_.GetNode(0).live = cluster_.GetNode(4).live = false;
-  RunCommand(MakeActivateCommand("v2"));
-  cluster_.AdvanceTime(1h);
-  EXPECT_EQ(GetTable().epoch(), 1);
-  EXPECT_THAT(cluster_.GetRollout().waiting_for(), HasSubstr("node-0, node-4"));
-  RunCommand([](TableUpdate& update) { return RemoveNode(update, "node-0"); });
-  EXPECT_EQ(GetPhase(), v1::ROLLOUT_PHASE_ACTIVE);
-}
-
-TEST_F(CoreTest, ExpiryOfEveryLeaseUnloadsNothing) {
-  RunRollout(second_);
-  const uint64_t load_count = cluster_.CountLoads();
-  cluster_.routers.clear();
-  for (auto& [name, node] : cluster_.nodes) node.live = false;
-  cluster_.AdvanceTime(1h);
-  EXPECT_TRUE(HasPrevious(GetTable()));
-  for (const internal::NodeEntry& node : GetTable().nodes()) {
-    EXPECT_TRUE(node.suspect());
-    EXPECT_EQ(std::ranges::count_if(node.assignments(), &internal::Assignment::routable), 12);
-  }
-  for (auto& [name, node] : cluster_.nodes) {
-    node.live = true;
-    cluster_.RunStep();
-  }
-  cluster_.RunUntilStable();
-  EXPECT_EQ(cluster_.CountLoads(), load_count);
 }
 
 TEST_F(CoreTest, RetryOfACommandActsOnce) {
@@ -380,7 +253,7 @@ TEST_F(CoreTest, TableSizeIsBoundedOverManyCutovers) {
 TEST(TableSizeTest, TheMostShardsFitOnTheDocumentedNodeCount) {
   TestCluster cluster(1500);
   for (const std::string name : {"v1", "v2"}) {
-    Candidate candidate = MakeCandidate(name, "a", MakeEvenSizes(manifest::kMaxShardCount));
+    Candidate candidate = MakeCandidate(name, "a", MakeEvenSizes(version::kMaxShardCount));
     candidate.version.set_format_version(4);
     for (internal::SegmentEntry& segment : *candidate.version.mutable_segments()) {
       segment.set_digest(ComputeDigest(segment.digest()));
@@ -393,62 +266,6 @@ TEST(TableSizeTest, TheMostShardsFitOnTheDocumentedNodeCount) {
   const internal::RoutingTable& table = cluster.GetTable();
   EXPECT_LT(cluster::EncodeTable(table).value.size() + GetActive(table).ByteSizeLong(),
             cluster::kMaxEncodedTableBytes);
-}
-
-// No time passes, so no repair grace period ends.
-TEST(JoinTest, NewNodeIsReadyOnlyOnceAnotherMayStop) {
-  for (const bool stops_first : {false, true}) {
-    for (const bool has_staged_version : {false, true}) {
-      SCOPED_TRACE(fmt::format("stops_first={} staged={}", stops_first, has_staged_version));
-      TestCluster cluster(6);
-      ASSERT_OK(cluster.CompleteRollout(MakeVersion("v1", "a")));
-      if (has_staged_version) {
-        ASSERT_OK(cluster.BeginRollout(MakeVersion("v2", "b"), MakeHoldOptions()));
-        cluster.RunUntilStable();
-      }
-      for (uint32_t index = 0; index < 6; ++index) {
-        if (stops_first) cluster.GetNode(index).live = false;
-        cluster.AddNode(index % 3);
-        cluster.RunStep();
-        for (int step = 0; HasJoiningNode(cluster.GetTable()); ++step) {
-          ASSERT_LT(step, 1000);
-          cluster.RunStep();
-        }
-        EXPECT_THAT(cluster.ListHolders(GetActive(cluster.GetTable())), Each(SizeIs(3)));
-        cluster.GetNode(index).live = false;
-        cluster.RunStep();
-        EXPECT_FALSE(IsFrozen(cluster.GetTable()));
-      }
-      EXPECT_GE(cluster.fewest_active_replicas, 2);
-    }
-  }
-}
-
-TEST_F(CoreTest, NewNodeIsNotReadyWhileARepairLoads) {
-  cluster_.GetNode(0).live = false;
-  cluster_.AddNode(0);
-  cluster_.GetNode(6).stalled = true;
-  cluster_.RunUntilStable();
-  EXPECT_TRUE(HasJoiningNode(GetTable()));
-  cluster_.GetNode(6).stalled = false;
-  cluster_.RunUntilStable();
-  EXPECT_FALSE(HasJoiningNode(GetTable()));
-  EXPECT_EQ(cluster_.GetAssignedBytes("node-0"), 0);
-}
-
-TEST(LargeClusterTest, LeaseExpiriesShareOneTableWrite) {
-  TestCluster cluster(144);
-  cluster.AdvanceTime(1min);
-  cluster.write_count = 0;
-  for (uint32_t index = 0; index < 10; ++index) {
-    cluster.GetNode(index).live = false;
-    cluster.RunUntilStable();
-  }
-  EXPECT_EQ(cluster.write_count, 1);
-  cluster.AdvanceTime(cluster::GetSpreadPeriod(cluster.GetTable()));
-  EXPECT_EQ(cluster.write_count, 2);
-  EXPECT_EQ(std::ranges::count(cluster.GetTable().nodes(), true, &internal::NodeEntry::suspect),
-            10);
 }
 
 TEST_F(CoreTest, RefreshDoesNotWaitForOneLaggingNodeOrItsRouter) {

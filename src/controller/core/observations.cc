@@ -4,8 +4,8 @@
 #include <cmath>
 #include <utility>
 
-#include "controller/core/membership.h"
-#include "controller/core/versions.h"
+#include "controller/core/nodes/membership.h"
+#include "controller/core/rollouts/versions.h"
 
 namespace lockstep::controller {
 namespace {
@@ -99,7 +99,7 @@ void Observations::RecordFailedSegments(const Snapshot& snapshot) {
 
 void Observations::RecordLoadingNodes(const Snapshot& snapshot) {
   std::vector<std::pair<const internal::VersionEntry*, ShardsByDigest>> staged_versions;
-  for (const internal::VersionEntry& version : snapshot.table->next_versions())
+  for (const internal::VersionEntry& version : snapshot.table->staged_versions())
     staged_versions.emplace_back(&version, IndexShards(version));
   std::vector<std::string> loading_names;
   for (const internal::NodeEntry& node : snapshot.table->nodes()) {

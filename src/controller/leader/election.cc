@@ -66,7 +66,7 @@ absl::Status Election::ClaimLeadership(const cluster::EtcdEntry& leader) {
     return coordinator_.RevokeLease(leader.lease_id);
   }
   if (leader.revision != 0) return absl::OkStatus();
-  // Members trust a copy that is as new as the leader key, so it comes first (cluster::WatchTable).
+  // Members trust a copy that is as new as the leader key, so it comes first (WatchTableCopy).
   const std::vector<cluster::EtcdEntry> entries = {
       {.key = cluster::kTableCopyKey, .value = cluster::EncodeTable(*view.table).copy},
       {.key = cluster::kLeaderKey, .value = name_, .lease_id = lease_id_}};

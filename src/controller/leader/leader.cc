@@ -7,8 +7,8 @@
 #include "cluster/etcd/keys.h"
 #include "cluster/etcd/table_codec.h"
 #include "common/metrics.h"
-#include "controller/core/log_state.h"
-#include "controller/core/membership.h"
+#include "controller/core/nodes/membership.h"
+#include "controller/core/status/log_state.h"
 #include "controller/telemetry.h"
 
 namespace lockstep::controller {
@@ -428,7 +428,7 @@ bool Leader::AppendTable(const Step& step, internal::LogCommands commands,
   DescribeLeader(options_, table);
   const auto identify_versions = [](const internal::RoutingTable& source) {
     std::vector<std::string> digests;
-    for (const auto* versions : {&source.active_versions(), &source.next_versions()}) {
+    for (const auto* versions : {&source.active_versions(), &source.staged_versions()}) {
       for (const auto& version : *versions) digests.push_back(version.manifest().digest());
       digests.emplace_back();
     }

@@ -6,7 +6,7 @@
 #include <ranges>
 
 #include "absl/cleanup/cleanup.h"
-#include "change_log/log_restore.h"
+#include "change_log/writer/log_restore.h"
 #include "common/digest.h"
 #include "controller/leader/restore_plan.h"
 
@@ -23,6 +23,7 @@ constexpr Duration kLeaseExpiryTimeout = 5s;
 constexpr Duration kRetryInterval = 500ms;
 constexpr const char* kLeaderHolderName = "the leader";
 constexpr size_t kMaxNamedHolderCount = 10;
+constexpr int kMaxRestoreAttemptCount = 10;
 
 absl::Status MakeLossError(const std::string& cause) {
   return absl::DataLossError(
@@ -312,7 +313,7 @@ absl::StatusOr<v1::RestoreResponse> LeaderLog::RestoreLog(const v1::RestoreReque
   return response;
 }
 
-// The last report of a process that has just died would prove a loss to the next term.
+// The last report of a process that has just crashed would prove a loss to the next term.
 void LeaderLog::WaitForLeaseExpiry(const Survey& survey) {
   const auto has_report = [&](const auto& entry) {
     const Reports reports = mirror_.GetView().reports;
@@ -334,25 +335,34 @@ absl::StatusOr<v1::RestoreResponse> LeaderLog::MergeSurvey(const v1::RestoreRequ
     if (process.source && BelongsToLog(process.holding, log)) sources.push_back(process.source);
   }
   if (lost_writer_ != nullptr) sources.push_back(lost_writer_);
-  const auto result = change_log::RestoreLog(writer_options_, sources);
+  // The writer of the previous term still commits the appends that it had accepted.
+  int attempt_count = 0;
+  const auto should_retry = [&](const absl::Status& status) {
+    return absl::IsAborted(status) && is_elected_() && ++attempt_count < kMaxRestoreAttemptCount;
+  };
+  auto result = change_log::RestoreLog(writer_options_, sources);
+  while (should_retry(result.status())) result = change_log::RestoreLog(writer_options_, sources);
   LOCKSTEP_RETURN_IF_ERROR(MapStoreError(result.status()));
-  const auto writer = change_log::LogWriter::Open(writer_options_);
-  LOCKSTEP_RETURN_IF_ERROR(MapStoreError(writer.status()));
-  auto restored = MakeRestoredTable(survey, result->fork_tables, log.history(),
-                                    *(*writer)->GetState(), writer_options_.store);
-  LOCKSTEP_RETURN_IF_ERROR(MapStoreError(restored.status()));
-  internal::RoutingTable& table = *restored;
-  table.set_cluster_name(options_.cluster_name);
-  internal::LogCommands commands;
-  commands.set_table(table.SerializeAsString());
-  *commands.add_receipts() = MakeReceipt(request.header());
-  const auto point = (*writer)->AppendCommands(std::move(commands));
-  LOCKSTEP_RETURN_IF_ERROR(MapStoreError(point.status()));
-  v1::RestoreResponse response;
-  response.set_recovered_entry_count(result->recovered_entry_count);
-  response.set_log_position(point->position());
-  response.set_epoch(table.epoch());
-  return response;
+  while (true) {
+    const auto writer = change_log::LogWriter::Open(writer_options_);
+    LOCKSTEP_RETURN_IF_ERROR(MapStoreError(writer.status()));
+    auto restored = MakeRestoredTable(survey, result->fork_tables, log.history(),
+                                      *(*writer)->GetState(), writer_options_.store);
+    LOCKSTEP_RETURN_IF_ERROR(MapStoreError(restored.status()));
+    internal::RoutingTable& table = *restored;
+    table.set_cluster_name(options_.cluster_name);
+    internal::LogCommands commands;
+    commands.set_table(table.SerializeAsString());
+    *commands.add_receipts() = MakeReceipt(request.header());
+    const auto point = (*writer)->AppendCommands(std::move(commands));
+    if (!point.ok() && should_retry((*writer)->GetHealth())) continue;
+    LOCKSTEP_RETURN_IF_ERROR(MapStoreError(point.status()));
+    v1::RestoreResponse response;
+    response.set_recovered_entry_count(result->recovered_entry_count);
+    response.set_log_position(point->position());
+    response.set_epoch(table.epoch());
+    return response;
+  }
 }
 
 internal::CommandReceipt MakeReceipt(const v1::CommandHeader& header, uint64_t rollout_id) {

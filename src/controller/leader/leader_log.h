@@ -8,7 +8,7 @@
 #include <span>
 #include <string>
 
-#include "change_log/log_writer.h"
+#include "change_log/writer/log_writer.h"
 #include "controller/leader/process_survey.h"
 #include "controller/leader/table_refill.h"
 #include "lockstep/v1/admin.pb.h"

@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "absl/synchronization/notification.h"
-#include "change_log/log_garbage.h"
+#include "change_log/storage/log_garbage.h"
 #include "cluster/etcd/keys.h"
 #include "cluster/membership/member.h"
 #include "cluster/testing/default_alias.h"

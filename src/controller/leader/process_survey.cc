@@ -5,8 +5,8 @@
 #include <set>
 
 #include "change_log/history.h"
-#include "controller/core/membership.h"
-#include "controller/core/versions.h"
+#include "controller/core/nodes/membership.h"
+#include "controller/core/rollouts/versions.h"
 
 namespace lockstep::controller {
 namespace {
@@ -49,14 +49,15 @@ std::set<std::string> SampleAddresses(const EtcdView& view, const Addresses& add
   return {sample.begin(), sample.end()};
 }
 
-void AskProcesses(const Addresses& addresses, const std::set<std::string>& table_addresses,
-                  cluster::Coordinator& coordinator, const LogConnector& connect, Survey& survey) {
+void QueryProcesses(const Addresses& addresses, const std::set<std::string>& table_addresses,
+                    cluster::Coordinator& coordinator, const LogConnector& connect,
+                    Survey& survey) {
   TaskScheduler& scheduler = coordinator.GetScheduler();
   absl::Mutex mutex;
   const std::unique_ptr<TaskCondition> finished = scheduler.CreateCondition();
   size_t finished_count = 0;
   std::stop_source timeout;
-  const auto ask_process = [&](const std::string& address, const std::string& name) {
+  const auto query_process = [&](const std::string& address, const std::string& name) {
     internal::ReadLogRequest request;
     request.set_omits_entries(true);
     const std::shared_ptr<change_log::LogSource> source = connect(address);
@@ -83,7 +84,7 @@ void AskProcesses(const Addresses& addresses, const std::set<std::string>& table
   std::vector<std::unique_ptr<Task>> tasks;
   for (const auto& entry : addresses) {
     tasks.push_back(scheduler.StartTask(
-        "survey", [&](const std::stop_token&) { ask_process(entry.first, entry.second); }));
+        "survey", [&](const std::stop_token&) { query_process(entry.first, entry.second); }));
   }
   {
     const absl::MutexLock lock(&mutex);
@@ -97,7 +98,7 @@ void AskProcesses(const Addresses& addresses, const std::set<std::string>& table
 
 bool BelongsToLog(const Holding& holding, const internal::LogState& log) {
   return holding.cluster_id == log.history().cluster_id() ||
-         // Processes of release 0.3.0 have a table, and no log.
+         // A table without log entries, as from before `migrate`, belongs to no log.
          (log.history().end().position() == 0 && holding.point.position() > 0);
 }
 
@@ -142,7 +143,7 @@ Survey SurveyProcesses(const EtcdView& view, const internal::RoutingTable& logge
       is_etcd_newer || logged_table.number() == 0 ? *view.table : logged_table;
   AddNodeAddresses(known_table, node_names, addresses);
   const uint64_t seed = coordinator.GetScheduler().DrawRandomBits();
-  AskProcesses(addresses, SampleAddresses(view, addresses, seed), coordinator, connect, survey);
+  QueryProcesses(addresses, SampleAddresses(view, addresses, seed), coordinator, connect, survey);
 
   Addresses further_addresses;
   for (const cluster::TablePointer& table : survey.tables) {
@@ -152,7 +153,7 @@ Survey SurveyProcesses(const EtcdView& view, const internal::RoutingTable& logge
   }
   std::erase_if(further_addresses,
                 [&](const auto& entry) { return addresses.contains(entry.first); });
-  AskProcesses(further_addresses, {}, coordinator, connect, survey);
+  QueryProcesses(further_addresses, {}, coordinator, connect, survey);
   return survey;
 }
 
@@ -163,7 +164,7 @@ std::string FindServingLeader(std::span<const cluster::TablePointer> tables,
   for (const cluster::TablePointer& table : tables) addresses[table->leader_address()];
   addresses.erase("");
   Survey survey;
-  AskProcesses(addresses, {}, coordinator, connect, survey);
+  QueryProcesses(addresses, {}, coordinator, connect, survey);
   for (const auto& [address, process] : survey.processes) {
     if (process.is_leader && process.holding.cluster_id == logged_table.cluster_id())
       return address;

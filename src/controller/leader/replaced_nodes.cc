@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "controller/core/membership.h"
+#include "controller/core/nodes/membership.h"
 
 namespace lockstep::controller {
 namespace {

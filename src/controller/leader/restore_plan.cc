@@ -7,9 +7,9 @@
 #include <set>
 
 #include "change_log/history.h"
-#include "controller/core/versions.h"
+#include "controller/core/rollouts/versions.h"
 #include "controller/leader/table_refill.h"
-#include "manifest/manifest.h"
+#include "version/manifest.h"
 
 namespace lockstep::controller {
 namespace {
@@ -20,7 +20,7 @@ absl::StatusOr<bool> AreVersionsOfLog(const internal::RoutingTable& lost, uint64
                                       const internal::LogHistory& history, store::Store& store) {
   const std::vector<const internal::VersionEntry*> resident_versions = cluster::ListVersions(lost);
   for (const internal::VersionEntry* version : cluster::ListRetainedVersions(lost)) {
-    const auto manifest = manifest::ReadManifestBlob(store, version->manifest());
+    const auto manifest = version::ReadManifestBlob(store, version->manifest());
     if (!manifest.ok() && !absl::IsDataLoss(manifest.status())) return manifest.status();
     // The store may lack a version that is not resident. No node can load it then.
     if (!manifest.ok() && std::ranges::count(resident_versions, version) == 0) continue;

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "change_log/history.h"
-#include "controller/core/membership.h"
-#include "controller/core/versions.h"
+#include "controller/core/nodes/membership.h"
+#include "controller/core/rollouts/versions.h"
 
 namespace lockstep::controller {
 namespace {

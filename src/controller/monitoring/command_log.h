@@ -13,7 +13,7 @@
 
 namespace lockstep::controller {
 
-// Logs and counts each admin call that can change the cluster, and remembers the latest refused
+// Logs and counts each admin call that can change the cluster, and retains the latest refused
 // rollouts, activations and rollbacks. Thread-safe.
 class CommandLog {
  public:

@@ -7,8 +7,8 @@
 #include "cluster/etcd/keys.h"
 #include "common/process.h"
 #include "common/units.h"
-#include "controller/core/membership.h"
-#include "controller/core/problems.h"
+#include "controller/core/nodes/membership.h"
+#include "controller/core/status/problems.h"
 
 namespace lockstep::controller {
 namespace {
@@ -67,7 +67,7 @@ void DependencyMonitor::AddControllers(v1::ClusterStatus& status) const {
                   missing_names.size(), known_controllers_.size(), FormatNames(missing_names)));
 }
 
-bool DependencyMonitor::ForgetController(const std::string& name) {
+bool DependencyMonitor::RemoveController(const std::string& name) {
   absl::ReleasableMutexLock lock(&mutex_);
   if (page_urls_.contains(name) || known_controllers_.erase(name) == 0) return false;
   lock.Release();
@@ -80,6 +80,11 @@ void DependencyMonitor::AnnounceRemoval(const std::string& name) {
     etcd_.PutIf({}, {.key = kPageKeyPrefix + name, .lease_id = *lease_id}).IgnoreError();
 }
 
+void DependencyMonitor::SetLostVersions(std::vector<std::string> names) {
+  const absl::MutexLock lock(&mutex_);
+  lost_versions_ = std::move(names);
+}
+
 void DependencyMonitor::AddProblems(v1::ClusterStatus& status) const {
   const absl::MutexLock lock(&mutex_);
   const bool is_stalled =
@@ -90,6 +95,12 @@ void DependencyMonitor::AddProblems(v1::ClusterStatus& status) const {
         fmt::format("the store cannot be written, so writes, takedowns and commands fail: {}",
                     is_stalled ? "no response for " + FormatDuration(kStoreWriteTimeout)
                                : std::string(store_status_.message())));
+  }
+  if (!lost_versions_.empty()) {
+    AddProblem(status, "version_lost", Severity::kWarning,
+               fmt::format("the store lacks version {}, so only the nodes have it; repeat its "
+                           "build with the same input, or roll out a full build under a new name",
+                           FormatNames(lost_versions_)));
   }
   std::vector<std::string> faulty_members;
   bool is_out_of_space = false;

@@ -34,7 +34,9 @@ class DependencyMonitor {
   // Adds the running and the missing controllers, and a problem for the latter.
   void AddControllers(v1::ClusterStatus& status) const;
   // Returns whether a missing controller had `name`.
-  bool ForgetController(const std::string& name);
+  bool RemoveController(const std::string& name);
+  // Sets the resident versions that the store lacks.
+  void SetLostVersions(std::vector<std::string> names);
   void AddProblems(v1::ClusterStatus& status) const;
 
  private:
@@ -44,7 +46,7 @@ class DependencyMonitor {
     TimePoint time;
   };
 
-  // Makes the other controllers forget `name`.
+  // Removes `name` from the controllers that the others list.
   void AnnounceRemoval(const std::string& name);
   void CheckStore(const std::stop_token& stop_token);
   absl::Status ProbeStore();
@@ -69,6 +71,7 @@ class DependencyMonitor {
   absl::Status store_status_ ABSL_GUARDED_BY(mutex_);
   // Set while a write is in progress, which on a network file system may never return.
   std::optional<TimePoint> store_write_time_ ABSL_GUARDED_BY(mutex_);
+  std::vector<std::string> lost_versions_ ABSL_GUARDED_BY(mutex_);
   std::vector<cluster::EtcdMemberStatus> members_ ABSL_GUARDED_BY(mutex_);
   absl::StatusOr<LeaderPage> leader_page_ ABSL_GUARDED_BY(mutex_) =
       absl::UnavailableError("etcd has not been reached");

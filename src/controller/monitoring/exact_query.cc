@@ -2,18 +2,18 @@
 
 #include <algorithm>
 
-#include "cluster/attribute_query.h"
-#include "cluster/query_vectors.h"
 #include "common/text.h"
 #include "index/columns/string_ids.h"
-#include "manifest/column_schema.h"
+#include "query/attribute_query.h"
+#include "query/query_vectors.h"
+#include "version/column_schema.h"
 
 namespace lockstep::controller {
 namespace {
 
 absl::StatusOr<uint64_t> ConvertId(std::string_view text, v1::IdType id_type) {
   if (id_type == v1::ID_TYPE_STRING) return index::HashStringId(TrimText(text));
-  return manifest::ParseIntegerId(TrimText(text), id_type);
+  return version::ParseIntegerId(TrimText(text), id_type);
 }
 
 absl::Status SetSource(const internal::VersionEntry& version, const v1::SearchRequest& request,
@@ -35,7 +35,7 @@ absl::Status SetSource(const internal::VersionEntry& version, const v1::SearchRe
           fmt::format("a request has no vector in space {:?}", version.space()));
     }
     *query.mutable_vector() = vector->values();
-    cluster::AddFurtherVectors(request, version.space(), query);
+    query::AddFurtherVectors(request, version.space(), query);
   }
   return absl::OkStatus();
 }
@@ -54,7 +54,7 @@ absl::StatusOr<internal::SubQuery> MakeExactQuery(const internal::VersionEntry& 
   if (request.has_filter()) {
     *query.mutable_filter() = request.filter();
     LOCKSTEP_ASSIGN_OR_RETURN(*query.mutable_attribute_query(),
-                              cluster::MakeAttributeQuery(request, version.columns()));
+                              query::MakeAttributeQuery(request, version.columns()));
   }
   auto& ids = *query.mutable_exclude_ids() = request.exclude_ids();
   for (const uint64_t id : request.exclude_ids()) {

@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "manifest/manifest.h"
+#include "version/manifest.h"
 
 namespace lockstep::controller {
 namespace {
@@ -22,9 +22,9 @@ absl::StatusOr<const internal::VersionEntry*> FindVersion(const internal::Routin
 absl::Status ListBuildQueries(store::Store& store, const internal::VersionEntry& version,
                               uint32_t max_count, v1::BatchSearchRequest& response) {
   LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest manifest,
-                            manifest::ReadManifestBlob(store, version.manifest()));
+                            version::ReadManifestBlob(store, version.manifest()));
   LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes, store::ReadBlob(store, manifest.samples()));
-  internal::SampleSet samples;
+  internal::SampleQueries samples;
   if (!samples.ParseFromString(bytes)) {
     return absl::DataLossError(
         fmt::format("blob {} is not a sample set", manifest.samples().digest()));

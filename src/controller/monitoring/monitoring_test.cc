@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "common/recall.h"
-#include "controller/core/status.h"
+#include "controller/core/status/status.h"
 #include "controller/monitoring/command_log.h"
 #include "controller/monitoring/recall_window.h"
 

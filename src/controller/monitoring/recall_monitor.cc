@@ -5,7 +5,7 @@
 #include "common/metrics.h"
 #include "common/process.h"
 #include "common/recall.h"
-#include "controller/core/status.h"
+#include "controller/core/status/status.h"
 
 namespace lockstep::controller {
 namespace {

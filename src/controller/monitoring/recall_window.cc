@@ -5,7 +5,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "controller/core/problems.h"
+#include "controller/core/status/problems.h"
 
 namespace lockstep::controller {
 

@@ -105,7 +105,7 @@ double PredictCapacity(const Placement& placement, bool PlacementSegment::* role
   auto [segment, capacity_qps] = model.FindBottleneck(std::nullopt);
   if (capacity_qps == 0 || !placement.AreAllNodesLive()) return capacity_qps;
   for (const Replica& replica : placement.GetReplicas(segment)) {
-    // A shard's only replica is a matter of min_replicas, and not of capacity.
+    // The loss of a shard's only replica gives 0 QPS, and min_replicas already covers that case.
     if (const double qps = model.FindBottleneck(replica.node).qps; qps > 0)
       capacity_qps = std::min(capacity_qps, qps);
   }

@@ -35,7 +35,7 @@ TestCluster StartCluster(uint32_t node_count, uint32_t replicas, double utilizat
   EXPECT_OK(cluster.CompleteRollout(MakeVersion(1)));
   for (auto& [name, node] : cluster.nodes) node.busy_thread_count = utilization;
   cluster.routers.at("router-0").query_qps = node_count * utilization / kQuerySeconds;
-  cluster.RationMemory(memory_factor);
+  cluster.LimitMemory(memory_factor);
   return cluster;
 }
 
@@ -71,10 +71,10 @@ TEST(CapacityTest, WholeCatalogNodesKeepHalfOfTheCopiesWholeForEachVersion) {
     cluster.RunUntilStable();
     EXPECT_EQ(CountWholeCopies(cluster, GetActive(cluster.GetTable())), 6);
     EXPECT_EQ(CountFewestReplicas(cluster, GetActive(cluster.GetTable())), 8);
-    EXPECT_THAT(CountNodesByShardCount(cluster, GetNext(cluster.GetTable())),
+    EXPECT_THAT(CountNodesByShardCount(cluster, GetStaged(cluster.GetTable())),
                 ElementsAre(Pair(16, 6), Pair(48, 6)));
-    EXPECT_THAT(cluster.ListHolders(GetNext(cluster.GetTable())), Each(SizeIs(8)));
-    ASSERT_OK(cluster.ApplyCommand(MakeActivateCommand(GetNext(cluster.GetTable()).name())));
+    EXPECT_THAT(cluster.ListHolders(GetStaged(cluster.GetTable())), Each(SizeIs(8)));
+    ASSERT_OK(cluster.ApplyCommand(MakeActivateCommand(GetStaged(cluster.GetTable()).name())));
     cluster.AdvanceTime(1h);
     ASSERT_EQ(cluster.GetRollout().phase(), v1::ROLLOUT_PHASE_COMPLETE);
   }
@@ -97,7 +97,7 @@ TEST(CapacityTest, ReplacesWholeCopiesWithoutSpareMemory) {
     TestCluster cluster = StartCluster(6 * nodes_per_copy, 6, 0.3, 1.02);
     ASSERT_OK(cluster.BeginRollout(MakeVersion(2), MakeHoldOptions()));
     cluster.RunUntilStable();
-    for (const auto& version : {GetActive(cluster.GetTable()), GetNext(cluster.GetTable())}) {
+    for (const auto& version : {GetActive(cluster.GetTable()), GetStaged(cluster.GetTable())}) {
       EXPECT_THAT(CountNodesByShardCount(cluster, version),
                   ElementsAre(Pair(kShardCount / nodes_per_copy, 3 * nodes_per_copy)));
     }
@@ -108,7 +108,7 @@ TEST(CapacityTest, WholeCatalogNodesWithoutSpareMemoryKeepHalfOfEachVersion) {
   TestCluster cluster = StartCluster(6, 6, 0.3, 1.02);
   ASSERT_OK(cluster.BeginRollout(MakeVersion(2), MakeHoldOptions()));
   cluster.RunUntilStable();
-  for (const auto& version : {GetActive(cluster.GetTable()), GetNext(cluster.GetTable())})
+  for (const auto& version : {GetActive(cluster.GetTable()), GetStaged(cluster.GetTable())})
     EXPECT_THAT(CountNodesByShardCount(cluster, version), ElementsAre(Pair(24, 6)));
 }
 
@@ -116,7 +116,7 @@ TEST(CapacityTest, SplitCopiesStayBesideWithSomeNodesWhole) {
   TestCluster cluster = StartCluster(12, 6, 0.3);
   ASSERT_OK(cluster.BeginRollout(MakeVersion(2), MakeHoldOptions()));
   cluster.RunUntilStable();
-  EXPECT_THAT(CountNodesByShardCount(cluster, GetNext(cluster.GetTable())),
+  EXPECT_THAT(CountNodesByShardCount(cluster, GetStaged(cluster.GetTable())),
               ElementsAre(Pair(8, 4), Pair(16, 4), Pair(24, 4)));
   EXPECT_EQ(CountFewestReplicas(cluster, GetActive(cluster.GetTable())), 4);
 }
@@ -167,6 +167,23 @@ TEST(CapacityTest, RefusesWhatCannotCarryAPeakThatCameWhileANodeWasDown) {
 TEST(CapacityTest, ThreeMirrorsCarryTwoFifthsOfTheirCapacityThroughARollout) {
   EXPECT_OK(StartCluster(24, 3, 0.38).BeginRollout(MakeVersion(2)));
   EXPECT_THAT(StartCluster(24, 3, 0.42).BeginRollout(MakeVersion(2)),
+              HasError(StatusCode::kResourceExhausted, "cannot carry the 24-hour peak"));
+}
+
+// The loads are those of 24 servers with 7 threads each, which answered about 62,000 QPS at two
+// replicas. See journal/replica-layout.md.
+TEST(CapacityTest, PeakHourNeedsForceOnlyNearTheMeasuredCapacityOfTwoReplicas) {
+  const auto begin_rollout = [](double qps, double busy_thread_count) {
+    constexpr double kThreadCount = 7;
+    TestCluster cluster = StartCluster(24, 3, 0);
+    for (auto& [name, node] : cluster.nodes)
+      node.busy_thread_count = busy_thread_count / 24 / kThreadCount;
+    cluster.routers.at("router-0").query_qps = qps / kThreadCount;
+    cluster.RunUntilStable();
+    return cluster.BeginRollout(MakeVersion(2));
+  };
+  EXPECT_OK(begin_rollout(40'000, 53.5));
+  EXPECT_THAT(begin_rollout(80'000, 91),
               HasError(StatusCode::kResourceExhausted, "cannot carry the 24-hour peak"));
 }
 
@@ -224,6 +241,22 @@ TEST(CapacityTest, ActivationDoesNotWaitForANodeThatReturnedEmpty) {
   }
 }
 
+TEST(CapacityTest, NoMirrorsAreTrimmedWhileTheTrimOfOthersWaitsForANodeThatReturnedEmpty) {
+  for (const uint32_t index : {0, 1, 2}) {
+    SCOPED_TRACE(index);
+    TestCluster cluster = StartCluster(12, 3, 0.3);
+    cluster.GetNode(index).warm_digests.clear();
+    cluster.GetNode(index).stalled = true;
+    ASSERT_OK(cluster.BeginRollout(MakeVersion(2), MakeHoldOptions()));
+    for (int wave = 0; wave < 6; ++wave) cluster.AdvanceTime(10s);
+    EXPECT_THAT(CountNodesByShardCount(cluster, GetActive(cluster.GetTable())),
+                ElementsAre(Pair(12, 11)));
+    cluster.GetNode(index).stalled = false;
+    cluster.AdvanceTime(1min);
+    EXPECT_EQ(cluster.GetRollout().phase(), v1::ROLLOUT_PHASE_STAGED);
+  }
+}
+
 TEST(CapacityTest, ActivationWaitsForANodeThatThePeakNeeds) {
   TestCluster cluster = StartCluster(12, 6, 0.32, 1.02);
   cluster.GetNode(0).stalled = true;
@@ -247,7 +280,7 @@ TEST(CapacityTest, LossOfAZoneInAnyPhaseLeavesHalfOfTheOtherCopiesWhole) {
     cluster.AdvanceTime(1min);
     EXPECT_EQ(cluster.GetRollout().phase(), v1::ROLLOUT_PHASE_STAGED);
     EXPECT_EQ(CountWholeCopies(cluster, GetActive(cluster.GetTable())), 4);
-    EXPECT_EQ(CountWholeCopies(cluster, GetNext(cluster.GetTable())), 4);
+    EXPECT_EQ(CountWholeCopies(cluster, GetStaged(cluster.GetTable())), 4);
   }
 }
 
@@ -268,7 +301,7 @@ TEST(CapacityTest, RandomClustersFinishTheirRolloutsDespiteAFailure) {
     ASSERT_OK(cluster.CompleteRollout(make_version("v1")));
     for (auto& [name, node] : cluster.nodes) node.busy_thread_count = 0.1;
     cluster.routers.at("router-0").query_qps = 1000;
-    cluster.RationMemory(1.05 + (0.1 * (random() % 10)));
+    cluster.LimitMemory(1.05 + (0.1 * (random() % 10)));
     for (const std::string name : {"v2", "v3"}) {
       if (!cluster.BeginRollout(make_version(name)).ok()) continue;
       for (uint64_t step = random() % 16; step > 0; --step) cluster.RunStep();
@@ -296,7 +329,7 @@ struct Shape {
 
 class NodeFailureTest : public testing::TestWithParam<Shape> {};
 
-// The node dies after each number of steps, which spans every phase, and returns empty.
+// The node crashes after each number of steps, which spans every phase, and returns empty.
 TEST_P(NodeFailureTest, CostsOneReplicaInEveryPhase) {
   const TestCluster steady = StartCluster(GetParam().node_count, GetParam().replicas, 0.25);
   v1::RolloutOptions options;

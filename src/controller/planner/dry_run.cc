@@ -49,13 +49,13 @@ class Prediction {
     return MeasureShortfall(placement_, placement_.GetPolicy().min_replicas);
   }
 
-  // Activates the next version if there is one, else retires the previous one.
+  // Activates the staged version if there is one, else retires the previous one.
   void AdvanceVersions() {
     std::vector<PlacementSegment> segments = placement_.GetSegments();
-    const bool activating = placement_.HasNextVersion();
+    const bool activating = placement_.HasStagedVersion();
     for (PlacementSegment& segment : segments) {
       segment.in_previous = activating && segment.in_active;
-      if (activating) segment.in_active = std::exchange(segment.in_next, false);
+      if (activating) segment.in_active = std::exchange(segment.in_staged, false);
     }
     placement_ = FinishLoads(placement_, placement_.GetNodes(), std::move(segments));
   }
@@ -80,7 +80,7 @@ class Prediction {
           std::max(planned.peak_index_bytes(), planned.final_index_bytes()));
     }
     if (wave_.loaded_replica_count() == 0) return;
-    wave_.set_after_activation(!before.HasNextVersion());
+    wave_.set_after_activation(!before.HasStagedVersion());
     wave_.set_capacity_qps(PredictCapacity(placement_, &PlacementSegment::in_active));
     *plan_.add_waves() = std::exchange(wave_, {});
   }

@@ -8,8 +8,8 @@
 
 namespace lockstep::controller {
 
-// `placement` has a next version and no previous one. Fills the waves and the nodes of the plan, or
-// fails with RESOURCE_EXHAUSTED and the shortfall. Suspect nodes are assumed to return only if
+// `placement` has a staged version and no previous one. Fills the waves and the nodes of the plan,
+// or fails with RESOURCE_EXHAUSTED and the shortfall. Suspect nodes are assumed to return only if
 // the rollout needs them, and lost nodes never.
 absl::StatusOr<v1::RolloutPlan> PredictRollout(const Placement& placement);
 

@@ -12,7 +12,7 @@ Placement::Placement(PlacementPolicy policy, std::vector<PlacementNode> nodes,
     : policy_(policy),
       nodes_(std::move(nodes)),
       segments_(std::move(segments)),
-      has_next_version_(std::ranges::any_of(segments_, &PlacementSegment::in_next)),
+      has_staged_version_(std::ranges::any_of(segments_, &PlacementSegment::in_staged)),
       replicas_(segments_.size()),
       node_segments_(nodes_.size()),
       used_bytes_(nodes_.size()),
@@ -105,7 +105,7 @@ uint32_t Placement::GetProtectedCount(SegmentIndex segment, Priority priority) c
   if (priority == Priority::kOtherExtra) return policy_.replicas;
   if ((entry.in_active && priority >= Priority::kActiveMinimum) ||
       (entry.in_previous && priority >= Priority::kPreviousMinimum) ||
-      (entry.in_next && priority >= Priority::kStagedMinimum)) {
+      (entry.in_staged && priority >= Priority::kStagedMinimum)) {
     return policy_.min_replicas;
   }
   return IsInUse(segment) ? 1 : 0;

@@ -67,7 +67,7 @@ struct PlacementSegment {
   uint32_t shard_count = 0;
   bool in_active = false;
   bool in_previous = false;
-  bool in_next = false;
+  bool in_staged = false;
   // No node can load it, and its version is outgoing. It keeps one replica, whose node retries it,
   // unless --min-replicas of another segment need the memory.
   bool is_lost = false;
@@ -130,10 +130,10 @@ class Placement {
     return used_bytes_[node] + size_bytes <= nodes_[node].limit_bytes;
   }
 
-  bool HasNextVersion() const { return has_next_version_; }
+  bool HasStagedVersion() const { return has_staged_version_; }
   // The goal version is the next one if there is one, else the active one.
   bool IsGoal(SegmentIndex segment) const {
-    return has_next_version_ ? segments_[segment].in_next : segments_[segment].in_active;
+    return has_staged_version_ ? segments_[segment].in_staged : segments_[segment].in_active;
   }
   bool IsInUse(SegmentIndex segment) const {
     return segments_[segment].in_active || segments_[segment].in_previous;
@@ -186,7 +186,7 @@ class Placement {
   PlacementPolicy policy_;
   std::vector<PlacementNode> nodes_;
   std::vector<PlacementSegment> segments_;
-  bool has_next_version_ = false;
+  bool has_staged_version_ = false;
   uint32_t zone_count_ = 0;
   // Indexed by the replica count minus 1.
   std::vector<uint32_t> zone_caps_;

@@ -16,7 +16,8 @@ namespace {
 // times segments) goes into this budget.
 constexpr uint64_t kAttemptBudget = 32'000;
 constexpr uint64_t kMaxAttemptCount = 24;
-// Replicas outside the groups delay the activation, so they must add this much capacity.
+// Optional staged replicas delay the activation and take the memory of changes, so they must add
+// this much capacity.
 constexpr double kMinCapacityGain = 1.2;
 // The previous version keeps capacity for this multiple of its rate, because its nodes also answer
 // the active version and load replicas.
@@ -114,14 +115,23 @@ Shortfall PlaceStagedMinimum(Solver& solver, SearchDepth depth) {
   return shortfall;
 }
 
-// Skips the segments that lost a replica above min_replicas. Placing it on another node would be a
-// move, which keeps its source until the next wave, and that wave could undo it.
-void FillFreeMemory(Solver& solver, const Placement& placement,
-                    std::vector<SegmentIndex> segments) {
+// Returns the solver's target, with further replicas of `segments` in its free memory if they add
+// enough capacity. Skips the segments that lost a replica above min_replicas. Placing it on another
+// node would be a move, which keeps its source until the next wave, and that wave could undo it.
+Placement CompleteTarget(Solver& solver, const Placement& placement,
+                         std::vector<SegmentIndex> segments) {
+  solver.RestoreEvictedReplicas();
+  const Placement minimal = solver.GetTarget();
   std::erase_if(segments, [&](SegmentIndex segment) {
-    return solver.GetTarget().CountHeld(segment) < placement.CountHeld(segment);
+    return minimal.CountHeld(segment) < placement.CountHeld(segment);
   });
   PlaceExtras(solver, segments, Priority::kOtherExtra, SearchDepth::kEvict);
+  const auto predict_capacity = [](const Placement& target) {
+    return PredictCapacity(FinishLoads(target), &PlacementSegment::in_staged);
+  };
+  return predict_capacity(solver.GetTarget()) > kMinCapacityGain * predict_capacity(minimal)
+             ? solver.GetTarget()
+             : minimal;
 }
 
 struct StagingTarget {
@@ -133,7 +143,7 @@ struct StagingTarget {
 // The activation moves all queries at once, so both versions must carry them.
 double PredictActivationCapacity(const Placement& placement) {
   return std::min(PredictCapacity(placement, &PlacementSegment::in_active),
-                  PredictCapacity(placement, &PlacementSegment::in_next));
+                  PredictCapacity(placement, &PlacementSegment::in_staged));
 }
 
 // Compares the orders by their groups alone, so that neither the progress of the rollout nor a
@@ -163,15 +173,8 @@ StagingTarget SolveStaging(const Placement& current) {
   if (const ShardGroups groups = ChooseOrder(current); groups.PlaceGroups(placement)) {
     Solver solver(placement, groups);
     solver.PlaceOnPreferredNodes(changed, Priority::kStagedMinimum, /*only_groups=*/true);
-    if (PlaceStagedMinimum(solver, SearchDepth::kRevise).replica_count == 0) {
-      solver.RestoreEvictedReplicas();
-      const Placement grouped = solver.GetTarget();
-      FillFreeMemory(solver, placement, changed);
-      const bool is_worth_loading =
-          PredictCapacity(FinishLoads(solver.GetTarget()), &PlacementSegment::in_next) >
-          kMinCapacityGain * PredictCapacity(FinishLoads(grouped), &PlacementSegment::in_next);
-      return {is_worth_loading ? solver.GetTarget() : grouped, {}};
-    }
+    if (PlaceStagedMinimum(solver, SearchDepth::kRevise).replica_count == 0)
+      return {CompleteTarget(solver, placement, changed), {}};
   }
   const uint64_t problem_size = placement.GetNodes().size() * placement.GetSegments().size();
   const uint64_t attempt_count = std::clamp<uint64_t>(
@@ -181,11 +184,7 @@ StagingTarget SolveStaging(const Placement& current) {
     for (uint64_t seed = 0; seed < attempt_count; ++seed) {
       Solver solver(placement, ShardGroups(placement), seed);
       const Shortfall shortfall = PlaceStagedMinimum(solver, depth);
-      if (shortfall.replica_count == 0) {
-        solver.RestoreEvictedReplicas();
-        FillFreeMemory(solver, placement, changed);
-        return {solver.GetTarget(), {}};
-      }
+      if (shortfall.replica_count == 0) return {CompleteTarget(solver, placement, changed), {}};
       if (!least || shortfall.size_bytes < least->size_bytes) least = shortfall;
     }
   }
@@ -229,7 +228,17 @@ bool StartStagingWave(Placement& placement, const Placement& target) {
       return true;
     }
   }
-  return StartWave(placement, target, Priority::kStagedMinimum, WaveScope::kAll) > 0;
+  Placement after = placement;
+  const uint32_t load_count = StartWave(after, target, Priority::kStagedMinimum, WaveScope::kAll);
+  // If the activation needs evictions that wait for a lagging node, an earlier trim of the other
+  // nodes would only prolong the time at min_replicas.
+  if (Placement finished = FinishLoads(placement);
+      MeasureShortfall(after, placement.GetPolicy().min_replicas).replica_count > 0 &&
+      StartWave(finished, target, Priority::kStagedMinimum, WaveScope::kAll) > load_count) {
+    return false;
+  }
+  placement = std::move(after);
+  return load_count > 0;
 }
 
 // While a version is staged, which may be for hours, the active version's replicas on lost and
@@ -285,7 +294,7 @@ Placement RestoreReplicaCount(const Placement& placement, bool may_move) {
 // next wave evicts. Removes those.
 void CancelSupersededLoads(Placement& placement) {
   const Priority priority =
-      placement.HasNextVersion() ? Priority::kStagedMinimum : Priority::kActiveExtra;
+      placement.HasStagedVersion() ? Priority::kStagedMinimum : Priority::kActiveExtra;
   std::optional<Placement> target;
   for (SegmentIndex segment = 0; segment < placement.GetSegments().size(); ++segment) {
     if (placement.IsGoal(segment) || !placement.IsInUse(segment)) continue;
@@ -295,7 +304,7 @@ void CancelSupersededLoads(Placement& placement) {
         continue;
       }
       if (!target) {
-        target = placement.HasNextVersion()
+        target = placement.HasStagedVersion()
                      ? SolveStaging(placement).placement.value_or(placement)
                      : RestoreReplicaCount(FinishLoads(placement), /*may_move=*/false);
       }
@@ -313,9 +322,11 @@ bool RebalanceNodes(Placement& placement) {
          0;
 }
 
-// Replicas move only while one version is resident and no node is about to return.
+// Replicas move only while no node is about to return, and no replica of the active version waits
+// for the memory of the previous one.
 bool MayMoveReplicas(const Placement& placement) {
-  return std::ranges::none_of(placement.GetSegments(), &PlacementSegment::in_previous) &&
+  return (std::ranges::none_of(placement.GetSegments(), &PlacementSegment::in_previous) ||
+          MeasureShortfall(placement, placement.GetTargetCount()).replica_count == 0) &&
          std::ranges::count(placement.GetNodes(), NodeHealth::kSuspect, &PlacementNode::health) ==
              0;
 }
@@ -342,13 +353,13 @@ PlanResult PlanNextWave(Placement& placement, const PlanConditions& conditions) 
 
   const bool is_lagging = IsLoading(placement, std::nullopt);
   Shortfall shortfall;
-  if (placement.HasNextVersion()) {
+  if (placement.HasStagedVersion()) {
     const StagingTarget target = SolveStaging(placement);
     if (target.placement && StartStagingWave(placement, *target.placement)) return {};
     shortfall = target.placement ? MeasureShortfall(placement, placement.GetPolicy().min_replicas)
                                  : target.shortfall;
     if (is_lagging &&
-        (shortfall.replica_count > 0 || PredictCapacity(placement, &PlacementSegment::in_next) <
+        (shortfall.replica_count > 0 || PredictCapacity(placement, &PlacementSegment::in_staged) <
                                             placement.GetPolicy().load.peak_qps)) {
       return {};
     }

@@ -27,10 +27,10 @@ struct PlanConditions {
 };
 
 struct PlanResult {
-  // The planner has nothing to start, and no wave is in progress. The next version need not wait
+  // The planner has nothing to start, and no wave is in progress. The staged version need not wait
   // for the lagging node if it can carry the peak without it.
   bool settled = false;
-  // What the next version lacks to reach min_replicas. Staging then waits and trims nothing.
+  // What the staged version lacks to reach min_replicas. Staging then waits and trims nothing.
   Shortfall shortfall;
 };
 

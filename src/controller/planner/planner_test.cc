@@ -25,7 +25,7 @@ TestCluster StartCluster(uint32_t node_count, double memory_factor,
                          const Candidate& version = MakeEvenVersion("v1")) {
   TestCluster cluster(node_count);
   EXPECT_OK(cluster.CompleteRollout(version));
-  cluster.RationMemory(memory_factor);
+  cluster.LimitMemory(memory_factor);
   return cluster;
 }
 
@@ -142,7 +142,7 @@ TEST(PlannerTest, NineFoldSkewFitsAtOnePointFourTimesSteadyMemory) {
   }
 }
 
-// The sixth rollout evicts an extra replica of the next version to reach min_replicas.
+// The sixth rollout evicts an extra replica of the staged version to reach min_replicas.
 TEST(PlannerTest, StagingDoesNotMoveAnEvictedExtraReplica) {
   constexpr uint64_t kSeed = 207;
   TestCluster cluster =
@@ -247,7 +247,7 @@ TEST(PlannerTest, RefreshTrimsUnchangedReplicasWhenNoMemoryIsFree) {
   EXPECT_EQ(cluster.fewest_active_replicas, 2);
 }
 
-// The node dies after each number of steps, and returns empty before or after the grace period.
+// The node crashes after each number of steps, and returns empty before or after the grace period.
 TEST(PlannerTest, RationedRolloutFinishesAfterANodeReturnsEmpty) {
   for (const Duration absence : {kGracePeriod / 2, 2 * kGracePeriod}) {
     for (int step_count = 0; step_count < 12; ++step_count) {

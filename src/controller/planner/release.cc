@@ -29,7 +29,7 @@ void MarkLeastUsefulReplica(Placement& placement, SegmentIndex segment) {
   placement.UpdateReplica(segment, removed);
 }
 
-// A move is cancelled when its destination is gone and the segment depends on the source.
+// A move is cancelled when its destination is lost and the segment depends on the source.
 void CancelMoves(Placement& placement, SegmentIndex segment) {
   for (const Replica& replica : std::vector(placement.GetReplicas(segment))) {
     if (replica.leaving && placement.CountHeld(segment) < placement.GetPolicy().min_replicas) {
@@ -52,7 +52,7 @@ bool MayReleaseFrom(const PlacementNode& node) {
 }
 
 bool IsReleasable(const Placement& placement, SegmentIndex segment, const Replica& replica) {
-  if (!placement.IsInUse(segment) && !placement.GetSegments()[segment].in_next) return true;
+  if (!placement.IsInUse(segment) && !placement.GetSegments()[segment].in_staged) return true;
   const PlacementNode& node = placement.GetNodes()[replica.node];
   if (!MayReleaseFrom(node)) return false;
   const bool replaced = placement.CountHeld(segment) >= placement.GetTargetCount();
@@ -110,7 +110,7 @@ void MarkZoneConflicts(Placement& placement) {
         std::ranges::any_of(placement.GetReplicas(segment), [&](const Replica& replica) {
           return placement.IsHeld(replica) && IsInCrowdedZone(placement, segment, replica);
         });
-    if (conflicts && !HasSuspectReplica(placement, segment)) {
+    if (conflicts && placement.IsGoal(segment) && !HasSuspectReplica(placement, segment)) {
       MarkLeastUsefulReplica(placement, segment);
     }
   }

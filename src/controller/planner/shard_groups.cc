@@ -5,7 +5,7 @@
 #include <ranges>
 #include <tuple>
 
-#include "manifest/shard_order.h"
+#include "cluster/shard_order.h"
 
 namespace lockstep::controller {
 namespace {
@@ -37,7 +37,7 @@ struct ShardRange {
 };
 
 ShardRange FindRange(const PlacementSegment& segment, uint64_t set_size) {
-  const uint64_t position = manifest::GetShardPosition(segment.shard, segment.shard_count);
+  const uint64_t position = cluster::GetShardPosition(segment.shard, segment.shard_count);
   const uint64_t index = position * set_size / segment.shard_count;
   const auto get_first_position = [&](uint64_t range) {
     return ((range * segment.shard_count) + set_size - 1) / set_size;
@@ -96,7 +96,7 @@ std::vector<NodeIndex> ListPreferredNodes(const Placement& placement, SegmentInd
   return preferred;
 }
 
-bool ObeysZoneRule(const Placement& placement, std::span<const NodeIndex> nodes) {
+bool SatisfiesZoneRule(const Placement& placement, std::span<const NodeIndex> nodes) {
   return std::ranges::all_of(nodes, [&](NodeIndex node) {
     const auto get_zone = [&](NodeIndex other) { return placement.GetNodes()[other].zone; };
     return std::ranges::count(nodes, get_zone(node), get_zone) <=
@@ -136,8 +136,8 @@ ShardGroups::ShardGroups(const Placement& placement, RolloutOrder order) {
     segments[segment] = {ListPreferredNodes(placement, segment, nodes, grouped_count),
                          grouped_count};
     const std::span<const NodeIndex> preferred = segments[segment].preferred;
-    if (!ObeysZoneRule(placement, preferred) ||
-        (!holds_whole_copies && !ObeysZoneRule(placement, preferred.first(grouped_count)))) {
+    if (!SatisfiesZoneRule(placement, preferred) ||
+        (!holds_whole_copies && !SatisfiesZoneRule(placement, preferred.first(grouped_count)))) {
       return;
     }
   }
@@ -165,13 +165,13 @@ void ShardGroups::ReplaceCopies(const Placement& placement, const std::vector<No
   for (size_t index = 0; index < nodes.size(); ++index)
     node_sets[nodes[index]] = index * set_count / nodes.size();
 
-  std::vector<bool> lacks_next(set_count);
+  std::vector<bool> lacks_staged(set_count);
   std::vector<bool> serves_active(set_count, true);
   for (SegmentIndex segment = 0; segment < segments_.size(); ++segment) {
     const PlacementSegment& entry = placement.GetSegments()[segment];
     for (const NodeIndex node : segments_[segment].preferred) {
       const Replica* replica = placement.FindReplica(segment, node);
-      if (entry.in_next && replica == nullptr) lacks_next[node_sets[node]] = true;
+      if (entry.in_staged && replica == nullptr) lacks_staged[node_sets[node]] = true;
       if (entry.in_active && (replica == nullptr || !placement.IsServing(*replica)))
         serves_active[node_sets[node]] = false;
     }
@@ -180,7 +180,7 @@ void ShardGroups::ReplaceCopies(const Placement& placement, const std::vector<No
   // already, or else the one that does not serve a whole copy, or else the first.
   const auto is_replaced = [&](uint32_t set) {
     const auto get_rank = [&](uint32_t other) {
-      return std::tuple<bool, bool, uint32_t>(lacks_next[other], serves_active[other], other);
+      return std::tuple<bool, bool, uint32_t>(lacks_staged[other], serves_active[other], other);
     };
     return (set ^ 1U) == set_count || get_rank(set) < get_rank(set ^ 1U);
   };
@@ -190,8 +190,8 @@ void ShardGroups::ReplaceCopies(const Placement& placement, const std::vector<No
       const PlacementSegment& entry = placement.GetSegments()[segment];
       const auto is_outside_group = [&](NodeIndex node) {
         const uint32_t set = node_sets[node];
-        if (is_replaced(set) ? entry.in_next : entry.in_active) return false;
-        const uint64_t position = manifest::GetShardPosition(entry.shard, entry.shard_count);
+        if (is_replaced(set) ? entry.in_staged : entry.in_active) return false;
+        const uint64_t position = cluster::GetShardPosition(entry.shard, entry.shard_count);
         return slice_count == 0 ||
                position * slice_count / entry.shard_count != set / 2 % slice_count;
       };

@@ -60,7 +60,7 @@ class ShardGroupsTest : public testing::TestWithParam<Shape> {
  protected:
   ShardGroupsTest() {
     EXPECT_OK(cluster_.CompleteRollout(MakeVersion(1)));
-    cluster_.RationMemory(1.4);
+    cluster_.LimitMemory(1.4);
   }
 
   int FindActiveCover() const {
@@ -82,9 +82,10 @@ TEST_P(ShardGroupsTest, GroupsStayWholeThroughRolloutsAndAnyFailure) {
       KillNode(damaged, index);
       EXPECT_LE(FindSmallestCover(damaged, GetActive(damaged.GetTable())),
                 GetParam().rationed_cover);
-      EXPECT_LE(FindSmallestCover(damaged, GetNext(damaged.GetTable())), GetParam().rationed_cover);
+      EXPECT_LE(FindSmallestCover(damaged, GetStaged(damaged.GetTable())),
+                GetParam().rationed_cover);
     }
-    ASSERT_OK(cluster_.ApplyCommand(MakeActivateCommand(GetNext(cluster_.GetTable()).name())));
+    ASSERT_OK(cluster_.ApplyCommand(MakeActivateCommand(GetStaged(cluster_.GetTable()).name())));
     cluster_.AdvanceTime(1h);
     ASSERT_EQ(cluster_.GetRollout().phase(), v1::ROLLOUT_PHASE_COMPLETE);
   }
@@ -103,8 +104,8 @@ TEST_P(ShardGroupsTest, GroupsAreWholeAgainAfterANodeReturnsDuringStaging) {
     cluster.GetNode(index).live = true;
     cluster.RunUntilStable();
     EXPECT_LE(FindSmallestCover(cluster, GetActive(cluster.GetTable())), GetParam().rationed_cover);
-    EXPECT_LE(FindSmallestCover(cluster, GetNext(cluster.GetTable())), GetParam().rationed_cover);
-    ASSERT_OK(cluster.ApplyCommand(MakeActivateCommand(GetNext(cluster.GetTable()).name())));
+    EXPECT_LE(FindSmallestCover(cluster, GetStaged(cluster.GetTable())), GetParam().rationed_cover);
+    ASSERT_OK(cluster.ApplyCommand(MakeActivateCommand(GetStaged(cluster.GetTable()).name())));
     cluster.AdvanceTime(1h);
     EXPECT_EQ(FindSmallestCover(cluster, GetActive(cluster.GetTable())), GetParam().steady_cover);
   }
@@ -120,7 +121,7 @@ class MirrorTest : public testing::Test {
  protected:
   MirrorTest() {
     EXPECT_OK(cluster_.CompleteRollout(MakeVersion(1)));
-    cluster_.RationMemory(1.4);
+    cluster_.LimitMemory(1.4);
   }
 
   // A part is the shards that have the same holders. Returns the number of parts of each size.
@@ -147,7 +148,7 @@ TEST_F(MirrorTest, RefreshAndRolloutLoadEachReplicaOnce) {
   ExpectEqualCuts();
   ASSERT_OK(cluster_.BeginRollout(MakeVersion(2), MakeHoldOptions()));
   cluster_.RunUntilStable();
-  for (const auto& version : {GetActive(cluster_.GetTable()), GetNext(cluster_.GetTable())})
+  for (const auto& version : {GetActive(cluster_.GetTable()), GetStaged(cluster_.GetTable())})
     EXPECT_THAT(CountPartsBySize(version), ElementsAre(Pair(2, 8), Pair(4, 8)));
   ASSERT_OK(cluster_.ApplyCommand(MakeActivateCommand("v2")));
   cluster_.AdvanceTime(1h);
@@ -190,7 +191,8 @@ TEST_F(MirrorTest, ReplacementOfALostNodeTakesItsShardsAndItsRoleInRollouts) {
   ExpectEqualCuts();
   ASSERT_OK(cluster_.BeginRollout(MakeVersion(2), MakeHoldOptions()));
   cluster_.RunUntilStable();
-  EXPECT_THAT(CountPartsBySize(GetNext(cluster_.GetTable())), ElementsAre(Pair(2, 8), Pair(4, 8)));
+  EXPECT_THAT(CountPartsBySize(GetStaged(cluster_.GetTable())),
+              ElementsAre(Pair(2, 8), Pair(4, 8)));
 }
 
 TEST_F(MirrorTest, NodesThatJoinOneByOneEndWithEqualCuts) {
@@ -205,7 +207,7 @@ TEST_F(MirrorTest, NodesThatJoinOneByOneEndWithEqualCuts) {
 TEST(ReturningNodeTest, LoadsOnlyTheOldReplicasThatTheRolloutKeeps) {
   TestCluster cluster(6);
   ASSERT_OK(cluster.CompleteRollout(MakeVersion(1)));
-  cluster.RationMemory(1.4);
+  cluster.LimitMemory(1.4);
   cluster.GetNode(0).live = false;
   cluster.GetNode(0).warm_digests.clear();
   ASSERT_OK(cluster.BeginRollout(MakeVersion(2), MakeHoldOptions()));
@@ -223,15 +225,15 @@ TEST(LayoutChoiceTest, ExpensiveSearchesSpreadTheLoadOfAFailedNode) {
   TestCluster cluster(12);
   cluster.cpu_seconds_per_shard_query = {{"v1", 1e-3}, {"v2", 1e-3}};
   ASSERT_OK(cluster.CompleteRollout(MakeVersion(1)));
-  cluster.RationMemory(1.4);
+  cluster.LimitMemory(1.4);
   ASSERT_OK(cluster.BeginRollout(MakeVersion(2), MakeHoldOptions()));
   cluster.RunUntilStable();
   std::set<std::string> partners;
-  for (const auto& holders : cluster.ListHolders(GetNext(cluster.GetTable()))) {
+  for (const auto& holders : cluster.ListHolders(GetStaged(cluster.GetTable()))) {
     if (std::ranges::count(holders, "node-0") > 0) partners.insert(holders.begin(), holders.end());
   }
   EXPECT_GE(partners.size(), 5);
-  EXPECT_THAT(cluster.ListHolders(GetNext(cluster.GetTable())), Each(SizeIs(testing::Ge(2))));
+  EXPECT_THAT(cluster.ListHolders(GetStaged(cluster.GetTable())), Each(SizeIs(testing::Ge(2))));
 }
 
 }  // namespace

@@ -189,6 +189,7 @@ bool Solver::MoveToPreferredNodes() {
   if (!groups_.IsEnabled()) return false;
   Placement moved = target_;
   for (SegmentIndex segment = 0; segment < moved.GetSegments().size(); ++segment) {
+    if (!moved.IsGoal(segment)) continue;
     const std::span<const NodeIndex> preferred = groups_.GetPreferredNodes(segment);
     for (const NodeIndex node : preferred) {
       if (!moved.IsEligible(node)) return false;

@@ -33,7 +33,7 @@ class Solver {
   bool PlaceReplica(SegmentIndex segment, Priority priority, SearchDepth max_depth);
 
   // Adds replicas of `segments` on the nodes that ShardGroups prefers, or only on those of their
-  // groups, as far as evictions for `priority` make room. A group does not evict another.
+  // groups, as far as evictions for `priority` free memory. A group does not evict another.
   void PlaceOnPreferredNodes(const std::vector<SegmentIndex>& segments, Priority priority,
                              bool only_groups);
 

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "manifest/shard_order.h"
+#include "cluster/shard_order.h"
 
 namespace lockstep::controller {
 namespace {
@@ -48,7 +48,7 @@ std::vector<Addition> ListAdditions(const Placement& placement, const Placement&
   std::ranges::stable_sort(additions, {}, [&](const Addition& addition) {
     const PlacementSegment& segment = target.GetSegments()[addition.segment];
     return std::pair(!addition.source,
-                     manifest::GetShardPosition(segment.shard, segment.shard_count));
+                     cluster::GetShardPosition(segment.shard, segment.shard_count));
   });
   return additions;
 }

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "cluster/testing/default_alias.h"
-#include "controller/core/membership.h"
-#include "controller/core/versions.h"
+#include "controller/core/nodes/membership.h"
+#include "controller/core/rollouts/versions.h"
 
 namespace lockstep::controller {
 namespace {
@@ -33,7 +33,8 @@ void UpdateRouterReport(const internal::RoutingTable& table, TestRouter& router)
 // Returns what no loss of etcd may undo.
 std::string DescribeDurableState(const internal::RoutingTable& table) {
   std::string text = fmt::format("{} {}", table.epoch(), table.active_versions_size());
-  for (const internal::VersionEntry& version : table.next_versions()) text += " " + version.name();
+  for (const internal::VersionEntry& version : table.staged_versions())
+    text += " " + version.name();
   for (const v1::Rollout& rollout : table.controller().rollouts())
     text += fmt::format(" {} {} {}", rollout.id(), HasEnded(rollout), rollout.options().hold());
   return text;
@@ -52,7 +53,7 @@ void TestCluster::AddNode(uint32_t zone, uint64_t limit_bytes) {
   GetNode(nodes.size()) = {.zone = fmt::format("zone-{}", zone), .limit_bytes = limit_bytes};
 }
 
-void TestCluster::RationMemory(double factor) {
+void TestCluster::LimitMemory(double factor) {
   uint64_t steady_bytes = 0;
   for (const auto& [name, node] : nodes)
     steady_bytes = std::max(steady_bytes, GetAssignedBytes(name));
@@ -213,7 +214,7 @@ internal::NodeReport TestCluster::ReconcileNode(const std::string& name, TestNod
   *report.mutable_log() = node.log;
   report.set_busy_thread_count(node.busy_thread_count);
   for (const internal::VersionEntry* version : cluster::ListVersions(GetTable())) {
-    if (!node.loads_next_manifest && IsSameVersion(*version, GetNext(GetTable()))) continue;
+    if (!node.loads_next_manifest && IsSameVersion(*version, GetStaged(GetTable()))) continue;
     internal::ManifestReport& manifest = *report.add_manifests();
     manifest.set_manifest_digest(version->manifest().digest());
     manifest.set_idle_seconds(node.idle_seconds);

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "controller/core/core.h"
-#include "controller/core/status.h"
+#include "controller/core/status/status.h"
 #include "controller/testing/test_versions.h"
 
 namespace lockstep::controller {
@@ -61,7 +61,7 @@ class TestCluster {
   TestNode& GetNode(uint32_t index) { return nodes[fmt::format("node-{}", index)]; }
   void AddNode(uint32_t zone, uint64_t limit_bytes = kAmpleBytes);
   // Sets every limit to `factor` times the bytes of the fullest node, and resets the statistics.
-  void RationMemory(double factor);
+  void LimitMemory(double factor);
 
   // Returns whether the table changed.
   bool RunStep();

@@ -48,7 +48,7 @@ void CandidateSet::AddLowerBounds() {
     count += candidates_[i].lower_bound > threshold ? 1 : 0;
   }
   improving_candidates_.resize(count);
-  EraseExcludedIds(*query_, improving_candidates_, 0,
+  EraseExcludedIds(*query_, improving_candidates_,
                    [](const Candidate& candidate) { return candidate.row.GetId(); });
   for (const Candidate& candidate : improving_candidates_) {
     if (!candidate.row.HasBlockedStringId(*query_)) lower_bounds_.AddValue(candidate.lower_bound);

@@ -47,7 +47,7 @@ struct alignas(64) TileMatch {
 
 struct ScanKernel {
   // Writes one element of `matches` per query with a matching row, and returns their number.
-  // `matches` has room for every query.
+  // `matches` has capacity for every query.
   size_t (*scan_tile)(const TileScan& scan, TileMatch* matches);
   // The largest magnitude of a query code for which the products are exact.
   int max_query_code;

@@ -25,14 +25,13 @@ size_t CountBlockedIds(const SearchQuery& query);
 // advance together, so that their cache misses overlap.
 uint32_t FindExcludedIds(const SearchQuery& query, std::span<const uint64_t> ids);
 
-// Erases the elements from index `begin` on whose `get_id(element)` is excluded by `query`, and
-// keeps the order of the others.
+// Erases the elements whose `get_id(element)` is excluded by `query`, and keeps the order of the
+// others.
 template <typename Element, typename GetId>
-void EraseExcludedIds(const SearchQuery& query, std::vector<Element>& elements, size_t begin,
-                      GetId get_id) {
+void EraseExcludedIds(const SearchQuery& query, std::vector<Element>& elements, GetId get_id) {
   if (!HasExclusions(query)) return;
-  size_t kept_count = begin;
-  for (; begin < elements.size(); begin += kIdBatchSize) {
+  size_t kept_count = 0;
+  for (size_t begin = 0; begin < elements.size(); begin += kIdBatchSize) {
     const size_t count = std::min(kIdBatchSize, elements.size() - begin);
     std::array<uint64_t, kIdBatchSize> ids;
     for (size_t i = 0; i < count; ++i) ids[i] = get_id(elements[begin + i]);

@@ -72,7 +72,7 @@ class TagIndex {
   // `name` comes earlier, and updates it.
   std::optional<size_t> FindTag(std::string_view name, size_t& next_tag) const;
 
-  // A tag whose stored name NormalizeText changes, as it may in a segment of release 0.1.0.
+  // A tag whose stored name NormalizeText changes, as it may in a segment from `migrate`.
   struct Alias {
     std::string normalized_name;
     size_t tag;

@@ -14,16 +14,7 @@ namespace {
 
 constexpr size_t kRowCount = 1000;
 
-bool PassesFilter(const TestItem& item, const TagFilter& filter) {
-  const auto has_tag = [&](const std::string& tag) {
-    return std::ranges::find(item.tags, tag) != item.tags.end();
-  };
-  return std::ranges::all_of(filter.all_of, has_tag) &&
-         (filter.any_of.empty() || std::ranges::any_of(filter.any_of, has_tag)) &&
-         std::ranges::none_of(filter.none_of, has_tag);
-}
-
-TEST(TagIndexTest, NormalizedNameFindsTheSpellingsThatTheFirstReleaseStored) {
+TEST(TagIndexTest, NormalizedNameFindsUnnormalizedStoredSpellings) {
   std::vector<TestItem> items = MakeGaussianItems(4, 1, 1);
   items[0].tags = {"café"};
   items[1].tags = {"cafe\u0301"};

@@ -67,10 +67,6 @@ LOCKSTEP_TARGET_AVX512 size_t SelectAvx512(std::span<const SortKey> keys, SortKe
 
 }  // namespace
 
-size_t CountKeys(InstructionSet instruction_set, std::span<const SortKey> keys, SortKey threshold) {
-  return CallVectorized(instruction_set, [=] { return CountReachingKeys(keys, threshold); });
-}
-
 SortKey FindThreshold(InstructionSet instruction_set, std::span<const SortKey> keys, size_t count,
                       size_t slack, SortKey min_threshold) {
   return CallVectorized(instruction_set, [=] {

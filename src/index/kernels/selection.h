@@ -32,13 +32,11 @@ inline float DecodeSortKey(SortKey key) {
 SortKey FindThreshold(InstructionSet instruction_set, std::span<const SortKey> keys, size_t count,
                       size_t slack, SortKey min_threshold = kLowestKey);
 
-size_t CountKeys(InstructionSet instruction_set, std::span<const SortKey> keys, SortKey threshold);
-
 inline constexpr size_t kSelectionPadding = 16;
 
 // Writes the ascending indexes of the keys that reach `threshold`, where the first key has
 // `first_index`, and returns their number.
-// `indexes` has room for `keys.size()` + kSelectionPadding elements.
+// `indexes` has capacity for `keys.size()` + kSelectionPadding elements.
 size_t SelectKeys(InstructionSet instruction_set, std::span<const SortKey> keys, SortKey threshold,
                   uint32_t first_index, uint32_t* indexes);
 

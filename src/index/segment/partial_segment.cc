@@ -88,15 +88,4 @@ absl::Status PartialSegment::LoadVectors(std::span<const uint32_t> rows) {
   return absl::OkStatus();
 }
 
-absl::Status PartialSegment::LoadUnverifiedVectors(std::span<const uint32_t> rows) {
-  if (!checksums_.empty() || rows.size() * kRequestCostBytes > vectors_.size())
-    return LoadVectors(rows);
-  for (const uint32_t row : rows) {
-    const std::span<const std::byte> bytes = segment_->GetVectorBytes(row);
-    const size_t offset = bytes.data() - buffer_.GetBytes().data();
-    LOCKSTEP_RETURN_IF_ERROR(fill_range_(offset, buffer_.GetBytes().subspan(offset, bytes.size())));
-  }
-  return absl::OkStatus();
-}
-
 }  // namespace lockstep::index

@@ -26,9 +26,6 @@ class PartialSegment {
   const Segment& GetSegment() const { return *segment_; }
   // Reads all vectors if that is cheaper, or if the file has no section kVectorChecksums.
   absl::Status LoadVectors(std::span<const uint32_t> rows);
-  // Reads only the vectors of `rows`, unless all are cheaper. For statistics: a corrupt value may
-  // go unnoticed.
-  absl::Status LoadUnverifiedVectors(std::span<const uint32_t> rows);
 
  private:
   RangeFiller fill_range_;

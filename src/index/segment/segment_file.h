@@ -1,5 +1,5 @@
 // The container of a segment: a header, a section table, and checksummed, aligned sections.
-// docs/formats.md gives the layout.
+// docs/internals/formats.md gives the layout.
 
 #pragma once
 

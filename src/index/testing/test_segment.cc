@@ -21,15 +21,6 @@ std::vector<float> DrawGaussianVector(uint32_t dimension, std::mt19937_64& rando
   return vector;
 }
 
-bool PassesFilter(const TestItem& item, const TagFilter& filter) {
-  const auto has_tag = [&](const std::string& tag) {
-    return std::ranges::count(item.tags, tag) > 0;
-  };
-  return std::ranges::all_of(filter.all_of, has_tag) &&
-         (filter.any_of.empty() || std::ranges::any_of(filter.any_of, has_tag)) &&
-         std::ranges::none_of(filter.none_of, has_tag);
-}
-
 }  // namespace
 
 std::vector<float> MakeGaussianVector(uint32_t dimension, uint64_t seed) {
@@ -101,6 +92,15 @@ float ComputeQueryScore(Metric metric, const SearchQuery& query, std::span<const
     score = std::max(score, ComputeScore(metric, vector, item));
   }
   return score;
+}
+
+bool PassesFilter(const TestItem& item, const TagFilter& filter) {
+  const auto has_tag = [&](const std::string& tag) {
+    return std::ranges::count(item.tags, tag) > 0;
+  };
+  return std::ranges::all_of(filter.all_of, has_tag) &&
+         (filter.any_of.empty() || std::ranges::any_of(filter.any_of, has_tag)) &&
+         std::ranges::none_of(filter.none_of, has_tag);
 }
 
 SearchResult SearchByBruteForce(Metric metric, std::span<const TestItem> items,

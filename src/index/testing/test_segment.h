@@ -47,6 +47,9 @@ double ComputeReferenceScore(Metric metric, std::span<const float> query,
 // Returns the maximum over the vectors of `query`.
 float ComputeQueryScore(Metric metric, const SearchQuery& query, std::span<const float> item);
 
+// Checks only the tags.
+bool PassesFilter(const TestItem& item, const TagFilter& filter);
+
 // Applies ComputeScore to all `items` that `query` admits, and sorts them. Ignores the query's
 // segments.
 SearchResult SearchByBruteForce(Metric metric, std::span<const TestItem> items,

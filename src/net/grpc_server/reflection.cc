@@ -14,9 +14,17 @@ using grpc::reflection::v1::ServerReflectionResponse;
 
 struct Descriptions {
   std::vector<const ServiceDescriptor*> services;
-  // The serialized files of `services`, which import nothing.
+  // The serialized files of `services`, and those that they import.
   std::map<const FileDescriptor*, std::string> files;
 };
+
+void AddFile(const FileDescriptor* file, Descriptions& descriptions) {
+  google::protobuf::FileDescriptorProto message;
+  file->CopyTo(&message);
+  file->CopyJsonNameTo(&message);
+  descriptions.files[file] = message.SerializeAsString();
+  for (int i = 0; i < file->dependency_count(); ++i) AddFile(file->dependency(i), descriptions);
+}
 
 void DescribeFile(const Descriptions& descriptions, const FileDescriptor* file,
                   ServerReflectionResponse& response) {
@@ -57,12 +65,7 @@ absl::Status AnswerRequest(const Descriptions& descriptions, const Request& requ
 void AddReflectionMethods(const std::vector<const ServiceDescriptor*>& services,
                           MethodTable& methods) {
   Descriptions descriptions = {services};
-  for (const ServiceDescriptor* service : services) {
-    google::protobuf::FileDescriptorProto file;
-    service->file()->CopyTo(&file);
-    service->file()->CopyJsonNameTo(&file);
-    descriptions.files[service->file()] = file.SerializeAsString();
-  }
+  for (const ServiceDescriptor* service : services) AddFile(service->file(), descriptions);
   for (const char* version : {"v1", "v1alpha"}) {
     methods[fmt::format("/grpc.reflection.{}.ServerReflection/ServerReflectionInfo", version)] = {
         .kind = MethodKind::kBidirectional,

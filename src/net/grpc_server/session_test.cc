@@ -214,7 +214,7 @@ TEST_F(SessionWindowTest, WindowOfASlowLinkHoldsLessThanOneSecondOfData) {
   EXPECT_GT(credit_bytes_, NGHTTP2_INITIAL_CONNECTION_WINDOW_SIZE);
 }
 
-// An expected failure; see "Known issues" in README.md.
+// An expected failure; see docs/known-issues.md.
 TEST_F(SessionWindowTest, NewConnectionAcceptsALargeUploadInOneRoundTrip) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(credit_bytes_, 1 << 20), "credit_bytes_");
 }

@@ -53,12 +53,12 @@ struct LoopConnections {
   void EvictConnection() {
     const auto sample_end =
         std::next(connections.begin(), std::min(kEvictionSampleCount, connections.size()));
-    const auto victim = std::ranges::min_element(connections.begin(), sample_end, {},
-                                                 &ClientConnection::GetLastQueryTime);
-    // Moves the connections before `victim` to the end, so that the next sample has other ones.
-    connections.splice(connections.end(), connections, connections.begin(), victim);
+    const auto evicted = std::ranges::min_element(connections.begin(), sample_end, {},
+                                                  &ClientConnection::GetLastQueryTime);
+    // Moves the connections before `evicted` to the end, so that the next sample has other ones.
+    connections.splice(connections.end(), connections, connections.begin(), evicted);
     CountDisconnect(DisconnectReason::kLimit);
-    std::shared_ptr(*victim)->CloseSocket();
+    std::shared_ptr(*evicted)->CloseSocket();
   }
 
   size_t GetConnectionCount() const { return connection_count; }

@@ -28,7 +28,7 @@ class MemoryBudget {
 };
 
 // The share of a budget that one connection or one call holds. It may grow only to twice what it
-// leaves free, so large holders are refused first and cannot take the room of smaller ones.
+// leaves free, so large holders are refused first and cannot take the memory of smaller ones.
 // Not thread-safe.
 class MemoryReservation {
  public:

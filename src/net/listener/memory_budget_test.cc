@@ -9,7 +9,7 @@ namespace {
 
 constexpr size_t kMebibyte = 1 << 20;
 
-TEST(MemoryBudgetTest, LargeHoldersLeaveRoomForSmallOnes) {
+TEST(MemoryBudgetTest, LargeHoldersLeaveMemoryForSmallOnes) {
   MemoryBudget budget(100 * kMebibyte);
   std::list<MemoryReservation> holders;
   while (holders.emplace_back(budget).Resize(20 * kMebibyte).ok()) {

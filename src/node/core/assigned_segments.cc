@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <set>
 
-#include "manifest/shard_order.h"
+#include "cluster/shard_order.h"
 
 namespace lockstep::node {
 namespace {
@@ -17,7 +17,7 @@ std::vector<int> OrderShards(const internal::VersionEntry& version) {
       std::ranges::any_of(version.segments(), &internal::SegmentEntry::merged_size_bytes);
   std::vector<int> shards(shard_count);
   for (int shard = 0; shard < shard_count; ++shard) {
-    shards[is_merged ? manifest::GetShardPosition(shard, shard_count) : shard] = shard;
+    shards[is_merged ? cluster::GetShardPosition(shard, shard_count) : shard] = shard;
   }
   return shards;
 }

@@ -6,7 +6,7 @@
 namespace lockstep::node {
 namespace {
 
-// Leaves room for filters, a larger k and a second pass.
+// Leaves a margin for filters, a larger k and a second pass.
 constexpr double kLimitFactor = 8;
 // A cheaper search delays no other more than a further frame does.
 constexpr uint64_t kMinLimit = 1'000'000;

@@ -27,10 +27,11 @@ std::optional<RetainedBlobs> DiskRetention::ListRetainedBlobs(const internal::Ro
     retained.digests.insert(version->manifest().digest());
     for (const auto& segment : version->segments()) retained.digests.insert(segment.digest());
   }
-  // Outside a rollout, an active segment that is not assigned has moved to another node for good.
+  // Outside a rollout, an active segment that is not assigned has moved to another node
+  // permanently.
   const std::vector<cluster::Alias> aliases = cluster::ListAliases(table);
   for (const cluster::Alias& alias : aliases) {
-    if (alias.HasNext() || alias.HasPrevious()) continue;
+    if (alias.HasStaged() || alias.HasPrevious()) continue;
     for (const auto& segment : alias.GetActive().segments())
       retained.digests.erase(segment.digest());
   }

@@ -47,7 +47,7 @@ TEST_F(DiskRetentionTest, KeepsTheActiveVersionAndTheOneBefore) {
 
 TEST_F(DiskRetentionTest, RolloutKeepsTrimmedReplicasForAnAbort) {
   ActivateVersion("a");
-  EditNext(table_) = MakeVersionEntry("b", {100, 100});
+  EditStaged(table_) = MakeVersionEntry("b", {100, 100});
   AssignSegments(table_, {"b0"});
   EXPECT_THAT(retention_.ListRetainedBlobs(table_)->digests, testing::IsSupersetOf({"a0", "b0"}));
 }

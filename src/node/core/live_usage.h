@@ -5,10 +5,12 @@
 namespace lockstep::node {
 
 // What loads, replays and compactions leave free for the admitted writes that have not arrived.
-inline uint64_t GetWriteRoomBytes(uint64_t live_bytes) { return live_bytes / 8; }
+inline uint64_t GetWriteHeadroomBytes(uint64_t live_bytes) { return live_bytes / 8; }
 
 // The memory of a node's changes.
 struct LiveUsage {
+  uint64_t GetServingBytes() const { return size_bytes - replaying_bytes; }
+
   uint64_t size_bytes = 0;
   // The part of `size_bytes` in replicas that are catching up.
   uint64_t replaying_bytes = 0;

@@ -5,8 +5,8 @@
 #include <string_view>
 
 #include "absl/container/flat_hash_map.h"
+#include "cluster/shard_order.h"
 #include "cluster/table.h"
-#include "manifest/shard_order.h"
 
 namespace lockstep::node {
 namespace {
@@ -46,7 +46,7 @@ std::vector<std::vector<uint32_t>> DivideShards(const internal::RoutingTable& ta
   const std::vector<uint32_t> shards = ListHeldShards(node, shard_map);
   std::map<uint32_t, std::vector<std::string_view>> subset_holders;
   const bool is_in_use =
-      !cluster::ContainsManifest(table.next_versions(), version.manifest().digest());
+      !cluster::ContainsManifest(table.staged_versions(), version.manifest().digest());
   for (const internal::NodeEntry& other : table.nodes()) {
     const std::vector<uint32_t> subset =
         ListHeldShards(other, shard_map, /*only_routable=*/is_in_use && &other != &node);
@@ -99,12 +99,33 @@ bool WaitsForLoads(const MergeGroup& group, const internal::RoutingTable& table,
   return sole_digests.empty() || std::ranges::any_of(sole_digests, is_loading);
 }
 
+// Evicts the fewest of `staged_digests` that leave memory for `required_bytes` of lists, once
+// `yielded_bytes` of other lists are dropped. Returns false, and evicts none, if that is no replica
+// or if all are too few.
+bool EvictForReplacement(const std::vector<std::string>& staged_digests, uint64_t required_bytes,
+                         uint64_t yielded_bytes, Reconciler& reconciler) {
+  Reconciler trial = reconciler;
+  trial.ReleaseMergedBytes(yielded_bytes);
+  const auto has_free_memory = [&] {
+    return trial.HasMemoryForMerge(required_bytes, /*frees_memory=*/true);
+  };
+  std::vector<std::string> evicted_digests;
+  for (const std::string& digest : staged_digests) {
+    if (has_free_memory() || !trial.EvictReplica(digest)) continue;
+    trial.ReleaseReplica(digest, absl::OkStatus(), {});
+    evicted_digests.push_back(digest);
+  }
+  if (!has_free_memory()) return false;
+  for (const std::string& digest : evicted_digests) reconciler.EvictReplica(digest);
+  return !evicted_digests.empty();
+}
+
 }  // namespace
 
 bool IsStaged(const internal::RoutingTable& table, const std::string& digest) {
   for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
     if (std::ranges::count(version->segments(), digest, &internal::SegmentEntry::digest) > 0)
-      return cluster::ContainsManifest(table.next_versions(), version->manifest().digest());
+      return cluster::ContainsManifest(table.staged_versions(), version->manifest().digest());
   }
   return false;
 }
@@ -125,7 +146,7 @@ std::vector<MergeGroup> ListMergeGroups(const internal::RoutingTable& table,
         const internal::SegmentEntry& segment = version->segments(static_cast<int>(shard));
         if (segment.merged_size_bytes() == 0 || !listed_digests.insert(segment.digest()).second)
           continue;
-        parts[manifest::GetShardPosition(shard, shard_count) * parts.size() / shard_count].emplace(
+        parts[cluster::GetShardPosition(shard, shard_count) * parts.size() / shard_count].emplace(
             segment.digest(), segment.merged_size_bytes());
       }
       AppendGroups(std::move(parts), max_size, groups);
@@ -150,15 +171,18 @@ MergePlanner::Actions MergePlanner::PlanMerges(const internal::RoutingTable& tab
 
   MergeGroup held_segments;
   for (MergeGroup group : groups) held_segments.merge(group);
-  // The memory of a draining replica may make room for the merge.
+  // The memory of a draining replica may suffice for the merge.
   const bool is_draining = std::ranges::any_of(lists_, [&](const Lists& lists) {
     return !std::ranges::includes(held_segments, lists.live_segments);
   });
   const bool is_waiting = running_merge_ || IsReleasingMemory(reconciler);
-  // The next version cannot be activated while this node lacks one of its segments.
-  const bool is_staging = std::ranges::any_of(held_segments, [&](const auto& segment) {
-    return reconciler.GetState(segment.first) != internal::REPLICA_STATE_WARM &&
-           IsStaged(table, segment.first);
+  std::vector<std::string> staged_digests;
+  std::ranges::copy_if(held_segments | std::views::keys, std::back_inserter(staged_digests),
+                       [&](const std::string& digest) { return IsStaged(table, digest); });
+  // The staged version cannot be activated while this node lacks one of its segments or their
+  // lists.
+  const bool is_staging = std::ranges::any_of(staged_digests, [&](const std::string& digest) {
+    return reconciler.GetState(digest) != internal::REPLICA_STATE_WARM || IsAwaitingMerge(digest);
   });
   const auto get_staged_bytes = [&](const Lists& lists) {
     return lists.is_staged && (is_staging || !lists.matches_group) ? lists.size_bytes : 0;
@@ -168,10 +192,13 @@ MergePlanner::Actions MergePlanner::PlanMerges(const internal::RoutingTable& tab
 
   // A load or a staged merge would take the memory that replaces lists in use.
   bool is_replacing = false;
+  // Of a replacement that removes segments from the lists.
+  std::optional<uint64_t> trimmed_bytes;
   for (const PendingGroup& group : pending_groups) {
+    if (group.freed_bytes > group.required_bytes) trimmed_bytes = group.required_bytes;
     const uint64_t size_bytes = group.required_bytes - std::min(group.required_bytes, staged_bytes);
-    if (group.frees_memory && (is_waiting || is_draining ||
-                               reconciler.HasRoomForMerge(size_bytes, /*frees_memory=*/true))) {
+    if (group.FreesMemory() && (is_waiting || is_draining ||
+                                reconciler.HasMemoryForMerge(size_bytes, /*frees_memory=*/true))) {
       reconciler.DeferMerge(group.required_bytes);
       is_replacing = true;
     }
@@ -195,11 +222,13 @@ MergePlanner::Actions MergePlanner::PlanMerges(const internal::RoutingTable& tab
   }
   std::erase_if(pending_groups, [](const PendingGroup& group) { return group.segments.empty(); });
   CountRequiredBytes(pending_groups);
-  if (lacks_memory() && !StartMerge(pending_groups, reconciler, actions) && !is_draining) {
-    DropLargestLists(
-        [](const Lists& lists) { return lists.size_bytes - SumBytes(lists.live_segments); },
-        actions);
+  if (!lacks_memory() || StartMerge(pending_groups, reconciler, actions) || is_draining ||
+      (is_staging && trimmed_bytes &&
+       EvictForReplacement(staged_digests, *trimmed_bytes, staged_bytes, reconciler))) {
+    return actions;
   }
+  DropLargestLists(
+      [](const Lists& lists) { return lists.size_bytes - SumBytes(lists.live_segments); }, actions);
   return actions;
 }
 
@@ -214,6 +243,7 @@ std::vector<MergePlanner::PendingGroup> MergePlanner::MatchGroups(
   }
   if (running_merge_) EraseUnlessWarm(reconciler, running_merge_->live_segments);
   awaiting_digests_.clear();
+  incomplete_group_digests_.clear();
   std::vector<PendingGroup> pending_groups;
   for (const MergeGroup& group : groups) {
     MergeGroup warm_segments = group;
@@ -224,9 +254,11 @@ std::vector<MergePlanner::PendingGroup> MergePlanner::MatchGroups(
     if (const auto match = std::ranges::find_if(lists_, matches); match != lists_.end()) {
       match->matches_group = true;
     } else if (!warm_segments.empty()) {
-      for (const auto& [digest, size_bytes] : warm_segments) awaiting_digests_.insert(digest);
-      if ((running_merge_ && matches(*running_merge_)) ||
-          WaitsForLoads(group, table, node_name, reconciler)) {
+      const auto digests = warm_segments | std::views::keys;
+      awaiting_digests_.insert(digests.begin(), digests.end());
+      if (running_merge_ && matches(*running_merge_)) continue;
+      if (WaitsForLoads(group, table, node_name, reconciler)) {
+        incomplete_group_digests_.insert(digests.begin(), digests.end());
         continue;
       }
       pending_groups.push_back({std::move(warm_segments), IsStaged(table, group.begin()->first)});
@@ -258,16 +290,15 @@ void MergePlanner::CountRequiredBytes(std::vector<PendingGroup>& groups) const {
   };
   for (PendingGroup& group : groups) {
     group.required_bytes = SumBytes(group.segments);
-    uint64_t freed_bytes = 0;
+    group.freed_bytes = 0;
     for (const Lists& lists : lists_) {
       if (!replaces(group, lists)) continue;
-      freed_bytes += lists.is_staged ? 0 : lists.size_bytes;
+      group.freed_bytes += lists.is_staged ? 0 : lists.size_bytes;
       for (const PendingGroup& other : groups) {
         if (&other != &group && replaces(other, lists))
           group.required_bytes += SumBytes(other.segments);
       }
     }
-    group.frees_memory = freed_bytes >= group.required_bytes;
   }
 }
 
@@ -275,8 +306,8 @@ bool MergePlanner::StartMerge(const std::vector<PendingGroup>& groups, Reconcile
                               Actions& actions) {
   for (const PendingGroup& group : groups) {
     const uint64_t size_bytes = SumBytes(group.segments);
-    if (!reconciler.HasRoomForMerge(group.required_bytes, group.frees_memory) ||
-        !reconciler.ReserveMergedBytes(size_bytes, group.frees_memory)) {
+    if (!reconciler.HasMemoryForMerge(group.required_bytes, group.FreesMemory()) ||
+        !reconciler.ReserveMergedBytes(size_bytes, group.FreesMemory())) {
       continue;
     }
     actions.merge = {++merge_count_, group.segments, size_bytes};

@@ -17,7 +17,7 @@ namespace lockstep::node {
 // The segments of one index::MergedLists: by digest, the bytes that each adds.
 using MergeGroup = std::map<std::string, uint64_t>;
 
-// Returns whether only the next version lists the segment, so that no query searches it yet.
+// Returns whether only the staged version lists the segment, so that no query searches it yet.
 bool IsStaged(const internal::RoutingTable& table, const std::string& digest);
 
 // Divides the segments that are assigned to the node, and are not draining, into groups. Each
@@ -31,12 +31,14 @@ std::vector<MergeGroup> ListMergeGroups(const internal::RoutingTable& table,
 // Decides which merged lists a node builds and drops. A group is merged once none of its segments
 // is still loading, one group at a time. The lists that it replaces stay in use meanwhile, because
 // a segment without lists costs about 16 times as much. A replacement that needs no more memory
-// than the old lists goes before loads and before the lists of the next version, which no query
-// searches. If the memory limit has no room for a merge, and no memory is being released, the
+// than the old lists goes before loads and before the lists of the staged version, which no query
+// searches. If a merge would exceed the memory limit, and no memory is being released, the
 // planner takes the first possible step of these:
-//  1. Drop lists of the next version that are outdated, or whose memory such a replacement needs.
-//  2. Merge only the segments without lists. The whole group is merged once there is room.
-//  3. Drop the lists with the most bytes of segments that they no longer serve.
+//  1. Drop lists of the staged version that are outdated, or whose memory such a replacement needs.
+//  2. Merge only the segments without lists. The whole group is merged once it fits.
+//  3. Evict replicas of the staged version, if that frees the memory to replace the lists of
+//  step 4.
+//  4. Drop the lists with the most bytes of segments that they no longer serve.
 //
 // No I/O, no clock. Not thread-safe.
 class MergePlanner {
@@ -55,7 +57,7 @@ class MergePlanner {
     std::vector<uint64_t> dropped_ids;
   };
 
-  // Call before every reconciliation, whose loads then leave room for the merges, and after it.
+  // Call before every reconciliation, whose loads then leave memory for the merges, and after it.
   Actions PlanMerges(const internal::RoutingTable& table, const std::string& node_name,
                      Reconciler& reconciler, TimePoint now);
   void FinishMerge(bool succeeded, TimePoint now);
@@ -64,6 +66,10 @@ class MergePlanner {
   // Returns whether the segment has no lists, and the last plan expects to merge it.
   bool IsAwaitingMerge(const std::string& digest) const {
     return awaiting_digests_.contains(digest);
+  }
+  // Returns whether the segment is warm, and the merge of its group waits for other segments.
+  bool IsAwaitingLoads(const std::string& digest) const {
+    return incomplete_group_digests_.contains(digest);
   }
 
  private:
@@ -75,7 +81,7 @@ class MergePlanner {
     MergeGroup live_segments;
     // Whether the lists hold exactly the warm segments of a group.
     bool matches_group = false;
-    // Whether only the next version lists their segments.
+    // Whether only the staged version lists their segments.
     bool is_staged = false;
   };
   // A group that has no matching lists, and is ready to be merged.
@@ -85,8 +91,10 @@ class MergePlanner {
     // Of all pending groups that must be merged before the lists that this one replaces can be
     // dropped, itself included.
     uint64_t required_bytes = 0;
-    // Whether those lists are in use, and have at least `required_bytes`.
-    bool frees_memory = false;
+    // Of those of them that are in use.
+    uint64_t freed_bytes = 0;
+
+    bool FreesMemory() const { return freed_bytes >= required_bytes; }
   };
 
   // Sets `awaiting_digests_` to the warm segments of the groups that match no lists.
@@ -111,6 +119,7 @@ class MergePlanner {
   uint64_t merge_count_ = 0;
   TimePoint retry_time_;
   std::set<std::string> awaiting_digests_;
+  std::set<std::string> incomplete_group_digests_;
 };
 
 }  // namespace lockstep::node

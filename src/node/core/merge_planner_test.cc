@@ -1,8 +1,9 @@
 #include "node/core/merge_planner.h"
 
+#include "change_log/writer/memory_admission.h"
+#include "cluster/shard_order.h"
 #include "cluster/testing/default_alias.h"
 #include "common/testing/assertions.h"
-#include "manifest/shard_order.h"
 #include "node/testing/test_table.h"
 
 namespace lockstep::node {
@@ -38,7 +39,7 @@ TEST(MergeGroupsTest, LargeVersionsAreDividedAtTheBoundariesOfShardGroups) {
   const auto list_groups = [&](const auto& is_assigned) {
     std::vector<std::string> digests;
     for (int shard = 0; shard < 48; ++shard) {
-      if (is_assigned(manifest::GetShardPosition(shard, 48)))
+      if (is_assigned(cluster::GetShardPosition(shard, 48)))
         digests.push_back(fmt::format("a{}", shard));
     }
     AssignSegments(table, digests);
@@ -54,9 +55,9 @@ TEST(MergeGroupsTest, LargeVersionsAreDividedAtTheBoundariesOfShardGroups) {
 TEST(MergeGroupsTest, ARefreshAddsAGroupOfItsOwnSegments) {
   internal::RoutingTable table;
   EditActive(table) = MakeMergeableVersion("a", 4);
-  EditNext(table) = GetActive(table);
-  EditNext(table).mutable_segments(0)->set_digest("r0");
-  EditNext(table).mutable_segments(1)->set_digest("r1");
+  EditStaged(table) = GetActive(table);
+  EditStaged(table).mutable_segments(0)->set_digest("r0");
+  EditStaged(table).mutable_segments(1)->set_digest("r1");
   AssignSegments(table, {"a0", "a1", "a2", "r0", "r1"});
   EXPECT_THAT(ListMergeGroups(table, kTestNodeName),
               ElementsAre(SizeIs(3), ElementsAre(Key("r0"), Key("r1"))));
@@ -77,7 +78,7 @@ class MergePlannerTest : public testing::Test {
  protected:
   MergePlannerTest() {
     EditActive(table_) = MakeMergeableVersion("a", 4);
-    EditNext(table_) = MakeMergeableVersion("b", 4);
+    EditStaged(table_) = MakeMergeableVersion("b", 4);
   }
 
   MergePlanner::Actions RunStep() {
@@ -120,8 +121,10 @@ TEST_F(MergePlannerTest, MergesOnceWhenNoSegmentIsStillLoading) {
   SetWarm({"a0", "a1", "a2"});
   EXPECT_FALSE(RunStep().merge);
   EXPECT_TRUE(planner_.IsAwaitingMerge("a0"));
+  EXPECT_TRUE(planner_.IsAwaitingLoads("a0"));
   reconciler_.ReleaseReplica("a3", absl::UnavailableError("store down"), now_);
   EXPECT_EQ(RunStep().merge.value().size_bytes, 30);
+  EXPECT_FALSE(planner_.IsAwaitingLoads("a0"));
   EXPECT_FALSE(RunStep().merge);
   planner_.FinishMerge(true, now_);
   EXPECT_FALSE(RunStep().merge);
@@ -185,7 +188,7 @@ TEST_F(MergePlannerTest, AFullNodeMergesAddedSegmentsApartUntilTheWholeGroupFits
   EXPECT_THAT(RunStep().dropped_ids, ElementsAre(2, 1));
 }
 
-TEST_F(MergePlannerTest, AFullNodeDropsListsOfTheNextVersionToMergeItWhole) {
+TEST_F(MergePlannerTest, AFullNodeDropsListsOfTheStagedVersionToMergeItWhole) {
   LoadAndMerge({"b0", "b1"});
   AssignSegments(table_, {"b0", "b1", "b2", "b3"});
   RunStep();
@@ -210,7 +213,7 @@ TEST_F(MergePlannerTest, ASegmentThatIsLoadedAgainIsMergedAgain) {
 TEST_F(MergePlannerTest, DropsListsInUseOnlyIfASegmentCannotBeMergedOtherwise) {
   // The 40 bytes that unloading a segment frees are too few for the lists of the other three.
   EditActive(table_) = MakeMergeableVersion("a", 4, /*merged_bytes=*/60);
-  EditNext(table_) = MakeMergeableVersion("b", 4, /*merged_bytes=*/60);
+  EditStaged(table_) = MakeMergeableVersion("b", 4, /*merged_bytes=*/60);
   LoadAndMerge({"a0", "a1", "a2", "a3"});
   AssignSegments(table_, {"a0", "a1", "a2", "b0"});
   EXPECT_THAT(RunStep().dropped_ids, IsEmpty());
@@ -224,7 +227,7 @@ TEST_F(MergePlannerTest, DropsListsInUseOnlyIfASegmentCannotBeMergedOtherwise) {
 TEST_F(MergePlannerTest, AFullNodeDropsTheListsOfOneGroupAtATime) {
   EditActive(table_) = MakeMergeableVersion("a", 2, /*merged_bytes=*/80);
   EditPrevious(table_) = MakeMergeableVersion("c", 2, /*merged_bytes=*/80);
-  EditNext(table_) = MakeMergeableVersion("b", 2, /*merged_bytes=*/80);
+  EditStaged(table_) = MakeMergeableVersion("b", 2, /*merged_bytes=*/80);
   LoadAndMerge({"a0", "a1"});
   LoadAndMerge({"a0", "a1", "c0", "c1"});
   AssignSegments(table_, {"a0", "c0", "b0", "b1"});
@@ -244,11 +247,13 @@ TEST_F(MergePlannerTest, AFullNodeDropsTheListsOfOneGroupAtATime) {
 class MergePlannerRolloutTest : public testing::Test {
  protected:
   static constexpr uint64_t kMiB = 1 << 20;
+  // The leader's estimate for the writes of one second.
+  static constexpr uint64_t kWriteBytes = 10 * kMiB;
 
   MergePlannerRolloutTest() {
     for (const auto& [name, version] :
-         {std::pair{"a", &EditActive(table_)}, {"b", &EditNext(table_)}}) {
-      *version = MakeVersionEntry(name, std::vector<uint64_t>(6, 248 * kMiB));
+         {std::pair{"a", &EditActive(table_)}, {"b", &EditStaged(table_)}}) {
+      *version = MakeVersionEntry(name, std::vector<uint64_t>(18, 248 * kMiB));
       for (auto& segment : *version->mutable_segments()) segment.set_merged_size_bytes(86 * kMiB);
     }
     AssignSegments(table_, {"a0", "a1", "a2", "a3", "a4", "a5", "b0", "b1"});
@@ -285,6 +290,12 @@ class MergePlannerRolloutTest : public testing::Test {
       const ReconcileActions actions = reconciler_.ReconcileReplicas(table_, {});
       std::ranges::copy(actions.unloaded_digests, std::back_inserter(unloading_digests_));
       PlanMerges();
+      internal::NodeReport report;
+      reconciler_.FillReport(report);
+      const uint64_t margin_bytes = change_log::GetLiveMarginBytes(report.live_bytes());
+      EXPECT_LE(report.index_bytes() + margin_bytes + kWriteBytes,
+                report.index_memory_limit_bytes())
+          << "writes are refused in step " << step;
       for (const std::string& digest : serving_digests) {
         if (!HasLists(digest)) unmerged_digests.insert(digest);
       }
@@ -319,6 +330,27 @@ TEST_F(MergePlannerRolloutTest, ActiveSegmentsKeepTheirListsWhenOneShardIsEvicte
   AssignSegments(table_, {"a0", "a1", "a2", "a3", "a4", "b0", "b1", "b2"});
   EXPECT_THAT(RunSteps(serving_digests), IsEmpty());
   EXPECT_THAT(RunSteps({"a0", "a1", "a2", "a3", "a4", "b0", "b1", "b2"}), IsEmpty());
+}
+
+TEST_F(MergePlannerRolloutTest, StagedReplicasAreEvictedToReplaceTheListsOfFifteenOfSixteenShards) {
+  reconciler_ = Reconciler(kTestNodeName, 7500 * kMiB, /*fetch_concurrency=*/4);
+  planner_ = {};
+  lists_.clear();
+  reconciler_.SetLiveUsage({.size_bytes = 80 * kMiB}, {});
+  const auto list_digests = [](int active_count, int staged_count) {
+    std::vector<std::string> digests;
+    digests.reserve(active_count + staged_count);
+    for (int shard = 0; shard < active_count; ++shard) digests.push_back(fmt::format("a{}", shard));
+    for (int shard = 0; shard < staged_count; ++shard) digests.push_back(fmt::format("b{}", shard));
+    return digests;
+  };
+  AssignSegments(table_, list_digests(16, 6));
+  RunSteps({});
+  ASSERT_THAT(ListGroupSizes(), ElementsAre(16, 6));
+  // The new lists need 1,290 MiB. The eviction and the staged lists leave 916 MiB for them.
+  AssignSegments(table_, list_digests(15, 7));
+  EXPECT_THAT(RunSteps(list_digests(15, 0)), IsEmpty());
+  EXPECT_THAT(ListGroupSizes(), ElementsAre(15, 7));
 }
 
 TEST_F(MergePlannerRolloutTest, WholeNodeDividesItsListsLikeItsTrimmedMirrorsBeforeItLoads) {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "change_log/memory_admission.h"
+#include "change_log/writer/memory_admission.h"
 #include "cluster/table.h"
 #include "node/core/segment_sources.h"
 
@@ -35,8 +35,8 @@ ReconcileActions Reconciler::ReconcileReplicas(const internal::RoutingTable& tab
   table_number_ = table.number();
   const internal::NodeEntry* entry = cluster::FindNode(table, node_name_);
   if (entry == nullptr) return {};
-  ReconcileActions actions;
-  actions.unloaded_digests = UnloadUnassigned(*entry);
+  UnloadUnassigned(*entry);
+  ReconcileActions actions = {.unloaded_digests = std::exchange(evicted_digests_, {})};
   const auto has_failed = [this](const std::string& digest, const std::string& manifest_digest) {
     const auto replica = replicas_.find(digest);
     return replica != replicas_.end() &&
@@ -62,8 +62,8 @@ ReconcileActions Reconciler::ReconcileReplicas(const internal::RoutingTable& tab
   const bool is_releasing =
       IsUnloading() || std::ranges::any_of(entry->assignments(), &internal::Assignment::draining);
   actions.loads = StartLoads(std::move(candidates), is_releasing, now);
-  for (const internal::VersionEntry& next : table.next_versions())
-    staged_manifest_digests_[next.alias()] = next.manifest().digest();
+  for (const internal::VersionEntry& staged : table.staged_versions())
+    staged_manifest_digests_[staged.alias()] = staged.manifest().digest();
   for (LoadAction& load : actions.loads) load.repair = load.repair && !IsRestoration(table, load);
   return actions;
 }
@@ -77,20 +77,26 @@ bool Reconciler::IsRestoration(const internal::RoutingTable& table, const LoadAc
          CountServingPeers(table, node_name_, load.segment.digest()) >= kRedundantReplicaCount;
 }
 
-std::vector<std::string> Reconciler::UnloadUnassigned(const internal::NodeEntry& entry) {
+void Reconciler::UnloadUnassigned(const internal::NodeEntry& entry) {
   const AssignmentMap assignments = IndexAssignments(entry);
   std::erase_if(replicas_, [&](const auto& item) {
     return !item.second.reserved_bytes && !assignments.contains(item.first);
   });
-  std::vector<std::string> digests;
-  for (auto& [digest, replica] : replicas_) {
-    if (assignments.contains(digest) || replica.state == internal::REPLICA_STATE_UNLOADING)
-      continue;
-    replica.state = internal::REPLICA_STATE_UNLOADING;
-    replica.error.clear();
-    digests.push_back(digest);
+  for (const auto& [digest, replica] : replicas_) {
+    if (!assignments.contains(digest)) EvictReplica(digest);
   }
-  return digests;
+}
+
+bool Reconciler::EvictReplica(const std::string& digest) {
+  const auto found = replicas_.find(digest);
+  if (found == replicas_.end() || !found->second.reserved_bytes ||
+      found->second.state == internal::REPLICA_STATE_UNLOADING) {
+    return false;
+  }
+  found->second.state = internal::REPLICA_STATE_UNLOADING;
+  found->second.error.clear();
+  evicted_digests_.push_back(digest);
+  return true;
 }
 
 // A refresh keeps a segment loaded, but gives it other id overrides.
@@ -138,21 +144,21 @@ std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidate
     }
     if (!replica.backoff) replica.error.clear();
     if (deferred_bytes > 0 &&
-        CountIndexBytes(size_bytes, merged_bytes, deferred_bytes) + CountChangeRoom() >
+        CountIndexBytes(size_bytes, merged_bytes, deferred_bytes) + GetChangeHeadroomBytes() >
             limit_bytes_) {
       continue;
     }
     // The changes may outgrow any plan, so a load lets them grow only if memory can be freed.
     if (const uint64_t index_bytes = CountIndexBytes(size_bytes, merged_bytes, 0);
-        index_bytes + CountChangeRoom() > limit_bytes_) {
+        index_bytes + GetChangeHeadroomBytes() > limit_bytes_) {
       const bool has_surplus_lists = index_bytes > reserved_bytes_ + size_bytes;
       is_blocked_by_merged_lists_ |= has_surplus_lists;
       if (is_releasing || has_surplus_lists) continue;
-      const uint64_t room_bytes = GetWriteRoomBytes(live_.size_bytes);
-      if (index_bytes + live_.size_bytes + room_bytes > limit_bytes_) {
+      const uint64_t write_headroom_bytes = GetWriteHeadroomBytes(live_.size_bytes);
+      if (index_bytes + live_.size_bytes + write_headroom_bytes > limit_bytes_) {
         replica.error = fmt::format("waiting for {} bytes beside {} bytes of changes", size_bytes,
                                     live_.size_bytes);
-        RecordShortage(live_.replaying_bytes + room_bytes, now);
+        RecordShortage(live_.replaying_bytes + write_headroom_bytes, now);
         continue;
       }
     }
@@ -183,6 +189,7 @@ void Reconciler::ReleaseReplica(const std::string& digest, const absl::Status& c
   reserved_bytes_ -= *std::exchange(replica.reserved_bytes, std::nullopt);
   merged_share_bytes_ -= replica.merged_share_bytes;
   if (replica.state == internal::REPLICA_STATE_UNLOADING) {
+    std::erase(evicted_digests_, digest);
     replicas_.erase(digest);
     return;
   }
@@ -224,18 +231,15 @@ uint64_t Reconciler::CountIndexBytes(uint64_t added_bytes, uint64_t added_share_
          share_bytes;
 }
 
-bool Reconciler::HasRoomForMerge(uint64_t size_bytes, bool frees_memory) const {
-  // Lists beyond the shares leave room for the changes: to double, unless the lists free memory.
-  const uint64_t room_bytes =
-      frees_memory
-          ? std::min(CountChangeRoom(), live_.size_bytes + GetWriteRoomBytes(live_.size_bytes))
-          : CountChangeRoom();
-  const uint64_t usable_bytes = limit_bytes_ - std::min(limit_bytes_, room_bytes);
+bool Reconciler::HasMemoryForMerge(uint64_t size_bytes, bool frees_memory) const {
+  const uint64_t write_headroom_bytes =
+      frees_memory ? GetTransientHeadroomBytes() : GetChangeHeadroomBytes();
+  const uint64_t usable_bytes = limit_bytes_ - std::min(limit_bytes_, write_headroom_bytes);
   return CountIndexBytes(0, 0, size_bytes) <= std::max(usable_bytes, reserved_bytes_);
 }
 
 bool Reconciler::ReserveMergedBytes(uint64_t size_bytes, bool frees_memory) {
-  if (!HasRoomForMerge(size_bytes, frees_memory)) return false;
+  if (!HasMemoryForMerge(size_bytes, frees_memory)) return false;
   merged_bytes_ += size_bytes;
   peak_index_bytes_ = std::max(peak_index_bytes_, CountIndexBytes() + live_.size_bytes);
   return true;
@@ -244,18 +248,26 @@ bool Reconciler::ReserveMergedBytes(uint64_t size_bytes, bool frees_memory) {
 void Reconciler::SetLiveUsage(const LiveUsage& usage, TimePoint now) {
   live_ = usage;
   peak_index_bytes_ = std::max(peak_index_bytes_, CountIndexBytes() + live_.size_bytes);
-  if (now >= shortage_expiry_time_) shortage_bytes_.reset();
+  if (now >= shortage_expiry_time_) shortage_bytes_ = required_live_bytes_ = 0;
+  required_live_bytes_ = std::min(required_live_bytes_, live_.GetServingBytes() + shortage_bytes_);
   if (usage.refused_bytes > 0) RecordShortage(usage.refused_bytes, now);
 }
 
 void Reconciler::RecordShortage(uint64_t size_bytes, TimePoint now) {
-  shortage_bytes_ = std::max(shortage_bytes_.value_or(0), size_bytes);
+  shortage_bytes_ = std::max(shortage_bytes_, size_bytes);
+  required_live_bytes_ = live_.GetServingBytes() + shortage_bytes_;
   shortage_expiry_time_ = now + kFailedRetryDelay;
 }
 
-uint64_t Reconciler::CountChangeRoom() const {
+uint64_t Reconciler::GetChangeHeadroomBytes() const {
   return live_.size_bytes == 0 ? 0
                                : (2 * live_.size_bytes) + (limit_bytes_ / kLimitBytesPerGrowthByte);
+}
+
+uint64_t Reconciler::GetTransientHeadroomBytes() const {
+  if (live_.size_bytes == 0) return 0;
+  return live_.size_bytes + change_log::GetLiveMarginBytes(live_.size_bytes) +
+         (limit_bytes_ / kLimitBytesPerGrowthByte / 2);
 }
 
 bool Reconciler::IsUnloading() const {
@@ -291,7 +303,7 @@ bool Reconciler::IsLoadingVersionInUse(const internal::RoutingTable& table) cons
   uint64_t assigned_bytes = 0;
   for (const LoadAction& candidate : ListCandidates(table, *entry)) {
     // The candidates of the staged version come last.
-    if (cluster::ContainsManifest(table.next_versions(), candidate.manifest.digest())) break;
+    if (cluster::ContainsManifest(table.staged_versions(), candidate.manifest.digest())) break;
     assigned_bytes += candidate.GetIndexBytes();
     const auto found = replicas_.find(candidate.segment.digest());
     if (found == replicas_.end()) return true;
@@ -312,8 +324,7 @@ void Reconciler::FillReport(internal::NodeReport& report) const {
   report.set_live_bytes(live_.size_bytes);
   report.set_live_log_position(live_.log_position);
   report.set_tag_table_bytes(live_.tag_table_bytes);
-  report.set_required_live_bytes(
-      shortage_bytes_ ? live_.size_bytes - live_.replaying_bytes + *shortage_bytes_ : 0);
+  report.set_required_live_bytes(required_live_bytes_);
   report.set_is_memory_full(report.index_bytes() +
                                 change_log::GetLiveMarginBytes(live_.size_bytes) >
                             report.index_memory_limit_bytes());

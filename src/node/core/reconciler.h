@@ -41,6 +41,10 @@ class Reconciler {
   // Unloads nothing if `table` has no entry for this node: its assignment is then unknown.
   ReconcileActions ReconcileReplicas(const internal::RoutingTable& table, TimePoint now);
 
+  // Has the next reconciliation unload an assigned replica, which is loaded again after its
+  // release. Returns false if it has no memory, or is unloading already.
+  bool EvictReplica(const std::string& digest);
+
   // `state` is LOADING, WARMING or WARM. Ignored once the replica is unloading.
   void SetState(const std::string& digest, internal::ReplicaState state);
 
@@ -56,10 +60,11 @@ class Reconciler {
   bool NeedsMemoryHeadroom(TimePoint now) const { return now >= headroom_time_; }
   void SetMemoryHeadroom(uint64_t headroom_bytes, TimePoint now);
 
-  // Merged lists use the shares that the replicas have reserved, and beyond those any free bytes.
+  // Merged lists use the shares that the replicas have reserved, and beyond those the bytes that
+  // the changes do not need.
   // `frees_memory`: the lists replace others of at least their size.
-  bool HasRoomForMerge(uint64_t size_bytes, bool frees_memory) const;
-  // Returns false, and reserves nothing, unless HasRoomForMerge.
+  bool HasMemoryForMerge(uint64_t size_bytes, bool frees_memory) const;
+  // Returns false, and reserves nothing, unless HasMemoryForMerge.
   bool ReserveMergedBytes(uint64_t size_bytes, bool frees_memory = false);
   // The loads of the next reconciliation leave `size_bytes` free.
   void DeferMerge(uint64_t size_bytes) {
@@ -111,13 +116,15 @@ class Reconciler {
   // Returns the bytes of replicas and merged lists, after these additions to the three sums.
   uint64_t CountIndexBytes(uint64_t added_bytes = 0, uint64_t added_share_bytes = 0,
                            uint64_t added_merged_bytes = 0) const;
-  std::vector<std::string> UnloadUnassigned(const internal::NodeEntry& entry);
+  void UnloadUnassigned(const internal::NodeEntry& entry);
   void UpdateReservations(const std::vector<LoadAction>& candidates);
   // `is_releasing`: a replica is draining or unloading.
   std::vector<LoadAction> StartLoads(std::vector<LoadAction> candidates, bool is_releasing,
                                      TimePoint now);
   // The memory that lets the changes double, as a second version's replay makes them, and grow.
-  uint64_t CountChangeRoom() const;
+  uint64_t GetChangeHeadroomBytes() const;
+  // The memory with which the leader admits writes for the duration of one merge.
+  uint64_t GetTransientHeadroomBytes() const;
   void RecordShortage(uint64_t size_bytes, TimePoint now);
   bool IsRestoration(const internal::RoutingTable& table, const LoadAction& load) const;
 
@@ -131,8 +138,11 @@ class Reconciler {
   uint64_t reserved_bytes_ = 0;
   uint64_t merged_share_bytes_ = 0;
   LiveUsage live_;
-  // Set until the expiry of a shortage: what it needed beyond the changes of the serving replicas.
-  std::optional<uint64_t> shortage_bytes_;
+  // Until the expiry of a shortage: what it needed beyond the changes of the serving replicas.
+  uint64_t shortage_bytes_ = 0;
+  // That and those changes. Only a shortage raises it: a finished replay would otherwise count
+  // twice, and make the controller evict its replica.
+  uint64_t required_live_bytes_ = 0;
   TimePoint shortage_expiry_time_;
   // Of the merged lists that exist or are being built.
   uint64_t merged_bytes_ = 0;
@@ -145,6 +155,8 @@ class Reconciler {
   // By alias: the version that this process last saw staged.
   std::map<std::string, std::string> staged_manifest_digests_;
   std::map<std::string, Entry> replicas_;
+  // Since the last reconciliation.
+  std::vector<std::string> evicted_digests_;
 };
 
 }  // namespace lockstep::node

@@ -15,7 +15,7 @@ class ReconcilerTest : public testing::Test {
  protected:
   ReconcilerTest() {
     EditActive(table_) = MakeVersionEntry("a", {100, 100, 100});
-    EditNext(table_) = MakeVersionEntry("b", {100, 100, 100});
+    EditStaged(table_) = MakeVersionEntry("b", {100, 100, 100});
   }
 
   std::vector<std::string> StartLoads() {
@@ -91,6 +91,17 @@ TEST_F(ReconcilerTest, RefusedReplayIsReportedUntilTheRetryDelayEnds) {
   EXPECT_EQ(GetReport().required_live_bytes(), 0);
 }
 
+TEST_F(ReconcilerTest, OnlyAShortageRaisesTheRequiredBytes) {
+  reconciler_.SetLiveUsage({.size_bytes = 30, .refused_bytes = 50}, now_);
+  reconciler_.SetLiveUsage({.size_bytes = 10}, now_);
+  EXPECT_EQ(GetReport().required_live_bytes(), 60);
+  // The repeated replay succeeds.
+  reconciler_.SetLiveUsage({.size_bytes = 55}, now_);
+  EXPECT_EQ(GetReport().required_live_bytes(), 60);
+  reconciler_.SetLiveUsage({.size_bytes = 55, .refused_bytes = 50}, now_);
+  EXPECT_EQ(GetReport().required_live_bytes(), 105);
+}
+
 TEST_F(ReconcilerTest, LoadWaitsForTheMemoryOfChangesWhileAReplicaUnloads) {
   LoadAll({"a0", "a1"});
   reconciler_.SetLiveUsage({.size_bytes = 10}, now_);
@@ -122,7 +133,7 @@ TEST_F(ReconcilerTest, LoadedSegmentCountsTheIdOverridesOfItsCurrentVersion) {
   EXPECT_EQ(GetReport().index_bytes(), 0);
 }
 
-TEST_F(ReconcilerTest, OptionalMergedListsLeaveRoomForChanges) {
+TEST_F(ReconcilerTest, OptionalMergedListsLeaveMemoryForChanges) {
   LoadAll({"a0", "a1"});
   reconciler_.SetLiveUsage({.size_bytes = 30}, now_);
   EXPECT_FALSE(reconciler_.ReserveMergedBytes(35));
@@ -210,7 +221,7 @@ TEST_F(ReconcilerTest, FailedAllocationLowersTheLimitUntilMemoryIsFree) {
 TEST_F(ReconcilerTest, LoweredLimitCoversRunningFetchesAndMergedLists) {
   LoadAll({"a0"});
   ASSERT_TRUE(reconciler_.ReserveMergedBytes(10));
-  EditNext(table_) = MakeVersionEntry("c", {60, 60});
+  EditStaged(table_) = MakeVersionEntry("c", {60, 60});
   AssignSegments(table_, {"a0", "c0", "c1"});
   ASSERT_THAT(StartLoads(), ElementsAre("c0", "c1"));
   reconciler_.ReleaseReplica("c0", absl::ResourceExhaustedError("out of memory"), now_);
@@ -281,8 +292,8 @@ class RestorationTest : public ReconcilerTest {
   // Activates version b with two serving replicas of b0, and assigns the third to this node.
   RestorationTest() {
     LoadAll({"b1"});
-    EditActive(table_) = GetNext(table_);
-    table_.clear_next_versions();
+    EditActive(table_) = GetStaged(table_);
+    table_.clear_staged_versions();
     AssignSegments(table_, {"b0", "b1"}).mutable_assignments(0)->set_repair(true);
     for (const char* name : {"peer-1", "peer-2"}) {
       AssignSegments(table_, {"b0"}, name).mutable_assignments(0)->set_routable(true);

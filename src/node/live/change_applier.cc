@@ -34,7 +34,7 @@ void CatchUp::ApplyEntries(const std::vector<change_log::EntryPointer>& entries)
 
 void ChangeApplier::ApplyEntry(const change_log::EntryPointer& entry, TimePoint now) {
   const internal::LogPoint& point = entry->message.point();
-  LOCKSTEP_CHECK(point.position() == GetEnd().position() + 1);
+  LOCKSTEP_CHECK(point.position() > GetEnd().position());
   replicas_.ApplyEntry(entry->message);
   recent_ends_.push_back({GetEnd().position(), now});
   if (window_.history.term_starts().empty() || point.term() != GetEnd().term()) {

@@ -1,9 +1,9 @@
 #include "node/live/change_applier.h"
 
 #include "common/testing/assertions.h"
-#include "manifest/id_hash.h"
 #include "node/testing/test_log.h"
 #include "node/testing/test_version.h"
+#include "version/id_hash.h"
 
 namespace lockstep::node {
 namespace {
@@ -21,7 +21,7 @@ class ChangeApplierTest : public testing::Test {
     LiveReplicaSet::ReplicasByKey replicas;
     for (uint32_t shard = 0; shard < kShardCount; ++shard) {
       const LiveReplicaPointer replica = version_.MakeLiveReplica(shard, overrides_[shard]);
-      replicas.emplace(replica->GetKey(), replica);
+      replicas.emplace(MakeLiveReplicaKey(version_.manifest, shard), replica);
     }
     return CatchUp(std::move(replicas));
   }
@@ -85,7 +85,7 @@ TEST_F(ChangeApplierTest, ChangesApplyOnlyAfterTheExportPositionOfTheirId) {
   constexpr uint64_t kDroppedId = 600;
   version_.manifest.mutable_segments(0)->set_log_position(2);
   for (auto& segment : *version_.manifest.mutable_segments()) segment.set_absent_log_position(1);
-  auto& dropped = *overrides_[manifest::GetDefaultShard(kDroppedId, kShardCount)].add_dropped_ids();
+  auto& dropped = *overrides_[version::GetDefaultShard(kDroppedId, kShardCount)].add_dropped_ids();
   dropped.set_log_position(2);
   dropped.add_ids(kDroppedId);
   ApplyChanges({FormatPut(kNewId + 1, "a", 1), FormatPut(TestVersion::kIdStride, "a", 1)});

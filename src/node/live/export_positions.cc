@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "index/columns/string_ids.h"
-#include "manifest/id_hash.h"
+#include "version/id_hash.h"
 
 namespace lockstep::node {
 
@@ -20,7 +20,7 @@ ExportPositions::ExportPositions(const internal::Manifest& manifest, const index
     lowest_position_ = std::min(lowest_position_, dropped.log_position());
   }
   has_displaced_rows_ = std::ranges::any_of(segment.GetIds(), [&](uint64_t id) {
-    return manifest::GetDefaultShard(GetHash(id), shard_count_) != segment.GetShard();
+    return version::GetDefaultShard(GetHash(id), shard_count_) != segment.GetShard();
   });
 }
 
@@ -31,7 +31,7 @@ uint64_t ExportPositions::GetHash(uint64_t stored_id) const {
 std::optional<uint64_t> ExportPositions::FindPosition(uint64_t id) const {
   const auto get_hash = [this](uint32_t row) { return GetHash(segment_.GetIds()[row]); };
   if (std::ranges::binary_search(segment_.GetRowsById(), id, {}, get_hash)) return stored_position_;
-  if (manifest::GetDefaultShard(id, shard_count_) != segment_.GetShard() ||
+  if (version::GetDefaultShard(id, shard_count_) != segment_.GetShard() ||
       std::ranges::binary_search(overrides_.displaced_ids(), id)) {
     return std::nullopt;
   }

@@ -40,8 +40,8 @@ LiveManager::LiveManager(Environment environment)
 
 void LiveManager::SetBlocklist(cluster::BlocklistPointer blocklist) {
   const absl::MutexLock lock(&mutex_);
-  catalog_.blocklist.swap(blocklist);
-  PublishCatalog();
+  replica_snapshot_.blocklist.swap(blocklist);
+  PublishSnapshot();
 }
 
 void LiveManager::ResetLog(const internal::LogHistory& history) {
@@ -57,9 +57,9 @@ void LiveManager::ResetLog(const internal::LogHistory& history) {
       applier_.FinishSkip(history, Clock::now());
     } else {
       applier_.ResetLog(history);
-      catalog_.versions.clear();
+      replica_snapshot_.versions.clear();
     }
-    PublishCatalog();
+    PublishSnapshot();
     changed_condition_.NotifyAll();
   }
   environment_.request_step();
@@ -81,7 +81,7 @@ bool LiveManager::ReplaySkippedChanges(LiveReplicaSet& replicas, uint64_t positi
 void LiveManager::ApplyEntry(const change_log::EntryPointer& entry) {
   const absl::MutexLock lock(&mutex_);
   applier_.ApplyEntry(entry, Clock::now());
-  PublishCatalog();
+  PublishSnapshot();
   if (!replaying_replicas_.empty()) changed_condition_.NotifyAll();
 }
 
@@ -94,15 +94,17 @@ void LiveManager::UpdateLogStatus(const change_log::FollowerStatusPointer& statu
         status->history.takedown_position() == previous->history.takedown_position()) {
       return;
     }
-    PublishCatalog();
+    PublishSnapshot();
   }
   environment_.request_step();
 }
 
-void LiveManager::PublishReplicas(Catalog catalog, internal::NodeReport& report) {
+void LiveManager::PublishReplicas(ReplicaSnapshot replica_snapshot,
+                                  const std::set<std::string>& deferred_digests,
+                                  internal::NodeReport& report) {
   // By segment digest: the first version that lists it, which is the most urgent one.
   std::map<std::string, const LoadedVersion*> first_versions;
-  for (const ServedVersion& version : catalog.versions) {
+  for (const ServedVersion& version : replica_snapshot.versions) {
     for (const auto& segment : version.loaded->manifest.segments()) {
       first_versions.emplace(segment.blob().digest(), version.loaded.get());
     }
@@ -110,23 +112,25 @@ void LiveManager::PublishReplicas(Catalog catalog, internal::NodeReport& report)
   const absl::MutexLock lock(&mutex_);
   pending_replicas_.clear();
   std::set<std::string> keys;
-  for (ServedVersion& version : catalog.versions) {
+  for (ServedVersion& version : replica_snapshot.versions) {
     AttachReplicas(version, keys);
     ReportMissingVectors(version, FindManifestReport(*version.loaded, report));
   }
+  for (PendingReplica& pending : pending_replicas_)
+    pending.is_deferred = deferred_digests.contains(pending.GetSegment().blob().digest());
   applier_.RetainReplicas(keys);
   std::erase_if(failures_, [&](const auto& item) { return !keys.contains(item.first); });
   ReportPendingReplicas(first_versions, report);
   *report.mutable_log() = status_->MakeReport();
   *report.mutable_log()->mutable_end() = applier_.GetEnd();
 
-  std::erase_if(catalog.versions, [](const ServedVersion& version) {
+  std::erase_if(replica_snapshot.versions, [](const ServedVersion& version) {
     return std::ranges::all_of(version.replicas, std::logical_not());
   });
-  catalog.blocklist = catalog_.blocklist;
-  catalog_ = std::move(catalog);
-  applier_.ExpirePositions(Clock::now(), environment_.catalog.FindOldestPinnedPosition());
-  PublishCatalog();
+  replica_snapshot.blocklist = replica_snapshot_.blocklist;
+  replica_snapshot_ = std::move(replica_snapshot);
+  applier_.ExpirePositions(Clock::now(), environment_.snapshot_holder.FindOldestPinnedPosition());
+  PublishSnapshot();
   if (!pending_replicas_.empty()) changed_condition_.NotifyAll();
 }
 
@@ -158,7 +162,7 @@ void LiveManager::ReportPendingReplicas(
   for (const PendingReplica& pending : pending_replicas_) {
     const uint32_t shard = pending.base->segment->GetShard();
     FindManifestReport(*pending.version, report).add_incomplete_shards(shard);
-    const std::string& digest = pending.version->manifest.segments(shard).blob().digest();
+    const std::string& digest = pending.GetSegment().blob().digest();
     internal::ReplicaReport& replica = *replicas.at(digest);
     const auto failure = failures_.find(pending.key);
     const absl::Status status =
@@ -171,10 +175,11 @@ void LiveManager::ReportPendingReplicas(
   }
 }
 
-void LiveManager::PublishCatalog() {
-  catalog_.log = applier_.GetWindow();
-  catalog_.log.can_answer = status_->CanAnswer();
-  environment_.catalog.PublishCatalog(std::make_shared<const Catalog>(catalog_));
+void LiveManager::PublishSnapshot() {
+  replica_snapshot_.log = applier_.GetWindow();
+  replica_snapshot_.log.can_answer = status_->CanAnswer();
+  environment_.snapshot_holder.PublishSnapshot(
+      std::make_shared<const ReplicaSnapshot>(replica_snapshot_));
 }
 
 bool LiveManager::IsCatchingUp(const std::string& manifest_digest) const {
@@ -212,8 +217,8 @@ void LiveManager::Stop() {
   const absl::MutexLock lock(&mutex_);
   applier_.RetainReplicas({});
   pending_replicas_.clear();
-  catalog_.versions.clear();
-  PublishCatalog();
+  replica_snapshot_.versions.clear();
+  PublishSnapshot();
 }
 
 }  // namespace lockstep::node

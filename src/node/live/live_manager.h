@@ -4,23 +4,23 @@
 #include <map>
 #include <thread>
 
-#include "change_log/log_follower.h"
+#include "change_log/follower/log_follower.h"
 #include "cluster/blobs/blob_cache.h"
 #include "common/stoppable_condition.h"
-#include "node/catalog.h"
 #include "node/core/live_usage.h"
 #include "node/live/change_applier.h"
+#include "node/replica_snapshot.h"
 
 namespace lockstep::node {
 
-// Runs the ChangeApplier, and is the only publisher of the node's catalog, which therefore has only
-// replicas that hold every entry up to its end. One thread catches new replicas up, and one
-// compacts changes and frees superseded values. Thread-safe.
+// Runs the ChangeApplier, and is the only publisher of the node's replica snapshot, which therefore
+// has only replicas that hold every entry up to its end. One thread catches new replicas up, and
+// one compacts changes and frees superseded values. Thread-safe.
 class LiveManager {
  public:
   // The referenced objects outlive the manager.
   struct Environment {
-    CatalogHolder& catalog;
+    ReplicaSnapshotHolder& snapshot_holder;
     // Frees dropped replicas, so that no query does.
     boost::asio::thread_pool& unmapper;
     ReplayFunction replay_changes;
@@ -39,10 +39,14 @@ class LiveManager {
   void ApplyEntry(const change_log::EntryPointer& entry);
   void UpdateLogStatus(const change_log::FollowerStatusPointer& status);
 
-  // Publishes the versions and the table fields of `catalog`, without the replicas that have not
-  // caught up, and starts to catch those up. Reports them as warming, or as incomplete shards, and
-  // adds the log and the missing vectors to `report`. Call it several times a second.
-  void PublishReplicas(Catalog catalog, internal::NodeReport& report);
+  // Publishes the versions and the table fields of `replica_snapshot`, without the replicas that
+  // have not caught up, and starts to catch those up. Reports them as warming, or as incomplete
+  // shards, and adds the log and the missing vectors to `report`. Call it several times a second.
+  //
+  // The segments of `deferred_digests` do not start yet. A replay reads the whole log, however few
+  // replicas it is for, so those that start to serve together share one.
+  void PublishReplicas(ReplicaSnapshot replica_snapshot,
+                       const std::set<std::string>& deferred_digests, internal::NodeReport& report);
 
   // Returns whether the last PublishReplicas left out a replica of the version that can catch up.
   bool IsCatchingUp(const std::string& manifest_digest) const;
@@ -54,9 +58,14 @@ class LiveManager {
 
  private:
   struct PendingReplica {
+    const internal::SegmentReference& GetSegment() const {
+      return version->manifest.segments(base->segment->GetShard());
+    }
+
     std::string key;
     std::shared_ptr<const LoadedVersion> version;
     std::shared_ptr<const Replica> base;
+    bool is_deferred = false;
   };
   struct Failure {
     absl::Status status;
@@ -70,10 +79,10 @@ class LiveManager {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void ReportPendingReplicas(const std::map<std::string, const LoadedVersion*>& first_versions,
                              internal::NodeReport& report) const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
-  void PublishCatalog() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void PublishSnapshot() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
-  // Returns the pending replicas of the most urgent version, apart from those that have just
-  // failed.
+  // Returns the pending replicas of the most urgent version, apart from those that are deferred or
+  // have just failed.
   std::vector<PendingReplica> ChooseBatch(TimePoint now) const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   void RunCatchUpThread(const std::stop_token& stop_token);
   absl::StatusOr<LiveReplicaPointer> CreateReplica(const PendingReplica& pending) const;
@@ -100,10 +109,11 @@ class LiveManager {
   StoppableCondition changed_condition_;
   ChangeApplier applier_ ABSL_GUARDED_BY(mutex_);
   // Its `log` is set on publication.
-  Catalog catalog_ ABSL_GUARDED_BY(mutex_);
+  ReplicaSnapshot replica_snapshot_ ABSL_GUARDED_BY(mutex_);
   change_log::FollowerStatusPointer status_ ABSL_GUARDED_BY(mutex_) =
       std::make_shared<change_log::FollowerStatus>();
-  // In the order of their versions in the catalog, one for each version that lists the replica.
+  // In the order of their versions in the replica snapshot, one for each version that lists the
+  // replica.
   std::vector<PendingReplica> pending_replicas_ ABSL_GUARDED_BY(mutex_);
   // By key.
   std::map<std::string, Failure> failures_ ABSL_GUARDED_BY(mutex_);

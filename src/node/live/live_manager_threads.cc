@@ -7,7 +7,7 @@
 #include <ranges>
 
 #include "absl/cleanup/cleanup.h"
-#include "change_log/memory_admission.h"
+#include "change_log/writer/memory_admission.h"
 #include "common/memory_headroom.h"
 #include "common/metrics.h"
 #include "common/process.h"
@@ -54,7 +54,7 @@ uint64_t LiveManager::CountFreeBytes() const {
   const uint64_t limit_bytes = environment_.get_live_limit();
   const absl::MutexLock lock(&mutex_);
   const uint64_t live_bytes = MeasureLiveUsage().size_bytes;
-  return limit_bytes - std::min(limit_bytes, live_bytes + GetWriteRoomBytes(live_bytes));
+  return limit_bytes - std::min(limit_bytes, live_bytes + GetWriteHeadroomBytes(live_bytes));
 }
 
 void LiveManager::CompactReplicas(std::span<const LiveReplicaPointer> replicas) const {
@@ -85,7 +85,8 @@ std::vector<LiveManager::PendingReplica> LiveManager::ChooseBatch(TimePoint now)
     if (!batch.empty() && pending.version != batch.front().version) break;
     const auto failure = failures_.find(pending.key);
     if (failure != failures_.end() && now < failure->second.retry_time) continue;
-    if (!applier_.GetReplicas().contains(pending.key)) batch.push_back(pending);
+    if (!pending.is_deferred && !applier_.GetReplicas().contains(pending.key))
+      batch.push_back(pending);
   }
   return batch;
 }
@@ -126,7 +127,7 @@ void LiveManager::RunCatchUpThread(const std::stop_token& stop_token) {
 
 absl::StatusOr<LiveReplicaPointer> LiveManager::CreateReplica(const PendingReplica& pending) const {
   const index::Segment* segment = pending.base->segment;
-  const auto& reference = pending.version->manifest.segments(segment->GetShard());
+  const auto& reference = pending.GetSegment();
   internal::IdOverrides overrides;
   if (reference.has_id_overrides()) {
     LOCKSTEP_ASSIGN_OR_RETURN(const cluster::LoadedBlob blob,
@@ -251,7 +252,8 @@ absl::StatusOr<uint64_t> LiveManager::AdmitChanges(const CatchUp& catch_up, uint
   }
   if (change_count > 0) return change_count;
   const LiveUsage usage = MeasureLiveUsage();
-  refused_bytes_ = usage.replaying_bytes + next_change_bytes + GetWriteRoomBytes(usage.size_bytes);
+  refused_bytes_ =
+      usage.replaying_bytes + next_change_bytes + GetWriteHeadroomBytes(usage.size_bytes);
   return absl::ResourceExhaustedError(
       fmt::format("its changes need more than the {} bytes that the index memory limit leaves",
                   usage.replaying_bytes + free_bytes));
@@ -268,7 +270,8 @@ void LiveManager::RunCompactionThread(const std::stop_token& stop_token) {
     absl::ReleasableMutexLock lock(&mutex_);
     const std::vector<LiveReplicaPointer> replicas = ListReplicas(applier_.GetReplicas());
     lock.Release();
-    const uint64_t oldest_position = environment_.catalog.GetCatalog()->log.oldest_position;
+    const uint64_t oldest_position =
+        environment_.snapshot_holder.GetSnapshot()->log.oldest_position;
     for (const LiveReplicaPointer& replica : replicas)
       replica->GetLiveShard().ReleaseBefore(oldest_position);
     CompactReplicas(replicas);

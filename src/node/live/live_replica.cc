@@ -42,7 +42,6 @@ LiveReplica::LiveReplica(const cluster::LoadedManifest& version,
                          std::shared_ptr<const index::Segment> segment,
                          internal::IdOverrides overrides)
     : segment_(std::move(segment)),
-      key_(MakeLiveReplicaKey(version.manifest, segment_->GetShard())),
       space_(version.manifest.space()),
       id_type_(version.manifest.columns().id_type()),
       shard_count_(version.manifest.segments_size()),

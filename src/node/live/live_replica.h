@@ -22,7 +22,6 @@ class LiveReplica {
   LiveReplica(const cluster::LoadedManifest& version, std::shared_ptr<const index::Segment> segment,
               internal::IdOverrides overrides);
 
-  const std::string& GetKey() const { return key_; }
   v1::IdType GetIdType() const { return id_type_; }
   uint32_t GetShard() const { return segment_->GetShard(); }
   uint32_t GetShardCount() const { return shard_count_; }
@@ -47,7 +46,6 @@ class LiveReplica {
 
  private:
   const std::shared_ptr<const index::Segment> segment_;
-  const std::string key_;
   const std::string space_;
   const v1::IdType id_type_;
   const uint32_t shard_count_;

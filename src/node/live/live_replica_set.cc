@@ -1,7 +1,7 @@
 #include "node/live/live_replica_set.h"
 
 #include "change_log/change_values.h"
-#include "manifest/id_hash.h"
+#include "version/id_hash.h"
 
 namespace lockstep::node {
 
@@ -22,7 +22,7 @@ void LiveReplicaSet::ApplyChange(uint64_t position, int64_t time_ms, const v1::C
     const auto id = change_log::ConvertId(change_log::GetChangeId(change), id_type);
     if (!id) continue;
     auto [hashed, end] =
-        layout.by_hash_shard.equal_range(manifest::GetDefaultShard(*id, shard_count));
+        layout.by_hash_shard.equal_range(version::GetDefaultShard(*id, shard_count));
     for (; hashed != end; ++hashed) hashed->second->ApplyChange(position, time_ms, *id, change);
     for (LiveReplica* replica : layout.assigned) {
       replica->ApplyChange(position, time_ms, *id, change);

@@ -7,8 +7,8 @@
 
 #include "absl/random/random.h"
 #include "common/process.h"
-#include "manifest/manifest.h"
 #include "node/replicas/search_timer.h"
+#include "version/manifest.h"
 
 namespace lockstep::node {
 namespace {
@@ -53,21 +53,21 @@ struct Part {
 
   bool IsScanned() const { return version.loaded->GetSearchTraits().scans_all_rows; }
   // In shards of the version's average size.
-  double WeighShard(uint32_t shard) const {
-    const double row_count = std::max<double>(1, manifest::GetRowCount(version.loaded->manifest));
+  double GetShardWeight(uint32_t shard) const {
+    const double row_count = std::max<double>(1, version::GetRowCount(version.loaded->manifest));
     return std::max(kMinShardWeight, version.replicas[shard]->segment->GetRowCount() *
                                          version.replicas.size() / row_count);
   }
   double GetWeight() const {
     double weight = 0;
-    for (const uint32_t shard : shards) weight += WeighShard(shard);
+    for (const uint32_t shard : shards) weight += GetShardWeight(shard);
     return weight;
   }
   double GetShare() const { return GetWeight() / version.replicas.size(); }
 };
 
-absl::Status TimeParts(const std::shared_ptr<const Catalog>& catalog, std::span<Part> parts,
-                       size_t thread_count, const FaultInjector& faults,
+absl::Status TimeParts(const std::shared_ptr<const ReplicaSnapshot>& replica_snapshot,
+                       std::span<Part> parts, size_t thread_count, const FaultInjector& faults,
                        const std::stop_token& stop_token) {
   const size_t first_row = absl::Uniform<uint32_t>(absl::BitGen());
   std::vector<SearchSample> samples;
@@ -81,7 +81,8 @@ absl::Status TimeParts(const std::shared_ptr<const Catalog>& catalog, std::span<
     const double weight = part.GetWeight();
     // The cost of a scan is proportional to its rows, so the largest shard is enough.
     if (part.IsScanned()) {
-      part.shards = {std::ranges::max(part.shards, {}, std::bind_front(&Part::WeighShard, &part))};
+      part.shards = {
+          std::ranges::max(part.shards, {}, std::bind_front(&Part::GetShardWeight, &part))};
     }
     scales.push_back(weight / part.GetWeight());
     const size_t full_batch_size =
@@ -98,7 +99,7 @@ absl::Status TimeParts(const std::shared_ptr<const Catalog>& catalog, std::span<
       query.mutable_vector()->Add(vector.begin(), vector.end());
       query.set_limit(LoadedVersion::kWarmUpK);
       if (has_plans) AddPlan(loaded, query);
-      AddSubQuery(catalog, part.version, part.shards, std::move(query), sample);
+      AddSubQuery(replica_snapshot, part.version, part.shards, std::move(query), sample);
     }
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const auto costs, TimeSearches(samples, faults, stop_token));
@@ -125,7 +126,7 @@ double CompareCosts(const Part& candidate, const Part& reference) {
 }
 
 // Sets `batch_costs` and the cost fields of `costs`. `active` may be null.
-absl::Status MeasureCosts(const std::shared_ptr<const Catalog>& catalog,
+absl::Status MeasureCosts(const std::shared_ptr<const ReplicaSnapshot>& replica_snapshot,
                           const ServedVersion& version, const ServedVersion* active,
                           size_t thread_count, const FaultInjector& faults,
                           const std::stop_token& stop_token, internal::ManifestReport& costs,
@@ -146,7 +147,7 @@ absl::Status MeasureCosts(const std::shared_ptr<const Catalog>& catalog,
     if (changed != shards) parts.push_back({version, changed});
     parts.push_back({*active, ListResidentShards(*active)});
   }
-  LOCKSTEP_RETURN_IF_ERROR(TimeParts(catalog, parts, thread_count, faults, stop_token));
+  LOCKSTEP_RETURN_IF_ERROR(TimeParts(replica_snapshot, parts, thread_count, faults, stop_token));
 
   // Per row, because the samples differ.
   for (const Part& part : {parts[2], parts[1], parts[0]}) {
@@ -195,19 +196,21 @@ bool HasIncompleteShards(const internal::VersionEntry& version,
 }  // namespace
 
 void CostMonitor::AmendReport(const internal::RoutingTable& table,
-                              const std::shared_ptr<const Catalog>& catalog,
+                              const std::shared_ptr<const ReplicaSnapshot>& replica_snapshot,
                               internal::NodeReport& report) {
   if (has_result_.exchange(false)) {
     thread_.join();
     measurements_[result_.costs.manifest_digest()] = result_;
   }
-  std::erase_if(measurements_,
-                [&](const auto& entry) { return catalog->FindVersion(entry.first) == nullptr; });
+  std::erase_if(measurements_, [&](const auto& entry) {
+    return replica_snapshot->FindVersion(entry.first) == nullptr;
+  });
   const auto find_baseline = [&](const internal::VersionEntry& entry) {
-    return catalog->FindVersion(cluster::GetCostBaseline(table, entry).manifest().digest());
+    return replica_snapshot->FindVersion(
+        cluster::GetCostBaseline(table, entry).manifest().digest());
   };
   for (const internal::VersionEntry* entry : cluster::ListVersions(table)) {
-    const ServedVersion* version = catalog->FindVersion(entry->manifest().digest());
+    const ServedVersion* version = replica_snapshot->FindVersion(entry->manifest().digest());
     const auto replicas = ListReplicaReports(*entry, report);
     if (version == nullptr || HasIncompleteShards(*entry, report) ||
         std::ranges::any_of(replicas, IsLoading)) {
@@ -218,9 +221,9 @@ void CostMonitor::AmendReport(const internal::RoutingTable& table,
     const Layout& measured = measurements_[version->loaded->digest].layout;
     if (layout == measured || layout.shard_count < measured.shard_count) continue;
     const bool is_staged =
-        cluster::ContainsManifest(table.next_versions(), entry->manifest().digest());
+        cluster::ContainsManifest(table.staged_versions(), entry->manifest().digest());
     if (!thread_.joinable()) {
-      StartMeasurement(catalog, *version, is_staged ? find_baseline(*entry) : nullptr,
+      StartMeasurement(replica_snapshot, *version, is_staged ? find_baseline(*entry) : nullptr,
                        std::move(layout));
     }
     for (internal::ReplicaReport* replica : replicas) {
@@ -244,21 +247,22 @@ void CostMonitor::AmendReport(const internal::RoutingTable& table,
   }
 }
 
-void CostMonitor::StartMeasurement(std::shared_ptr<const Catalog> catalog,
+void CostMonitor::StartMeasurement(std::shared_ptr<const ReplicaSnapshot> replica_snapshot,
                                    const ServedVersion& version, const ServedVersion* active,
                                    Layout layout) {
   result_ = {.layout = std::move(layout)};
   result_.costs.set_manifest_digest(version.loaded->digest);
-  const auto measure = [this, &version, active](const std::stop_token& stop_token,
-                                                const std::shared_ptr<const Catalog>& catalog) {
+  const auto measure = [this, &version, active](
+                           const std::stop_token& stop_token,
+                           const std::shared_ptr<const ReplicaSnapshot>& replica_snapshot) {
     SetThreadName("cost");
     LowerThreadPriority();
     const std::string name = version.loaded->manifest.name();
     internal::ManifestReport& costs = result_.costs;
     absl::Status status;
     try {
-      status = MeasureCosts(catalog, version, active, thread_count_, faults_, stop_token, costs,
-                            result_.batch_costs);
+      status = MeasureCosts(replica_snapshot, version, active, thread_count_, faults_, stop_token,
+                            costs, result_.batch_costs);
     } catch (const std::bad_alloc&) {
       status = absl::ResourceExhaustedError("out of memory: an allocation failed");
     }
@@ -276,7 +280,7 @@ void CostMonitor::StartMeasurement(std::shared_ptr<const Catalog> catalog,
     on_measured_();
   };
   try {
-    thread_ = std::jthread(measure, std::move(catalog));
+    thread_ = std::jthread(measure, std::move(replica_snapshot));
   } catch (const std::system_error&) {
     // The process lacks the memory for a stack. The next step tries again.
     return;

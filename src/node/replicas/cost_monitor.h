@@ -8,15 +8,15 @@
 
 #include "cluster/table.h"
 #include "lockstep/internal/reports.pb.h"
-#include "node/catalog.h"
 #include "node/core/batch_costs.h"
 #include "node/fault_injector.h"
+#include "node/replica_snapshot.h"
 
 namespace lockstep::node {
 
-// Measures the cost of each version on the catalog that serves sub-queries, once none of the
-// version's replicas is loading. One measurement runs at a time, on a low-priority
-// thread. See journal/warm-gate.md. Not thread-safe.
+// Measures the cost of each version on the replica snapshot that serves sub-queries, once none of
+// the version's replicas is loading. One measurement runs at a time, on a low-priority thread. See
+// journal/warm-gate.md. Not thread-safe.
 class CostMonitor {
  public:
   // `thread_count` is that of the searches. `faults` outlives the monitor. The measuring thread
@@ -24,16 +24,17 @@ class CostMonitor {
   CostMonitor(size_t thread_count, const FaultInjector& faults, std::function<void()> on_measured)
       : thread_count_(thread_count), faults_(faults), on_measured_(std::move(on_measured)) {}
 
-  // Starts a measurement if one is due, and adds the costs to `report`, which describes `catalog`.
-  // Until a staged version is measured, its last replicas are reported as warming, so that
-  // the capacity gate has the result before the activation.
+  // Starts a measurement if one is due, and adds the costs to `report`, which describes
+  // `replica_snapshot`. Until a staged version is measured, its last replicas are reported as
+  // warming, so that the capacity gate has the result before the activation.
   void AmendReport(const internal::RoutingTable& table,
-                   const std::shared_ptr<const Catalog>& catalog, internal::NodeReport& report);
+                   const std::shared_ptr<const ReplicaSnapshot>& replica_snapshot,
+                   internal::NodeReport& report);
 
   // Of the active version at the last AmendReport.
   const BatchCosts& GetBatchCosts() const { return active_batch_costs_; }
 
-  // Releases the catalog that a measurement holds.
+  // Releases the replica snapshot that a measurement holds.
   void CancelMeasurement() { thread_ = {}; }
 
  private:
@@ -51,8 +52,8 @@ class CostMonitor {
     BatchCosts batch_costs;
   };
 
-  void StartMeasurement(std::shared_ptr<const Catalog> catalog, const ServedVersion& version,
-                        const ServedVersion* active, Layout layout);
+  void StartMeasurement(std::shared_ptr<const ReplicaSnapshot> replica_snapshot,
+                        const ServedVersion& version, const ServedVersion* active, Layout layout);
 
   const size_t thread_count_;
   const FaultInjector& faults_;

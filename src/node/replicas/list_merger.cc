@@ -9,12 +9,12 @@
 #include <system_error>
 #include <thread>
 
+#include "cluster/shard_order.h"
 #include "cluster/table.h"
 #include "common/metrics.h"
 #include "common/process.h"
 #include "common/units.h"
 #include "index/merged_lists.h"
-#include "manifest/shard_order.h"
 
 namespace lockstep::node {
 namespace {
@@ -58,7 +58,7 @@ void SortByPosition(const internal::RoutingTable& table, const MergeGroup& group
                              [&](const auto& segment) { return group.contains(segment.digest()); }))
       continue;
     std::ranges::sort(replicas, {}, [&](const auto& replica) {
-      return manifest::GetShardPosition(replica->segment->GetShard(), version->segments_size());
+      return cluster::GetShardPosition(replica->segment->GetShard(), version->segments_size());
     });
     return;
   }
@@ -90,12 +90,15 @@ void ListMerger::RunStep(const internal::RoutingTable& table, const ReplicaMap& 
   }
   if (actions.merge) {
     std::vector<std::shared_ptr<const Replica>> replicas;
+    bool is_urgent = false;
     for (const auto& [digest, size_bytes] : actions.merge->segments) {
       replicas.push_back(warm_replicas.at(digest));
+      is_urgent |= planner_.IsAwaitingMerge(digest) && !hold_deadlines_.contains(digest);
     }
     SortByPosition(table, actions.merge->segments, replicas);
-    boost::asio::post(worker_, std::bind_front(&ListMerger::RunMerge, this,
-                                               *std::move(actions.merge), std::move(replicas)));
+    boost::asio::post(worker_,
+                      std::bind_front(&ListMerger::RunMerge, this, *std::move(actions.merge),
+                                      std::move(replicas), is_urgent));
   }
   std::erase_if(hold_deadlines_, [&](const auto& hold) {
     return (now >= hold.second && !planner_.IsMerging()) || !planner_.IsAwaitingMerge(hold.first);
@@ -103,10 +106,11 @@ void ListMerger::RunStep(const internal::RoutingTable& table, const ReplicaMap& 
 }
 
 void ListMerger::RunMerge(const MergePlanner::Merge& merge,
-                          const std::vector<std::shared_ptr<const Replica>>& replicas) {
+                          const std::vector<std::shared_ptr<const Replica>>& replicas,
+                          bool is_urgent) {
   const TimePoint start_time = Clock::now();
   absl::StatusOr<std::unique_ptr<index::MergedLists>> merged;
-  RunOnThreads(environment_.count_merge_threads(),
+  RunOnThreads(environment_.count_merge_threads(is_urgent),
                [&] { merged = MergeReplicas(replicas, environment_.page_pool); });
   if (merged.ok()) {
     spdlog::info("merged the lists of {} segments into {} in {:.3f} s", replicas.size(),
@@ -159,6 +163,14 @@ void ListMerger::AmendReport(internal::NodeReport& report) const {
       replica.set_state(internal::REPLICA_STATE_WARMING);
     }
   }
+}
+
+std::set<std::string> ListMerger::ListReplicasAwaitingLoads() const {
+  std::set<std::string> digests;
+  for (const auto& [digest, deadline] : hold_deadlines_) {
+    if (planner_.IsAwaitingLoads(digest)) digests.insert(digest);
+  }
+  return digests;
 }
 
 bool ListMerger::IsAwaitingMerge(const internal::VersionEntry& version) const {

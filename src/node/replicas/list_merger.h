@@ -4,10 +4,11 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
-#include "node/catalog.h"
 #include "node/core/merge_planner.h"
+#include "node/replica_snapshot.h"
 #include "node/replicas/page_pool.h"
 
 namespace lockstep::node {
@@ -31,8 +32,9 @@ class ListMerger {
     boost::asio::thread_pool& unmapper;
     // Runs its argument under the owner's lock, and causes a step.
     std::function<void(const std::function<void()>&)> apply_change;
-    // Called at the start of each merge, without the lock.
-    std::function<uint32_t()> count_merge_threads = [] { return 1; };
+    // Called at the start of each merge, without the lock, with whether a segment of the merge
+    // answers queries without lists.
+    std::function<uint32_t(bool)> count_merge_threads = [](bool) { return 1; };
   };
 
   explicit ListMerger(Environment environment);
@@ -45,6 +47,8 @@ class ListMerger {
   void AttachLists(ServedVersion& version) const;
   // Reports the held replicas as still warming.
   void AmendReport(internal::NodeReport& report) const;
+  // Returns the held replicas that cannot serve before other replicas are loaded.
+  std::set<std::string> ListReplicasAwaitingLoads() const;
   bool IsAwaitingMerge(const internal::VersionEntry& version) const;
 
   // These end the merger, in this order.
@@ -58,7 +62,7 @@ class ListMerger {
   };
 
   void RunMerge(const MergePlanner::Merge& merge,
-                const std::vector<std::shared_ptr<const Replica>>& replicas);
+                const std::vector<std::shared_ptr<const Replica>>& replicas, bool is_urgent);
   std::shared_ptr<const index::MergedLists> ShareLists(std::unique_ptr<index::MergedLists> lists,
                                                        uint64_t reserved_bytes) const;
 

@@ -50,5 +50,12 @@ TEST_F(ListMergerTest, SoleReplicaIsNotWarmBeforeItsMerge) {
   EXPECT_EQ(RunStep(), internal::REPLICA_STATE_WARMING);
 }
 
+TEST_F(ListMergerTest, HeldReplicaAwaitsTheOtherLoadsOfItsGroup) {
+  RunStep();
+  EXPECT_THAT(merger_.ListReplicasAwaitingLoads(), testing::ElementsAre("a0"));
+  merger_.RunStep(table_, {}, TimePoint() + ListMerger::kMaxHoldTime);
+  EXPECT_THAT(merger_.ListReplicasAwaitingLoads(), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace lockstep::node

@@ -11,7 +11,7 @@
 #include "common/memory_headroom.h"
 #include "common/metrics.h"
 #include "common/process.h"
-#include "manifest/manifest.h"
+#include "version/manifest.h"
 
 namespace lockstep::node {
 namespace {
@@ -49,7 +49,7 @@ absl::Status RecordCachedManifest(cluster::BlobCache& cache, const internal::Blo
   if (!cache.OpenCachedBlob(blob.digest()).ok()) return absl::OkStatus();
   LOCKSTEP_ASSIGN_OR_RETURN(const cluster::LoadedBlob bytes, cache.LoadBlob({.blob = blob}));
   LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest parsed_manifest,
-                            manifest::ParseManifest(bytes.buffer.GetStringView()));
+                            version::ParseManifest(bytes.buffer.GetStringView()));
   retention.RecordManifest(blob.digest(), parsed_manifest);
   return absl::OkStatus();
 }
@@ -58,9 +58,9 @@ absl::Status RecordCachedManifest(cluster::BlobCache& cache, const internal::Blo
 
 ReplicaManager::ReplicaManager(const ReplicaManagerOptions& options, cluster::BlobCache& blob_cache,
                                StagingPacer& pacer, const FaultInjector& faults,
-                               CatalogHolder& catalog)
+                               ReplicaSnapshotHolder& snapshot_holder)
     : page_pool_(options.release_bytes_per_second),
-      catalog_(catalog),
+      snapshot_holder_(snapshot_holder),
       versions_(blob_cache, options.node_name),
       environment_{.node_name = options.node_name,
                    .warm_up = options.warm_up,
@@ -75,7 +75,7 @@ ReplicaManager::ReplicaManager(const ReplicaManagerOptions& options, cluster::Bl
       list_merger_({options.node_name, reconciler_, page_pool_, unmapper_,
                     std::bind_front(&ReplicaManager::ApplyChange, this),
                     std::bind_front(&StagingPacer::CountMergeThreads, &pacer)}),
-      live_manager_({.catalog = catalog,
+      live_manager_({.snapshot_holder = snapshot_holder,
                      .unmapper = unmapper_,
                      .replay_changes = options.replay_changes,
                      .load_blob =
@@ -116,17 +116,17 @@ ReplicaManager::~ReplicaManager() {
 void ReplicaManager::SetTable(cluster::TablePointer table) {
   ApplyChange([&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     table_.swap(table);
-    ScheduleNextVersions();
+    ScheduleStagedVersions();
   });
   table_condition_.NotifyAll();
 }
 
-void ReplicaManager::ScheduleNextVersions() {
+void ReplicaManager::ScheduleStagedVersions() {
   const int node_index = cluster::FindNodeIndex(*table_, environment_.node_name);
   std::map<std::string, TimePoint> start_times;
   for (const auto* version : ListAssignedVersions(*table_, environment_.node_name)) {
     const std::string& digest = version->manifest().digest();
-    if (!cluster::ContainsManifest(table_->next_versions(), digest)) continue;
+    if (!cluster::ContainsManifest(table_->staged_versions(), digest)) continue;
     start_times[digest] =
         start_times_.contains(digest)
             ? start_times_[digest]
@@ -155,12 +155,13 @@ internal::NodeReport ReplicaManager::RunStep(TimePoint deadline,
                                              const std::stop_token& stop_token) {
   WaitForChange(deadline, stop_token);
   Step step = ReconcileReplicas(live_manager_.TakeLiveUsage());
-  step.catalog.versions = JoinVersions(step.versions, step.warm_replicas);
+  step.replica_snapshot.versions = JoinVersions(step.versions, step.warm_replicas);
   {
     const absl::MutexLock lock(&mutex_);
-    for (ServedVersion& version : step.catalog.versions) list_merger_.AttachLists(version);
+    for (ServedVersion& version : step.replica_snapshot.versions) list_merger_.AttachLists(version);
   }
-  live_manager_.PublishReplicas(std::move(step.catalog), step.report);
+  live_manager_.PublishReplicas(std::move(step.replica_snapshot), step.deferred_digests,
+                                step.report);
   const auto is_catching_up = [this](const internal::VersionEntry* version) {
     return live_manager_.IsCatchingUp(version->manifest().digest());
   };
@@ -169,7 +170,7 @@ internal::NodeReport ReplicaManager::RunStep(TimePoint deadline,
     const absl::MutexLock lock(&mutex_);
     caught_up_ = true;
   }
-  cost_monitor_.AmendReport(*step.table, catalog_.GetCatalog(), step.report);
+  cost_monitor_.AmendReport(*step.table, snapshot_holder_.GetSnapshot(), step.report);
   return std::move(step.report);
 }
 
@@ -214,8 +215,9 @@ ReplicaManager::Step ReplicaManager::ReconcileReplicas(const LiveUsage& live_usa
   Step step = {.table = table_,
                .versions = versions,
                .warm_replicas = warm_replicas_,
-               .catalog = {.table_number = table_->number(),
-                           .cluster_hash = cluster::HashClusterIdentity(*table_)}};
+               .deferred_digests = list_merger_.ListReplicasAwaitingLoads(),
+               .replica_snapshot = {.table_number = table_->number(),
+                                    .cluster_hash = cluster::HashClusterIdentity(*table_)}};
   internal::NodeReport& report = step.report;
   reconciler_.FillReport(report);
   list_merger_.AmendReport(report);

@@ -32,8 +32,9 @@ class ReplicaManager {
  public:
   // The referenced objects outlive the manager.
   ReplicaManager(const ReplicaManagerOptions& options, cluster::BlobCache& blob_cache,
-                 StagingPacer& pacer, const FaultInjector& faults, CatalogHolder& catalog);
-  // Unloads everything. No query may hold a catalog any more.
+                 StagingPacer& pacer, const FaultInjector& faults,
+                 ReplicaSnapshotHolder& snapshot_holder);
+  // Unloads everything. No query may hold a replica snapshot any more.
   ~ReplicaManager();
 
   void SetTable(cluster::TablePointer table);
@@ -41,8 +42,8 @@ class ReplicaManager {
   LiveManager& GetLiveManager() { return live_manager_; }
 
   // Waits until something changes, `deadline` passes or `stop_token` is stopped. Then reconciles
-  // and publishes a catalog, and returns the replica and manifest fields of a report that is true
-  // of that catalog.
+  // and publishes a replica snapshot, and returns the replica and manifest fields of a report that
+  // is true of that replica snapshot.
   internal::NodeReport RunStep(TimePoint deadline, const std::stop_token& stop_token);
   // Must not overlap with RunStep.
   const BatchCosts& GetBatchCosts() const { return cost_monitor_.GetBatchCosts(); }
@@ -52,12 +53,14 @@ class ReplicaManager {
   bool HasCaughtUp() const;
 
  private:
-  // The state after one reconciliation. The catalog and the report lack the result of JoinVersions.
+  // The state after one reconciliation. The replica snapshot and the report lack the result of
+  // JoinVersions.
   struct Step {
     cluster::TablePointer table;
     std::vector<std::shared_ptr<const LoadedVersion>> versions;
     ReplicaMap warm_replicas;
-    Catalog catalog;
+    std::set<std::string> deferred_digests;
+    ReplicaSnapshot replica_snapshot;
     internal::NodeReport report;
     bool has_caught_up = false;
   };
@@ -74,12 +77,12 @@ class ReplicaManager {
   void RunCacheThread(const std::stop_token& stop_token);
   // Returns whether all manifests that the node needs are loaded.
   bool LoadAssignedVersions(const internal::RoutingTable& table, DiskRetention& retention);
-  void ScheduleNextVersions() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  // Returns the rest of the wait before the first load, which only the next version has.
+  void ScheduleStagedVersions() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Returns the rest of the wait before the first load, which only the staged version has.
   Duration GetStartDelay(const internal::BlobReference& manifest) const;
 
   PagePool page_pool_;
-  CatalogHolder& catalog_;
+  ReplicaSnapshotHolder& snapshot_holder_;
   VersionCache versions_;
   const ReplicaEnvironment environment_;
 
@@ -88,7 +91,7 @@ class ReplicaManager {
   StoppableCondition table_condition_;
   bool changed_ ABSL_GUARDED_BY(mutex_) = true;
   bool caught_up_ ABSL_GUARDED_BY(mutex_) = false;
-  // By manifest digest, for the next versions that list a segment that is assigned to this node.
+  // By manifest digest, for the staged versions that list a segment that is assigned to this node.
   std::map<std::string, TimePoint> start_times_ ABSL_GUARDED_BY(mutex_);
   cluster::TablePointer table_ ABSL_GUARDED_BY(mutex_) = std::make_shared<internal::RoutingTable>();
   Reconciler reconciler_ ABSL_GUARDED_BY(mutex_);

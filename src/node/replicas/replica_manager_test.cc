@@ -3,7 +3,7 @@
 #include "cluster/testing/default_alias.h"
 #include "common/testing/assertions.h"
 #include "common/testing/temporary_directory.h"
-#include "node/serving/missing_vectors.h"
+#include "node/serving/search/missing_vectors.h"
 #include "node/testing/test_log.h"
 #include "node/testing/test_table.h"
 #include "node/testing/test_version.h"
@@ -32,7 +32,7 @@ class ReplicaManagerTest : public testing::Test {
                                   return absl::UnavailableError("the store is down");
                                 return log_.ReplayChanges(position, visitor);
                               }},
-        blob_cache_, pacer_, faults_, catalog_);
+        blob_cache_, pacer_, faults_, snapshot_holder_);
     manager_->GetLiveManager().ResetLog(log_.GetHistory());
     manager_->GetLiveManager().UpdateLogStatus(std::make_shared<change_log::FollowerStatus>(
         change_log::FollowerStatus{.is_caught_up = true}));
@@ -46,7 +46,7 @@ class ReplicaManagerTest : public testing::Test {
     query.set_log_position(log_.GetHistory().end().position());
     query.set_log_term(log_.GetHistory().end().term());
     internal::SubReply reply;
-    FillReply(*version_.MakeTask(catalog_.GetCatalog(), query), reply);
+    FillReply(*version_.MakeTask(snapshot_holder_.GetSnapshot(), query), reply);
     if (reply.code() != internal::SUB_REPLY_CODE_OK) return std::nullopt;
     return !reply.item_vector().empty();
   }
@@ -60,9 +60,9 @@ class ReplicaManagerTest : public testing::Test {
   }
 
   void StageShards(const std::vector<int>& shards, WarmUpOptions warm_up = {}) {
-    EditNext(table_) = version_.PublishTo(*store_);
+    EditStaged(table_) = version_.PublishTo(*store_);
     StartManager(warm_up);
-    AssignShards(GetNext(table_), shards);
+    AssignShards(GetStaged(table_), shards);
   }
 
   template <typename Condition>
@@ -97,7 +97,7 @@ class ReplicaManagerTest : public testing::Test {
   cluster::BlobCache blob_cache_{directory_.GetPath() / "cache", *store_, {}};
   StagingPacer pacer_{1'000'000'000, 1, 1};
   FaultInjector faults_;
-  CatalogHolder catalog_;
+  ReplicaSnapshotHolder snapshot_holder_;
   TestVersion version_{"a"};
   TestLog log_;
   std::atomic<bool> is_log_readable_ = true;
@@ -116,25 +116,27 @@ TEST_F(ReplicaManagerTest, RetiredVersionStaysLoadedWhileItsReplicaDrains) {
   EXPECT_TRUE(versions.RetainVersions(table_, Clock::now() + 5min).empty());
 }
 
-TEST_F(ReplicaManagerTest, WarmReplicasEnterTheCatalog) {
+TEST_F(ReplicaManagerTest, WarmReplicasEnterTheSnapshot) {
   StageShards({0, 2});
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
-  EXPECT_THAT(catalog_.GetCatalog()->FindVersion(GetNext(table_).manifest().digest())->replicas,
-              testing::ElementsAre(testing::NotNull(), nullptr, testing::NotNull()));
-  EXPECT_EQ(report_.index_bytes() - report_.live_bytes(),
-            GetNext(table_).segments(0).size_bytes() + GetNext(table_).segments(2).size_bytes());
+  EXPECT_THAT(
+      snapshot_holder_.GetSnapshot()->FindVersion(GetStaged(table_).manifest().digest())->replicas,
+      testing::ElementsAre(testing::NotNull(), nullptr, testing::NotNull()));
+  EXPECT_EQ(
+      report_.index_bytes() - report_.live_bytes(),
+      GetStaged(table_).segments(0).size_bytes() + GetStaged(table_).segments(2).size_bytes());
   EXPECT_EQ(report_.fetched_segment_count(), 2);
   EXPECT_GT(report_.manifests(0).cpu_seconds_per_shard_query(), 0);
 }
 
 TEST_F(ReplicaManagerTest, StagedVersionIsComparedWithTheActiveOneBeforeItIsReportedWarm) {
   EditActive(table_) = TestVersion("a", {20, 30, 0}).PublishTo(*store_);
-  EditNext(table_) = TestVersion("b", {20'000, 30'000}, 16, 2).PublishTo(*store_);
+  EditStaged(table_) = TestVersion("b", {20'000, 30'000}, 16, 2).PublishTo(*store_);
   StartManager();
   AssignShards(GetActive(table_), {1});
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
   AssignSegments(table_,
-                 {GetActive(table_).segments(1).digest(), GetNext(table_).segments(1).digest()});
+                 {GetActive(table_).segments(1).digest(), GetStaged(table_).segments(1).digest()});
   manager_->SetTable(std::make_shared<internal::RoutingTable>(table_));
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
   EXPECT_EQ(report_.manifests(0).cost_ratio(), 0);
@@ -143,23 +145,23 @@ TEST_F(ReplicaManagerTest, StagedVersionIsComparedWithTheActiveOneBeforeItIsRepo
   EXPECT_DOUBLE_EQ(report_.manifests(1).measured_shard_count(), 1.2);
 }
 
-TEST_F(ReplicaManagerTest, StartDelayAppliesOnlyToTheNextVersion) {
+TEST_F(ReplicaManagerTest, StartDelayAppliesOnlyToTheStagedVersion) {
   pacer_.ObserveQueries({.answered_count = 1}, Clock::now());
   // The preceding nodes are suspect, so that no blob is requested from them.
   for (int i = 0; i < 149; ++i) {
     AssignSegments(table_, {}, fmt::format("a-{:03}", i)).set_suspect(true);
   }
   EditActive(table_) = version_.PublishTo(*store_);
-  EditNext(table_) = TestVersion("b", {200, 50, 0}).PublishTo(*store_);
+  EditStaged(table_) = TestVersion("b", {200, 50, 0}).PublishTo(*store_);
   AssignSegments(table_,
-                 {GetActive(table_).segments(1).digest(), GetNext(table_).segments(1).digest()});
+                 {GetActive(table_).segments(1).digest(), GetStaged(table_).segments(1).digest()});
   StartManager();
   manager_->SetTable(std::make_shared<internal::RoutingTable>(table_));
   ASSERT_TRUE(RunUntil([&] { return report_.fetched_segment_count() > 0; }));
   EXPECT_FALSE(RunUntil([&] { return report_.manifests_size() > 1; }, 200ms));
   EXPECT_EQ(report_.fetched_segment_count(), 1);
 
-  table_.clear_next_versions();
+  table_.clear_staged_versions();
   AssignShards(GetActive(table_), {1});
   EXPECT_TRUE(WaitForState(REPLICA_STATE_WARM));
   EXPECT_EQ(report_.fetched_segment_count(), 1);
@@ -168,22 +170,22 @@ TEST_F(ReplicaManagerTest, StartDelayAppliesOnlyToTheNextVersion) {
 TEST_F(ReplicaManagerTest, PinnedReplicaKeepsItsBytesUntilTheQueryEnds) {
   StageShards({0});
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
-  std::shared_ptr<const Catalog> pinned_catalog = catalog_.GetCatalog();
-  AssignShards(GetNext(table_), {});
+  std::shared_ptr<const ReplicaSnapshot> pinned_snapshot = snapshot_holder_.GetSnapshot();
+  AssignShards(GetStaged(table_), {});
   ASSERT_TRUE(WaitForState(internal::REPLICA_STATE_UNLOADING));
-  EXPECT_TRUE(catalog_.GetCatalog()->versions.empty());
+  EXPECT_TRUE(snapshot_holder_.GetSnapshot()->versions.empty());
   EXPECT_FALSE(RunUntil([&] { return report_.index_bytes() == 0; }, 50ms));
-  EXPECT_TRUE(pinned_catalog->versions[0].replicas[0]->segment->FindRow(5));
-  pinned_catalog.reset();
+  EXPECT_TRUE(pinned_snapshot->versions[0].replicas[0]->segment->FindRow(5));
+  pinned_snapshot.reset();
   EXPECT_TRUE(RunUntil([&] { return report_.index_bytes() == 0 && report_.replicas().empty(); }));
 }
 
 TEST_F(ReplicaManagerTest, RefreshReusesResidentSegmentsAndItsBaseKeepsAnswering) {
   StageShards({0});
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
-  EditNext(table_) = TestVersion("b", {200, 50, 0}).PublishTo(*store_);
-  AssignShards(GetNext(table_), {0});
-  ASSERT_TRUE(RunUntil([&] { return catalog_.GetCatalog()->versions.size() == 2; }));
+  EditStaged(table_) = TestVersion("b", {200, 50, 0}).PublishTo(*store_);
+  AssignShards(GetStaged(table_), {0});
+  ASSERT_TRUE(RunUntil([&] { return snapshot_holder_.GetSnapshot()->versions.size() == 2; }));
   EXPECT_EQ(report_.fetched_segment_count(), 1);
 }
 
@@ -194,23 +196,24 @@ TEST_F(ReplicaManagerTest, ReplicaIsWarmOnlyWithTheLogAndItsMissingVectors) {
   ASSERT_TRUE(RunUntil([&] { return !report_.replicas(0).error().empty(); }));
   EXPECT_EQ(report_.replicas(0).state(), internal::REPLICA_STATE_WARMING);
   EXPECT_THAT(report_.replicas(0).error(), HasSubstr("the store is down"));
-  EXPECT_EQ(FindItem(GetNext(table_), 1), std::nullopt);
+  EXPECT_EQ(FindItem(GetStaged(table_), 1), std::nullopt);
 
   is_log_readable_ = true;
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
-  EXPECT_EQ(FindItem(GetNext(table_), 1), false);
+  EXPECT_EQ(FindItem(GetStaged(table_), 1), false);
   EXPECT_EQ(report_.log().end().position(), 1);
   EXPECT_GT(report_.live_bytes(), 0);
   ASSERT_EQ(report_.manifests(0).missing_vectors_size(), 1);
   EXPECT_EQ(report_.manifests(0).missing_vectors(0).overdue_count(), 1);
   internal::ShardMissingVectorsRequest request;
-  request.set_manifest_digest(GetNext(table_).manifest().digest());
+  request.set_manifest_digest(GetStaged(table_).manifest().digest());
   request.add_shards(0);
   internal::ShardMissingVectorsResponse response;
-  ASSERT_OK(ListMissingVectors(*catalog_.GetCatalog(), request, response));
+  ASSERT_OK(ListMissingVectors(*snapshot_holder_.GetSnapshot(), request, response));
   EXPECT_THAT(response.ids(), testing::ElementsAre("2"));
   request.add_shards(1);
-  EXPECT_TRUE(absl::IsUnavailable(ListMissingVectors(*catalog_.GetCatalog(), request, response)));
+  EXPECT_TRUE(
+      absl::IsUnavailable(ListMissingVectors(*snapshot_holder_.GetSnapshot(), request, response)));
 }
 
 TEST_F(ReplicaManagerTest, SharedSegmentServesItsBaseWhileARefreshCatchesUp) {
@@ -221,7 +224,7 @@ TEST_F(ReplicaManagerTest, SharedSegmentServesItsBaseWhileARefreshCatchesUp) {
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
   is_log_readable_ = false;
   version_.manifest.mutable_segments(0)->set_log_position(1);
-  EditNext(table_) = version_.PublishTo(*store_);
+  EditStaged(table_) = version_.PublishTo(*store_);
   AssignShards(GetActive(table_), {0});
   ASSERT_TRUE(RunUntil([&] { return report_.manifests_size() == 2; }));
   EXPECT_THAT(report_.manifests(1).incomplete_shards(), testing::ElementsAre(0));
@@ -231,9 +234,9 @@ TEST_F(ReplicaManagerTest, SharedSegmentServesItsBaseWhileARefreshCatchesUp) {
   is_log_readable_ = true;
   ASSERT_TRUE(RunUntil([&] { return report_.manifests(1).incomplete_shards().empty(); }));
   EXPECT_EQ(FindItem(GetActive(table_), 1), false);
-  EXPECT_EQ(FindItem(GetNext(table_), 1), true);
+  EXPECT_EQ(FindItem(GetStaged(table_), 1), true);
   EXPECT_EQ(FindItem(GetActive(table_), 2), false);
-  EXPECT_EQ(FindItem(GetNext(table_), 2), false);
+  EXPECT_EQ(FindItem(GetStaged(table_), 2), false);
 }
 
 TEST_F(ReplicaManagerTest, SkippedEntriesAreReplayedBeforeTheNextAnswer) {
@@ -241,15 +244,15 @@ TEST_F(ReplicaManagerTest, SkippedEntriesAreReplayedBeforeTheNextAnswer) {
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
   log_.AppendEntry({FormatDelete(1)});
   manager_->GetLiveManager().ResetLog(log_.GetHistory());
-  EXPECT_EQ(FindItem(GetNext(table_), 1), false);
+  EXPECT_EQ(FindItem(GetStaged(table_), 1), false);
 
   log_.AppendEntry({FormatDelete(2)});
   is_log_readable_ = false;
   manager_->GetLiveManager().ResetLog(log_.GetHistory());
-  EXPECT_EQ(FindItem(GetNext(table_), 2), std::nullopt);
+  EXPECT_EQ(FindItem(GetStaged(table_), 2), std::nullopt);
   is_log_readable_ = true;
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
-  EXPECT_EQ(FindItem(GetNext(table_), 2), false);
+  EXPECT_EQ(FindItem(GetStaged(table_), 2), false);
   EXPECT_EQ(report_.fetched_segment_count(), 1);
 }
 
@@ -265,7 +268,7 @@ TEST_F(ReplicaManagerTest, ReplicasCatchUpWhileEntriesArrive) {
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
   follower.join();
   for (uint64_t id = 0; id < kItemCount; ++id)
-    EXPECT_EQ(FindItem(GetNext(table_), id), false) << id;
+    EXPECT_EQ(FindItem(GetStaged(table_), id), false) << id;
 }
 
 TEST_F(ReplicaManagerTest, SubQueryResetsTheIdleTimeOfThePreviousVersion) {
@@ -273,9 +276,9 @@ TEST_F(ReplicaManagerTest, SubQueryResetsTheIdleTimeOfThePreviousVersion) {
   StartManager();
   AssignShards(GetPrevious(table_), {0});
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
-  catalog_.GetCatalog()->versions[0].loaded->last_use_time = Clock::now() - 100s;
+  snapshot_holder_.GetSnapshot()->versions[0].loaded->last_use_time = Clock::now() - 100s;
   ASSERT_TRUE(RunUntil([&] { return report_.manifests(0).idle_seconds() >= 100; }));
-  version_.MakeTask(catalog_.GetCatalog(), version_.MakeQuery(1, {0}));
+  version_.MakeTask(snapshot_holder_.GetSnapshot(), version_.MakeQuery(1, {0}));
   EXPECT_TRUE(RunUntil([&] { return report_.manifests(0).idle_seconds() < 100; }));
 }
 
@@ -284,16 +287,16 @@ TEST_F(ReplicaManagerTest, RestartNeedsNoStore) {
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
   std::filesystem::remove_all(store_path_);
   StartManager();
-  AssignShards(GetNext(table_), {0, 1});
+  AssignShards(GetStaged(table_), {0, 1});
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
   EXPECT_EQ(report_.fetched_segment_count(), 0);
 }
 
 TEST_F(ReplicaManagerTest, StoreOutageIsRetried) {
-  EditNext(table_) = version_.PublishTo(*store_);
+  EditStaged(table_) = version_.PublishTo(*store_);
   std::filesystem::rename(store_path_, directory_.GetPath() / "unmounted");
   StartManager();
-  AssignShards(GetNext(table_), {0});
+  AssignShards(GetStaged(table_), {0});
   ASSERT_TRUE(RunUntil([&] { return !report_.replicas(0).error().empty(); }));
   EXPECT_EQ(report_.replicas(0).state(), internal::REPLICA_STATE_FETCHING);
   std::filesystem::rename(directory_.GetPath() / "unmounted", store_path_);
@@ -315,7 +318,7 @@ TEST_F(ReplicaManagerTest, MislabelledSegmentFails) {
   EXPECT_THAT(report_.replicas(0).error(), HasSubstr("metric dot"));
 }
 
-TEST_F(ReplicaManagerTest, MalformedSampleSetFails) {
+TEST_F(ReplicaManagerTest, MalformedSampleQueriesFail) {
   version_.samples.mutable_segment_answers()->RemoveLast();
   StageShards({2});
   ASSERT_TRUE(WaitForState(REPLICA_STATE_FAILED));
@@ -333,7 +336,7 @@ TEST_F(ReplicaManagerTest, WarmUpQueriesWarmAReplicaThatNeedsWork) {
   MakeReplicasCold(/*cold_query_count=*/100);
   StageShards({0});
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));
-  EXPECT_GT(catalog_.GetCatalog()->versions[0].replicas[0]->query_count, 100);
+  EXPECT_GT(snapshot_holder_.GetSnapshot()->versions[0].replicas[0]->query_count, 100);
 }
 
 TEST_F(ReplicaManagerTest, SoleReplicaOfTheActiveVersionIsAdmittedCold) {
@@ -350,7 +353,7 @@ TEST_F(ReplicaManagerTest, RemovedAssignmentCancelsTheWarmUp) {
   MakeReplicasCold();
   StageShards({0});
   ASSERT_TRUE(WaitForState(internal::REPLICA_STATE_WARMING));
-  AssignShards(GetNext(table_), {});
+  AssignShards(GetStaged(table_), {});
   EXPECT_TRUE(RunUntil([&] { return report_.replicas().empty(); }));
 }
 

@@ -3,9 +3,9 @@
 
 #pragma once
 
-#include "node/catalog.h"
 #include "node/core/warm_gate.h"
 #include "node/fault_injector.h"
+#include "node/replica_snapshot.h"
 
 namespace lockstep::node {
 

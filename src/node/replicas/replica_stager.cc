@@ -75,9 +75,9 @@ class ReplicaStager {
       return absl::DataLossError("the routing table and the manifest name different segments");
     }
     const cluster::TablePointer table = environment_.get_table();
-    // If peers serve a segment of the next version, this load is what delays the rollout.
+    // If peers serve a segment of the staged version, this load is what delays the rollout.
     const bool is_awaited =
-        action_.repair || cluster::ContainsManifest(table->next_versions(), version.digest);
+        action_.repair || cluster::ContainsManifest(table->staged_versions(), version.digest);
     SegmentSources sources = ChooseSegmentSources(
         *table, environment_.node_name, action_.segment.digest(), action_.shard, absl::BitGen()());
     const cluster::BlobRequest request = {

@@ -6,9 +6,9 @@
 #include <stop_token>
 
 #include "cluster/blobs/blob_cache.h"
-#include "node/catalog.h"
 #include "node/core/reconciler.h"
 #include "node/fault_injector.h"
+#include "node/replica_snapshot.h"
 #include "node/replicas/page_pool.h"
 #include "node/replicas/staging_pacer.h"
 #include "node/replicas/version_cache.h"

@@ -6,7 +6,7 @@
 
 #include "common/process.h"
 #include "index/catalog_planner.h"
-#include "manifest/manifest.h"
+#include "version/manifest.h"
 
 namespace lockstep::node {
 namespace {
@@ -54,10 +54,10 @@ absl::StatusOr<SearchCost> TimeBatch(const SearchSample& sample, size_t batch_in
 
 // The changes come and go with each export, so the cost of a version is that of its segments.
 // ResolveTarget would also record a use of the version, which delays its retirement.
-TargetPointer MakeBaseTarget(const std::shared_ptr<const Catalog>& catalog,
+TargetPointer MakeBaseTarget(const std::shared_ptr<const ReplicaSnapshot>& replica_snapshot,
                              const ServedVersion& version, std::span<const uint32_t> shards) {
   SearchTarget target{.shards = {shards.begin(), shards.end()},
-                      .catalog = catalog,
+                      .replica_snapshot = replica_snapshot,
                       .version = &version,
                       .accepts_plans = true};
   for (const uint32_t shard : shards) target.segments.push_back(version.replicas[shard]->segment);
@@ -71,7 +71,7 @@ void AddPlan(const LoadedVersion& version, internal::SubQuery& query) {
       query.attribute_query().max_group_count() > 0)
     return;
   thread_local index::CatalogPlanner planner;
-  if (planner.PlanQuery({version.quantizer.get(), manifest::GetRowCount(version.manifest)},
+  if (planner.PlanQuery({version.quantizer.get(), version::GetRowCount(version.manifest)},
                         {.vector = MakeSpan(query.vector()),
                          .calibration = version.calibration.get(),
                          .k = query.limit()})) {
@@ -80,15 +80,16 @@ void AddPlan(const LoadedVersion& version, internal::SubQuery& query) {
   }
 }
 
-void AddSubQuery(const std::shared_ptr<const Catalog>& catalog, const ServedVersion& version,
-                 std::span<const uint32_t> shards, internal::SubQuery query, SearchSample& sample) {
+void AddSubQuery(const std::shared_ptr<const ReplicaSnapshot>& replica_snapshot,
+                 const ServedVersion& version, std::span<const uint32_t> shards,
+                 internal::SubQuery query, SearchSample& sample) {
   ++sample.query_count;
   if (shards.empty()) return;
   const double share = static_cast<double>(shards.size()) / version.replicas.size();
   query.set_limit(std::ceil(query.limit() * std::pow(share, kLimitExponent)));
   SearchTask& task = *sample.tasks.emplace_back(std::make_unique<SearchTask>());
   task.query = std::move(query);
-  task.target = MakeBaseTarget(catalog, version, shards);
+  task.target = MakeBaseTarget(replica_snapshot, version, shards);
 }
 
 absl::StatusOr<std::vector<SearchCost>> TimeSearches(std::span<const SearchSample> samples,

@@ -8,7 +8,7 @@
 #include <stop_token>
 #include <vector>
 
-#include "node/serving/task_search.h"
+#include "node/serving/search/search_steps.h"
 
 namespace lockstep::node {
 
@@ -32,8 +32,9 @@ void AddPlan(const LoadedVersion& version, internal::SubQuery& query);
 
 // Adds the sub-query that a router would send for `shards` of `query`, whose limit is the k of the
 // whole query.
-void AddSubQuery(const std::shared_ptr<const Catalog>& catalog, const ServedVersion& version,
-                 std::span<const uint32_t> shards, internal::SubQuery query, SearchSample& sample);
+void AddSubQuery(const std::shared_ptr<const ReplicaSnapshot>& replica_snapshot,
+                 const ServedVersion& version, std::span<const uint32_t> shards,
+                 internal::SubQuery query, SearchSample& sample);
 
 // Returns the cost of each sample, on the calling thread. The samples alternate
 // batch by batch, so that a change of the machine's speed affects all of them alike. The passes

@@ -9,12 +9,12 @@ namespace {
 class SearchTimerTest : public testing::Test {
  protected:
   void AddQuery(const std::vector<uint32_t>& shards = {0}) {
-    AddSubQuery(catalog_, catalog_->versions[0], shards,
+    AddSubQuery(replica_snapshot_, replica_snapshot_->versions[0], shards,
                 version_.MakeQuery(sample_.query_count, {}), sample_);
   }
 
   const TestVersion version_{"a"};
-  const std::shared_ptr<const Catalog> catalog_ = version_.MakeCatalog({0});
+  const std::shared_ptr<const ReplicaSnapshot> replica_snapshot_ = version_.MakeSnapshot({0});
   FaultInjector faults_;
   SearchSample sample_;
 };
@@ -34,7 +34,7 @@ TEST_F(SearchTimerTest, PassesContinueWhileTheCostFalls) {
   settings.set_cold_query_count(2 * kQueryCount);
   ASSERT_OK(faults_.ApplySettings(settings, TimePoint()));
   ASSERT_OK(TimeSearches({&sample_, 1}, faults_).status());
-  EXPECT_GE(catalog_->versions[0].replicas[0]->query_count, 4 * kQueryCount);
+  EXPECT_GE(replica_snapshot_->versions[0].replicas[0]->query_count, 4 * kQueryCount);
 }
 
 }  // namespace

@@ -67,9 +67,9 @@ bool StagingPacer::DetectStarvation(Duration cpu_time, Duration run_queue_time, 
   return true;
 }
 
-uint32_t StagingPacer::CountMergeThreads() const {
+uint32_t StagingPacer::CountMergeThreads(bool is_urgent) const {
   const absl::MutexLock lock(&mutex_);
-  return is_idle_ ? thread_count_ : 1;
+  return is_idle_ || is_urgent ? thread_count_ : 1;
 }
 
 double StagingPacer::GetBytesPerSecond() const {

@@ -42,12 +42,12 @@ class StagingPacer {
   // Returns whether a fetch that starts now should run only on otherwise idle cores: on a busy
   // node, unless such a fetch has starved recently.
   bool ShouldUseIdlePriority(TimePoint now) const;
-  // Returns whether a thread at idle priority with these totals is starved, and remembers if it is.
+  // Returns whether a thread at idle priority with these totals is starved, and records if it is.
   bool DetectStarvation(Duration cpu_time, Duration run_queue_time, TimePoint now);
 
   double GetBytesPerSecond() const;
-  // All threads on an idle node, and otherwise one.
-  uint32_t CountMergeThreads() const;
+  // All threads on an idle node or with `is_urgent`, and otherwise one.
+  uint32_t CountMergeThreads(bool is_urgent) const;
 
  private:
   const double bytes_per_second_;

@@ -27,9 +27,10 @@ class StagingPacerTest : public testing::Test {
 TEST_F(StagingPacerTest, NearlyIdleNodeStagesFasterAndWithoutACpuLimit) {
   RunTick(1000);
   EXPECT_EQ(pacer_.GetBytesPerSecond(), kRate);
-  EXPECT_EQ(pacer_.CountMergeThreads(), 1);
+  EXPECT_EQ(pacer_.CountMergeThreads(/*is_urgent=*/false), 1);
+  EXPECT_EQ(pacer_.CountMergeThreads(/*is_urgent=*/true), 4);
   RunTick(50);
-  EXPECT_EQ(pacer_.CountMergeThreads(), 4);
+  EXPECT_EQ(pacer_.CountMergeThreads(/*is_urgent=*/false), 4);
   EXPECT_EQ(pacer_.GetBytesPerSecond(), StagingPacer::kIdleRateFactor * kRate);
   EXPECT_EQ(pacer_.ChargeWork(StagingPacer::kLoadBytes, kRate, now_), 105ms);
   EXPECT_EQ(pacer_.ChargeWork(StagingPacer::kLoadCpuSeconds, 1, now_), 0s);

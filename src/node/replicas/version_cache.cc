@@ -15,7 +15,7 @@ namespace {
 
 // Returns the number of sample queries that have an expected answer for some shard.
 absl::StatusOr<size_t> ValidateSamples(const LoadedVersion& version) {
-  const internal::SampleSet& samples = version.samples;
+  const internal::SampleQueries& samples = version.samples;
   if (samples.query_values_size() % version.schema.dimension != 0 ||
       samples.segment_answers_size() != version.manifest.segments_size() ||
       samples.answer_k() < 1 || samples.answer_k() > index::kMaxK) {

@@ -7,11 +7,11 @@
 
 #include "absl/synchronization/mutex.h"
 #include "cluster/blobs/blob_cache.h"
-#include "node/catalog.h"
+#include "node/replica_snapshot.h"
 
 namespace lockstep::node {
 
-// Fails with DATA_LOSS if `sample_bytes` is not a SampleSet that fits `manifest`.
+// Fails with DATA_LOSS if `sample_bytes` is not a SampleQueries that fits `manifest`.
 absl::StatusOr<std::shared_ptr<const LoadedVersion>> MakeLoadedVersion(
     const cluster::LoadedManifest& manifest, std::string_view sample_bytes);
 

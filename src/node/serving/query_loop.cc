@@ -7,9 +7,9 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 
-#include "cluster/batch_frames.h"
 #include "cluster/cluster_hash.h"
 #include "common/process.h"
+#include "query/batch_frames.h"
 
 namespace lockstep::node {
 namespace {
@@ -68,7 +68,7 @@ void QueryLoop::AdoptSocket(asio::ip::tcp::socket socket) {
 
 void QueryLoop::DeliverTasks(std::vector<TaskPointer> tasks) {
   asio::post(context_, [this, tasks = std::move(tasks)]() mutable {
-    UpdateAnnouncement(*dependencies_.catalog.GetCatalog());
+    UpdateAnnouncement(*dependencies_.snapshot_holder.GetSnapshot());
     AdvanceTasks(std::move(tasks), Clock::now());
   });
 }
@@ -84,7 +84,7 @@ void QueryLoop::AnnounceLogEnd() {
   if (is_log_announcement_posted_.exchange(true)) return;
   asio::post(context_, [this] {
     is_log_announcement_posted_ = false;
-    UpdateAnnouncement(*dependencies_.catalog.GetCatalog());
+    UpdateAnnouncement(*dependencies_.snapshot_holder.GetSnapshot());
     const Duration gap =
         std::min(kMaxAnnouncementGap, kAnnouncementGapPerSession * std::ssize(sessions_));
     for (const auto& [session_id, session] : sessions_) session->RequestAnnouncement(gap);
@@ -109,8 +109,8 @@ RouterSession& QueryLoop::AddSession(uint64_t session_id) {
         // The local router stops before this node does, so it gets no stopping flag.
         frame.set_stopping(stopping_ && session_id != kLocalSessionId);
       });
-  sessions_[session_id]->position_pin = dependencies_.catalog.CreatePin();
-  UpdateAnnouncement(*dependencies_.catalog.GetCatalog());
+  sessions_[session_id]->position_pin = dependencies_.snapshot_holder.CreatePin();
+  UpdateAnnouncement(*dependencies_.snapshot_holder.GetSnapshot());
   return *sessions_[session_id];
 }
 
@@ -162,19 +162,20 @@ void QueryLoop::ReceiveFrame(uint64_t session_id, std::string_view payload) {
   HandleFrame(session_id, frame);
 }
 
-void QueryLoop::UpdateAnnouncement(const Catalog& catalog) {
-  table_number_ = catalog.table_number;
-  cluster_hash_ = catalog.cluster_hash;
+void QueryLoop::UpdateAnnouncement(const ReplicaSnapshot& replica_snapshot) {
+  table_number_ = replica_snapshot.table_number;
+  cluster_hash_ = replica_snapshot.cluster_hash;
   log_end_.reset();
-  if (catalog.log.can_answer) log_end_ = catalog.log.history.end();
-  oldest_log_position_ = catalog.log.oldest_position;
+  if (replica_snapshot.log.can_answer) log_end_ = replica_snapshot.log.history.end();
+  oldest_log_position_ = replica_snapshot.log.oldest_position;
 }
 
 void QueryLoop::HandleFrame(uint64_t session_id, const internal::RequestFrame& frame) {
   RouterSession& session = *sessions_.at(session_id);
   if (session.peer_address.empty()) session.peer_address = frame.peer_address();
-  const std::shared_ptr<const Catalog> catalog = dependencies_.catalog.GetCatalog();
-  UpdateAnnouncement(*catalog);
+  const std::shared_ptr<const ReplicaSnapshot> replica_snapshot =
+      dependencies_.snapshot_holder.GetSnapshot();
+  UpdateAnnouncement(*replica_snapshot);
   const bool is_own_cluster = !cluster::AreDifferentClusters(frame.cluster_hash(), cluster_hash_);
   *session.position_pin = is_own_cluster && frame.has_oldest_pinned_log_position()
                               ? frame.oldest_pinned_log_position()
@@ -184,34 +185,34 @@ void QueryLoop::HandleFrame(uint64_t session_id, const internal::RequestFrame& f
   }
   dependencies_.statistics.RecordReceived(frame.queries_size());
   const TimePoint now = Clock::now();
-  std::vector<TaskPointer> tasks = PrepareTasks(session_id, frame, catalog, now);
+  std::vector<TaskPointer> tasks = PrepareTasks(session_id, frame, replica_snapshot, now);
   session.CancelBatches(MakeSpan(frame.cancelled_request_ids()));
   // The local router must not get a reply inside SubmitFrame.
   AdvanceTasks(std::move(tasks), now, Duration(session_id == kLocalSessionId ? 1 : 0));
   const bool is_ping = frame.queries().empty() && frame.cancelled_request_ids().empty();
   if (!is_ping) return;
-  if (const ServedVersion* version = catalog->FindVersion(frame.requested_manifest_digest())) {
+  if (const ServedVersion* version =
+          replica_snapshot->FindVersion(frame.requested_manifest_digest())) {
     version->loaded->last_use_time = now;
   }
   session.RequestFlush();
 }
 
-std::vector<TaskPointer> QueryLoop::PrepareTasks(uint64_t session_id,
-                                                 const internal::RequestFrame& frame,
-                                                 std::shared_ptr<const Catalog> catalog,
-                                                 TimePoint now) {
+std::vector<TaskPointer> QueryLoop::PrepareTasks(
+    uint64_t session_id, const internal::RequestFrame& frame,
+    std::shared_ptr<const ReplicaSnapshot> replica_snapshot, TimePoint now) {
   std::vector<TaskPointer> tasks(frame.queries_size());
   if (tasks.empty()) return tasks;
   RouterSession& session = *sessions_.at(session_id);
   const TargetPointer target =
-      ResolveTarget(std::move(catalog), frame.manifest_digest(), MakeSpan(frame.shards()),
+      ResolveTarget(std::move(replica_snapshot), frame.manifest_digest(), MakeSpan(frame.shards()),
                     frame.log_position(), frame.log_term(), now);
   for (int index = 0; index < frame.queries_size(); ++index) {
     if (free_tasks_.empty()) free_tasks_.push_back(std::make_unique<SearchTask>());
     SearchTask& task = *(tasks[index] = std::move(free_tasks_.back()));
     free_tasks_.pop_back();
     // An empty query is invalid.
-    if (!cluster::DecodeSubQuery(frame, index, task.query)) task.query.Clear();
+    if (!query::DecodeSubQuery(frame, index, task.query)) task.query.Clear();
     task.loop_index = loop_index_;
     task.session_id = session_id;
     task.request_id = frame.request_id();

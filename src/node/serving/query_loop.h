@@ -9,11 +9,11 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
-#include "cluster/local_node.h"
-#include "node/catalog.h"
+#include "node/replica_snapshot.h"
 #include "node/serving/query_statistics.h"
 #include "node/serving/router_session.h"
-#include "node/serving/search_scheduler.h"
+#include "node/serving/scheduling/search_scheduler.h"
+#include "query/local_node.h"
 
 namespace lockstep::node {
 
@@ -25,13 +25,13 @@ using NewerTableCallback =
 // The sub-queries of one event loop. It passes them to the search threads, and sends the replies.
 //
 // The public methods are thread-safe, except those of LocalNode.
-class QueryLoop final : public cluster::LocalNode {
+class QueryLoop final : public query::LocalNode {
  public:
   static constexpr size_t kMaxFrameQueryCount = 65'536;
 
   // The referenced objects outlive the loop's thread.
   struct Dependencies {
-    CatalogHolder& catalog;
+    ReplicaSnapshotHolder& snapshot_holder;
     const FaultInjector& faults;
     QueryStatistics& statistics;
     SearchScheduler& scheduler;
@@ -69,10 +69,11 @@ class QueryLoop final : public cluster::LocalNode {
   void OpenSession(boost::asio::ip::tcp::socket socket);
   void CloseSession(uint64_t session_id);
   void ReceiveFrame(uint64_t session_id, std::string_view payload);
-  void UpdateAnnouncement(const Catalog& catalog);
+  void UpdateAnnouncement(const ReplicaSnapshot& replica_snapshot);
   void HandleFrame(uint64_t session_id, const internal::RequestFrame& frame);
   std::vector<TaskPointer> PrepareTasks(uint64_t session_id, const internal::RequestFrame& frame,
-                                        std::shared_ptr<const Catalog> catalog, TimePoint now);
+                                        std::shared_ptr<const ReplicaSnapshot> replica_snapshot,
+                                        TimePoint now);
   // Submits the unfinished `tasks`, which are of one batch, and replies for the others after at
   // least `min_delay`.
   void AdvanceTasks(std::vector<TaskPointer> tasks, TimePoint now, Duration min_delay = {});

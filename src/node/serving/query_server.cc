@@ -17,17 +17,16 @@ constexpr Duration kDrainQuietPeriod = 100ms;
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<QueryServer>> QueryServer::Start(const QueryServerOptions& options,
-                                                                CatalogHolder& catalog,
-                                                                const FaultInjector& faults,
-                                                                QueryStatistics& statistics) {
+absl::StatusOr<std::unique_ptr<QueryServer>> QueryServer::Start(
+    const QueryServerOptions& options, ReplicaSnapshotHolder& snapshot_holder,
+    const FaultInjector& faults, QueryStatistics& statistics) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto tls_context,
                             MakeServerTlsContext(options.security, Audience::kCluster));
-  std::unique_ptr<QueryServer> server(new QueryServer(catalog, statistics));
+  std::unique_ptr<QueryServer> server(new QueryServer(snapshot_holder, statistics));
   server->scheduler_.emplace(options.thread_count, faults,
                              std::bind_front(&QueryServer::RouteFinishedTasks, server.get()));
   const QueryLoop::Dependencies dependencies{
-      .catalog = catalog,
+      .snapshot_holder = snapshot_holder,
       .faults = faults,
       .statistics = statistics,
       .scheduler = *server->scheduler_,
@@ -41,7 +40,7 @@ absl::StatusOr<std::unique_ptr<QueryServer>> QueryServer::Start(const QueryServe
   asio::io_context& context = server->loops_.back()->GetContext();
   LOCKSTEP_ASSIGN_OR_RETURN(server->acceptor_, Acceptor::Open(context, options.address));
   server->port_ = server->acceptor_->GetPort();
-  catalog.SetLogListener([&loops = server->loops_] {
+  snapshot_holder.SetLogListener([&loops = server->loops_] {
     for (const auto& loop : loops) loop->AnnounceLogEnd();
   });
   server->StartAccepting();
@@ -49,7 +48,7 @@ absl::StatusOr<std::unique_ptr<QueryServer>> QueryServer::Start(const QueryServe
 }
 
 QueryServer::~QueryServer() {
-  catalog_.SetLogListener(nullptr);
+  snapshot_holder_.SetLogListener(nullptr);
   for (const auto& loop : loops_) loop->StopThread();
   scheduler_.reset();
   acceptor_.reset();

@@ -22,13 +22,13 @@ struct QueryServerOptions {
   std::vector<boost::asio::io_context*> shared_contexts;
 };
 
-// Serves the protocol of frames.proto from the current catalog, from Start until destruction.
-// Thread-safe.
+// Serves the protocol of frames.proto from the current replica snapshot, from Start until
+// destruction. Thread-safe.
 class QueryServer {
  public:
-  // `catalog`, `faults` and `statistics` outlive the server.
+  // `snapshot_holder`, `faults` and `statistics` outlive the server.
   static absl::StatusOr<std::unique_ptr<QueryServer>> Start(const QueryServerOptions& options,
-                                                            CatalogHolder& catalog,
+                                                            ReplicaSnapshotHolder& snapshot_holder,
                                                             const FaultInjector& faults,
                                                             QueryStatistics& statistics);
   ~QueryServer();
@@ -37,7 +37,7 @@ class QueryServer {
   ScanTotals GetScanTotals() { return scheduler_->GetTotals(); }
 
   // `loop_index` is an index into QueryServerOptions::shared_contexts.
-  cluster::LocalNode& GetLocalNode(size_t loop_index) { return *loops_.at(loop_index); }
+  query::LocalNode& GetLocalNode(size_t loop_index) { return *loops_.at(loop_index); }
 
   // Tells the routers that the node is stopping. It keeps answering.
   void AnnounceStopping();
@@ -46,14 +46,14 @@ class QueryServer {
   void DrainQueries(Duration timeout);
 
  private:
-  QueryServer(CatalogHolder& catalog, QueryStatistics& statistics)
-      : catalog_(catalog), statistics_(statistics) {}
+  QueryServer(ReplicaSnapshotHolder& snapshot_holder, QueryStatistics& statistics)
+      : snapshot_holder_(snapshot_holder), statistics_(statistics) {}
 
   void StartAccepting();
   void RouteFinishedTasks(std::vector<TaskPointer> tasks);
   size_t CountConnections() const;
 
-  CatalogHolder& catalog_;
+  ReplicaSnapshotHolder& snapshot_holder_;
   QueryStatistics& statistics_;
   uint16_t port_ = 0;
   std::vector<std::unique_ptr<QueryLoop>> loops_;

@@ -105,13 +105,13 @@ class TestClient {
 class QueryServerTest : public testing::Test {
  protected:
   std::unique_ptr<QueryServer> StartServer() {
-    catalog_.PublishCatalog(version_.MakeCatalog({0, 1, 2}));
+    snapshot_holder_.PublishSnapshot(version_.MakeSnapshot({0, 1, 2}));
     const auto on_newer_table = [this](uint64_t number, const std::string& address) {
       EXPECT_EQ(address, "router:1");
       newer_table_number_ = number;
     };
-    return QueryServer::Start({.thread_count = 3, .on_newer_table = on_newer_table}, catalog_,
-                              faults_, statistics_)
+    return QueryServer::Start({.thread_count = 3, .on_newer_table = on_newer_table},
+                              snapshot_holder_, faults_, statistics_)
         .value();
   }
 
@@ -122,7 +122,7 @@ class QueryServerTest : public testing::Test {
   }
 
   const TestVersion version_{"a", {200, 300, 0, 10}};
-  CatalogHolder catalog_;
+  ReplicaSnapshotHolder snapshot_holder_;
   FaultInjector faults_;
   QueryStatistics statistics_;
   std::atomic<uint64_t> newer_table_number_ = 0;
@@ -130,10 +130,10 @@ class QueryServerTest : public testing::Test {
   TestClient client_{server_->GetPort()};
 };
 
-TEST_F(QueryServerTest, ConcurrentClientsGetCorrectRepliesWhileCatalogsChange) {
+TEST_F(QueryServerTest, ConcurrentClientsGetCorrectRepliesWhileSnapshotsChange) {
   const std::jthread publisher([this](const std::stop_token& stop_token) {
     while (!stop_token.stop_requested()) {
-      catalog_.PublishCatalog(version_.MakeCatalog({0, 1, 2}));
+      snapshot_holder_.PublishSnapshot(version_.MakeSnapshot({0, 1, 2}));
       std::this_thread::sleep_for(1ms);
     }
   });
@@ -162,7 +162,7 @@ TEST_F(QueryServerTest, AppliesFilterExclusionsBlocklistAndMinimumScore) {
   const internal::SubReply first = client_.SendQuery(query);
   version_.ExpectCorrectReply(query, first);
   const std::vector<uint64_t> blocked_ids = {first.ids(0)};
-  catalog_.PublishCatalog(version_.MakeCatalog({0, 1}, blocked_ids));
+  snapshot_holder_.PublishSnapshot(version_.MakeSnapshot({0, 1}, blocked_ids));
   query.add_exclude_ids(first.ids(1));
   version_.ExpectCorrectReply(query, client_.SendQuery(query), blocked_ids);
 }
@@ -199,11 +199,11 @@ TEST_F(QueryServerTest, NamesTheAbsentShards) {
 }
 
 TEST_F(QueryServerTest, AnnouncesEachLogEndAndAnswersOnlyWithinItsWindow) {
-  Catalog catalog = *catalog_.GetCatalog();
+  ReplicaSnapshot replica_snapshot = *snapshot_holder_.GetSnapshot();
   TestLog log;
   for (int count = 0; count < 3; ++count) log.AppendEntry({});
-  catalog.log = {.can_answer = true, .history = log.GetHistory(), .oldest_position = 2};
-  catalog_.PublishCatalog(std::make_shared<Catalog>(catalog));
+  replica_snapshot.log = {.can_answer = true, .history = log.GetHistory(), .oldest_position = 2};
+  snapshot_holder_.PublishSnapshot(std::make_shared<ReplicaSnapshot>(replica_snapshot));
   const internal::ReplyFrame frame = client_.ReceiveFrame().value();
   EXPECT_EQ(frame.log_end().position(), 3);
   EXPECT_EQ(frame.oldest_log_position(), 2);
@@ -219,8 +219,8 @@ TEST_F(QueryServerTest, AnnouncesEachLogEndAndAnswersOnlyWithinItsWindow) {
     EXPECT_EQ(reply.code(), internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE);
   }
 
-  catalog.log.can_answer = false;
-  catalog_.PublishCatalog(std::make_shared<Catalog>(catalog));
+  replica_snapshot.log.can_answer = false;
+  snapshot_holder_.PublishSnapshot(std::make_shared<ReplicaSnapshot>(replica_snapshot));
   EXPECT_FALSE(client_.ReceiveFrame()->has_log_end());
   EXPECT_EQ(send_query(3).code(), internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE);
 }
@@ -228,12 +228,12 @@ TEST_F(QueryServerTest, AnnouncesEachLogEndAndAnswersOnlyWithinItsWindow) {
 TEST_F(QueryServerTest, EveryRouterLearnsTheLastOfManyLogEnds) {
   std::deque<TestClient> clients;
   while (clients.size() < 30) clients.emplace_back(server_->GetPort());
-  Catalog catalog = *catalog_.GetCatalog();
+  ReplicaSnapshot replica_snapshot = *snapshot_holder_.GetSnapshot();
   TestLog log;
   for (int count = 0; count < 20; ++count) {
     log.AppendEntry({});
-    catalog.log.history = log.GetHistory();
-    catalog_.PublishCatalog(std::make_shared<Catalog>(catalog));
+    replica_snapshot.log.history = log.GetHistory();
+    snapshot_holder_.PublishSnapshot(std::make_shared<ReplicaSnapshot>(replica_snapshot));
     std::this_thread::sleep_for(1ms);
   }
   for (TestClient& client : clients) {
@@ -254,11 +254,12 @@ TEST_F(QueryServerTest, RouterPinsAPositionUntilItsNextFrameOrItsDisconnection) 
   {
     TestClient other_client(server_->GetPort());
     pin_position(other_client, 6);
-    EXPECT_EQ(catalog_.FindOldestPinnedPosition(), 4);
+    EXPECT_EQ(snapshot_holder_.FindOldestPinnedPosition(), 4);
     pin_position(client_, std::nullopt);
-    EXPECT_EQ(catalog_.FindOldestPinnedPosition(), 6);
+    EXPECT_EQ(snapshot_holder_.FindOldestPinnedPosition(), 6);
   }
-  EXPECT_TRUE(WaitUntil([&] { return catalog_.FindOldestPinnedPosition() == kNoPinnedPosition; }));
+  EXPECT_TRUE(
+      WaitUntil([&] { return snapshot_holder_.FindOldestPinnedPosition() == kNoPinnedPosition; }));
 }
 
 TEST_F(QueryServerTest, RefusesInvalidQueries) {
@@ -301,7 +302,7 @@ TEST_F(QueryServerTest, LooksUpItems) {
   EXPECT_THAT(client_.SendQuery(query).item_vector(),
               testing::ElementsAreArray(version_.GetItem(1, 5).vector));
   const uint64_t blocked_id = version_.GetItem(1, 5).id;
-  catalog_.PublishCatalog(version_.MakeCatalog({0, 1}, {blocked_id}));
+  snapshot_holder_.PublishSnapshot(version_.MakeSnapshot({0, 1}, {blocked_id}));
   for (const uint64_t id : {version_.GetItem(3, 0).id, blocked_id}) {
     query.set_lookup_id(id);
     const internal::SubReply reply = client_.SendQuery(query);
@@ -330,7 +331,8 @@ TEST_F(QueryServerTest, PingsExchangeTableNumbers) {
 }
 
 TEST_F(QueryServerTest, PingThatNamesAManifestCountsAsItsUse) {
-  const std::shared_ptr<const LoadedVersion> version = catalog_.GetCatalog()->versions[0].loaded;
+  const std::shared_ptr<const LoadedVersion> version =
+      snapshot_holder_.GetSnapshot()->versions[0].loaded;
   version->last_use_time = TimePoint();
   for (const std::string& digest : {std::string(), version->digest}) {
     internal::RequestFrame frame;
@@ -358,11 +360,11 @@ TEST_F(QueryServerTest, MalformedFramesCloseOnlyTheirConnection) {
 }
 
 TEST_F(QueryServerTest, ClosedConnectionReleasesItsPins) {
-  const std::weak_ptr<const Catalog> pinned_catalog = catalog_.GetCatalog();
+  const std::weak_ptr<const ReplicaSnapshot> pinned_snapshot = snapshot_holder_.GetSnapshot();
   TestClient(server_->GetPort()).SendFrame(MakeBatch(1, MakeQueries(500, 2000)));
   ASSERT_TRUE(WaitUntil([&] { return statistics_.GetTotals().received_count == 500; }));
-  catalog_.PublishCatalog(std::make_shared<Catalog>());
-  EXPECT_TRUE(WaitUntil([&] { return pinned_catalog.expired(); }));
+  snapshot_holder_.PublishSnapshot(std::make_shared<ReplicaSnapshot>());
+  EXPECT_TRUE(WaitUntil([&] { return pinned_snapshot.expired(); }));
 }
 
 TEST_F(QueryServerTest, DelayedReplyBlocksNoOther) {

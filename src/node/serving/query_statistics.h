@@ -4,7 +4,7 @@
 #include <atomic>
 
 #include "common/metrics.h"
-#include "node/serving/search_task.h"
+#include "node/serving/search/search_task.h"
 
 namespace lockstep::node {
 

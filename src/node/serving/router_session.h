@@ -6,9 +6,9 @@
 #include <string>
 
 #include "absl/container/flat_hash_set.h"
-#include "cluster/local_node.h"
 #include "net/frames/frame_connection.h"
-#include "node/serving/search_task.h"
+#include "node/serving/search/search_task.h"
+#include "query/local_node.h"
 
 namespace lockstep::node {
 
@@ -27,7 +27,7 @@ class RouterSession : public std::enable_shared_from_this<RouterSession> {
     connection_ = std::move(connection);
     max_output_bytes_ = max_output_bytes;
   }
-  void SetLocalRouter(cluster::LocalNode::ReplyHandler on_reply) {
+  void SetLocalRouter(query::LocalNode::ReplyHandler on_reply) {
     on_local_reply_ = std::move(on_reply);
   }
 
@@ -65,7 +65,7 @@ class RouterSession : public std::enable_shared_from_this<RouterSession> {
   std::shared_ptr<frames::FrameConnection> connection_;
   // See frames::ConnectionOptions.
   size_t max_output_bytes_ = 0;
-  cluster::LocalNode::ReplyHandler on_local_reply_;
+  query::LocalNode::ReplyHandler on_local_reply_;
   bool is_local_flush_scheduled_ = false;
   TimePoint last_frame_time_;
   bool is_announcement_due_ = false;

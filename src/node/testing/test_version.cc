@@ -3,9 +3,9 @@
 #include <gtest/gtest.h>
 
 #include "common/digest.h"
-#include "manifest/id_hash.h"
-#include "manifest/manifest.h"
 #include "node/replicas/version_cache.h"
+#include "version/id_hash.h"
+#include "version/manifest.h"
 
 namespace lockstep::node {
 namespace {
@@ -18,7 +18,7 @@ constexpr uint32_t kAnswerK = 5;
 TestVersion::TestVersion(const std::string& name, const std::vector<size_t>& row_counts,
                          uint32_t dimension, uint64_t seed)
     : schema_{.dimension = dimension}, digest_(ComputeDigest(name)) {
-  manifest.set_format_version(manifest::kFormatVersion);
+  manifest.set_format_version(version::kFormatVersion);
   manifest.set_name(name);
   manifest.set_space(name);
   manifest.set_metric("dot");
@@ -61,7 +61,7 @@ internal::VersionEntry TestVersion::PublishTo(store::Store& store) {
         store::PutBlob(store, overrides[shard].SerializeAsString()).value();
   }
   *manifest.mutable_samples() = store::PutBlob(store, samples.SerializeAsString()).value();
-  *entry.mutable_manifest() = store::PutBlob(store, manifest::SerializeManifest(manifest)).value();
+  *entry.mutable_manifest() = store::PutBlob(store, version::SerializeManifest(manifest)).value();
   digest_ = entry.manifest().digest();
   return entry;
 }
@@ -70,7 +70,7 @@ std::vector<internal::IdOverrides> TestVersion::MakeIdOverrides() const {
   std::vector<internal::IdOverrides> overrides(items_.size());
   for (uint32_t shard = 0; shard < items_.size(); ++shard) {
     for (const index::TestItem& item : items_[shard]) {
-      const uint32_t hash_shard = manifest::GetDefaultShard(item.id, items_.size());
+      const uint32_t hash_shard = version::GetDefaultShard(item.id, items_.size());
       if (hash_shard != shard) overrides[hash_shard].add_displaced_ids(item.id);
     }
   }
@@ -85,7 +85,7 @@ LiveReplicaPointer TestVersion::MakeLiveReplica(uint32_t shard,
       std::move(overrides));
 }
 
-std::shared_ptr<const Catalog> TestVersion::MakeCatalog(
+std::shared_ptr<const ReplicaSnapshot> TestVersion::MakeSnapshot(
     const std::vector<uint32_t>& resident_shards, const std::vector<uint64_t>& blocked_ids) const {
   ReplicaMap replicas;
   std::vector<LiveReplicaPointer> live_replicas(segments_.size());
@@ -104,15 +104,15 @@ std::shared_ptr<const Catalog> TestVersion::MakeCatalog(
           .value();
   internal::Takedown takedown;
   takedown.mutable_added_ids()->Add(blocked_ids.begin(), blocked_ids.end());
-  Catalog catalog = {
+  ReplicaSnapshot replica_snapshot = {
       .versions = JoinVersions({&version, 1}, replicas),
       .log = {.can_answer = true},
       .blocklist = std::make_shared<cluster::Blocklist>()->ApplyTakedown(takedown, 0),
       .table_number = 7};
-  for (ServedVersion& served : catalog.versions) {
+  for (ServedVersion& served : replica_snapshot.versions) {
     served.snapshots = std::make_shared<VersionSnapshots>(live_replicas);
   }
-  return std::make_shared<Catalog>(std::move(catalog));
+  return std::make_shared<ReplicaSnapshot>(std::move(replica_snapshot));
 }
 
 internal::SubQuery TestVersion::MakeQuery(uint64_t seed, const std::vector<uint32_t>& shards,
@@ -127,11 +127,12 @@ internal::SubQuery TestVersion::MakeQuery(uint64_t seed, const std::vector<uint3
   return query;
 }
 
-TaskPointer TestVersion::MakeTask(std::shared_ptr<const Catalog> catalog,
+TaskPointer TestVersion::MakeTask(std::shared_ptr<const ReplicaSnapshot> replica_snapshot,
                                   internal::SubQuery query) const {
   auto task = std::make_unique<SearchTask>();
   task->query = std::move(query);
-  PrepareTask(*task, ResolveTarget(std::move(catalog), task->query, Clock::now()), Clock::now());
+  PrepareTask(*task, ResolveTarget(std::move(replica_snapshot), task->query, Clock::now()),
+              Clock::now());
   return task;
 }
 

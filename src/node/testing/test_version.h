@@ -5,8 +5,8 @@
 
 #include "index/testing/test_segment.h"
 #include "lockstep/internal/frames.pb.h"
-#include "node/catalog.h"
-#include "node/serving/search_task.h"
+#include "node/replica_snapshot.h"
+#include "node/serving/search/search_task.h"
 #include "store/store.h"
 
 namespace lockstep::node {
@@ -23,7 +23,7 @@ class TestVersion {
 
   // Tests may change these before they call PublishTo.
   internal::Manifest manifest;
-  internal::SampleSet samples;
+  internal::SampleQueries samples;
 
   // Writes all blobs, and returns the entry for a routing table.
   internal::VersionEntry PublishTo(store::Store& store);
@@ -33,14 +33,16 @@ class TestVersion {
   // The replica must not outlive this object.
   LiveReplicaPointer MakeLiveReplica(uint32_t shard, internal::IdOverrides overrides) const;
 
-  // Its log is empty. The catalog must not outlive this object.
-  std::shared_ptr<const Catalog> MakeCatalog(const std::vector<uint32_t>& resident_shards,
-                                             const std::vector<uint64_t>& blocked_ids = {}) const;
+  // Its log is empty. The replica snapshot must not outlive this object.
+  std::shared_ptr<const ReplicaSnapshot> MakeSnapshot(
+      const std::vector<uint32_t>& resident_shards,
+      const std::vector<uint64_t>& blocked_ids = {}) const;
 
   // The vector is drawn from `seed`.
   internal::SubQuery MakeQuery(uint64_t seed, const std::vector<uint32_t>& shards,
                                uint32_t limit = 10) const;
-  TaskPointer MakeTask(std::shared_ptr<const Catalog> catalog, internal::SubQuery query) const;
+  TaskPointer MakeTask(std::shared_ptr<const ReplicaSnapshot> replica_snapshot,
+                       internal::SubQuery query) const;
 
   // Checks `reply` against a brute-force search.
   void ExpectCorrectReply(const internal::SubQuery& query, const internal::SubReply& reply,

@@ -2,10 +2,10 @@
 
 #include <nlohmann/json.hpp>
 
-#include "net/json.h"
+#include "net/json/json.h"
+#include "net/json/search_json.h"
+#include "net/json/write_json.h"
 #include "net/parsed_size.h"
-#include "net/search_json.h"
-#include "net/write_json.h"
 #include "router/core/calls/call_cost.h"
 #include "router/core/calls/item_read.h"
 

@@ -77,8 +77,9 @@ absl::StatusOr<v1::WriteResponse> LeaderClient::AppendWrite(
       may_be_applied |= !is_refused;
       if (may_be_applied && !is_idempotent) break;
     } else {
-      cause = address.empty() ? "the cluster has no leader"
-                              : fmt::format("the router cannot reach the leader at {}", address);
+      cause = address.empty()
+                  ? "the cluster has no leader that has read the change log; see `lockstep status`"
+                  : fmt::format("the router cannot reach the leader at {}", address);
     }
     if (Clock::now() >= retry_end) break;
     std::this_thread::sleep_until(attempt_time + kPollInterval);

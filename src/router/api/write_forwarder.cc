@@ -1,5 +1,6 @@
 #include "router/api/write_forwarder.h"
 
+#include "common/metrics.h"
 #include "common/process.h"
 
 namespace lockstep::router {
@@ -9,6 +10,25 @@ namespace {
 constexpr size_t kMaxThreadCount = 64;
 constexpr size_t kMaxQueuedJobCount = 1024;
 
+prometheus::Counter& GetWriteCounter(absl::StatusCode code) {
+  return GetCounter("lockstep_router_writes_total", "Finished write requests, by status code.",
+                    {{"code", absl::StatusCodeToString(code)}});
+}
+
+void SendResponse(const WriteJob& job, absl::StatusOr<v1::WriteResponse> response) {
+  static prometheus::Histogram& latency =
+      GetLatencyHistogram("lockstep_router_write_seconds", "Latency of successful write requests.");
+  static prometheus::Counter& rejected_count =
+      GetCounter("lockstep_router_rejected_changes_total",
+                 "Changes that failed in a successful write request.");
+  GetWriteCounter(response.status().code()).Increment();
+  if (response.ok()) {
+    latency.Observe(ToSeconds(Clock::now() - job.arrival_time));
+    rejected_count.Increment(response->errors_size());
+  }
+  job.send_response(std::move(response));
+}
+
 }  // namespace
 
 // A router that refuses writes has a search token, so anonymous clients cannot make it buffer one.
@@ -17,7 +37,12 @@ WriteForwarder::WriteForwarder(const ServerOptions& server,
     : accepts_writes_(!server.security.write_token.empty() || server.security.insecure ||
                       IsLoopbackHost(server.listen_host)),
       token_(accepts_writes_ ? server.security.write_token : server.security.search_token),
-      leader_(server.security, std::move(get_leader_address)) {}
+      leader_(server.security, std::move(get_leader_address)) {
+  // A rate omits the first increment of a series that did not exist beforehand.
+  for (int code = 0; code <= static_cast<int>(absl::StatusCode::kUnauthenticated); ++code) {
+    GetWriteCounter(static_cast<absl::StatusCode>(code));
+  }
+}
 
 WriteForwarder::~WriteForwarder() {
   // Joined after the lock is released.
@@ -32,7 +57,7 @@ void WriteForwarder::StartJob(WriteJob job) {
   auto queued = std::make_unique<QueuedJob>();
   queued->job = std::move(job);
   if (absl::Status status = EnqueueJob(queued); !status.ok()) {
-    queued->job.send_response(std::move(status));
+    SendResponse(queued->job, std::move(status));
   }
 }
 
@@ -71,7 +96,7 @@ void WriteForwarder::RunJobs() {
     }
     absl::StatusOr<v1::WriteResponse> response = RunJob(*queued);
     queued->memory.Shrink(0);
-    queued->job.send_response(std::move(response));
+    SendResponse(queued->job, std::move(response));
   }
 }
 

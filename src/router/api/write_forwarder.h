@@ -25,6 +25,7 @@ struct WriteJob {
   size_t input_bytes = 0;
   // Fills the message, resizes the reservation to its estimated size, and returns that.
   std::function<absl::StatusOr<size_t>(v1::WriteRequest&, MemoryReservation&)> parse_request;
+  TimePoint arrival_time = Clock::now();
   TimePoint deadline = TimePoint::max();
   std::shared_ptr<const std::atomic<bool>> is_cancelled;
   // Called exactly once.

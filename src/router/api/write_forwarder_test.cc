@@ -138,7 +138,7 @@ TEST_F(WriteForwarderTest, RefusesWritesBeyondItsQueueAndAnswersTheOthersAtShutd
   constexpr size_t kQueueCapacity = 1024;
   std::vector<Result> results;
   while (results.size() < kThreadCount) results.push_back(StartWrite());
-  // A thread that dequeued its first write later would make room in the full queue.
+  // A thread that dequeued its first write later would free a slot in the full queue.
   ASSERT_TRUE(WaitUntil([&] { return dequeued_count_ == kThreadCount; }));
   while (results.size() < kThreadCount + kQueueCapacity) results.push_back(StartWrite());
   for (size_t index = results.size(); index < 1200; ++index) {

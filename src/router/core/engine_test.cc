@@ -69,7 +69,7 @@ TEST_F(EngineTest, RefusesInvalidRequestsWithoutAskingNodes) {
 }
 
 TEST_F(EngineTest, WaitsBrieflyForTheNextSpaceAndForMinEpoch) {
-  EditNext(cluster_.table) = cluster_.AddVersion("v2", "b");
+  EditStaged(cluster_.table) = cluster_.AddVersion("v2", "b");
   cluster_.PublishTable();
   v1::SearchRequest ahead = MakeRequest(10, "a");
   ahead.set_min_epoch(2);
@@ -78,7 +78,7 @@ TEST_F(EngineTest, WaitsBrieflyForTheNextSpaceAndForMinEpoch) {
     EXPECT_EQ(result.status.code(), StatusCode::kUnavailable);
     EXPECT_LT(result.latency, 500ms);
   }
-  cluster_.ScheduleEvent(50ms, [&] { cluster_.ActivateVersion(GetNext(cluster_.table)); });
+  cluster_.ScheduleEvent(50ms, [&] { cluster_.ActivateVersion(GetStaged(cluster_.table)); });
   const CallResult& result =
       cluster_.WaitForCall(cluster_.StartCall({MakeRequest(10, "b"), ahead}));
   ASSERT_OK(result.status);

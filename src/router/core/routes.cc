@@ -99,7 +99,7 @@ void DescribeVersion(const internal::VersionEntry& entry, v1::VersionInfo& info)
 // `info` is an EpochInfo or an AliasInfo.
 void DescribeVersions(const cluster::Alias& alias, auto& info) {
   if (alias.HasActive()) DescribeVersion(alias.GetActive(), *info.mutable_active());
-  if (alias.HasNext()) DescribeVersion(alias.GetNext(), *info.mutable_next());
+  if (alias.HasStaged()) DescribeVersion(alias.GetStaged(), *info.mutable_next());
   if (alias.HasPrevious()) DescribeVersion(alias.GetPrevious(), *info.mutable_previous());
 }
 
@@ -119,7 +119,7 @@ RoutesPointer BuildRoutes(cluster::TablePointer table, const PreparedVersions& p
   };
   add_versions(table->active_versions(), VersionRole::kActive);
   add_versions(table->previous_versions(), VersionRole::kPrevious);
-  add_versions(table->next_versions(), VersionRole::kNext);
+  add_versions(table->staged_versions(), VersionRole::kStaged);
   routes->table = std::move(table);
   routes->blocklist = std::move(blocklist);
   return routes;

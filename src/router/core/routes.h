@@ -59,7 +59,7 @@ struct NodeShards {
   size_t zone_index = 0;
 };
 
-enum class VersionRole : uint8_t { kActive, kPrevious, kNext };
+enum class VersionRole : uint8_t { kActive, kPrevious, kStaged };
 
 struct VersionRoutes {
   const internal::VersionEntry* entry = nullptr;

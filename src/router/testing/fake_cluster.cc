@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
-#include "cluster/batch_frames.h"
 #include "cluster/testing/default_alias.h"
+#include "query/batch_frames.h"
 
 namespace lockstep::router {
 
@@ -60,7 +60,7 @@ void FakeCluster::ActivateVersion(internal::VersionEntry version) {
   version.set_activation_epoch(table.epoch());
   if (HasActive(table)) EditPrevious(table) = GetActive(table);
   EditActive(table) = std::move(version);
-  table.clear_next_versions();
+  table.clear_staged_versions();
   PublishTable();
 }
 
@@ -195,11 +195,11 @@ void FakeCluster::AnswerBatch(NodeIndex node, const internal::RequestFrame& fram
   } else if (queue_delay > state.max_queue_delay) {
     code = internal::SUB_REPLY_CODE_OVERLOADED;
   }
-  internal::ReplyFrame reply = cluster::MakeReplyFrame(frame);
+  internal::ReplyFrame reply = query::MakeReplyFrame(frame);
   internal::ReplyFrame costly_reply = reply;
   for (int index = 0; index < frame.queries_size(); ++index) {
     internal::SubQuery& query = state.received_queries.emplace_back();
-    LOCKSTEP_CHECK(cluster::DecodeSubQuery(frame, index, query));
+    LOCKSTEP_CHECK(query::DecodeSubQuery(frame, index, query));
     query.set_manifest_digest(frame.manifest_digest());
     *query.mutable_shards() = frame.shards();
     query.set_log_position(frame.log_position());

@@ -31,7 +31,7 @@ ProfileSettings ParseSection(std::string_view text, const std::string& prefix,
 std::string FormatDefaultEndpoint(std::string_view service, std::string_view region);
 
 // Selects the first source of credentials that is configured, in the order of
-// docs/deployment.md, and fails if there is none. Sends no request.
+// docs/reference/store.md, and fails if there is none. Sends no request.
 absl::StatusOr<S3Config> ReadS3ConfigFromEnvironment();
 
 }  // namespace lockstep::store

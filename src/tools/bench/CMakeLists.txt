@@ -1,2 +1,2 @@
 lockstep_add_module(bench
-  DEPENDENCIES lockstep_client lockstep_cluster lockstep_generator nlohmann_json::nlohmann_json)
+  DEPENDENCIES lockstep_client lockstep_cluster lockstep_query lockstep_generator nlohmann_json::nlohmann_json)

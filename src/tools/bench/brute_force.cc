@@ -10,9 +10,9 @@
 #include <cstring>
 #include <limits>
 
-#include "cluster/attribute_query.h"
 #include "index/kernels/float16.h"
-#include "manifest/id_hash.h"
+#include "query/attribute_query.h"
+#include "version/id_hash.h"
 
 namespace lockstep::bench {
 namespace {
@@ -63,7 +63,7 @@ bool PassesFilter(const CatalogPart& part, uint64_t row, const v1::TagFilter& fi
   const auto has_value = [&](const v1::ValueCondition& condition) {
     const index::Attribute& attribute = *part.columns->FindAttribute(condition.attribute());
     const auto is_equal = [&](const v1::AttributeValue& value) {
-      return cluster::EncodeFilterValue(value, attribute.type) == attribute.values.GetValue(row);
+      return query::EncodeFilterValue(value, attribute.type) == attribute.values.GetValue(row);
     };
     return (condition.any_of().empty() || std::ranges::any_of(condition.any_of(), is_equal)) &&
            std::ranges::none_of(condition.none_of(), is_equal);
@@ -229,7 +229,7 @@ class Scanner {
         const uint64_t id = part.ids ? (*part.ids)[row] : row;
         const uint32_t shard = part.shard_assignment
                                    ? (*part.shard_assignment)[row]
-                                   : manifest::GetDefaultShard(id, catalog_.shard_count);
+                                   : version::GetDefaultShard(id, catalog_.shard_count);
         if (part.included_shards[shard] && PassesFilter(part, row, request_.filter()) &&
             !catalog_.blocked_ids.contains(id)) {
           items_.push_back(

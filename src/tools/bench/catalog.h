@@ -58,7 +58,7 @@ struct Catalog {
 
 using CatalogsByVersion = std::map<std::string, Catalog>;
 
-// Reads the JSON file that docs/cli.md describes. Paths in it are relative to its
+// Reads the JSON file that docs/reference/bench.md describes. Paths in it are relative to its
 // directory.
 absl::StatusOr<CatalogsByVersion> ReadCatalogs(const std::filesystem::path& path);
 

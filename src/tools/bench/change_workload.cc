@@ -13,7 +13,7 @@ constexpr double kNewItemFraction = 0.05;
 constexpr double kNewVectorFraction = 0.05;
 constexpr double kDeletionFraction = 0.05;
 constexpr uint32_t kBurstItemCount = 50;
-// The hottest 1% of the items get a third of the price changes.
+// The most popular 1% of the items get a third of the price changes.
 constexpr double kPriceSkewExponent = 4;
 
 // The values are exact in float16, so every vector type stores the same ones.

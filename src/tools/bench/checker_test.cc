@@ -5,14 +5,14 @@
 #include <tuple>
 
 #include "builder/input/npy.h"
+#include "common/byte_view.h"
 #include "common/file.h"
 #include "common/testing/assertions.h"
 #include "common/testing/temporary_directory.h"
 #include "index/kernels/score.h"
-#include "manifest/byte_view.h"
-#include "manifest/id_hash.h"
 #include "tools/bench/answer_sampler.h"
 #include "tools/generator/generator.h"
+#include "version/id_hash.h"
 
 namespace lockstep::bench {
 namespace {
@@ -64,7 +64,7 @@ class SampleCheckTest : public testing::TestWithParam<std::tuple<const char*, co
     const std::vector<float> query = queries_.ListSpaces()[0].GetVector(key);
     std::vector<index::Hit> hits;
     for (uint64_t id = 0; id < kItemCount; ++id) {
-      const bool is_refreshed = manifest::GetDefaultShard(id, kShardCount) == kRefreshedShard;
+      const bool is_refreshed = version::GetDefaultShard(id, kShardCount) == kRefreshedShard;
       if (fault == Fault::kMissingShard && is_refreshed) continue;
       if (fault == Fault::kScatteredMisses && id % 10 == 0) continue;
       const auto& rows = is_refreshed && fault != Fault::kStaleShard ? new_rows_ : old_rows_;
@@ -199,9 +199,9 @@ TEST_F(StoredContentTest, RangesAndGroupLimitsAreChecked) {
 TEST_F(StoredContentTest, BlockedItemsMustBeAbsent) {
   std::vector<uint64_t> ids(1000);
   std::iota(ids.begin(), ids.end(), 0);
-  ASSERT_OK(WriteFileAtomically(directory_.GetPath() / "blocked.npy",
-                                builder::FormatNpyHeader("<u8", std::array{ids.size()}) +
-                                    std::string(manifest::ViewBytes(ids))));
+  ASSERT_OK(WriteFileAtomically(
+      directory_.GetPath() / "blocked.npy",
+      builder::FormatNpyHeader("<u8", std::array{ids.size()}) + std::string(ViewBytes(ids))));
   constexpr std::string_view kFields = R"("blocked_ids": "blocked.npy",)";
   EXPECT_OK(CheckAnswer(kFields, "", {}, [](uint64_t id) { return id >= 1000; }).GetStatus());
   EXPECT_EQ(CheckAnswer(kFields, "", {}, [](uint64_t) { return true; }).mixed_count, 1);

@@ -1,4 +1,4 @@
-// The summaries of a run, for programs and for people. docs/cli.md lists the fields.
+// The summaries of a run, for programs and for people. docs/reference/bench.md lists the fields.
 
 #pragma once
 

@@ -11,7 +11,7 @@
 namespace lockstep::bench {
 
 // Writes every request with its reply as one JSON object per line, in the format that
-// docs/cli.md describes. Thread-safe.
+// docs/reference/bench.md describes. Thread-safe.
 class RequestLog {
  public:
   // `queries` must outlive the log.

@@ -17,7 +17,7 @@ constexpr uint64_t kOtherMemoryBytes = uint64_t{2} << 30;
 ClusterSize EvaluateHostCount(const Demand& demand, uint32_t host_count) {
   const uint32_t live_count = host_count - 1;
   const uint32_t replica_count = std::min(demand.replica_count, live_count);
-  // With no host to rebuild the lost replicas on, no replica can be dropped to make room.
+  // With no host to rebuild the lost replicas on, no replica can be dropped to free memory.
   const double memory_factor = replica_count < demand.replica_count ? 2 : kWaveMemoryFactor;
   const uint32_t shards_per_host =
       (demand.shard_count * replica_count + live_count - 1) / live_count;

@@ -1,4 +1,4 @@
-// Derives the size of a cluster of servers from the cost of a query. See docs/deployment.md.
+// Derives the size of a cluster of servers from the cost of a query. See docs/operations/sizing.md.
 
 #pragma once
 

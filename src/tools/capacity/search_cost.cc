@@ -4,18 +4,18 @@
 #include <cmath>
 #include <cstring>
 
-#include "cluster/attribute_query.h"
-#include "cluster/query_filter.h"
 #include "common/page_buffer.h"
 #include "common/parallel.h"
 #include "common/process.h"
 #include "index/ivf/planning/search_parameters.h"
 #include "index/merged_lists.h"
 #include "index/quantizer.h"
-#include "manifest/manifest.h"
 #include "node/replicas/search_timer.h"
-#include "node/serving/circular_scan.h"
+#include "node/serving/scheduling/circular_scan.h"
+#include "query/attribute_query.h"
+#include "query/query_filter.h"
 #include "router/core/queries/hit_selector.h"
+#include "version/manifest.h"
 
 namespace lockstep::capacity {
 namespace {
@@ -45,7 +45,7 @@ class CostMeter {
   absl::Status LoadVersion(store::Store& store, const internal::Manifest& manifest) {
     const auto loaded = std::make_shared<node::LoadedVersion>();
     loaded->manifest = manifest;
-    loaded->schema = manifest::GetSchema(manifest);
+    loaded->schema = version::GetSchema(manifest);
     LOCKSTEP_RETURN_IF_ERROR(PrepareSubQuery(manifest));
     if (manifest.has_quantizer()) {
       LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes,
@@ -55,7 +55,7 @@ class CostMeter {
                                 index::ParseCalibration(manifest.calibration()));
       loaded->calibration = std::make_shared<const index::CalibratedParameters>(calibration);
     }
-    catalog_->blocklist = std::make_shared<cluster::Blocklist>();
+    replica_snapshot_->blocklist = std::make_shared<cluster::Blocklist>();
     version_.loaded = loaded;
     version_.replicas.resize(manifest.segments_size());
     buffers_.resize(manifest.segments_size());
@@ -117,7 +117,7 @@ class CostMeter {
     v1::SearchRequest request = options_.request;
     request.set_k(options_.k);
     LOCKSTEP_ASSIGN_OR_RETURN(auto attributes,
-                              cluster::MakeAttributeQuery(request, manifest.columns()));
+                              query::MakeAttributeQuery(request, manifest.columns()));
     const router::HitSelector selector({request, manifest.columns(), std::move(attributes)});
     sub_query_.set_limit(selector.GetPassK());
     *sub_query_.mutable_attribute_query() = selector.GetAttributeQuery();
@@ -138,7 +138,7 @@ class CostMeter {
       cost.search_time += GetThreadCpuTime() - start_time;
       for (size_t host = 0; host < hosts_.size(); ++host) {
         samples[host].batch_size = batch_size;
-        node::AddSubQuery(catalog_, version_, hosts_[host], query, samples[host]);
+        node::AddSubQuery(replica_snapshot_, version_, hosts_[host], query, samples[host]);
       }
     }
     LOCKSTEP_ASSIGN_OR_RETURN(const auto results,
@@ -154,7 +154,8 @@ class CostMeter {
   // By shard.
   std::vector<PageBuffer> buffers_;
   std::vector<std::unique_ptr<index::Segment>> segments_;
-  const std::shared_ptr<node::Catalog> catalog_ = std::make_shared<node::Catalog>();
+  const std::shared_ptr<node::ReplicaSnapshot> replica_snapshot_ =
+      std::make_shared<node::ReplicaSnapshot>();
   node::ServedVersion version_;
   // The shards of each.
   std::vector<std::vector<uint32_t>> hosts_;

@@ -9,11 +9,11 @@
 
 #include "builder/input/npy.h"
 #include "builder/progress_bar.h"
+#include "common/byte_view.h"
 #include "common/file.h"
 #include "common/parallel.h"
 #include "index/ivf/calibration/calibration.h"
-#include "manifest/byte_view.h"
-#include "manifest/id_hash.h"
+#include "version/id_hash.h"
 
 namespace lockstep::generator {
 namespace {
@@ -50,16 +50,15 @@ absl::Status WriteVectors(const GeneratorOptions& options, RowKind kind,
     const auto batch = rows.first(std::min(rows.size(), kBatchValueCount / options.dimension));
     absl::Status write_status;
     absl::Status generate_status;
-    tbb::parallel_invoke(
-        [&] { write_status = file.AppendBytes(manifest::ViewBytes(previous_values)); },
-        [&] { generate_status = GenerateRows(*generator, batch, values); });
+    tbb::parallel_invoke([&] { write_status = file.AppendBytes(ViewBytes(previous_values)); },
+                         [&] { generate_status = GenerateRows(*generator, batch, values); });
     LOCKSTEP_RETURN_IF_ERROR(write_status);
     LOCKSTEP_RETURN_IF_ERROR(generate_status);
     previous_values.swap(values);
     rows = rows.subspan(batch.size());
     progress.AddWork(batch.size());
   }
-  LOCKSTEP_RETURN_IF_ERROR(file.AppendBytes(manifest::ViewBytes(previous_values)));
+  LOCKSTEP_RETURN_IF_ERROR(file.AppendBytes(ViewBytes(previous_values)));
   return file.CommitReplacing();
 }
 
@@ -74,7 +73,7 @@ absl::Status WriteIds(std::span<const uint64_t> ids, const std::filesystem::path
   LOCKSTEP_ASSIGN_OR_RETURN(AtomicFile file, AtomicFile::Create(path));
   LOCKSTEP_RETURN_IF_ERROR(
       file.AppendBytes(builder::FormatNpyHeader("<u8", std::array<uint64_t, 1>{ids.size()})));
-  LOCKSTEP_RETURN_IF_ERROR(file.AppendBytes(manifest::ViewBytes(ids)));
+  LOCKSTEP_RETURN_IF_ERROR(file.AppendBytes(ViewBytes(ids)));
   return file.CommitReplacing();
 }
 
@@ -94,7 +93,7 @@ std::vector<uint64_t> SelectIds(const DatasetOptions& options) {
   for (uint64_t id = options.first_row; id != options.first_row + options.row_count; ++id) {
     if (options.only_changed && !FindChangedRowSeed(options.generator, id)) continue;
     if (options.only_shards.empty() ||
-        selected[manifest::GetDefaultShard(id, options.shard_count)]) {
+        selected[version::GetDefaultShard(id, options.shard_count)]) {
       ids.push_back(id);
     }
   }

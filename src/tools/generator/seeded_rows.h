@@ -6,8 +6,8 @@
 #include <boost/random/normal_distribution.hpp>
 #include <limits>
 
-#include "manifest/id_hash.h"
 #include "tools/generator/generator.h"
+#include "version/id_hash.h"
 
 namespace lockstep::generator {
 
@@ -22,14 +22,14 @@ class RandomEngine {
 
   template <typename StreamName>
   RandomEngine(uint64_t seed, StreamName stream, uint64_t row = 0)
-      : state_(manifest::HashId(
-            manifest::HashId(manifest::HashId(seed) + static_cast<uint64_t>(stream)) + row)) {}
+      : state_(version::HashId(
+            version::HashId(version::HashId(seed) + static_cast<uint64_t>(stream)) + row)) {}
 
   // NOLINTBEGIN(readability-identifier-naming): required of a random bit generator.
   static constexpr uint64_t min() { return 0; }
   static constexpr uint64_t max() { return std::numeric_limits<uint64_t>::max(); }
   // NOLINTEND(readability-identifier-naming)
-  uint64_t operator()() { return manifest::HashId(state_ += manifest::kSplitMixIncrement); }
+  uint64_t operator()() { return version::HashId(state_ += version::kSplitMixIncrement); }
 
   float DrawNormal() { return boost::random::normal_distribution<float>()(*this); }
   double DrawUniform() { return static_cast<double>((*this)() >> 11) * 0x1p-53; }

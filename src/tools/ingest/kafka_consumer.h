@@ -22,7 +22,7 @@ struct KafkaOptions {
 };
 
 // Runs one member of the consumer group, with one thread for each of its partitions. It outlasts
-// outages of Kafka and of the cluster, and fails if messages that it has not applied are gone.
+// outages of Kafka and of the cluster, and fails if messages that it has not applied were deleted.
 absl::Status RunKafkaConsumer(const KafkaOptions& options);
 
 }  // namespace lockstep::ingest

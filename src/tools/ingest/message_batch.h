@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "net/write_json.h"
+#include "net/json/write_json.h"
 
 namespace lockstep::ingest {
 

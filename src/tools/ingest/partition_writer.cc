@@ -50,7 +50,7 @@ absl::StatusOr<bool> PartitionWriter::WriteMessages(std::vector<Message> message
                   [&](const Message& message) { return message.sequence <= expected_sequence; });
     if (messages.empty()) return true;
     LOCKSTEP_RETURN_IF_ERROR(RetryCall(stop_token_, [&] { return WriteBatch(messages); }));
-    // The cluster forgets idle producers, so 0 shows no loss.
+    // The cluster evicts idle producers, so 0 shows no loss.
     if (last_sequence_ > 0 && last_sequence_ < expected_sequence) return false;
   }
 }

@@ -139,8 +139,8 @@ Arguments MakeServerArgv(const ClusterOptions& options, const SecretPaths& secre
   AppendArguments(flags, ListRoleFlags(options, machine, spec));
   AppendArguments(flags, ListSecurityFlags(secrets));
   if (spec.role == Role::kController) OverrideFlags(flags, options.controller_flags);
-  if (ActsAs(spec, Role::kRouter)) OverrideFlags(flags, options.router_flags);
-  if (ActsAs(spec, Role::kNode)) OverrideFlags(flags, options.node_flags);
+  if (HasRole(spec, Role::kRouter)) OverrideFlags(flags, options.router_flags);
+  if (HasRole(spec, Role::kNode)) OverrideFlags(flags, options.node_flags);
   if (spec.role == Role::kServer) OverrideFlags(flags, options.server_flags);
 
   Arguments argv;

@@ -40,7 +40,7 @@ std::vector<uint16_t> ListCandidateBlocks() {
 
 bool PortReservation::TryReserveBlock(uint16_t first_port) {
   // An abstract socket name is a lock with the scope of a port (the network namespace), and the
-  // kernel releases it when its holder dies.
+  // kernel releases it when its holder exits.
   boost::asio::local::stream_protocol::socket lock(context_);
   boost::system::error_code error;
   if (lock.open({}, error) ||

@@ -10,7 +10,7 @@ std::string_view GetRoleName(Role role) {
   return kNames.at(static_cast<size_t>(role));
 }
 
-bool ActsAs(const ProcessSpec& spec, Role role) {
+bool HasRole(const ProcessSpec& spec, Role role) {
   return spec.role == role ||
          (spec.role == Role::kServer && (role == Role::kRouter || role == Role::kNode));
 }
@@ -18,7 +18,7 @@ bool ActsAs(const ProcessSpec& spec, Role role) {
 std::vector<std::string> ListGrpcAddresses(const std::vector<ProcessSpec>& specs, Role role) {
   std::vector<std::string> addresses;
   for (const ProcessSpec& spec : specs) {
-    if (ActsAs(spec, role)) addresses.push_back(spec.grpc_address);
+    if (HasRole(spec, role)) addresses.push_back(spec.grpc_address);
   }
   return addresses;
 }

@@ -31,7 +31,7 @@ struct ProcessSpec {
 };
 
 // A server also acts as a router and as a node.
-bool ActsAs(const ProcessSpec& spec, Role role);
+bool HasRole(const ProcessSpec& spec, Role role);
 
 // Of the processes that act as `role`.
 std::vector<std::string> ListGrpcAddresses(const std::vector<ProcessSpec>& specs, Role role);

@@ -32,8 +32,8 @@ absl::Status CheckMembership(const v1::ClusterStatus& status,
     const auto is_live_router = [&](const v1::RouterStatus& router) {
       return router.name() == spec.name && router.epoch_confirmed();
     };
-    if ((ActsAs(spec, Role::kNode) && std::ranges::none_of(status.nodes(), is_live_node)) ||
-        (ActsAs(spec, Role::kRouter) && std::ranges::none_of(status.routers(), is_live_router))) {
+    if ((HasRole(spec, Role::kNode) && std::ranges::none_of(status.nodes(), is_live_node)) ||
+        (HasRole(spec, Role::kRouter) && std::ranges::none_of(status.routers(), is_live_router))) {
       return absl::UnavailableError(fmt::format("{} has not joined the cluster", spec.name));
     }
   }

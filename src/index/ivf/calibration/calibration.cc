@@ -33,7 +33,6 @@ constexpr float kRangeMargin = 0.05F;
 // The recall gates allow a few sample queries to fail, so the range also omits those that are far
 // beyond this quantile of the distances.
 constexpr double kDistanceQuantile = 0.98;
-constexpr uint32_t kMinSearchedK = 40;
 // The parts of the allowed miss that the samples may have. Under skewed traffic a few queries make
 // up much of the mean, and searches by id often stay within one group of items, which may be harder
 // than the catalog (journal/ivf-check-and-widen.md).
@@ -41,7 +40,9 @@ constexpr double kVectorMissFactor = 0.92;
 constexpr double kItemMissFactor = 0.75;
 // In standard errors.
 constexpr double kHeldOutMargin = 2.5;
-constexpr float kMaxTightening = 126;
+// The held-out queries that may be below the first percentile's gate, with the full margin and with
+// half of it. One in 15 samples of 1,000 has as few as the first value by chance.
+constexpr double kHeldOutLowFractions[] = {0.005, 0.0075};
 constexpr int kTighteningBisectionCount = 2;
 
 struct ItemQueries {
@@ -111,17 +112,6 @@ void SetFeatureRanges(const Quantizer& quantizer, MatrixView queries, RequestPar
   request.distances = FindRange(distances);
 }
 
-// Each unit of `amount` removes about 3% of the misses. The maximum scans all lists.
-SearchParameters RaiseRecall(SearchParameters parameters, float amount) {
-  parameters.miss_tolerance *= amount < kMaxTightening ? std::pow(0.93F, amount) : 0;
-  parameters.tail_factor *= 1 + 0.005F * amount;
-  parameters.min_scanned_fraction =
-      std::min(parameters.min_scanned_fraction * (1 + 0.04F * amount), 1.0F);
-  parameters.coarse_margin += 0.015F * amount;
-  parameters.fine_margin += 0.015F * amount;
-  return parameters;
-}
-
 // Calibrates one kind of request.
 class Calibrator {
  public:
@@ -130,7 +120,8 @@ class Calibrator {
       : searched_(searched),
         queries_(queries),
         meter_(queries, std::move(excluded_ids), input.target_recall),
-        gates_(RecallGates::ForTarget(input.target_recall)),
+        target_gates_(RecallGates::ForTarget(input.target_recall)),
+        gates_(target_gates_.ForQueryCount(queries.GetRowCount())),
         row_fraction_(input.row_fraction) {}
 
   // `base` may be null.
@@ -140,18 +131,24 @@ class Calibrator {
     if (base == nullptr) SetFeatureRanges(*searched_.quantizer, queries_, request);
     // The queries of a refresh may be for its outliers.
     if (base != nullptr) meter_.SetDistanceRange(base->distances);
-    meter_.FindTrueHits(searched_, GetSearchedK(kCalibratedKs.size() - 1));
+    meter_.FindTrueHits(searched_, GetSample(kCalibratedKs.size() - 1).planned_k);
     for (size_t level = 0; level < kCalibratedKs.size(); ++level) {
-      const uint32_t k = GetSearchedK(level);
-      meter_.SetCatalogK(kCalibratedKs[level]);
+      const LevelSample sample = GetSample(level);
+      meter_.SetCatalogK(sample.catalog_k, sample.top_hit_count);
       const RecallGates gates = GetGates(level).AddMargin(miss_factor);
       SearchParameters& parameters = request.levels[level];
-      if (base == nullptr ||
-          !gates.IsMet(meter_.MeasureRecall(searched_, k, QuerySubset::kFitting, parameters))) {
-        parameters = FitParameters(meter_, searched_, k, kCalibratedKs[level], gates);
+      if (base == nullptr || !gates.IsMet(meter_.MeasureRecall(
+                                 searched_, sample.k, QuerySubset::kFitting, parameters))) {
+        parameters = FitParameters(meter_, searched_, sample, gates);
         if (base != nullptr) TightenParameters(base->levels[level], parameters);
       }
-      meets_gates_ &= TightenUntilVerified(level, parameters);
+      if (std::ranges::none_of(ListHeldOutGates(level), [&](const RecallGates& held_out_gates) {
+            return TightenUntilVerified(level, held_out_gates, parameters);
+          })) {
+        spdlog::warn("no search parameters meet the recall gates at k={}", sample.catalog_k);
+        parameters = RaiseRecall(parameters, kMaxRecallAmount);
+        meets_gates_ = false;
+      }
     }
     return request;
   }
@@ -160,47 +157,51 @@ class Calibrator {
   const RecallMeasurement& GetReportedMeasurement() const { return reported_; }
 
  private:
-  // Training has seen the other queries, so the held-out ones may have a lower recall.
-  bool TightenUntilVerified(size_t level, SearchParameters& parameters) {
-    const SearchParameters fitted = parameters;
+  // Training has seen the other queries, so the held-out ones may have a lower recall. Leaves
+  // `parameters` unchanged if it returns false.
+  bool TightenUntilVerified(size_t level, const RecallGates& gates, SearchParameters& parameters) {
+    const auto meets_gates = [&](float amount) {
+      return VerifyLevel(level, gates, RaiseRecall(parameters, amount));
+    };
     float low = 0;
     float high = 0;
     // The steps grow, because a query of a tight cluster finds all of its hits or none.
-    while (!VerifyLevel(level, parameters)) {
-      if (high >= kMaxTightening) {
-        spdlog::warn("no search parameters meet the recall gates at k={}", kCalibratedKs[level]);
-        return false;
-      }
+    while (!meets_gates(high)) {
+      if (high >= kMaxRecallAmount) return false;
       low = high;
       high = 2 * high + 2;
-      parameters = RaiseRecall(fitted, high);
     }
     for (int step = 0; high > 0 && step < kTighteningBisectionCount; ++step) {
       const float middle = (low + high) / 2;
-      (VerifyLevel(level, RaiseRecall(fitted, middle)) ? high : low) = middle;
+      (meets_gates(middle) ? high : low) = middle;
     }
-    parameters = RaiseRecall(fitted, high);
+    parameters = RaiseRecall(parameters, high);
     return true;
   }
 
-  // The hits of a level that the segments hold, or enough to judge a single query's recall.
-  uint32_t GetSearchedK(size_t level) const {
-    const uint32_t k = kCalibratedKs[level];
-    return std::max(static_cast<uint32_t>(std::lround(k * row_fraction_)),
-                    std::min(k, kMinSearchedK));
-  }
+  LevelSample GetSample(size_t level) const { return LevelSample::ForLevel(level, row_fraction_); }
 
   RecallGates GetGates(size_t level) const {
-    return gates_.ForSample(GetSearchedK(level), kCalibratedKs[level]);
+    return gates_.ForSample(GetSample(level).k, kCalibratedKs[level]);
   }
 
-  bool VerifyLevel(size_t level, const SearchParameters& parameters) {
+  // In descending order of the first percentile's margin. The codes may lose too many of a query's
+  // hits for any margin, so only the last gates, which have none, can fail a build.
+  std::vector<RecallGates> ListHeldOutGates(size_t level) const {
+    std::vector<RecallGates> gates;
+    for (const double fraction : kHeldOutLowFractions) {
+      gates.emplace_back(GetGates(level)).max_low_fraction = fraction;
+    }
+    gates.push_back(target_gates_.ForSample(GetSample(level).k, kCalibratedKs[level]));
+    return gates;
+  }
+
+  bool VerifyLevel(size_t level, RecallGates gates, const SearchParameters& parameters) {
     const RecallMeasurement measurement =
-        meter_.MeasureRecall(searched_, GetSearchedK(level), QuerySubset::kHeldOut, parameters);
-    RecallGates gates = GetGates(level);
+        meter_.MeasureRecall(searched_, GetSample(level).k, QuerySubset::kHeldOut, parameters);
     gates.mean_margin = kHeldOutMargin;
     spdlog::debug("held-out k {}: recall {:.4f}, first percentile {:.2f}; rows {:.0f}",
-                  GetSearchedK(level), measurement.mean, measurement.GetQuantile(0.01),
+                  GetSample(level).k, measurement.mean, measurement.GetQuantile(0.01),
                   measurement.work.scanned_row_count);
     const bool is_met = gates.IsMet(measurement) &&
                         1 - measurement.mean <= kVectorMissFactor * (1 - gates.mean) + 1e-9;
@@ -213,6 +214,8 @@ class Calibrator {
   SearchedSegments searched_;
   MatrixView queries_;
   RecallMeter meter_;
+  RecallGates target_gates_;
+  // With a margin for the number of queries.
   RecallGates gates_;
   double row_fraction_;
   bool meets_gates_ = true;
@@ -241,7 +244,8 @@ absl::StatusOr<Calibration> CalibrateIndex(const CalibrationInput& input) {
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const auto merged_lists,
                             MergedLists::MergeAll(input.segments, input.quantizer));
-  const SearchedSegments searched = {input.quantizer, input.segments, merged_lists};
+  const SearchedSegments searched = {input.quantizer, input.segments, merged_lists,
+                                     input.row_fraction < 1};
   ItemQueries items = SampleItems(
       input.segments.first(input.item_segment_count),
       std::clamp(input.queries.GetRowCount() / 2, kMinItemQueryCount, kMaxItemQueryCount));

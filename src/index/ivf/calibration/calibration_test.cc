@@ -4,8 +4,10 @@
 #include <oneapi/tbb/task_arena.h>
 
 #include <algorithm>
+#include <random>
 
 #include "common/testing/assertions.h"
+#include "index/ivf/calibration/parameter_fit.h"
 #include "index/ivf/planning/search_parameters.h"
 #include "index/testing/test_ivf_version.h"
 
@@ -62,6 +64,68 @@ TEST(CalibrationTest, ScansFewRowsOfTightClustersWithinClusters) {
     EXPECT_TRUE(calibration.meets_gates) << "dimension " << dimension;
     EXPECT_LT(calibration.scanned_fraction, 0.15) << "dimension " << dimension;
   }
+}
+
+// Rows in 1,000 clusters, so that a query's best rows are in its own, and the others in many.
+std::vector<TestItem> MakeSmallClusters(size_t count, uint64_t seed) {
+  const std::vector<TestItem> centers = MakeGaussianItems(1000, 24, 1);
+  std::vector<TestItem> items = MakeGaussianItems(count, 24, seed);
+  std::mt19937_64 random(seed);
+  for (TestItem& item : items) {
+    std::ranges::transform(item.vector, centers[random() % centers.size()].vector,
+                           item.vector.begin(),
+                           [](float noise, float center) { return center + 0.4F * noise; });
+  }
+  return items;
+}
+
+TEST(CalibrationTest, MeetsTheGatesOfTheWholeCatalogFromASampleOfItsShards) {
+  const std::vector<TestItem> samples = MakeSmallClusters(900, 3);
+  const TestIvfVersion version =
+      BuildTestIvfVersion(Metric::kDot, MakeSmallClusters(48'000, 2), samples, 8, 0.95, 100);
+  const CalibratedParameters parameters = GetValue(
+      ParseCalibration(GetValue(CalibrateIndex({.quantizer = version.quantizer.get(),
+                                                .segments = std::span(version.segments).first(1),
+                                                .item_segment_count = 1,
+                                                .row_fraction = 1.0 / 8,
+                                                .queries = {JoinVectors(samples), 24},
+                                                .target_recall = 0.95}))
+                           .bytes));
+  const std::vector<float> queries = JoinVectors(MakeSmallClusters(1000, 4));
+  const SearchedSegments catalog = {version.quantizer.get(), version.segments,
+                                    version.merged_lists};
+  RecallMeter meter({queries, 24}, {}, 0.95);
+  meter.FindTrueHits(catalog, kCalibratedKs.back());
+  for (size_t level = 0; level < kCalibratedKs.size(); ++level) {
+    const RecallMeasurement measurement = meter.MeasureRecall(
+        catalog, kCalibratedKs[level], QuerySubset::kAll, parameters.vector_queries.levels[level]);
+    EXPECT_GE(measurement.mean, 0.95) << "k " << kCalibratedKs[level];
+    EXPECT_GE(measurement.GetQuantile(0.01), 0.8) << "k " << kCalibratedKs[level];
+  }
+}
+
+TEST(CalibrationTest, ParsesLevelsWithoutAMinimumPlannedK) {
+  CalibratedParameters expected;
+  expected.vector_queries.levels.back().coarse_margin = 1.5;
+  expected.item_queries.levels.front().tail_factor = 2;
+  expected.item_queries.allowed_miss = 0.1F;
+  std::string bytes;
+  for (const RequestParameters& request : {expected.vector_queries, expected.item_queries}) {
+    for (const SearchParameters& level : request.levels)
+      bytes.append(reinterpret_cast<const char*>(&level), 32);
+    bytes.append(reinterpret_cast<const char*>(&request.alphas), 24);
+  }
+  for (const std::string marker : {"", "P"}) {
+    EXPECT_EQ(SerializeCalibration(GetValue(ParseCalibration(bytes + marker))),
+              SerializeCalibration(expected));
+    EXPECT_EQ(IsCalibratedForPlans(bytes + marker), !marker.empty());
+  }
+}
+
+TEST(RecallGatesTest, AllowsSmallerMissesToFewQueries) {
+  const RecallGates gates = RecallGates::ForTarget(0.95);
+  EXPECT_NEAR(gates.ForQueryCount(100).low_recall, 0.85, 0.005);
+  EXPECT_DOUBLE_EQ(gates.ForQueryCount(1000).low_recall, gates.low_recall);
 }
 
 TEST(CalibrationTest, RefusesInvalidInput) {

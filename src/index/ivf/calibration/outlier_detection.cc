@@ -15,6 +15,7 @@
 #include "index/ivf/calibration/recall_meter.h"
 #include "index/ivf/format/ivf_index.h"
 #include "index/ivf/planning/hit_model.h"
+#include "index/ivf/planning/search_planner.h"
 #include "index/merged_lists.h"
 
 namespace lockstep::index {
@@ -59,26 +60,31 @@ struct TestQuery {
 class CatalogModel {
  public:
   CatalogModel(const Quantizer& quantizer, const TestQuery& query, size_t level)
-      : parameters_(query.parameters->levels[level]) {
+      : parameters_(query.parameters->levels[level]), k_(static_cast<float>(kCalibratedKs[level])) {
     quantizer.GetTransform().TransformQuery(query.vector, terms_);
     model_.StartQuery(GetInstructionSet(), quantizer, terms_, quantizer.GetListSizes(),
                       quantizer.GetModel().row_count, 1, parameters_.spread_factor);
-    last_score_ = query.catalog_scores[level].value_or(static_cast<float>(terms_.RestoreScore(
-        model_.PredictScore(static_cast<float>(kCalibratedKs[level]), {}).score)));
+    last_score_ = query.catalog_scores[level].value_or(
+        static_cast<float>(terms_.RestoreScore(model_.PredictScore(k_, {}).score)));
   }
 
   // The lowest score of a hit of the whole catalog.
   float GetLastScore() const { return last_score_; }
 
-  // Returns the lists that hold all but the tolerance of the rows that reach `score`, or nothing if
+  // Returns the lists that every search scans if its last hit has `score`, or nothing if
   // the model predicts no such row.
   std::vector<CellSelection> SelectLists(float score) {
-    const float scaled_score = terms_.ScaleScore(score);
+    float scaled_score = terms_.ScaleScore(score);
     if (model_.PredictHits(scaled_score, {}).GetHitCount() < 1) return {};
+    if (parameters_.min_planned_k > k_)
+      scaled_score =
+          std::min(scaled_score, model_.PredictScore(parameters_.min_planned_k, {}).score);
     const float hit_count =
         model_.PredictHits(scaled_score, {}, parameters_.tail_factor).GetHitCount();
-    model_.SelectLists({.max_row_count = model_.GetRowCount(),
+    model_.SelectLists({.min_row_count = GetMinRowCount(parameters_, k_, model_.GetRowCount()),
+                        .max_row_count = model_.GetRowCount(),
                         .max_missed_hit_count = parameters_.miss_tolerance * hit_count});
+    model_.SelectEnclosingCell(scaled_score);
     std::vector<CellSelection> cells;
     model_.TakeSelection(/*repeats_lists=*/false, cells);
     return cells;
@@ -86,6 +92,7 @@ class CatalogModel {
 
  private:
   const SearchParameters& parameters_;
+  float k_;
   QueryTerms terms_;
   HitModel model_;
   float last_score_ = 0;
@@ -170,7 +177,8 @@ HitRows ClassifyHits(const Quantizer& quantizer, std::span<const uint32_t> list_
   // Rows that raise the k-th score make a search select fewer lists.
   std::vector<CellSelection> cells = model.SelectLists(
       query.hits.size() >= k ? std::max(minimum_score, query.hits[k - 1].score) : minimum_score);
-  // The model does not describe these rows, so a search is only sure to find the first one's cell.
+  // The model does not describe these rows, so a search is guaranteed to find only the first one's
+  // cell.
   if (cells.empty()) cells.push_back({list_keys[query.hits.front().id] / kBandCount, UINT16_MAX});
   HitRows rows;
   for (const Hit& hit : std::span(query.hits).first(std::min<size_t>(query.hits.size(), k))) {

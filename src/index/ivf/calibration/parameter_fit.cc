@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "index/ivf/planning/search_planner.h"
 #include "index/segment/segment.h"
@@ -45,6 +46,15 @@ constexpr float kMinCountError = 1.5F;
 constexpr float kMaxCountError = 8;
 
 double GetAllowedMiss(const RecallGates& gates) { return std::max(1 - gates.mean, 1e-4); }
+
+// Returns the mean of `values` less `margin` standard errors.
+double BoundMean(std::span<const double> values, double margin) {
+  const auto count = static_cast<double>(values.size());
+  const double mean = std::accumulate(values.begin(), values.end(), 0.0) / count;
+  double square_sum = 0;
+  for (const double value : values) square_sum += (value - mean) * (value - mean);
+  return mean - margin * std::sqrt(square_sum) / count;
+}
 
 // Returns the nanoseconds that `work` takes in a batch of a loaded node.
 double EstimateSearchCost(const Quantizer& quantizer, const SearchWork& work) {
@@ -92,14 +102,19 @@ SearchParameters FitHitCounts(const RecallMeter& meter, const SearchedSegments& 
 // Searches for one k. Not thread-safe.
 class DepthFitter {
  public:
-  DepthFitter(const RecallMeter& meter, const SearchedSegments& searched, uint32_t k,
-              uint32_t catalog_k, const RecallGates& gates)
-      : meter_(meter), searched_(searched), k_(k), gates_(gates) {
+  DepthFitter(const RecallMeter& meter, const SearchedSegments& searched, const LevelSample& sample,
+              const RecallGates& gates)
+      : meter_(meter),
+        searched_(searched),
+        k_(sample.k),
+        gates_(gates),
+        parameters_(FitHitCounts(meter, searched, sample.planned_k)) {
+    parameters_.min_planned_k = sample.min_planned_k;
     for (const Segment* segment : searched.segments)
       row_count_ += static_cast<double>(segment->GetRowCount());
     // One missed row is more of a small k, and few rows are cheap to refine.
     extra_margin_ = 0.4 * std::log(0.05 / GetAllowedMiss(gates)) +
-                    0.2 * std::log(std::max(300.0 / catalog_k, 1.0));
+                    0.2 * std::log(std::max(300.0 / sample.catalog_k, 1.0));
   }
 
   SearchParameters FitParameters() {
@@ -223,7 +238,7 @@ class DepthFitter {
   double extra_margin_ = 0;
   double coarse_margin_ = kCoarseMargin;
   // Those of the last measurement.
-  SearchParameters parameters_ = FitHitCounts(meter_, searched_, k_);
+  SearchParameters parameters_;
 };
 
 }  // namespace
@@ -249,21 +264,47 @@ RecallGates RecallGates::ForSample(uint32_t k, uint32_t catalog_k) const {
   return gates;
 }
 
+RecallGates RecallGates::ForQueryCount(size_t query_count) const {
+  // In 19 of 20 samples, at most this many in `query_count` other queries are below the worst.
+  constexpr double kUnseenQueryCount = 3;
+  // The misses of the worst queries have about an exponential tail.
+  const double factor =
+      std::log(kUnseenQueryCount / static_cast<double>(query_count)) / std::log(max_low_fraction);
+  RecallGates gates = *this;
+  gates.low_recall = 1 - std::clamp(factor, 0.5, 1.0) * (1 - low_recall);
+  return gates;
+}
+
 bool RecallGates::IsMet(const RecallMeasurement& measurement) const {
-  double square_sum = 0;
-  for (const double recall : measurement.recalls)
-    square_sum += std::pow(recall - measurement.mean, 2);
-  const double standard_error =
-      std::sqrt(square_sum) / static_cast<double>(measurement.recalls.size());
   constexpr double kRoundingError = 1e-9;
-  return measurement.mean - mean_margin * standard_error + kRoundingError >= mean &&
+  return BoundMean(measurement.recalls, mean_margin) + kRoundingError >= mean &&
+         BoundMean(measurement.top_recalls, mean_margin) + kRoundingError >= mean &&
          measurement.GetQuantile(max_low_fraction) + kRoundingError >= low_recall &&
          measurement.worst_segment + kRoundingError >= worst_segment;
 }
 
+LevelSample LevelSample::ForLevel(size_t level, double row_fraction) {
+  // With fewer planned hits, the probe and the margins for their count set a search's thresholds,
+  // and those do not shrink with the sample (journal/ivf-recall-margins.md).
+  constexpr double kMinPlannedHitCount = 24;
+  // Fewer hits cannot tell a query's recall. The lowest k gets 4, of which one may be missed.
+  constexpr double kMinHitCount = 8;
+  constexpr double kMinHitFraction = 0.4;
+  const uint32_t catalog_k = kCalibratedKs[level];
+  const double share = catalog_k * row_fraction;
+  const double planned_count = row_fraction < 1 ? std::max(share, kMinPlannedHitCount) : share;
+  const double hit_count = std::max(share, std::min(kMinHitCount, kMinHitFraction * catalog_k));
+  return {.catalog_k = catalog_k,
+          .top_hit_count = static_cast<uint32_t>(std::max(std::lround(share), 1L)),
+          .k = static_cast<uint32_t>(std::lround(hit_count)),
+          .planned_k = static_cast<uint32_t>(std::lround(planned_count)),
+          .min_planned_k =
+              planned_count > share ? static_cast<float>(planned_count / row_fraction) : 0};
+}
+
 SearchParameters FitParameters(const RecallMeter& meter, const SearchedSegments& searched,
-                               uint32_t k, uint32_t catalog_k, const RecallGates& gates) {
-  return DepthFitter(meter, searched, k, catalog_k, gates).FitParameters();
+                               const LevelSample& sample, const RecallGates& gates) {
+  return DepthFitter(meter, searched, sample, gates).FitParameters();
 }
 
 }  // namespace lockstep::index

@@ -110,6 +110,7 @@ std::vector<SearchResult> RecallMeter::SearchQueries(const SearchedSegments& sea
       query.calibration = &calibration;
       query.segments = searched.segments;
       query.merged_lists = searched.merged_lists;
+      query.is_sample = searched.is_sample;
       query.k = k;
       if (catalog_k_ > 0 && planners[i - first].PlanQuery(catalog, query))
         query.plan = planners[i - first].GetPlan();
@@ -208,13 +209,19 @@ RecallMeasurement RecallMeter::MeasureRecall(const SearchedSegments& searched, u
     const size_t expected_count = std::min<size_t>(expected.size(), k);
     // Both are in the order of an answer, so the true hits that were found come first.
     const std::vector<Hit>& hits = results[i].hits;
+    const size_t top_count = std::min<size_t>(expected_count, top_hit_count_);
     size_t found_count = 0;
-    for (const TrueHit& hit : std::span(expected).first(expected_count)) {
+    size_t top_found_count = 0;
+    for (size_t rank = 0; rank < expected_count; ++rank) {
+      const TrueHit& hit = expected[rank];
       const bool is_found = found_count < hits.size() && hits[found_count].score == hit.score;
       ++expected_counts[hit.segment];
       found_counts[hit.segment] += is_found ? 1 : 0;
       found_count += is_found ? 1 : 0;
+      if (rank < top_count) top_found_count = found_count;
     }
+    measurement.top_recalls.push_back(
+        top_count == 0 ? 1 : static_cast<double>(top_found_count) / top_count);
     measurement.recalls.push_back(
         expected_count == 0 ? 1 : static_cast<double>(found_count) / expected_count);
     measurement.mean += measurement.recalls.back();

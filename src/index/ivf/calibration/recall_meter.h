@@ -22,6 +22,8 @@ struct SearchedSegments {
   const Quantizer* quantizer = nullptr;
   std::span<const Segment* const> segments;
   std::span<const std::shared_ptr<const MergedLists>> merged_lists;
+  // See SearchQuery.
+  bool is_sample = false;
 };
 
 // Means per query.
@@ -37,6 +39,8 @@ struct RecallMeasurement {
   // Ascending, one per query.
   std::vector<double> recalls;
   double mean = 0;
+  // One per query: the recall of only those hits that stand for the catalog's best k.
+  std::vector<double> top_recalls;
   // Of the segments that hold enough hits to tell.
   double worst_segment = 1;
   SearchWork work;
@@ -66,8 +70,11 @@ class RecallMeter {
   // Queries outside `distances` are then searched as unusual ones, as a node does.
   void SetDistanceRange(FeatureRange distances) { distances_ = distances; }
   // The following searches stand for ones of the whole catalog with `catalog_k`, and are planned
-  // and checked as a router does.
-  void SetCatalogK(uint32_t catalog_k) { catalog_k_ = catalog_k; }
+  // and checked as a router does. Their first `top_hit_count` hits are among those.
+  void SetCatalogK(uint32_t catalog_k, uint32_t top_hit_count) {
+    catalog_k_ = catalog_k;
+    top_hit_count_ = top_hit_count;
+  }
   // Finds them with an exact search. A search of the lists only gives it a starting threshold.
   void FindTrueHits(const SearchedSegments& searched, uint32_t max_k);
 
@@ -100,6 +107,7 @@ class RecallMeter {
   float allowed_miss_;
   FeatureRange distances_;
   uint32_t catalog_k_ = 0;
+  uint32_t top_hit_count_ = UINT32_MAX;
   // By query, best first.
   std::vector<std::vector<TrueHit>> true_hits_;
 };

@@ -30,7 +30,7 @@ class RowRefiner {
     ranges_ = ranges;
   }
 
-  // Has room for kTileRangeCount matches, which AcceptMatches then takes.
+  // Has capacity for kTileRangeCount matches, which AcceptMatches then takes.
   BlockMatch* GetFreeMatches() { return &block_matches_[block_match_count_]; }
   // Returns whether RefineMatches must be called now.
   bool AcceptMatches(const BlockMatch* end) {

@@ -171,6 +171,20 @@ void HitModel::RankCells(size_t count) {
   if (scanned_cells.empty()) return;
 
   for (const CellSelection& cell : scanned_cells) cells_[FindCell(cell.cell)] = cell;
+  MarkScannedBins();
+}
+
+void HitModel::AddScannedLists(std::span<const CellSelection> cells) {
+  for (const CellSelection& cell : cells) {
+    if (cell.cell == model_->GetOutlierCell()) continue;
+    while (FindCell(cell.cell) == cells_.size())
+      RankCells(kRankingGrowthFactor * std::max(requested_cell_count_, cells_.size()));
+    cells_[FindCell(cell.cell)] = {cell.cell, cell.bands, cell.bands};
+  }
+  MarkScannedBins();
+}
+
+void HitModel::MarkScannedBins() {
   std::array<uint16_t, kMaxBinCount> unscanned_bands = {};
   for (size_t i = 0; i < cells_.size(); ++i) unscanned_bands[bin_indexes_[i]] |= ~cells_[i].bands;
   CallVectorized(instruction_set_, [&] {
@@ -324,7 +338,7 @@ HitModel::Prediction HitModel::PredictHits(float score, Offsets offsets, float t
   });
 }
 
-HitModel::Prediction HitModel::GuessScore(Offsets offsets) {
+HitModel::Prediction HitModel::EstimateInitialScore(Offsets offsets) {
   const float score = CallVectorized(instruction_set_, [&] {
     const Bin& bin = bins_.front();
     const ClassTerms terms(model_->profile.classes[0], alpha_);
@@ -356,7 +370,7 @@ HitModel::Prediction HitModel::SolveScore(float hit_count, Offsets offsets,
   const float row_count = offsets.unscanned > -kInfinity ? ranked_row_count_ : scanned_row_count_;
   if (hit_count * kMaxCountRatio >= row_fraction_ * row_count)
     return PredictHits(kNoThreshold, offsets);
-  Prediction last = start != nullptr ? *start : GuessScore(offsets);
+  Prediction last = start != nullptr ? *start : EstimateInitialScore(offsets);
   float low = -kInfinity;
   float high = kInfinity;
   float step_size = 0;

@@ -75,6 +75,10 @@ class HitModel {
                   const QueryTerms& query, std::span<const std::span<const BandValues>> list_sizes,
                   float row_count, float row_fraction, float spread_factor);
 
+  void SetRowFraction(float row_fraction) { row_fraction_ = row_fraction; }
+  // Makes the lists of another model's first TakeSelection scanned. Precedes any selection.
+  void AddScannedLists(std::span<const CellSelection> cells);
+
   // See CellDistributions.
   float GetCentroidDistance() const { return centroid_distance_; }
   // Without the outlier cell.
@@ -129,13 +133,15 @@ class HitModel {
   // Ranks about `count` cells, and replaces the bins. A list of a bin stays scanned if it is so in
   // all of the bin's cells.
   void RankCells(size_t count);
+  // Makes the lists of each bin scanned that are among the `bands` of all its cells.
+  void MarkScannedBins();
   // Also repeats the last prediction.
   void RankMoreCells();
   // Returns the index in `cells_`, or its size if `cell` is not ranked.
   size_t FindCell(uint32_t cell) const;
   void FillBins(const CellDistributions& cells);
   Prediction SolveScore(float hit_count, Offsets offsets, const Prediction* start);
-  Prediction GuessScore(Offsets offsets);
+  Prediction EstimateInitialScore(Offsets offsets);
   // `bound` is from CentroidTable::FindUpperBounds.
   Integers FindReachableBands(float bound, float score) const;
   // Returns the rows that were not scanned yet.

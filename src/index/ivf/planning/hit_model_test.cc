@@ -107,6 +107,24 @@ TEST_P(ManyCellsTest, RanksMoreCellsForADeeperPassAndSelectsNoListTwice) {
     EXPECT_EQ(cell.bands & scanned_bands[cell.cell], scanned_bands[cell.cell]);
 }
 
+TEST_P(ManyCellsTest, SelectsNoListOfAnEarlierPlanWithMoreRankedCells) {
+  StartQuery(0);
+  const std::vector<CellSelection> planned_cells = SelectLists(2000);
+  std::vector<uint16_t> planned_bands(cell_count_);
+  for (const CellSelection& cell : planned_cells) planned_bands[cell.cell] = cell.bands;
+  StartQuery(0);
+  ASSERT_LT(model_.GetRankedCellCount(), planned_cells.size());
+
+  model_.AddScannedLists(planned_cells);
+
+  const std::vector<CellSelection> cells = SelectLists(5000);
+  EXPECT_FALSE(cells.empty());
+  for (const CellSelection& cell : cells) {
+    EXPECT_EQ(cell.scanned_bands, planned_bands[cell.cell]);
+    EXPECT_EQ(cell.bands & cell.scanned_bands, 0);
+  }
+}
+
 TEST_P(ManyCellsTest, PredictsTheSameScoreOnEveryInstructionSet) {
   StartQuery(1);
   const size_t ranked_count = model_.GetRankedCellCount();

@@ -30,6 +30,9 @@ struct SearchParameters {
   float max_count_error = 4;
   // Of the rows, for a typical query.
   float scanned_fraction = 0.02F;
+  // A search for fewer hits has the lists and thresholds of one for this many of the catalog. A
+  // calibration on a sample of the rows cannot measure a shallower plan.
+  float min_planned_k = 0;
 };
 
 inline constexpr std::array<uint32_t, 5> kCalibratedKs = {10, 30, 100, 300, 1000};
@@ -65,6 +68,10 @@ struct CalibratedParameters {
 // Raises those members of `parameters` that set the recall to the ones of `other`, where these are
 // stricter.
 void TightenParameters(const SearchParameters& other, SearchParameters& parameters);
+
+// Each unit of `amount` removes about 3% of the misses. The maximum scans all lists.
+inline constexpr float kMaxRecallAmount = 126;
+SearchParameters RaiseRecall(SearchParameters parameters, float amount);
 
 std::string SerializeCalibration(const CalibratedParameters& parameters);
 absl::StatusOr<CalibratedParameters> ParseCalibration(std::string_view bytes);

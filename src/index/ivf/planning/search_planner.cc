@@ -22,6 +22,10 @@ constexpr float kUntrustedFineMargin = 2;
 constexpr float kUntrustedCountError = 4;
 constexpr size_t kUntrustedCellCount = 4;
 
+// The rows that replace rejected ones have the lowest recall, so a deeper plan needs stricter
+// parameters too. This is the argument of RaiseRecall per logarithm of the depth.
+constexpr float kRejectionRecallAmount = 25;
+
 // In standard deviations of a Poisson count. The calibrated count error covers the rest.
 constexpr float kCountDeviationCount = 1.5F;
 // This many hits contradict a prediction of fewer than that.
@@ -80,7 +84,17 @@ const RequestParameters& GetRequestParameters(const PlannerInput& input) {
 
 }  // namespace
 
+float GetExcludedShare(const SearchQuery& query) {
+  const size_t count = query.exclude_ids.size() + query.excluded_string_id_count;
+  return static_cast<float>(count - (query.is_item_vector && count > 0 ? 1 : 0)) /
+         static_cast<float>(std::max({query.k, query.limit, 1U}));
+}
+
 float AddCountMargin(float count) { return count + kCountDeviationCount * (std::sqrt(count) + 1); }
+
+float GetMinRowCount(const SearchParameters& parameters, float depth, float row_count) {
+  return std::max(kMinRowsPerHit * depth, parameters.min_scanned_fraction * row_count);
+}
 
 float EstimateHitCount(uint32_t k, uint32_t limit, float catalog_fraction) {
   const auto max_count = static_cast<float>(limit);
@@ -104,13 +118,45 @@ void SearchPlanner::StartQuery(InstructionSet instruction_set, const PlannerInpu
 
 bool SearchPlanner::StartSinglePass(InstructionSet instruction_set, const PlannerInput& input) {
   // These cases need no ranking of the cells.
-  if (input.k > kCalibratedKs.back() ||
+  if (input.k > kCalibratedKs.back() || input.excluded_share > kMaxPlannedExcludedShare ||
       ChooseLevel(GetRequestParameters(input), input.k).max_count_error > kMaxUnprobedCountError) {
     return false;
   }
   is_single_pass_ = true;
   StartModel(instruction_set, input);
   return !NeedsShortFirstPass() && PlanPass({}) && !is_partial_ && pass_.floor > kNoThreshold;
+}
+
+void SearchPlanner::StartAfterPass(InstructionSet instruction_set, const PlannerInput& input,
+                                   const PassPlan& pass) {
+  is_single_pass_ = false;
+  StartModel(instruction_set, input);
+  model_.AddScannedLists(pass.cells);
+  last_hit_ = model_.PredictScore(hit_count_, {});
+  pass_ = pass;
+  floor_ = pass.floor;
+  pass_count_ = 1;
+  has_scanned_outliers_ = true;
+}
+
+void SearchPlanner::DeepenSearch(float share) {
+  SetRejectedShare(share);
+  input_.rejects_best_rows = is_partial_ = true;
+}
+
+void SearchPlanner::SetRejectedShare(float share) {
+  rejected_share_ = share;
+  model_.SetRowFraction(GetRowFraction());
+  calibrated_ = ChooseLevel(GetRequestParameters(input_), input_.k);
+  if (share > 0)
+    calibrated_ =
+        RaiseRecall(calibrated_, kRejectionRecallAmount * std::log1p(std::min(share, 1.0F)));
+  parameters_ = calibrated_;
+  LimitTrust(trust_);
+}
+
+float SearchPlanner::GetRowFraction() const {
+  return std::max(input_.named_fraction * input_.passing_fraction / (1 + rejected_share_), 1e-9F);
 }
 
 bool SearchPlanner::AcceptsScores(size_t hit_count, absl::FunctionRef<float(size_t)> get_score) {
@@ -133,16 +179,17 @@ bool SearchPlanner::NeedsShortFirstPass() const {
 void SearchPlanner::StartModel(InstructionSet instruction_set, const PlannerInput& input) {
   input_ = input;
   const RequestParameters& calibration = GetRequestParameters(input);
-  parameters_ = calibrated_ = ChooseLevel(calibration, input.k);
-  const float row_fraction = std::max(input.named_fraction * input.passing_fraction, 1e-9F);
+  input_.rejects_best_rows |= input.excluded_share > kMaxPlannedExcludedShare;
+  trust_ = 1;
+  SetRejectedShare(std::min(input.excluded_share, kMaxPlannedExcludedShare));
   model_.StartQuery(instruction_set, *input.quantizer, *input.query, input.list_sizes,
-                    input.row_count, row_fraction, parameters_.spread_factor);
+                    input.row_count, GetRowFraction(), parameters_.spread_factor);
   const float catalog_fraction =
       input.named_fraction * model_.GetRowCount() / input.quantizer->GetModel().row_count;
-  hit_count_ = EstimateHitCount(input.k, input.limit, catalog_fraction);
+  hit_count_ = std::max(EstimateHitCount(input.k, input.limit, catalog_fraction),
+                        parameters_.min_planned_k * catalog_fraction * input.passing_fraction);
   const float distance = model_.GetCentroidDistance();
   is_distant_ = distance > kMaxDistanceRatio * calibration.distances.max;
-  trust_ = 1;
   if (!calibration.alphas.Contains(input.query->alpha) ||
       input.query->norm > calibration.max_norm || !calibration.distances.Contains(distance)) {
     LimitTrust(0);
@@ -218,7 +265,7 @@ bool SearchPlanner::CheckScores(absl::FunctionRef<float(size_t)> find_score,
       evidence.limit_score < pass_.threshold &&
       static_cast<float>(rescored_row_count) < model_.GetScannedRowCount() &&
       AddCountMargin(static_cast<float>(count_scores(pass_.threshold))) <
-          kMinShareAboveThreshold * hit_count_) {
+          kMinShareAboveThreshold * std::min(hit_count_, static_cast<float>(input_.limit))) {
     input_.rejects_best_rows = true;
     evidence.is_filled = false;
     evidence.needs_restart = true;
@@ -279,13 +326,13 @@ HitModel::Prediction SearchPlanner::SelectLists(const Evidence& evidence) {
   const float allowed_count =
       parameters_.miss_tolerance *
       std::max(tail.GetHitCount(), evidence.is_outside_cells ? hit_count_ : 0);
-  const float row_fraction = input_.named_fraction * input_.passing_fraction;
+  const float row_fraction = GetRowFraction();
   const float scanned_count = model_.GetScannedRowCount();
   const float typical_row_count = parameters_.scanned_fraction * model_.GetRowCount();
   HitModel::Goal goal = {
-      .min_row_count = std::max(kMinRowsPerHit * static_cast<float>(input_.limit) / row_fraction,
-                                parameters_.min_scanned_fraction * model_.GetRowCount()) -
-                       scanned_count,
+      .min_row_count =
+          GetMinRowCount(parameters_, GetDepth() / row_fraction, model_.GetRowCount()) -
+          scanned_count,
       .max_row_count = std::max(kMaxPassRowCount, kMaxPassFactor * typical_row_count),
       .max_missed_hit_count = allowed_count};
   if (is_single_pass_) {
@@ -323,14 +370,17 @@ HitModel::Prediction SearchPlanner::SelectLists(const Evidence& evidence) {
 }
 
 void SearchPlanner::ChooseThresholds(const HitModel::Prediction& last_hit, float known_score) {
-  const auto limit = static_cast<float>(input_.limit);
+  const float depth = GetDepth();
   // An observation makes the prediction more precise.
   const float count_error = pass_count_ == 0
                                 ? parameters_.max_count_error
                                 : std::min(parameters_.max_count_error, kMaxUnprobedCountError);
-  const auto count = static_cast<float>(std::max(input_.limit, input_.represented_k));
+  const float count =
+      input_.represented_k == 0
+          ? depth
+          : std::max({depth, static_cast<float>(input_.represented_k), parameters_.min_planned_k});
   HitModel::Prediction floor = model_.PredictScore(
-      floor_factor_ * count_error * AddCountMargin(count) * (limit / count), offsets_, &last_hit);
+      floor_factor_ * count_error * AddCountMargin(count) * (depth / count), offsets_, &last_hit);
   if (pass_.is_probe) {
     const HitModel::Prediction probed_floor =
         model_.PredictScore(count_error * kProbedHitCount, {0, -kInfinity});
@@ -348,7 +398,7 @@ void SearchPlanner::ChooseThresholds(const HitModel::Prediction& last_hit, float
   pass_.fine_margin = parameters_.fine_margin;
   pass_.rank_error =
       trust_ == 1 && last_hit.distance > 0 ? last_hit.slope * last_hit.deviation * kFineError : 0;
-  pass_.ReduceFineMargin(limit, hit_count_);
+  pass_.ReduceFineMargin(depth, hit_count_);
   last_hit_ = last_hit;
 }
 

@@ -16,12 +16,17 @@
 #include "index/ivf/planning/hit_model.h"
 #include "index/ivf/planning/search_parameters.h"
 #include "index/kernels/instruction_set.h"
+#include "index/types.h"
 
 namespace lockstep::index {
 
 // A query that is this many times farther from its nearest centroid than the samples has its hits
 // in the cells' tails, which nothing has measured (journal/bug-drifted-query-recall.md).
 inline constexpr float kMaxDistanceRatio = 1.35F;
+
+// A plan assumes that up to this many exclusions per hit are the best items. With more, a probe
+// finds out.
+inline constexpr float kMaxPlannedExcludedShare = 0.25F;
 
 // The caller owns everything referenced, until the search ends.
 struct PlannerInput {
@@ -38,7 +43,9 @@ struct PlannerInput {
   float named_fraction = 1;
   float passing_fraction = 1;
   bool has_filter = false;
-  // Exclusions besides the query's own item, or a group limit, may reject many of the best rows.
+  // From GetExcludedShare.
+  float excluded_share = 0;
+  // A group limit, or whatever made a router's plan fail, may reject many of the best rows.
   bool rejects_best_rows = false;
   // The hits that the request asks of the whole catalog, and those that this search returns.
   uint32_t k = 0;
@@ -78,8 +85,13 @@ struct PassPlan {
   bool restarts = false;
 };
 
+// Returns the request's exclusions, which may be its best items, per hit. Calibration includes the
+// one exclusion of a search by id.
+float GetExcludedShare(const SearchQuery& query);
 // Returns the expected count at which nearly every search has at least `count` rows.
 float AddCountMargin(float count);
+// Returns the rows, of `row_count`, that a search scans at least if it needs the best `depth`.
+float GetMinRowCount(const SearchParameters& parameters, float depth, float row_count);
 // Returns how many of the best `k` of the catalog a search of `catalog_fraction` of it plans for.
 float EstimateHitCount(uint32_t k, uint32_t limit, float catalog_fraction);
 
@@ -94,6 +106,9 @@ class SearchPlanner {
   void StartQuery(InstructionSet instruction_set, const PlannerInput& input);
   // The same for a search that ends after that pass. Returns false if that is not expected.
   bool StartSinglePass(InstructionSet instruction_set, const PlannerInput& input);
+  // The same for a search that has scanned `pass`, which is from StartSinglePass.
+  void StartAfterPass(InstructionSet instruction_set, const PlannerInput& input,
+                      const PassPlan& pass);
   // Returns whether that pass completes the search. `get_score` returns the descending scores of
   // its `hit_count` hits by index.
   bool AcceptsScores(size_t hit_count, absl::FunctionRef<float(size_t)> get_score);
@@ -103,9 +118,15 @@ class SearchPlanner {
   // few rows that it does not describe hardly move the last hit.
   bool ExplainsTopScore(absl::FunctionRef<float(size_t)> find_score);
 
+  // Follows a complete search that has rejected `share` of its best rows per hit, besides the
+  // uniform fraction, and makes the next PlanNextPass plan for that.
+  void DeepenSearch(float share);
+
   const PassPlan& GetPass() const { return pass_; }
   // False once the query, or the scores that it has found, are unlike those of the calibration.
   bool IsTrusted() const { return trust_ > 0; }
+  // The scores of the best rows then say nothing until the rows are rescored.
+  bool RejectsBestRows() const { return input_.rejects_best_rows; }
 
   // PlanNextPass needs the best this many rows, if there are so many. At least the limit.
   uint32_t GetObservedRowCount() const {
@@ -148,6 +169,11 @@ class SearchPlanner {
                    absl::FunctionRef<size_t(float)> count_scores, size_t rescored_row_count,
                    Evidence& evidence);
   bool NeedsShortFirstPass() const;
+  // Plans for that many more hits, with as many misses as before.
+  void SetRejectedShare(float share);
+  float GetRowFraction() const;
+  // The rows that a pass must have above its floor.
+  float GetDepth() const { return std::max(static_cast<float>(input_.limit), hit_count_); }
   // Moves the parameters towards those that assume nothing about the query, unless they are nearer.
   void LimitTrust(float max_trust);
   // Returns whether the model predicts `row_count` scanned rows at `score` as precisely as it does
@@ -167,7 +193,9 @@ class SearchPlanner {
   SearchParameters parameters_;
   // From 1 for a query like those of calibration down to 0.
   float trust_ = 1;
-  // The hits of this search that are expected among the best k of the catalog.
+  float rejected_share_ = 0;
+  // The hits of this search that are expected among the best k of the catalog, or among the best
+  // `min_planned_k`. It may then exceed the limit.
   float hit_count_ = 0;
   // The prediction of the last pass for the last of them.
   HitModel::Prediction last_hit_;

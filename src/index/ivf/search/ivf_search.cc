@@ -20,9 +20,15 @@ constexpr size_t kMaxRetainedCandidateCount = 1 << 14;
 // the best candidates, plus this many standard deviations.
 constexpr float kMaxWrittenExcess = 2;
 constexpr float kCountDeviationCount = 4;
-// A plan holds its recall while at most this multiple of the limit is rejected above the last hit,
-// besides the uniform share of such rows.
-constexpr float kMaxRejectedFraction = 0.1F;
+// The misses grow by the share of the best rows that is rejected unexpectedly. The margin of
+// calibration covers this share.
+constexpr float kMaxRejectedShare = 0.04F;
+
+// True for about one in 3,000 Poisson counts. Requires `count` > `mean` >= 0.
+bool IsImprobableCount(float count, float mean) {
+  constexpr float kMinLogLikelihoodRatio = 6;
+  return mean <= 0 || count * std::log(count / mean) - (count - mean) >= kMinLogLikelihoodRatio;
+}
 
 // A pass would have to scan enough rows to meet kMaxUnscannedRowsPerHit passing ones per hit.
 bool HasFewPassingRows(const RowSet& rows, uint32_t limit) {
@@ -55,15 +61,15 @@ IvfSearch::Status IvfSearch::StartQuery(const SearchQuery& query, const Quantize
   quantizer_ = &quantizer;
   work_ = {};
   candidates_.refined_row_count = 0;
-  is_plan_complete_ = is_rescoring_ = scans_written_rows_ = false;
+  is_plan_complete_ = is_rescoring_ = scans_written_rows_ = is_deepened_ = false;
   rescored_written_count_ = 0;
-  excess_rejection_count_ = 0;
   rescoring_budget_ = GetRescoringBudget(query);
   rows_.StartQuery(query, model);
   is_declined_ = HasFewPassingRows(rows_, query.limit);
   if (is_declined_) return Status::kDeclined;
 
-  is_plan_given_ ? AdaptGivenPass() : StartPlanner(scratch.instruction_set);
+  is_plan_given_ ? AdaptGivenPass()
+                 : planner_.StartQuery(scratch.instruction_set, MakePlannerInput());
   tables_.BuildTables(model.codebook, terms_.alpha, terms_.vector);
   target_ = {.rows = &rows_, .terms = &terms_, .vector = query.vector, .sink = &candidates_};
   RestartPasses(scratch.instruction_set);
@@ -72,32 +78,32 @@ IvfSearch::Status IvfSearch::StartQuery(const SearchQuery& query, const Quantize
 
 void IvfSearch::AdaptGivenPass() {
   given_pass_.floor = terms_.ScaleScore(query_->minimum_score);
-  const float catalog_fraction =
-      static_cast<float>(rows_.GetMaxPassingCount()) / quantizer_->GetModel().row_count;
-  const uint32_t limit = query_->limit + 1;
-  given_pass_.ReduceFineMargin(static_cast<float>(limit),
-                               EstimateHitCount(query_->k, limit, catalog_fraction));
+  given_pass_.ReduceFineMargin(static_cast<float>(query_->limit + 1), EstimateAnswerHitCount());
 }
 
-void IvfSearch::StartPlanner(InstructionSet instruction_set) {
-  const auto limit = static_cast<float>(query_->limit + 1);
-  planner_.StartQuery(instruction_set,
-                      {.quantizer = quantizer_,
-                       .calibration = query_->calibration,
-                       .query = &terms_,
-                       .list_sizes = rows_.GetListSizes(),
-                       .row_count = static_cast<float>(rows_.GetListedRowCount()),
-                       .named_fraction = rows_.GetNamedFraction(),
-                       .passing_fraction = rows_.EstimatePassingFraction() *
-                                           (limit / (limit + excess_rejection_count_)),
-                       .has_filter = rows_.HasFilter() || excess_rejection_count_ > 0,
-                       .rejects_best_rows = RejectsBestRows(),
-                       .k = std::max(query_->k, query_->limit),
-                       // One more hit shows that the result is truncated.
-                       .limit = query_->limit + 1,
-                       .minimum_score = terms_.ScaleScore(query_->minimum_score),
-                       .search_depth_factor = query_->search_depth_factor,
-                       .is_item_vector = query_->is_item_vector});
+float IvfSearch::EstimateAnswerHitCount() const {
+  const float catalog_fraction =
+      static_cast<float>(rows_.GetMaxPassingCount()) / quantizer_->GetModel().row_count;
+  return EstimateHitCount(query_->k, query_->limit + 1, catalog_fraction);
+}
+
+PlannerInput IvfSearch::MakePlannerInput() const {
+  return {.quantizer = quantizer_,
+          .calibration = query_->calibration,
+          .query = &terms_,
+          .list_sizes = rows_.GetListSizes(),
+          .row_count = static_cast<float>(rows_.GetListedRowCount()),
+          .named_fraction = rows_.GetNamedFraction(),
+          .passing_fraction = rows_.EstimatePassingFraction(),
+          .has_filter = rows_.HasFilter(),
+          .excluded_share = GetExcludedShare(*query_),
+          .rejects_best_rows = query_->max_group_count > 0 || query_->plan == kFailedPlan,
+          .k = std::max(query_->k, query_->limit),
+          // One more hit shows that the result is truncated.
+          .limit = query_->limit + 1,
+          .minimum_score = terms_.ScaleScore(query_->minimum_score),
+          .search_depth_factor = query_->search_depth_factor,
+          .is_item_vector = query_->is_item_vector};
 }
 
 void IvfSearch::RestartPasses(InstructionSet instruction_set) {
@@ -107,7 +113,7 @@ void IvfSearch::RestartPasses(InstructionSet instruction_set) {
   removed_row_count_ = 0;
   rescorer_.StartQuery(*query_, model.metric, instruction_set,
                        is_plan_given_ ? 0 : planner_.GetObservedRowCount());
-  pass_.StartQuery(rows_, terms_, model);
+  pass_.StartQuery(rows_, terms_, model, query_->is_sample);
   extra_threshold_ = kInfinity;
 }
 
@@ -179,7 +185,7 @@ IvfSearch::Status IvfSearch::FinishPass(IvfScratch& scratch) {
 }
 
 std::optional<IvfSearch::Status> IvfSearch::CheckPass(IvfScratch& scratch) {
-  if (GetPass().is_probe && !RejectsBestRows() && !is_rescoring_ && !is_plan_complete_) {
+  if (GetPass().is_probe && !planner_.RejectsBestRows() && !is_rescoring_ && !is_plan_complete_) {
     if (PlanNextPass(scratch)) return std::nullopt;
     // The estimates may be those of deleted rows, so only true hits can end the search.
   }
@@ -187,7 +193,7 @@ std::optional<IvfSearch::Status> IvfSearch::CheckPass(IvfScratch& scratch) {
   if (is_rescoring_) return Status::kNeedsPass;
   if (!is_plan_complete_) {
     if (!is_plan_given_ && PlanNextPass(scratch)) return std::nullopt;
-    if (ReplanForRejectedRows(scratch.instruction_set)) return std::nullopt;
+    if (ReplanForRejectedRows(scratch)) return std::nullopt;
     is_plan_complete_ = true;
     scans_written_rows_ = NeedsAllWrittenRows();
     if (scans_written_rows_) return std::nullopt;
@@ -196,22 +202,26 @@ std::optional<IvfSearch::Status> IvfSearch::CheckPass(IvfScratch& scratch) {
   return Status::kFinished;
 }
 
-bool IvfSearch::ReplanForRejectedRows(InstructionSet instruction_set) {
-  const auto count = static_cast<float>(removed_row_count_ + rescorer_.GetRejectedCount());
-  const float max_count = AddCountMargin(kMaxRejectedFraction * static_cast<float>(query_->limit));
-  if (count <= max_count || excess_rejection_count_ > 0 || rows_.HasFilter() ||
-      query_->max_group_count > 0) {
+bool IvfSearch::ReplanForRejectedRows(IvfScratch& scratch) {
+  const auto count = static_cast<float>(removed_row_count_ + rescorer_.GetRejectedCount()) -
+                     (query_->is_item_vector ? 1.0F : 0.0F);
+  if (count <= 0 || is_deepened_ || rows_.HasFilter() || query_->max_group_count > 0) return false;
+  const float hit_count = EstimateAnswerHitCount();
+  const size_t checked_count =
+      removed_row_count_ > 0 ? rescored_estimates_.size() : rescorer_.GetCheckedCount();
+  const float uniform_count =
+      (1 - rows_.EstimatePassingFraction()) * static_cast<float>(checked_count);
+  const float expected_count =
+      uniform_count + std::min(GetExcludedShare(*query_), kMaxPlannedExcludedShare) * hit_count;
+  if (count <= expected_count + kMaxRejectedShare * hit_count ||
+      !IsImprobableCount(count, expected_count)) {
     return false;
   }
-  const float uniform_count =
-      (1 - rows_.EstimatePassingFraction()) * static_cast<float>(rescored_estimates_.size());
-  if (count <= max_count + uniform_count + kCountDeviationCount * std::sqrt(uniform_count))
-    return false;
-  excess_rejection_count_ = count - uniform_count;
-  is_plan_given_ = false;
-  StartPlanner(instruction_set);
-  RestartPasses(instruction_set);
-  return true;
+  is_deepened_ = true;
+  if (std::exchange(is_plan_given_, false))
+    planner_.StartAfterPass(scratch.instruction_set, MakePlannerInput(), given_pass_);
+  planner_.DeepenSearch((count - uniform_count) / hit_count);
+  return PlanNextPass(scratch);
 }
 
 std::span<const uint32_t> IvfSearch::FindNearestCells(InstructionSet instruction_set) {

@@ -75,9 +75,10 @@ class IvfSearch {
 
  private:
   const PassPlan& GetPass() const { return is_plan_given_ ? given_pass_ : planner_.GetPass(); }
-  // One of these sets the first pass.
   void AdaptGivenPass();
-  void StartPlanner(InstructionSet instruction_set);
+  // Returns how many of the search's hits are expected among the best k of the catalog.
+  float EstimateAnswerHitCount() const;
+  PlannerInput MakePlannerInput() const;
   // Drops all candidates and hits.
   void RestartPasses(InstructionSet instruction_set);
   // Runs the planned pass and further ones, until one is for the caller or the search ends.
@@ -94,20 +95,15 @@ class IvfSearch {
   void ObserveRows(IvfScratch& scratch) const;
   // See SearchPlanner::PlanNextPass.
   bool PlanNextPass(IvfScratch& scratch);
-  // Deleted and blocked rows move the hits to lower ranks, which the scores may not reveal. If many
-  // of the best rows were such, this restarts the search once, as for a filter, and returns true.
-  bool ReplanForRejectedRows(InstructionSet instruction_set);
+  // Deleted and blocked rows move the hits to lower ranks, which the scores may not reveal. If more
+  // of the best rows were rejected than the plan expects, this deepens the search, once. Returns
+  // whether it has planned another pass.
+  bool ReplanForRejectedRows(IvfScratch& scratch);
   // Returns the NearestCells, or nothing unless written rows have cells.
   std::span<const uint32_t> FindNearestCells(InstructionSet instruction_set);
   // Neither training nor calibration has seen the written rows, so the plan is valid for them only
   // while the query's hits are as it predicts.
   bool NeedsAllWrittenRows() const;
-  // The request may reject many of the best rows. A search by id excludes only one.
-  bool RejectsBestRows() const {
-    return query_->exclude_ids.size() > 1 || query_->excludes_string_ids ||
-           query_->max_group_count > 0 || query_->plan == kFailedPlan ||
-           excess_rejection_count_ > 0;
-  }
 
   const SearchQuery* query_ = nullptr;
   const Quantizer* quantizer_ = nullptr;
@@ -136,7 +132,7 @@ class IvfSearch {
   // The part of `rescored_estimates_` that was known to be blocked.
   size_t removed_row_count_ = 0;
   // Set by ReplanForRejectedRows.
-  float excess_rejection_count_ = 0;
+  bool is_deepened_ = false;
   // The last pass has been scanned, and the next only continues to rescore its candidates.
   bool is_rescoring_ = false;
   bool is_declined_ = false;

@@ -1,3 +1,5 @@
+// The hits, the passes and the errors of ivf searches. ivf_recall_test.cc has their recall.
+
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -11,174 +13,10 @@
 #include "index/kernels/score.h"
 #include "index/live/live_shard.h"
 #include "index/searcher.h"
-#include "index/testing/test_ivf_version.h"
+#include "index/testing/ivf_search_fixture.h"
 
 namespace lockstep::index {
 namespace {
-
-constexpr uint32_t kDimension = 32;
-constexpr size_t kItemCount = 20'000;
-
-struct TestCatalog {
-  std::vector<TestItem> items;
-  TestIvfVersion version;
-};
-
-TestCatalog BuildCatalog(Metric metric, std::vector<TestItem> items, uint32_t shard_count,
-                         std::span<const TestItem> queries) {
-  TestIvfVersion version = BuildTestIvfVersion(metric, items, queries, shard_count);
-  return {std::move(items), std::move(version)};
-}
-
-// "random-N" and "correlated-N" each mark one item in N.
-const TestCatalog& GetTaggedCatalog(Metric metric) {
-  static std::map<Metric, TestCatalog> catalogs;
-  if (catalogs.contains(metric)) return catalogs.at(metric);
-  std::vector<TestItem> items = MakeClusteredItems(kItemCount, kDimension, 1);
-  std::ranges::sort(items, {}, [](const TestItem& item) { return item.vector[0]; });
-  for (size_t i = 0; i < items.size(); ++i) {
-    for (const size_t period : {2, 5, 1000}) {
-      if (items[i].id % period == 0) items[i].tags.push_back(fmt::format("random-{}", period));
-      if (i < items.size() / period) items[i].tags.push_back(fmt::format("correlated-{}", period));
-    }
-  }
-  std::ranges::sort(items, {}, &TestItem::id);
-  return catalogs[metric] =
-             BuildCatalog(metric, std::move(items), 4, MakeClusteredItems(600, kDimension, 2));
-}
-
-// Completes `query`, and checks that all instruction sets give one result. Returns it, after
-// checking that it is ordered and has true scores.
-SearchResult SearchCatalog(const TestCatalog& catalog, SearchQuery query,
-                           float search_depth_factor = 1) {
-  query.segments = catalog.version.segments;
-  query.calibration = &catalog.version.parameters;
-  query.search_depth_factor = search_depth_factor;
-  const Quantizer* const quantizer = catalog.version.quantizer.get();
-  const auto search_on_every_instruction_set = [&] {
-    SearchResult result = Searcher().Search({&query, 1}, quantizer).front().value();
-    for (const InstructionSet instruction_set : GetSupportedInstructionSets()) {
-      if (instruction_set == GetInstructionSet()) continue;
-      EXPECT_EQ(Searcher(instruction_set).Search({&query, 1}, quantizer).front()->hits, result.hits)
-          << GetInstructionSetName(instruction_set);
-    }
-    return result;
-  };
-  const SearchResult unmerged = search_on_every_instruction_set();
-  query.merged_lists = catalog.version.merged_lists;
-  const SearchResult merged = search_on_every_instruction_set();
-  EXPECT_EQ(merged.hits.size(), unmerged.hits.size());
-  const std::vector<Hit>& hits = merged.hits;
-  EXPECT_EQ(std::ranges::adjacent_find(hits, std::not_fn(RanksBefore)), hits.end());
-  for (const Hit& hit : hits) {
-    const auto item = std::ranges::lower_bound(catalog.items, hit.id, {}, &TestItem::id);
-    EXPECT_EQ(hit.score, ComputeQueryScore(catalog.version.schema.metric, query, item->vector));
-  }
-  return merged;
-}
-
-// Also checks that no hit is better than the true ones, which an omitted item's would be.
-double MeasureRecall(const TestCatalog& catalog, const SearchQuery& query) {
-  const std::vector<Hit> expected =
-      SearchByBruteForce(catalog.version.schema.metric, catalog.items, query).hits;
-  const std::vector<Hit> hits = SearchCatalog(catalog, query).hits;
-  std::vector<Hit> unexpected;
-  std::ranges::set_difference(hits, expected, std::back_inserter(unexpected), RanksBefore);
-  if (!unexpected.empty()) EXPECT_LE(unexpected.front().score, expected.back().score);
-  return static_cast<double>(hits.size() - unexpected.size()) / expected.size();
-}
-
-double MeasureMeanRecall(const TestCatalog& catalog, SearchQuery query, size_t query_count) {
-  double sum = 0;
-  for (const TestItem& item :
-       MakeClusteredItems(query_count, catalog.version.schema.dimension, 3)) {
-    query.vector = item.vector;
-    sum += MeasureRecall(catalog, query);
-  }
-  return sum / query_count;
-}
-
-// Item i is in cluster i % `cluster_count`.
-std::vector<TestItem> MakeSeparatedClusters(size_t count, uint32_t cluster_count, uint64_t seed) {
-  const std::vector<TestItem> centres = MakeGaussianItems(cluster_count, 48, 1);
-  std::vector<TestItem> items = MakeGaussianItems(count, 48, seed);
-  for (TestItem& item : items) {
-    std::ranges::transform(item.vector, centres[item.id % cluster_count].vector,
-                           item.vector.begin(),
-                           [](float noise, float centre) { return centre + noise / 2; });
-  }
-  return items;
-}
-
-class IvfSearchTest : public ::testing::TestWithParam<Metric> {
- protected:
-  const TestCatalog& GetCatalog() { return GetTaggedCatalog(GetParam()); }
-
-  std::vector<float> vector_ = MakeClusteredItems(1, kDimension, 4).front().vector;
-};
-
-TEST_P(IvfSearchTest, MeetsTheTargetRecallOnUnseenQueriesForEveryK) {
-  EXPECT_TRUE(GetCatalog().version.calibration.beats_exact);
-  for (const uint32_t k : {1, 10, 50, 300, 1000}) {
-    EXPECT_GE(MeasureMeanRecall(GetCatalog(), {.limit = k}, 60), 0.95) << "k " << k;
-  }
-  EXPECT_GE(MeasureMeanRecall(GetCatalog(), {.limit = 3000}, 5), 0.95);
-  EXPECT_GE(MeasureMeanRecall(GetCatalog(), {.limit = kMaxK}, 2), 0.99);
-}
-
-TEST(IvfSearchRecallTest, HoldsBelowBlockedBestItemsOfUnequalNorms) {
-  std::vector<TestItem> items = MakeGaussianItems(kItemCount, kDimension, 1);
-  const std::vector<float> exponents = MakeGaussianVector(kItemCount, 2);
-  for (TestItem& item : items) {
-    for (float& value : item.vector) value *= std::exp(exponents[item.id] / 2);
-  }
-  const TestCatalog catalog =
-      BuildCatalog(Metric::kDot, std::move(items), 1, MakeGaussianItems(600, kDimension, 3));
-  for (const uint32_t blocked_count : {50, 100, 200}) {
-    double recall = 0;
-    for (const TestItem& query : MakeGaussianItems(30, kDimension, 4)) {
-      std::vector<uint64_t> ids;
-      for (const Hit& hit : SearchByBruteForce(Metric::kDot, catalog.items,
-                                               {.vector = query.vector, .limit = blocked_count})
-                                .hits) {
-        ids.push_back(hit.id);
-      }
-      std::ranges::sort(ids);
-      recall +=
-          MeasureRecall(catalog, {.vector = query.vector, .limit = 100, .blocked_ids = ids}) / 30;
-    }
-    EXPECT_GE(recall, 0.95) << blocked_count << " blocked items";
-  }
-}
-
-TEST_P(IvfSearchTest, SeveralVectorsHoldRecallAndGiveTheMaximumScore) {
-  const std::vector<float> distant_vectors = JoinVectors(MakeClusteredItems(7, kDimension, 5));
-  EXPECT_GE(MeasureMeanRecall(GetCatalog(), {.further_vectors = distant_vectors, .limit = 300}, 10),
-            0.95);
-  // The searches with similar vectors find the same items, and each misses others.
-  for (const TestItem& item : MakeClusteredItems(10, kDimension, 6)) {
-    std::vector<float> similar_vectors = JoinVectors(MakeGaussianItems(3, kDimension, item.id));
-    for (size_t i = 0; i < similar_vectors.size(); ++i) {
-      similar_vectors[i] = item.vector[i % kDimension] + similar_vectors[i] / 16;
-    }
-    EXPECT_GE(
-        MeasureRecall(GetCatalog(),
-                      {.vector = item.vector, .further_vectors = similar_vectors, .limit = 300}),
-        0.9);
-  }
-}
-
-TEST_P(IvfSearchTest, HoldsRecallForQueriesUnlikeTheSamples) {
-  const TestCatalog& catalog = GetCatalog();
-  constexpr size_t kQueryCount = 40;
-  double sum = 0;
-  // The catalog and its sample queries span half of the dimensions, and these all of them.
-  for (TestItem& item : MakeGaussianItems(kQueryCount, kDimension, 5)) {
-    for (float& value : item.vector) value *= 4;
-    sum += MeasureRecall(catalog, {.vector = item.vector, .limit = 100});
-  }
-  EXPECT_GE(sum / kQueryCount, 0.95);
-}
 
 TEST_P(IvfSearchTest, ScansFewRowsAndMoreForALowerTolerance) {
   const SearchQuery query = {.vector = vector_, .limit = 30};
@@ -186,97 +24,6 @@ TEST_P(IvfSearchTest, ScansFewRowsAndMoreForALowerTolerance) {
   EXPECT_TRUE(result.truncated);
   EXPECT_LT(result.scanned_row_count, kItemCount / 10);
   EXPECT_GT(SearchCatalog(GetCatalog(), query, 1e5).scanned_row_count, result.scanned_row_count);
-}
-
-TEST_P(IvfSearchTest, HoldsRecallWithRandomAndCorrelatedFilters) {
-  for (const std::string tag :
-       {"random-2", "random-5", "random-1000", "correlated-2", "correlated-5", "correlated-1000"}) {
-    const TagFilter filter = {.all_of = {tag}};
-    EXPECT_GE(MeasureMeanRecall(GetCatalog(), {.limit = 30, .filter = &filter}, 20), 0.95) << tag;
-  }
-  const TagFilter unknown = {.all_of = {"unknown"}};
-  EXPECT_THAT(SearchCatalog(GetCatalog(), {.vector = vector_, .limit = 5, .filter = &unknown}).hits,
-              ::testing::IsEmpty());
-}
-
-TEST_P(IvfSearchTest, HoldsRecallWhenTheBestItemsAreExcludedOrBlocked) {
-  for (const uint32_t omitted_count : {3U, 500U, 9000U}) {
-    std::vector<uint64_t> ids;
-    for (const Hit& hit : SearchByBruteForce(GetParam(), GetCatalog().items,
-                                             {.vector = vector_, .limit = omitted_count})
-                              .hits) {
-      ids.push_back(hit.id);
-    }
-    std::ranges::sort(ids);
-    EXPECT_GE(MeasureRecall(GetCatalog(), {.vector = vector_, .limit = 100, .exclude_ids = ids}),
-              0.8)
-        << omitted_count;
-    EXPECT_GE(MeasureRecall(GetCatalog(), {.vector = vector_, .limit = 100, .blocked_ids = ids}),
-              0.8)
-        << omitted_count;
-  }
-}
-
-// The other hits are then in cells whose scores calibration has never needed.
-TEST_P(IvfSearchTest, HoldsRecallWhenTheClusterOfTheQueryIsExcluded) {
-  const TestCatalog catalog = BuildCatalog(GetParam(), MakeSeparatedClusters(30'000, 100, 2), 4,
-                                           MakeSeparatedClusters(600, 100, 3));
-  for (const uint32_t k : {10, 30, 300}) {
-    double sum = 0;
-    constexpr size_t kQueryCount = 40;
-    for (const TestItem& item : MakeSeparatedClusters(kQueryCount, 100, 4)) {
-      std::vector<uint64_t> ids;
-      for (const Hit& hit :
-           SearchByBruteForce(GetParam(), catalog.items, {.vector = item.vector, .limit = 400})
-               .hits)
-        ids.push_back(hit.id);
-      std::ranges::sort(ids);
-      sum += MeasureRecall(catalog, {.vector = item.vector, .limit = k, .exclude_ids = ids});
-    }
-    EXPECT_GE(sum / kQueryCount, 0.95) << "k " << k;
-  }
-}
-
-// A filter of another category does the same.
-TEST_P(IvfSearchTest, HoldsRecallWhenAFilterRemovesTheClusterOfTheQuery) {
-  std::vector<TestItem> items = MakeSeparatedClusters(30'000, 100, 2);
-  for (TestItem& item : items) item.tags = {std::to_string(item.id % 100)};
-  const TestCatalog catalog =
-      BuildCatalog(GetParam(), std::move(items), 4, MakeSeparatedClusters(600, 100, 3));
-  for (const uint32_t k : {10, 300}) {
-    double sum = 0;
-    constexpr size_t kQueryCount = 40;
-    for (const TestItem& item : MakeSeparatedClusters(kQueryCount, 100, 4)) {
-      const TagFilter filter = {.none_of = {std::to_string(item.id % 100)}};
-      sum += MeasureRecall(catalog, {.vector = item.vector, .limit = k, .filter = &filter});
-    }
-    EXPECT_GE(sum / kQueryCount, 0.95) << "k " << k;
-  }
-}
-
-TEST_P(IvfSearchTest, FillsTheLimitAndHoldsRecallAsTheBlocklistChanges) {
-  const TagFilter filter = {.all_of = {"random-2"}};
-  for (const uint64_t period : {97, 20, 7, 5, 3, 89}) {
-    std::vector<uint64_t> ids;
-    for (uint64_t id = 0; id < 2 * kItemCount; id += period) ids.push_back(id);
-    const IdSet id_set(ids);
-    for (const TagFilter* used_filter : {static_cast<const TagFilter*>(nullptr), &filter}) {
-      SearchQuery query = {.limit = 100, .filter = used_filter, .blocked_ids = ids};
-      for (const TestItem& item : MakeClusteredItems(10, kDimension, 3)) {
-        query.vector = item.vector;
-        query.blocked_id_set = nullptr;
-        const std::vector<Hit> expected = SearchCatalog(GetCatalog(), query).hits;
-        query.blocked_id_set = &id_set;
-        const SearchResult result = SearchCatalog(GetCatalog(), query);
-        // With an IdSet, a blocklist of much of the catalog is searched like a filter.
-        if (period >= 7) EXPECT_EQ(result.hits, expected) << "period " << period;
-        EXPECT_EQ(result.hits.size(), query.limit) << "period " << period;
-        EXPECT_TRUE(result.truncated) << "period " << period;
-        for (const Hit& hit : result.hits) EXPECT_NE(hit.id % period, 0) << "period " << period;
-      }
-      EXPECT_GE(MeasureMeanRecall(GetCatalog(), query, 30), 0.95) << "period " << period;
-    }
-  }
 }
 
 // The rows of the other segments must not be remembered as blocked, or as allowed.
@@ -402,14 +149,6 @@ TEST_P(IvfSearchTest, OmitsDeletedRowsOfMergedLists) {
   for (const Hit& hit : best) EXPECT_THAT(hits, ::testing::Not(::testing::Contains(hit)));
 }
 
-TEST_P(IvfSearchTest, HoldsRecallWithoutMergedLists) {
-  const TestCatalog& merged = GetCatalog();
-  TestCatalog catalog = BuildCatalog(GetParam(), MakeClusteredItems(kItemCount / 4, kDimension, 1),
-                                     2, MakeClusteredItems(300, kDimension, 2));
-  catalog.version.merged_lists = merged.version.merged_lists;
-  EXPECT_GE(MeasureMeanRecall(catalog, {.limit = 50}, 40), 0.95);
-}
-
 TEST_P(IvfSearchTest, FillsTheLimitWithTheBestItemsOfEachGroup) {
   const TestCatalog& catalog = GetCatalog();
   constexpr uint32_t kLimit = 100;
@@ -496,30 +235,6 @@ TEST_P(IvfSearchTest, BuildsCatalogsOfAnySize) {
   }
 }
 
-TEST_P(IvfSearchTest, HoldsRecallInEveryDimension) {
-  for (const uint32_t dimension : {2, 7, 100, 1030}) {
-    const TestCatalog catalog = BuildCatalog(GetParam(), MakeClusteredItems(2000, dimension, 1), 2,
-                                             MakeClusteredItems(150, dimension, 2));
-    EXPECT_GE(MeasureMeanRecall(catalog, {.limit = 30}, 20), 0.95) << "dimension " << dimension;
-  }
-}
-
-TEST_P(IvfSearchTest, HoldsRecallWithOutliersAndAnOffset) {
-  const auto make_items = [](size_t count, uint64_t seed) {
-    std::vector<TestItem> items = MakeClusteredItems(count, kDimension, seed);
-    for (TestItem& item : items) {
-      const float factor = item.id % 500 == 7 ? 1e9F : (item.id % 500 == 8 ? 0 : 1e5F);
-      for (float& value : item.vector) value = (value + 10) * factor;
-    }
-    return items;
-  };
-  const TestCatalog catalog = BuildCatalog(GetParam(), make_items(8000, 1), 2, make_items(300, 2));
-  double sum = 0;
-  for (const TestItem& query : make_items(7, 3))
-    sum += MeasureRecall(catalog, {.vector = query.vector, .limit = 100});
-  EXPECT_GE(sum / 7, 0.95);
-}
-
 TEST_P(IvfSearchTest, ReturnsKHitsAmongEqualItems) {
   std::vector<TestItem> items(20'000, {.vector = vector_});
   for (size_t i = 0; i < items.size(); ++i) items[i].id = i;
@@ -588,103 +303,6 @@ TEST(MergedListsTest, TakesFewerSegmentsTheLargerTheyAre) {
   const std::vector<const Segment*> segments(257, version.segments.front());
   EXPECT_TRUE(
       absl::IsInvalidArgument(MergedLists::Merge(segments, version.quantizer.get()).status()));
-}
-
-TEST(IvfBandTest, FindsTheVariantsNextToAQuery) {
-  // Item i is `centres[i % centres.size()]` plus noise of `deviation`.
-  const auto make_items = [](std::span<const TestItem> centres, size_t count, float deviation,
-                             uint64_t seed) {
-    std::vector<TestItem> items = MakeGaussianItems(count, 64, seed);
-    for (TestItem& item : items) {
-      std::ranges::transform(item.vector, centres[item.id % centres.size()].vector,
-                             item.vector.begin(),
-                             [&](float noise, float centre) { return centre + deviation * noise; });
-    }
-    return items;
-  };
-  const std::vector<TestItem> topics = MakeGaussianItems(60, 64, 1);
-  const std::vector<TestItem> products = make_items(topics, 40, 0.5F, 2);
-  std::vector<TestItem> items = make_items(topics, 18'000, 0.5F, 3);
-  std::ranges::copy(make_items(products, 12 * products.size(), 0.1F, 4), items.begin());
-  const TestCatalog catalog =
-      BuildCatalog(Metric::kDot, std::move(items), 2, make_items(topics, 600, 0.5F, 5));
-  double sum = 0;
-  for (const TestItem& query : make_items(products, products.size(), 0.14F, 6)) {
-    sum += MeasureRecall(catalog, {.vector = query.vector, .limit = 10});
-  }
-  EXPECT_GE(sum / products.size(), 0.99);
-}
-
-TEST_P(IvfSearchTest, HoldsRecallWithShardsSkewedByCategory) {
-  std::vector<TestItem> items = MakeClusteredItems(kItemCount, kDimension, 1);
-  std::ranges::sort(items, {}, [](const TestItem& item) { return item.vector[0]; });
-  for (size_t i = 0; i < items.size(); ++i) items[i].id = i;
-  const TestCatalog catalog =
-      BuildCatalog(GetParam(), std::move(items), 12, MakeClusteredItems(300, kDimension, 2));
-  EXPECT_GE(catalog.version.calibration.recall.worst_shard, 0.85);
-  EXPECT_GE(MeasureMeanRecall(catalog, {.limit = 300}, 40), 0.95);
-}
-
-// Their scores are near zero, so they are the hits where all others score below that.
-TEST(IvfBandTest, FindsShortRowsWithoutScanningTheBandsBeforeThem) {
-  const auto make_items = [](size_t count, uint64_t seed) {
-    std::vector<TestItem> items = MakeClusteredItems(count, kDimension, seed);
-    for (TestItem& item : items) {
-      for (float& value : item.vector) value = (value + 10) * (item.id % 20 == 0 ? 0.01F : 1);
-    }
-    return items;
-  };
-  const TestCatalog catalog = BuildCatalog(Metric::kDot, make_items(kItemCount, 1), 2,
-                                           MakeClusteredItems(300, kDimension, 2));
-  const std::vector<float> vector(kDimension, -1);
-  const SearchQuery query = {.vector = vector, .limit = 100};
-  EXPECT_GE(MeasureRecall(catalog, query), 0.95);
-  EXPECT_LT(SearchCatalog(catalog, query).scanned_row_count, kItemCount / 4);
-}
-
-TEST_P(IvfSearchTest, HoldsRecallForAFilterOfTheShortestRows) {
-  std::vector<TestItem> items = MakeClusteredItems(kItemCount, kDimension, 1);
-  const std::vector<float> log_norms = MakeGaussianVector(kItemCount, 6);
-  for (TestItem& item : items) {
-    for (float& value : item.vector) value *= std::exp(log_norms[item.id]);
-    if (log_norms[item.id] < -1.3F) item.tags = {"short"};
-  }
-  const TestCatalog catalog =
-      BuildCatalog(GetParam(), std::move(items), 2, MakeClusteredItems(300, kDimension, 2));
-  const TagFilter filter = {.all_of = {"short"}};
-  EXPECT_GE(MeasureMeanRecall(catalog, {.limit = 100, .filter = &filter}, 20), 0.95);
-}
-
-TEST_P(IvfSearchTest, HoldsRecallForTheMeanOfTwoQueries) {
-  std::vector<TestItem> queries = MakeClusteredItems(61, kDimension, 3);
-  double sum = 0;
-  for (size_t i = 1; i < queries.size(); ++i) {
-    std::vector<float>& vector = queries[i - 1].vector;
-    std::ranges::transform(vector, queries[i].vector, vector.begin(),
-                           [](float left, float right) { return (left + right) / 2; });
-    sum += MeasureRecall(GetCatalog(), {.vector = vector, .limit = 300});
-  }
-  EXPECT_GE(sum / 60, 0.95);
-}
-
-// Every calibrated k is found in the query's own cluster, and the other hits are not.
-TEST_P(IvfSearchTest, HoldsRecallBeyondTheCalibratedRows) {
-  constexpr uint32_t kClusterCount = 24;
-  const auto make_items = [](size_t count, uint64_t seed) {
-    std::vector<TestItem> items = MakeSeparatedClusters(count, kClusterCount, seed);
-    for (TestItem& item : items) {
-      if (item.id % 5 == 0) item.tags = {"fifth"};
-    }
-    return items;
-  };
-  const TestCatalog catalog =
-      BuildCatalog(GetParam(), make_items(1100 * kClusterCount, 2), 2, make_items(150, 3));
-  const TagFilter filter = {.all_of = {"fifth"}};
-  for (const TestItem& query : make_items(5, 4)) {
-    EXPECT_GE(MeasureRecall(catalog, {.vector = query.vector, .limit = 2000}), 0.95);
-    EXPECT_GE(MeasureRecall(catalog, {.vector = query.vector, .limit = 300, .filter = &filter}),
-              0.95);
-  }
 }
 
 INSTANTIATE_TEST_SUITE_P(AllMetrics, IvfSearchTest,

@@ -19,7 +19,7 @@ class AliasChoiceTest : public testing::Test {
     *table.add_previous_versions() = MakeVersion("g1", "gamma");
     *table.add_active_versions() = MakeVersion("b2", "beta");
     *table.add_active_versions() = MakeVersion("g2", "gamma");
-    *table.add_next_versions() = MakeVersion("d1", "delta");
+    *table.add_staged_versions() = MakeVersion("d1", "delta");
     cluster_.PublishTable();
   }
 

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
-#include "cluster/item_limits.h"
 #include "common/text.h"
 #include "index/columns/string_ids.h"
-#include "manifest/column_schema.h"
-#include "manifest/names.h"
+#include "query/item_limits.h"
 #include "router/core/calls/request_checks.h"
+#include "version/column_schema.h"
+#include "version/names.h"
 
 namespace lockstep::router {
 namespace {
@@ -24,16 +24,16 @@ absl::Status CheckSize(std::string_view field, const std::string& text, size_t m
 }  // namespace
 
 absl::StatusOr<v1::SearchRequest> ItemRead::MakeSearchRequest() const {
-  if (request_.ids_size() > cluster::kMaxItemCount) {
+  if (request_.ids_size() > query::kMaxItemCount) {
     return absl::InvalidArgumentError(fmt::format("ids has {} entries; the limit is {}",
-                                                  request_.ids_size(), cluster::kMaxItemCount));
+                                                  request_.ids_size(), query::kMaxItemCount));
   }
   for (const std::string& id : request_.ids()) {
     LOCKSTEP_RETURN_IF_ERROR(CheckSize("ids", id, kMaxRequestStringBytes));
   }
   LOCKSTEP_RETURN_IF_ERROR(CheckSize("space", request_.space(), kMaxSpaceNameBytes));
-  LOCKSTEP_RETURN_IF_ERROR(CheckSize("version", request_.version(), manifest::kMaxNameBytes));
-  LOCKSTEP_RETURN_IF_ERROR(CheckSize("alias", request_.alias(), manifest::kMaxNameBytes));
+  LOCKSTEP_RETURN_IF_ERROR(CheckSize("version", request_.version(), version::kMaxNameBytes));
+  LOCKSTEP_RETURN_IF_ERROR(CheckSize("alias", request_.alias(), version::kMaxNameBytes));
   v1::SearchRequest search;
   search.set_k(kHitsPerItem * std::max(1, request_.ids_size()));
   if (!request_.space().empty()) search.add_vectors()->set_space(request_.space());
@@ -56,8 +56,8 @@ absl::Status ItemRead::StartLookup(v1::IdType id_type) {
     const std::string_view text = TrimText(request_.ids(i));
     absl::StatusOr<uint64_t> id;
     if (id_type != v1::ID_TYPE_STRING) {
-      id = manifest::ParseIntegerId(text, id_type);
-    } else if (absl::Status status = manifest::ValidateStringId(text); !status.ok()) {
+      id = version::ParseIntegerId(text, id_type);
+    } else if (absl::Status status = version::ValidateStringId(text); !status.ok()) {
       id = std::move(status);
     } else {
       id = index::HashStringId(text);
@@ -78,7 +78,7 @@ bool ItemRead::IsValidReply(const internal::SubReply& reply) const {
 
 void ItemRead::StoreReply(const internal::SubReply& reply) {
   has_truncated_reply_ |= reply.truncated();
-  for (int i = 0; i < reply.items_size() && size_bytes_ <= cluster::kMaxItemBytes; ++i) {
+  for (int i = 0; i < reply.items_size() && size_bytes_ <= query::kMaxItemBytes; ++i) {
     Entry& entry = entries_[reply.item_indexes(i)];
     if (!entry.encoded_item.empty()) continue;
     entry = {reply.ids(i), reply.items(i)};
@@ -91,9 +91,9 @@ bool ItemRead::HasAllItems() const {
 }
 
 absl::Status ItemRead::FinishLookup(const cluster::Blocklist* blocklist, uint64_t log_position) {
-  if (has_truncated_reply_ || size_bytes_ > cluster::kMaxItemBytes) {
+  if (has_truncated_reply_ || size_bytes_ > query::kMaxItemBytes) {
     return absl::InvalidArgumentError(
-        fmt::format("the items exceed {} bytes; send fewer ids per call", cluster::kMaxItemBytes));
+        fmt::format("the items exceed {} bytes; send fewer ids per call", query::kMaxItemBytes));
   }
   for (int i = 0; blocklist != nullptr && i < request_.ids_size(); ++i) {
     Entry& entry = entries_[i];

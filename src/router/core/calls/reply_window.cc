@@ -5,9 +5,9 @@
 #include "common/units.h"
 #include "index/columns/hit_record.h"
 #include "index/columns/value.h"
-#include "manifest/column_schema.h"
 #include "router/core/options.h"
 #include "router/core/queries/sub_query.h"
+#include "version/column_schema.h"
 
 namespace lockstep::router {
 namespace {
@@ -24,7 +24,7 @@ size_t EstimateHitBytes(const v1::SearchRequest& request, const internal::Column
            (is_string ? index::kMaxValueBytes : sizeof(uint64_t));
   };
   const auto get_attribute_bytes = [&](const std::string& name) {
-    const absl::StatusOr<index::ValueType> type = manifest::GetAttributeType(schema, name);
+    const absl::StatusOr<index::ValueType> type = version::GetAttributeType(schema, name);
     return get_field_bytes(type.ok() && *type == index::ValueType::kString);
   };
   size_t size_bytes = sizeof(index::Hit);

@@ -6,8 +6,8 @@
 
 #include "index/columns/value.h"
 #include "index/kernels/score.h"
-#include "manifest/names.h"
 #include "router/core/calls/call_cost.h"
+#include "version/names.h"
 
 namespace lockstep::router {
 namespace {
@@ -183,7 +183,7 @@ absl::Status MakeUnservedSpaceError(const Routes& routes, const v1::SearchReques
   for (const VersionRoutes& version : routes.versions) {
     if (!IsAllowedByAlias(request, version)) continue;
     const std::string_view space = version.entry->space();
-    if (version.role != VersionRole::kNext) {
+    if (version.role != VersionRole::kStaged) {
       if (std::ranges::count(served, space) == 0) served.push_back(space);
     } else if (FindVector(request, version) != nullptr) {
       return absl::UnavailableError(
@@ -251,7 +251,7 @@ absl::StatusOr<VersionChoice> ChooseAliasBySpace(const Routes& routes,
                                                  const v1::SearchRequest& request) {
   const VersionRoutes* chosen = nullptr;
   for (const VersionRoutes& version : routes.versions) {
-    if (version.role == VersionRole::kNext || FindVector(request, version) == nullptr) continue;
+    if (version.role == VersionRole::kStaged || FindVector(request, version) == nullptr) continue;
     if (chosen == nullptr) chosen = &version;
     const std::string_view alias = cluster::GetAliasName(*version.entry);
     if (alias == cluster::GetAliasName(*chosen->entry)) continue;
@@ -274,9 +274,9 @@ absl::Status ValidateRequest(const v1::SearchRequest& request) {
     return MakeInvalid(
         "the request must have exactly one of vectors and item_id (or string_item_id)");
   }
-  if (request.version().size() > manifest::kMaxNameBytes) {
+  if (request.version().size() > version::kMaxNameBytes) {
     return MakeInvalid("version has {} bytes; the limit is {}", request.version().size(),
-                       manifest::kMaxNameBytes);
+                       version::kMaxNameBytes);
   }
   LOCKSTEP_RETURN_IF_ERROR(ValidateVectors(request));
   if (const int count = request.exclude_ids_size() + request.exclude_string_ids_size();
@@ -310,7 +310,7 @@ absl::StatusOr<VersionChoice> ChooseVersion(const Routes& routes,
   }
   if (!request.version().empty()) return ChooseNamedVersion(routes, request);
   for (const VersionRoutes& version : routes.versions) {
-    if (version.role == VersionRole::kNext ||
+    if (version.role == VersionRole::kStaged ||
         cluster::GetAliasName(*version.entry) != cluster::GetAliasName(request)) {
       continue;
     }

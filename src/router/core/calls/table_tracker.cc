@@ -5,7 +5,7 @@
 namespace lockstep::router {
 namespace {
 
-// A server that holds every shard would otherwise never hear from a peer.
+// A server that holds every shard would otherwise receive no frame from a peer.
 constexpr Duration kPeerContactInterval = std::chrono::milliseconds(100);
 // etcd normally delivers a table within this time, so a node is asked only after it.
 constexpr Duration kCatchUpInterval = std::chrono::milliseconds(25);

@@ -22,8 +22,8 @@ class TableTracker {
   // Returns whether a peer has answered after `since`, and none has announced a newer table. Pings
   // some peers if none has answered.
   bool ConfirmTable(TimePoint since, TimePoint now);
-  // A router that has just started, or has heard from no peer for as long as a lease lasts, may
-  // have missed tables. It then asks all peers, and this is true until they have answered or
+  // A router that has just started, or has had no frame from a peer for as long as a lease lasts,
+  // may have missed tables. It then asks all peers, and this is true until they have answered or
   // failed, and the router has the newest table among them.
   bool MayBeStale(TimePoint now);
   bool IsBehind() const { return GetNewestNumber() > table_->number(); }

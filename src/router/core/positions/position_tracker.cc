@@ -64,7 +64,7 @@ const NodeState* PositionTracker::ChooseReport(const VersionRoutes& version, Tim
     // A node that is paused or cut off is then found to be down, even without queries.
     monitor_.PingNode(node, now);
   }
-  // The node that reported the last entries is gone, or a restore has lost them.
+  // The node that reported the last entries has left, or a restore has lost them.
   lag_position_ = std::min(lag_position_, highest_position);
   std::erase_if(first_reports_,
                 [&](const FirstReport& report) { return report.position > highest_position; });

@@ -22,7 +22,7 @@ class PositionTracker {
   PositionTracker(NodeMonitor& monitor, SharedPins& shared) : monitor_(monitor), shared_(shared) {}
 
   // Call it with each new Routes.
-  void ForgetVersions() { cached_pins_.clear(); }
+  void ClearCachedPins() { cached_pins_.clear(); }
   // Call it with the end of the log that each frame reports.
   void RecordNodePosition(uint64_t position, TimePoint now);
 

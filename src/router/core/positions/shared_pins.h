@@ -8,7 +8,7 @@
 #include <string>
 
 #include "absl/synchronization/mutex.h"
-#include "change_log/log_follower.h"
+#include "change_log/follower/log_follower.h"
 #include "common/time.h"
 
 namespace lockstep::router {
@@ -34,7 +34,7 @@ class SharedPins {
   void SetLogStatus(change_log::FollowerStatusPointer status);
   // Never null.
   change_log::FollowerStatusPointer GetLogStatus() const;
-  // Forgets the pins of the versions that `table` does not list.
+  // Discards the pins of the versions that `table` does not list.
   void RetainVersions(const internal::RoutingTable& table);
 
   // Raises the version's pin to `point`, and returns it. The active version's pin is also at least

@@ -7,8 +7,8 @@
 #include "common/text.h"
 #include "index/columns/hit_record.h"
 #include "index/columns/string_ids.h"
-#include "manifest/column_schema.h"
 #include "router/core/queries/attribute_values.h"
+#include "version/column_schema.h"
 
 namespace lockstep::router {
 namespace {
@@ -56,7 +56,7 @@ uint32_t ChooseMaxPassK(const HitSelector::Options& options) {
   size_t hit_bytes = 1;
   for (const std::string& name : options.request.return_attributes()) {
     const bool is_string =
-        manifest::GetAttributeType(options.schema, name).value() == index::ValueType::kString;
+        version::GetAttributeType(options.schema, name).value() == index::ValueType::kString;
     hit_bytes += is_string ? index::kMaxValueBytes : index::kNumberBytes;
   }
   return std::min<size_t>(index::kMaxK, std::max(size_t{2} * ChooseFirstPassK(options),
@@ -254,7 +254,7 @@ bool HitSelector::AppendValues(v1::SearchResponse& response) {
   size_t field = field_count_ - response.attributes_size();
   for (v1::AttributeValues& values : *response.mutable_attributes()) {
     const index::ValueType type =
-        manifest::GetAttributeType(options_.schema, values.attribute()).value();
+        version::GetAttributeType(options_.schema, values.attribute()).value();
     for (size_t index = first_index; index < written_count_; ++index) {
       AppendAttributeValue(GetField(selected_hits_[index], field), type, index, values);
     }

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "net/catalog_fields.h"
+#include "net/json/catalog_fields.h"
 
 namespace lockstep::router {
 namespace {

@@ -2,14 +2,12 @@
 
 #include <algorithm>
 
-#include "cluster/query_vectors.h"
+#include "query/query_vectors.h"
 #include "router/core/calls/request_checks.h"
 
 namespace lockstep::router {
 namespace {
 
-// A plan assumes that the excluded items are the best, so it gets deeper with their number.
-constexpr uint32_t kMinHitsPerExclusion = 4;
 // The changes of PlanningModel::failure_balance. It grows while over a fifth of the plans fail, and
 // above its limit, about one query in 40 has a plan.
 constexpr int kFailedPlanWeight = 40;
@@ -24,20 +22,16 @@ void AddFailureWeight(const PlanningModel& model, int weight) {
   if (new_balance != balance) model.failure_balance.store(new_balance, std::memory_order_relaxed);
 }
 
-// Calibration includes the one exclusion of a search by id.
-uint32_t CountExclusions(const Query& query) {
-  const size_t string_count = query.task.version->entry->columns().id_type() == v1::ID_TYPE_STRING
-                                  ? query.task.request->exclude_string_ids_size()
-                                  : 0;
-  return std::max<size_t>(query.exclude_ids.size() + string_count, 1) - 1;
+uint32_t CountExcludedStringIds(const Query& query) {
+  return query.task.version->entry->columns().id_type() == v1::ID_TYPE_STRING
+             ? query.task.request->exclude_string_ids_size()
+             : 0;
 }
 
 // Only a node can tell how many of the best rows such a request rejects.
 bool NeedsNodePlans(const Query& query) {
-  return query.has_filter ||
-         (query.task.request->has_group_limit() &&
-          query.selector->GetAttributeQuery().max_group_count() > 0) ||
-         CountExclusions(query) > query.GetK() / kMinHitsPerExclusion;
+  return query.has_filter || (query.task.request->has_group_limit() &&
+                              query.selector->GetAttributeQuery().max_group_count() > 0);
 }
 
 }  // namespace
@@ -56,19 +50,19 @@ bool PlanSearch(Query& query) {
   }
   if (query.planner == nullptr) query.planner = std::make_unique<index::CatalogPlanner>();
   std::vector<float> further_vectors;
-  cluster::VisitFurtherVectors(
-      *query.task.request, version.entry->space(), [&](const auto& values) {
-        further_vectors.insert(further_vectors.end(), values.begin(), values.end());
-      });
+  query::VisitFurtherVectors(*query.task.request, version.entry->space(), [&](const auto& values) {
+    further_vectors.insert(further_vectors.end(), values.begin(), values.end());
+  });
   return query.planner->PlanQuery({.quantizer = model->quantizer.get(),
                                    .row_count = version.row_count,
-                                   .has_written_rows = query.log_position > 0,
-                                   .excluded_count = CountExclusions(query)},
+                                   .has_written_rows = query.log_position > 0},
                                   {.vector = query.task.vector,
                                    .further_vectors = further_vectors,
                                    .calibration = &model->calibration,
                                    .k = query.GetK(),
-                                   .is_item_vector = IsItemSearch(*query.task.request)});
+                                   .is_item_vector = IsItemSearch(*query.task.request),
+                                   .exclude_ids = query.exclude_ids,
+                                   .excluded_string_id_count = CountExcludedStringIds(query)});
 }
 
 bool CheckPlannedHits(Query& query, std::span<const index::Hit> hits) {

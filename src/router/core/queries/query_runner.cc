@@ -43,7 +43,7 @@ QueryRunner::QueryRunner(const EngineOptions& options, NodeMonitor& monitor,
     : monitor_(monitor),
       statistics_(statistics),
       dispatcher_(options, monitor, outbox, statistics),
-      rounds_(dispatcher_, monitor, statistics, std::bind_front(&QueryRunner::ConcludeRound, this)),
+      rounds_(dispatcher_, monitor, statistics, std::bind_front(&QueryRunner::CompleteRound, this)),
       pinner_(positions, monitor, std::bind_front(&QueryRunner::StartPinnedQuery, this)) {}
 
 void QueryRunner::StartQuery(const QueryTask& task) {
@@ -139,7 +139,7 @@ void QueryRunner::ReplanQuery(Query& query, TimePoint now) {
   unsent_queries_.push_back(&query);
 }
 
-void QueryRunner::ConcludeRound(Query& query, absl::Status status, TimePoint now) {
+void QueryRunner::CompleteRound(Query& query, absl::Status status, TimePoint now) {
   if (absl::IsAborted(status)) {
     rounds_.CancelAttempts(query, now);
     query.pin_deadline =
@@ -147,9 +147,9 @@ void QueryRunner::ConcludeRound(Query& query, absl::Status status, TimePoint now
     return pinner_.PinQuery(query, now);
   }
   if (!status.ok()) return FinishQuery(query, std::move(status), now);
-  if (query.task.item_read != nullptr) return FinishQuery(query, ConcludeItemRead(query), now);
-  if (query.is_lookup) return ConcludeLookup(query, now);
-  if (query.IsFetch()) return ConcludeFetch(query, now);
+  if (query.task.item_read != nullptr) return FinishQuery(query, CompleteItemRead(query), now);
+  if (query.is_lookup) return CompleteLookup(query, now);
+  if (query.IsFetch()) return CompleteFetch(query, now);
   merger_.MergeReplies(query);
   const std::span<const uint32_t> missing_shards = merger_.GetMissingShards();
   if (missing_shards.size() == query.task.version->replicas.size()) {
@@ -207,7 +207,7 @@ void QueryRunner::FetchNextPart(Query& query, TimePoint now) {
   rounds_.QueueQuery(query);
 }
 
-void QueryRunner::ConcludeFetch(Query& query, TimePoint now) {
+void QueryRunner::CompleteFetch(Query& query, TimePoint now) {
   if (query.selector->AppendValues(*query.task.response)) return FetchNextPart(query, now);
   // A partial answer has lost the shard of a selected hit, so the hits are selected again.
   if (absl::Status status = ApplyRequest(query); !status.ok()) {
@@ -216,7 +216,7 @@ void QueryRunner::ConcludeFetch(Query& query, TimePoint now) {
   ReplanQuery(query, now);
 }
 
-void QueryRunner::ConcludeLookup(Query& query, TimePoint now) {
+void QueryRunner::CompleteLookup(Query& query, TimePoint now) {
   if (!query.item_vector.empty()) {
     if (blocklist_ != nullptr && blocklist_->GetPosition() > query.log_position &&
         (blocklist_->BlocksId(query.item_id) || blocklist_->BlocksStringId(query.item_string_id))) {
@@ -237,7 +237,7 @@ void QueryRunner::ConcludeLookup(Query& query, TimePoint now) {
   FinishQuery(query, MakeNotFoundError(query), now);
 }
 
-absl::Status QueryRunner::ConcludeItemRead(Query& query) {
+absl::Status QueryRunner::CompleteItemRead(Query& query) {
   ItemRead& item_read = *query.task.item_read;
   LOCKSTEP_RETURN_IF_ERROR(item_read.FinishLookup(blocklist_.get(), query.log_position));
   if (!item_read.HasAllItems()) {

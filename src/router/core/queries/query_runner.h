@@ -67,12 +67,12 @@ class QueryRunner {
   // Continues the query as bulk work.
   void DemoteQuery(Query& query);
   void ReplanQuery(Query& query, TimePoint now);
-  void ConcludeRound(Query& query, absl::Status status, TimePoint now);
-  void ConcludeLookup(Query& query, TimePoint now);
-  absl::Status ConcludeItemRead(Query& query);
+  void CompleteRound(Query& query, absl::Status status, TimePoint now);
+  void CompleteLookup(Query& query, TimePoint now);
+  absl::Status CompleteItemRead(Query& query);
   // Finishes the query if its response has all values.
   void FetchNextPart(Query& query, TimePoint now);
-  void ConcludeFetch(Query& query, TimePoint now);
+  void CompleteFetch(Query& query, TimePoint now);
   void FinishQuery(Query& query, absl::Status status, TimePoint now);
   void ReleaseQuery(Query& query, TimePoint now);
 

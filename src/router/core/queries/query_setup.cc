@@ -1,11 +1,11 @@
 #include "router/core/queries/query_setup.h"
 
-#include "cluster/attribute_query.h"
 #include "common/text.h"
 #include "index/columns/string_ids.h"
-#include "manifest/column_schema.h"
-#include "net/catalog_fields.h"
+#include "net/json/catalog_fields.h"
+#include "query/attribute_query.h"
 #include "router/core/calls/request_checks.h"
+#include "version/column_schema.h"
 
 namespace lockstep::router {
 namespace {
@@ -16,12 +16,12 @@ constexpr size_t kMaxIntegerIdBytes = 48;
 absl::Status ResolveItem(Query& query, v1::IdType id_type) {
   const std::string_view text = TrimText(query.task.request->string_item_id());
   if (id_type != v1::ID_TYPE_STRING) {
-    LOCKSTEP_ASSIGN_OR_RETURN(query.item_id, manifest::ParseIntegerId(text, id_type));
+    LOCKSTEP_ASSIGN_OR_RETURN(query.item_id, version::ParseIntegerId(text, id_type));
     return absl::OkStatus();
   }
   query.item_id = index::HashStringId(text);
   query.item_string_id = text;
-  return manifest::ValidateStringId(text);
+  return version::ValidateStringId(text);
 }
 
 // A hash could be that of another item, so the selector compares strings with those of the hits.
@@ -35,7 +35,7 @@ absl::Status ResolveExclusions(Query& query, v1::IdType id_type) {
                       kMaxIntegerIdBytes));
     }
     LOCKSTEP_ASSIGN_OR_RETURN(query.exclude_ids.emplace_back(),
-                              manifest::ParseIntegerId(digits, id_type));
+                              version::ParseIntegerId(digits, id_type));
   }
   return absl::OkStatus();
 }
@@ -44,7 +44,7 @@ absl::Status CreateSelector(Query& query, const internal::ColumnSchema& schema) 
   const QueryTask& task = query.task;
   HitSelector::Options options = {*task.request, schema};
   LOCKSTEP_ASSIGN_OR_RETURN(options.attribute_query,
-                            cluster::MakeAttributeQuery(*task.request, schema));
+                            query::MakeAttributeQuery(*task.request, schema));
   if (task.request->has_string_item_id()) {
     LOCKSTEP_RETURN_IF_ERROR(AddContext(ResolveItem(query, schema.id_type()), "item id"));
   }

@@ -174,10 +174,10 @@ void RoundRunner::SendQueuedQueries(TimePoint now) {
   }
   queued_queries_.clear();
   dispatcher_.SendLeaves(leaves_, now);
-  for (Query* query : sent_queries_) ConcludeDispatch(*query, now);
+  for (Query* query : sent_queries_) CompleteDispatch(*query, now);
 }
 
-void RoundRunner::ConcludeDispatch(Query& query, TimePoint now) {
+void RoundRunner::CompleteDispatch(Query& query, TimePoint now) {
   if (now >= query.task.deadline) return on_round_end_(query, MakeDeadlineError(query), now);
   // No event announces that a replica has become usable, or that a node has been pinged.
   const TimePoint poll_time =

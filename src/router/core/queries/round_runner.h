@@ -55,7 +55,7 @@ class RoundRunner {
   void AbandonSilentNodes(Query& query, TimePoint now);
   void SendQueuedQueries(TimePoint now);
   // Handles the leaves for which no replica was found, then sets the timer or ends the round.
-  void ConcludeDispatch(Query& query, TimePoint now);
+  void CompleteDispatch(Query& query, TimePoint now);
   absl::Status AbandonLeaf(Query& query, AttemptIndex leaf, TimePoint now);
   void SettleAttempt(Query& query, AttemptIndex index, Attempt::State state, TimePoint now);
 

@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "cluster/blocklist/blocklist.h"
-#include "cluster/query_vectors.h"
+#include "query/query_vectors.h"
 #include "router/core/calls/item_read.h"
 #include "router/core/calls/request_checks.h"
 
@@ -97,7 +97,7 @@ void WriteSubQuery(const Query& query, AttemptIndex leaf, TimePoint now,
     message.set_max_value_bytes(HitSelector::kMaxPartBytes);
   }
   AppendValues(*message.mutable_vector(), task.vector);
-  cluster::AddFurtherVectors(*task.request, task.version->entry->space(), message);
+  query::AddFurtherVectors(*task.request, task.version->entry->space(), message);
   message.set_k(query.GetK());
   message.set_is_item_vector(IsItemSearch(*task.request));
   if (query.has_failed_plan) message.mutable_plan()->assign(index::kFailedPlan);

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "change_log/storage/log_store.h"
+
+namespace lockstep::change_log {
+
+// A follower's copy of the log on its own disk: one checkpoint, and the entries after it. With it
+// the process restarts without the store, and can give a restored store what that has lost. One
+// task calls LoadCopy, DiscardCopy and SaveEntries; the other methods are thread-safe.
+class LogMirror {
+ public:
+  LogMirror(TaskScheduler& scheduler, store::Store& local_store, const std::string& cluster_name)
+      : scheduler_(scheduler),
+        local_store_(local_store),
+        store_(scheduler, local_store, cluster_name) {}
+
+  // Returns a reader of the intact part of the copy. Call it first.
+  LogReader LoadCopy();
+  // The next SaveEntries starts from nothing.
+  void DiscardCopy() { is_valid_ = false; }
+  // Makes the copy that of `history`, whose objects `sources` have.
+  absl::Status SaveEntries(const internal::LogHistory& history,
+                           const std::vector<ObjectSource>& sources,
+                           const std::stop_token& stop_token);
+  // Replaces saved entries by the reader's checkpoint, if that is newer and they reach it. That can
+  // take long, and SaveEntries continues meanwhile.
+  absl::Status ReplaceEntries(const LogReader& reader);
+
+  ObjectSource MakeSource() const { return store_.MakeSource(); }
+  uint64_t GetCheckpointPosition() const { return checkpoint_position_; }
+  internal::LogPoint GetEnd() const;
+  uint64_t GetSizeBytes() const { return size_bytes_; }
+
+ private:
+  void SetEnd(const internal::LogPoint& end);
+  absl::Status DeleteCopy();
+  absl::Status MoveToCheckpoint(const LogReader& reader)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(deletion_mutex_);
+  absl::Status MeasureCopy();
+
+  TaskScheduler& scheduler_;
+  store::Store& local_store_;
+  const LogStore store_;
+  bool is_valid_ = false;
+  // Held by each step that deletes objects.
+  TaskMutex deletion_mutex_{scheduler_};
+  std::atomic<uint64_t> checkpoint_position_ = 0;
+  std::atomic<uint64_t> size_bytes_ = 0;
+  mutable absl::Mutex end_mutex_;
+  internal::LogPoint end_ ABSL_GUARDED_BY(end_mutex_);
+};
+
+}  // namespace lockstep::change_log

@@ -1,0 +1,219 @@
+#include "change_log/storage/log_store.h"
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+#include <set>
+
+#include "absl/strings/numbers.h"
+#include "change_log/history.h"
+
+namespace lockstep::change_log {
+namespace {
+
+// The limit of protobuf.
+constexpr uint64_t kMaxObjectBytes = (uint64_t{1} << 31) - 1;
+// Shorter than every entry, and long enough for a ranged read of its digest.
+constexpr std::string_view kFence = "a leader's term started here...\n";
+static_assert(kFence.size() == kEntryDigestBytes);
+
+}  // namespace
+
+absl::Status RemoveLogObject(store::Store& store, const std::string& key, bool starts_term) {
+  return starts_term ? store.PutObject(key, kFence, store::PutMode::kReplace)
+                     : store.DeleteObject(key);
+}
+
+absl::StatusOr<std::string> LogStore::ReadObject(const std::string& key) const {
+  absl::StatusOr<std::string> bytes =
+      store::ReadWholeObject(store_, prefix_ + key, kMaxObjectBytes);
+  if (bytes.ok() && *bytes == kFence) return absl::NotFoundError(key + " has been collected");
+  return bytes;
+}
+
+absl::Status LogStore::PutObject(const std::string& key, std::string_view bytes,
+                                 store::PutMode mode) const {
+  return store_.PutObject(prefix_ + key, bytes, mode);
+}
+
+absl::Status LogStore::DeleteObject(const std::string& key) const {
+  return store_.DeleteObject(prefix_ + key);
+}
+
+absl::StatusOr<std::vector<store::ObjectInfo>> LogStore::ListObjects(
+    std::string_view prefix) const {
+  LOCKSTEP_ASSIGN_OR_RETURN(auto objects, store_.ListObjects(prefix_ + std::string(prefix)));
+  for (store::ObjectInfo& object : objects) object.key.erase(0, prefix_.size());
+  return objects;
+}
+
+absl::StatusOr<std::vector<uint64_t>> LogStore::ListPositions(std::string_view prefix) const {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto objects, ListObjects(prefix));
+  std::vector<uint64_t> positions;
+  for (const store::ObjectInfo& object : objects) {
+    if (uint64_t position = 0; absl::SimpleAtoi(object.key.substr(prefix.size()), &position)) {
+      positions.push_back(position);
+    }
+  }
+  return positions;
+}
+
+absl::StatusOr<StoredLog> LogStore::LoadLog() const {
+  StoredLog log;
+  const auto record_damage = [&](const std::string& key, const absl::Status& status) {
+    if (!absl::IsNotFound(status) && !absl::IsDataLoss(status)) return status;
+    log.damage = absl::DataLossError(
+        fmt::format("{}{} in store {} is {}", prefix_, key, store_.GetUri(),
+                    absl::IsNotFound(status) ? "missing" : fmt::format("corrupt: {}", status)));
+    return absl::OkStatus();
+  };
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto checkpoint_positions, ListPositions(kCheckpointPrefix));
+  for (const uint64_t position : std::views::reverse(checkpoint_positions)) {
+    const absl::StatusOr<std::string> bytes = ReadObject(GetCheckpointKey(position));
+    auto checkpoint = bytes.ok() ? DecodeCheckpoint(*bytes) : bytes.status();
+    if (checkpoint.ok()) {
+      log.checkpoint = *std::move(checkpoint);
+      break;
+    }
+    LOCKSTEP_RETURN_IF_ERROR(record_damage(GetCheckpointKey(position), checkpoint.status()));
+  }
+  log.fold = LogFold(log.checkpoint);
+  // A listing can cover days of entries, but only it shows those beyond a gap.
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto positions, ListPositions(kEntryPrefix));
+  const absl::Status status = ReadEntriesConcurrently(
+      scheduler_, MakeSource(), std::bind_front(&LogFold::GetHistory, &log.fold),
+      log.fold.GetPosition(), positions.empty() ? 0 : positions.back(),
+      [&](uint64_t /*position*/, const absl::StatusOr<EntryPointer>& entry) {
+        return entry.ok() ? log.fold.ApplyEntry(**entry) : entry.status();
+      });
+  LOCKSTEP_RETURN_IF_ERROR(
+      record_damage(GetEntryKey(GetNextPosition(log.fold.GetHistory())), status));
+  return log;
+}
+
+absl::StatusOr<bool> LogStore::HoldsEnd(const internal::LogHistory& history) const {
+  const uint64_t position = history.end().position();
+  if (position == 0) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto checkpoints, ListPositions(kCheckpointPrefix));
+    return checkpoints.empty();
+  }
+  std::string digest;
+  absl::Status status = store_.ReadObject(prefix_ + GetEntryKey(position), {0, kEntryDigestBytes},
+                                          [&](std::string_view chunk) {
+                                            digest.append(chunk);
+                                            return absl::OkStatus();
+                                          });
+  if (status.ok()) return digest == history.end_digest();
+  if (!absl::IsNotFound(status)) return status;
+  // A copied checkpoint may lack its last entry. gc deletes a checkpoint before the later entries.
+  const absl::StatusOr<std::string> bytes = ReadObject(GetCheckpointKey(position));
+  if (absl::IsNotFound(bytes.status())) return false;
+  LOCKSTEP_RETURN_IF_ERROR(bytes.status());
+  const absl::StatusOr<internal::LogCheckpoint> checkpoint = DecodeCheckpoint(*bytes);
+  return checkpoint.ok() && checkpoint->state().history().end_digest() == history.end_digest();
+}
+
+absl::Status LogStore::PutEntry(const Entry& entry) const {
+  const std::string key = GetEntryKey(entry.GetPosition());
+  if (const absl::Status status = PutObject(key, entry.bytes, store::PutMode::kIfAbsent);
+      absl::IsAlreadyExists(status)) {
+    // An earlier attempt may have succeeded without a response.
+    const absl::StatusOr<std::string> stored =
+        store::ReadWholeObject(store_, prefix_ + key, kMaxObjectBytes);
+    if (!stored.ok()) return absl::UnavailableError(stored.status().message());
+    if (*stored != entry.bytes) {
+      return absl::AbortedError(
+          fmt::format("another leader has appended log entry {}", entry.GetPosition()));
+    }
+  } else if (!status.ok()) {
+    return absl::UnavailableError(status.message());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status LogStore::AppendEntry(const Entry& entry, const internal::LogHistory& history) const {
+  LOCKSTEP_RETURN_IF_ERROR(PutEntry(entry));
+  // The write also succeeds on a key that gc has freed, and in a store that was restored.
+  return CheckEnd(history);
+}
+
+absl::Status LogStore::AppendEntryInTerm(const Entry& entry, const internal::LogHistory& history,
+                                         const internal::LogHistory* earlier) const {
+  absl::Status status;
+  absl::Status end_status;
+  absl::Status earlier_status;
+  {
+    const auto start_check = [this](const internal::LogHistory* checked, absl::Status& result) {
+      if (checked == nullptr) return std::unique_ptr<Task>();
+      return scheduler_.StartTask("log-check", [this, checked, &result](const std::stop_token&) {
+        result = CheckEnd(*checked);
+      });
+    };
+    const std::unique_ptr<Task> end_task = start_check(&history, end_status);
+    const std::unique_ptr<Task> earlier_task = start_check(earlier, earlier_status);
+    status = PutEntry(entry);
+  }
+  status.Update(end_status);
+  status.Update(earlier_status);
+  return status;
+}
+
+absl::Status LogStore::CheckEnd(const internal::LogHistory& history) const {
+  const absl::StatusOr<bool> holds_end = HoldsEnd(history);
+  if (!holds_end.ok()) return absl::UnavailableError(holds_end.status().message());
+  if (*holds_end) return absl::OkStatus();
+  const auto checkpoints = ListPositions(kCheckpointPrefix);
+  if (!checkpoints.ok()) return absl::UnavailableError(checkpoints.status().message());
+  const uint64_t position = history.end().position();
+  if (!checkpoints->empty() && checkpoints->back() > position) {
+    return absl::AbortedError(
+        fmt::format("another leader has appended after log entry {}", position));
+  }
+  return absl::DataLossError(fmt::format("store {} has lost log entry {}; run `lockstep restore`",
+                                         store_.GetUri(), position));
+}
+
+absl::StatusOr<internal::LogCheckpoint> LogStore::CopyCheckpoint(const LogReader& reader) const {
+  LOCKSTEP_ASSIGN_OR_RETURN(internal::LogCheckpoint checkpoint, reader.ReadCheckpoint());
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto objects, ListObjects(kPartPrefix));
+  std::map<std::string, uint64_t> sizes;
+  for (const store::ObjectInfo& object : objects) sizes[object.key] = object.size_bytes;
+  for (const PartReference& part : ListParts(checkpoint)) {
+    const auto stored = sizes.find(part.GetKey());
+    if (stored != sizes.end() && stored->second == part.blob.size_bytes()) continue;
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes, reader.ReadPart(part));
+    LOCKSTEP_RETURN_IF_ERROR(PutObject(part.GetKey(), bytes));
+  }
+  LOCKSTEP_RETURN_IF_ERROR(
+      PutObject(GetCheckpointKey(reader.GetCheckpointPosition()), EncodeCheckpoint(checkpoint)));
+  return checkpoint;
+}
+
+absl::StatusOr<std::vector<ReplacedObject>> LogStore::ListReplacedObjects(
+    const internal::LogCheckpoint& checkpoint) const {
+  const uint64_t position = checkpoint.state().history().end().position();
+  std::set<std::string> used_keys;
+  for (const PartReference& part : ListParts(checkpoint)) used_keys.insert(part.GetKey());
+  std::set<std::string> term_keys;
+  for (const internal::LogPoint& start : checkpoint.state().history().term_starts()) {
+    if (start.position() > 1) term_keys.insert(GetEntryKey(start.position()));
+  }
+  std::vector<ReplacedObject> replaced;
+  // A later checkpoint has only parts of this one, and parts with later positions.
+  for (const auto& [prefix, end_key] :
+       {std::pair(kCheckpointPrefix, GetCheckpointKey(position)),
+        std::pair(kEntryPrefix, GetEntryKey(position)),
+        std::pair(kPartPrefix, PartReference{position + 1}.GetKey())}) {
+    LOCKSTEP_ASSIGN_OR_RETURN(auto objects, ListObjects(prefix));
+    for (store::ObjectInfo& object : objects) {
+      const bool starts_term = term_keys.contains(object.key);
+      const bool is_fence = starts_term && object.size_bytes == kFence.size();
+      if (object.key < end_key && !used_keys.contains(object.key) && !is_fence) {
+        replaced.push_back({std::move(object), starts_term});
+      }
+    }
+  }
+  return replaced;
+}
+
+}  // namespace lockstep::change_log

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "change_log/history.h"
+#include "change_log/log_fold.h"
+#include "change_log/writer/vector_positions.h"
+#include "change_log/writer/write_validator.h"
+
+namespace lockstep::change_log {
+
+// A write or a group of commands that waits for its entry.
+struct PendingAppend {
+  std::optional<internal::LogCommands> commands;
+  ValidatedWrite write;
+  std::string producer_id;
+  uint64_t sequence = 0;
+  std::optional<uint64_t> expected_last_sequence;
+  std::vector<NodeCost> costs;
+  // Why the write is still in the queue, if it waits for memory.
+  absl::Status admission;
+
+  // Set once the entry is durable.
+  std::optional<internal::LogPoint> result;
+};
+
+// Combines appends into the entry that follows `fold`, and decides their conditions, so that the
+// entry has none. No I/O, and not thread-safe.
+class EntryBuilder {
+ public:
+  // `vector_positions` is null if no write has a condition.
+  EntryBuilder(const LogFold& fold, const VectorPositions* vector_positions)
+      : fold_(fold), vector_positions_(vector_positions) {}
+
+  // Moves the content of `append` into the entry.
+  void AddAppend(PendingAppend& append);
+  // True if the appends repeat earlier ones or have no valid change.
+  bool IsEmpty() const {
+    return !entry_.has_commands() && entry_.changes().empty() && sequences_.empty();
+  }
+  // `cluster_id` is used by the first entry.
+  internal::LogEntry FinishEntry(uint64_t term, int64_t time_ms, const std::string& cluster_id);
+
+ private:
+  const LogFold& fold_;
+  const VectorPositions* const vector_positions_;
+  const uint64_t position_ = GetNextPosition(fold_.GetHistory());
+  internal::LogEntry entry_;
+  std::map<std::string, uint64_t> sequences_;
+  VectorPositions added_vectors_{position_ - 1};
+};
+
+}  // namespace lockstep::change_log

@@ -1,0 +1,298 @@
+#include "change_log/writer/log_restore.h"
+
+#include <gtest/gtest-spi.h>
+
+#include <filesystem>
+#include <utility>
+
+#include "change_log/history.h"
+#include "change_log/testing/test_log.h"
+#include "common/testing/assertions.h"
+
+namespace lockstep::change_log {
+namespace {
+
+using testing::ElementsAre;
+using testing::Pair;
+
+class LogRestoreTest : public testing::Test {
+ protected:
+  void WritePrice(const std::string& id, int64_t price) {
+    ASSERT_OK(writer_->AppendWrite(MakePriceWrite(id, price)));
+  }
+
+  void UnblockId(uint64_t id) {
+    internal::LogCommands commands;
+    commands.add_takedowns()->add_removed_ids(id);
+    ASSERT_OK(writer_->AppendCommands(commands));
+  }
+
+  // Returns once the log has announced a checkpoint with all earlier entries.
+  void WaitForCheckpoint() {
+    const uint64_t position = writer_->GetState()->history().end().position();
+    log_.ReplaceLeader(writer_, /*checkpoint_entry_count=*/5);
+    while (writer_->GetState()->history().checkpoint_position() < position) WritePrice("x", 1);
+    log_.ReplaceLeader(writer_);
+  }
+
+  // Leaves the node stopped, with the writer's log on its disk.
+  void CopyLogToNode(const std::string& name) {
+    const TestNode& node = log_.StartNode(name);
+    const std::string key =
+        GetClusterPrefix("shop/1") + GetEntryKey(writer_->GetState()->history().end().position());
+    ASSERT_TRUE(WaitUntil([&] { return node.disk->GetObjectInfo(key).ok(); }));
+    log_.StopNode(name);
+  }
+
+  void LoseEntriesSinceBackup() {
+    log_.StopLeader();
+    writer_.reset();
+    log_.RestoreBackup();
+  }
+
+  uint64_t RestoreFrom(const TestNode& node) {
+    log_.StopLeader();
+    writer_.reset();
+    EXPECT_TRUE(WaitUntil([&] { return node.follower->GetStatus()->history.has_end(); }));
+    const std::vector<std::shared_ptr<LogSource>> sources = {node.follower};
+    const absl::StatusOr<RestoreResult> result = RestoreLog(log_.MakeOptions(), sources);
+    EXPECT_OK(result);
+    log_.ReplaceLeader(writer_);
+    return result.ok() ? result->recovered_entry_count : 0;
+  }
+
+  TestLog log_;
+  std::shared_ptr<LogWriter> writer_ = log_.StartLeader();
+};
+
+TEST_F(LogRestoreTest, LostEntriesReturnToTheirPositionsTwiceFromOneBackup) {
+  log_.SaveBackup();
+  WritePrice("x", 1);
+  ASSERT_OK(writer_->AppendCommands(MakeTakedown(7)));
+  const internal::LogPoint end = writer_->GetState()->history().end();
+  const TestNode& node = log_.StartNode("a");
+  for (const uint64_t lost_count : {2, 3}) {
+    ASSERT_TRUE(TestLog::WaitForNode(node, *writer_));
+    LoseEntriesSinceBackup();
+    EXPECT_EQ(RestoreFrom(node), lost_count);
+    EXPECT_TRUE(ContainsPoint(writer_->GetState()->history(), end));
+    EXPECT_THAT(ReplayPrices(*writer_), ElementsAre(Pair("x", 1)));
+    EXPECT_THAT(writer_->ReadBlocklist()->added_ids(), ElementsAre(7));
+  }
+}
+
+TEST_F(LogRestoreTest, CheckpointOfANodeFillsALongGap) {
+  log_.SaveBackup();
+  log_.ReplaceLeader(writer_, /*checkpoint_entry_count=*/5);
+  ASSERT_OK(writer_->AppendCommands(MakeTakedown(7)));
+  WritePrice("x", 1);
+  while (writer_->GetState()->history().checkpoint_position() == 0) WritePrice("y", 2);
+  log_.ReplaceLeader(writer_);
+  log_.CollectGarbage();
+  const TestNode& node = log_.StartNode("a");
+  const std::string key =
+      GetClusterPrefix("shop/1") + GetEntryKey(writer_->GetState()->history().end().position());
+  ASSERT_TRUE(WaitUntil([&] { return node.disk->GetObjectInfo(key).ok(); }));
+  LoseEntriesSinceBackup();
+  RestoreFrom(node);
+  EXPECT_THAT(ReplayPrices(*writer_), ElementsAre(Pair("x", 1), Pair("y", 2)));
+  EXPECT_THAT(writer_->ReadBlocklist()->added_ids(), ElementsAre(7));
+}
+
+TEST_F(LogRestoreTest, LostCheckpointIsReplacedAndDelaysNoEntry) {
+  log_.SaveBackup();
+  const TestNode& node = log_.StartNode("a");
+  log_.ReplaceLeader(writer_, /*checkpoint_entry_count=*/5);
+  while (writer_->GetState()->history().checkpoint_position() == 0) {
+    WritePrice("x", 1);
+    ASSERT_TRUE(TestLog::WaitForNode(node, *writer_));
+  }
+  log_.ReplaceLeader(writer_);
+  ASSERT_TRUE(TestLog::WaitForNode(node, *writer_));
+  const uint64_t lost_position = writer_->GetState()->history().checkpoint_position();
+  LoseEntriesSinceBackup();
+  RestoreFrom(node);
+  EXPECT_TRUE(WaitUntil([&] {
+    return log_.store.GetObjectInfo(GetClusterPrefix("shop/1") + GetCheckpointKey(lost_position))
+               .ok() ||
+           writer_->GetState()->history().checkpoint_position() > lost_position;
+  }));
+  TestNode& new_node = log_.StartNode("b");
+  const uint64_t position = writer_->AppendWrite(MakePriceWrite("y", 2))->log_position();
+  for (const TestNode* holder : {&node, &std::as_const(new_node)}) {
+    EXPECT_TRUE(WaitUntil([&] {
+      return holder->disk->GetObjectInfo(GetClusterPrefix("shop/1") + GetEntryKey(position)).ok();
+    }));
+  }
+  EXPECT_THAT(ReplayPrices(*new_node.follower), ElementsAre(Pair("x", 1), Pair("y", 2)));
+}
+
+TEST_F(LogRestoreTest, ReturningNodeAnswersNothingUntilItsForkIsMerged) {
+  log_.SaveBackup();
+  WritePrice("kept", 1);
+  WritePrice("superseded", 1);
+  ASSERT_OK(writer_->AppendCommands(MakeTakedown(7)));
+  CopyLogToNode("a");
+  LoseEntriesSinceBackup();
+  log_.ReplaceLeader(writer_);
+  WritePrice("superseded", 2);
+  ASSERT_OK(writer_->AppendCommands(MakeTakedown(8)));
+  TestNode& node = log_.StartNode("a");
+  ASSERT_TRUE(WaitUntil([&] { return node.follower->GetStatus()->is_diverged; }));
+  EXPECT_EQ(RestoreFrom(node), 3);
+  ASSERT_TRUE(TestLog::WaitForNode(node, *writer_));
+  EXPECT_THAT(ReplayPrices(*node.follower), ElementsAre(Pair("kept", 1), Pair("superseded", 2)));
+  EXPECT_TRUE(node.subscriber.IsBlocked(7) && node.subscriber.IsBlocked(8));
+  EXPECT_FALSE(IsReusedPosition(writer_->GetState()->history(), 1));
+  EXPECT_TRUE(IsReusedPosition(writer_->GetState()->history(), 2));
+  EXPECT_EQ(RestoreFrom(node), 0);
+}
+
+TEST_F(LogRestoreTest, LogContinuesAboveALongerForkAndCanBeRestoredAgain) {
+  log_.SaveBackup();
+  // More entries than one batch of concurrent reads.
+  for (int price = 1; price <= 40; ++price) WritePrice("x", price);
+  const uint64_t fork_end_position = writer_->GetState()->history().end().position();
+  CopyLogToNode("forked");
+  LoseEntriesSinceBackup();
+  log_.ReplaceLeader(writer_);
+  CopyLogToNode("restarted");
+  const TestNode& running_node = log_.StartNode("running");
+  ASSERT_TRUE(TestLog::WaitForNode(running_node, *writer_));
+  const TestNode& forked_node = log_.StartNode("forked");
+  RestoreFrom(forked_node);
+  const uint64_t position = writer_->GetState()->history().end().position();
+  EXPECT_EQ(position, fork_end_position + 1);
+  EXPECT_FALSE(IsReusedPosition(writer_->GetState()->history(), position));
+  EXPECT_TRUE(IsReusedPosition(writer_->GetState()->history(), fork_end_position));
+
+  WritePrice("y", 1);
+  const TestNode& restarted_node = log_.StartNode("restarted");
+  const TestNode& new_node = log_.StartNode("new");
+  const std::string last_key = GetClusterPrefix("shop/1") + GetEntryKey(position + 1);
+  for (const TestNode* node : {&running_node, &forked_node, &restarted_node, &new_node}) {
+    ASSERT_TRUE(TestLog::WaitForNode(*node, *writer_));
+    ASSERT_TRUE(WaitUntil([&] { return node->disk->GetObjectInfo(last_key).ok(); }));
+    EXPECT_THAT(ReplayPrices(*node->follower), ElementsAre(Pair("x", 40), Pair("y", 1)));
+    EXPECT_THAT(ReplayPrices(*node->follower, fork_end_position - 5), ElementsAre(Pair("y", 1)));
+  }
+
+  log_.StopNode("running");
+  LoseEntriesSinceBackup();
+  // The first entries of two leaders, the merge and the write.
+  EXPECT_EQ(RestoreFrom(log_.StartNode("running")), 4);
+  EXPECT_THAT(ReplayPrices(*writer_), ElementsAre(Pair("x", 40), Pair("y", 1)));
+}
+
+TEST_F(LogRestoreTest, LaterPartOfAForkReplacesItsMergedStart) {
+  log_.SaveBackup();
+  WritePrice("x", 1);
+  CopyLogToNode("a");
+  WritePrice("x", 2);
+  CopyLogToNode("b");
+  LoseEntriesSinceBackup();
+  log_.ReplaceLeader(writer_);
+  for (const std::string name : {"a", "b"}) RestoreFrom(log_.StartNode(name));
+  EXPECT_THAT(ReplayPrices(*writer_), ElementsAre(Pair("x", 2)));
+}
+
+class TakedownMergeTest : public LogRestoreTest,
+                          public testing::WithParamInterface<std::tuple<bool, bool, bool>> {};
+
+TEST_P(TakedownMergeTest, AppliesTheRemovalsOfBothLogs) {
+  const auto [has_base_checkpoint, has_fork_checkpoint, has_log_checkpoint] = GetParam();
+  for (const uint64_t id : {1, 2, 3, 4}) ASSERT_OK(writer_->AppendCommands(MakeTakedown(id)));
+  if (has_base_checkpoint) WaitForCheckpoint();
+  log_.SaveBackup();
+  for (const uint64_t id : {1, 3}) UnblockId(id);
+  ASSERT_OK(writer_->AppendCommands(MakeTakedown(5)));
+  // An empty disk starts at the newest checkpoint.
+  if (has_fork_checkpoint) WaitForCheckpoint();
+  CopyLogToNode("a");
+  LoseEntriesSinceBackup();
+  log_.ReplaceLeader(writer_);
+  UnblockId(2);
+  for (const uint64_t id : {3, 6}) ASSERT_OK(writer_->AppendCommands(MakeTakedown(id)));
+  if (has_log_checkpoint) WaitForCheckpoint();
+  RestoreFrom(log_.StartNode("a"));
+  EXPECT_THAT(writer_->ReadBlocklist()->added_ids(), ElementsAre(3, 4, 5, 6));
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutCheckpoints, TakedownMergeTest,
+                         testing::Combine(testing::Bool(), testing::Bool(), testing::Bool()));
+
+TEST_F(LogRestoreTest, LaterPartOfAForkUnblocksWhatItsMergedStartBlocked) {
+  log_.SaveBackup();
+  ASSERT_OK(writer_->AppendCommands(MakeTakedown(7)));
+  CopyLogToNode("a");
+  UnblockId(7);
+  CopyLogToNode("b");
+  LoseEntriesSinceBackup();
+  log_.ReplaceLeader(writer_);
+  ASSERT_OK(writer_->AppendCommands(MakeTakedown(8)));
+  for (const std::string name : {"a", "b"}) RestoreFrom(log_.StartNode(name));
+  EXPECT_THAT(writer_->ReadBlocklist()->added_ids(), ElementsAre(8));
+}
+
+TEST_F(LogRestoreTest, ForkUnblocksNothingOnceGcHasDeletedTheLaterEntries) {
+  ASSERT_OK(writer_->AppendCommands(MakeTakedown(7)));
+  log_.SaveBackup();
+  UnblockId(7);
+  ASSERT_OK(writer_->AppendCommands(MakeTakedown(8)));
+  CopyLogToNode("a");
+  LoseEntriesSinceBackup();
+  log_.ReplaceLeader(writer_);
+  ASSERT_OK(writer_->AppendCommands(MakeTakedown(7)));
+  WaitForCheckpoint();
+  log_.CollectGarbage();
+  RestoreFrom(log_.StartNode("a"));
+  EXPECT_THAT(writer_->ReadBlocklist()->added_ids(), ElementsAre(7, 8));
+}
+
+// An expected failure; see docs/known-issues.md.
+TEST_F(LogRestoreTest, ForkUnblocksItsIdAfterGcHasDeletedTheLaterEntries) {
+  ASSERT_OK(writer_->AppendCommands(MakeTakedown(7)));
+  log_.SaveBackup();
+  UnblockId(7);
+  CopyLogToNode("a");
+  LoseEntriesSinceBackup();
+  log_.ReplaceLeader(writer_);
+  ASSERT_OK(writer_->AppendCommands(MakeTakedown(8)));
+  WaitForCheckpoint();
+  log_.CollectGarbage();
+  RestoreFrom(log_.StartNode("a"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(writer_->ReadBlocklist()->added_ids(), ElementsAre(8)),
+                          "{ 7, 8 }");
+}
+
+TEST_F(LogRestoreTest, ForkUndoesNoChangeThatGcHasDropped) {
+  log_.SaveBackup();
+  WritePrice("x", 1);
+  ASSERT_OK(writer_->AppendCommands(MakeTakedown(7)));
+  CopyLogToNode("a");
+  LoseEntriesSinceBackup();
+  log_.ReplaceLeader(writer_);
+  WritePrice("x", 2);
+  internal::LogCommands commands;
+  commands.set_truncated_position(writer_->GetState()->history().end().position());
+  ASSERT_OK(writer_->AppendCommands(commands));
+  RestoreFrom(log_.StartNode("a"));
+  EXPECT_THAT(ReplayPrices(*writer_, commands.truncated_position()), testing::IsEmpty());
+  EXPECT_THAT(writer_->ReadBlocklist()->added_ids(), ElementsAre(7));
+}
+
+TEST_F(LogRestoreTest, CorruptEntryIsRepairedFromANode) {
+  WritePrice("x", 1);
+  WritePrice("y", 2);
+  const TestNode& node = log_.StartNode("a");
+  ASSERT_TRUE(TestLog::WaitForNode(node, *writer_));
+  std::filesystem::resize_file(log_.directory.GetPath(GetClusterPrefix("shop/1") + GetEntryKey(2)),
+                               40);
+  EXPECT_THAT(LogWriter::Open(log_.MakeOptions()),
+              HasError(absl::StatusCode::kDataLoss, "is corrupt"));
+  RestoreFrom(node);
+  EXPECT_THAT(ReplayPrices(*writer_), ElementsAre(Pair("x", 1), Pair("y", 2)));
+}
+
+}  // namespace
+}  // namespace lockstep::change_log

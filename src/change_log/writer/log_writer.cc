@@ -1,0 +1,519 @@
+#include "change_log/writer/log_writer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "change_log/follower/log_tail.h"
+#include "change_log/history.h"
+#include "change_log/storage/checkpoint_writer.h"
+#include "change_log/writer/entry_builder.h"
+#include "change_log/writer/write_assembler.h"
+#include "common/backoff.h"
+#include "common/metrics.h"
+
+namespace lockstep::change_log {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kAppendTimeout = 5s;
+// Extends the timeout of a large write.
+constexpr double kMinStoreBytesPerSecond = 10 << 20;
+// How often an idle writer checks that the store has its last entry.
+constexpr Duration kIdleCheckInterval = 1s;
+constexpr uint64_t kMaxQueuedBytes = 256 << 20;
+// Of an entry with more than one write.
+constexpr uint64_t kMaxGroupBytes = 32 << 20;
+// VectorPositions is kept this long after the last conditional write.
+constexpr Duration kVectorPositionLifetime = 10min;
+constexpr Duration kMemoryRefusalLifetime = 1min;
+// Every process saves every entry to its disk, so entries of concurrent writes are this many commit
+// intervals apart.
+constexpr int kSharedIntervalFactor = 3;
+
+bool IsFinal(const absl::Status& health) {
+  return absl::IsAborted(health) || absl::IsDataLoss(health);
+}
+
+std::optional<uint64_t> FindOldestCondition(const ValidatedWrite& write) {
+  std::optional<uint64_t> oldest;
+  for (const v1::Change& change : write.changes) {
+    if (!change.add_vector().has_if_unchanged_since()) continue;
+    const uint64_t position = change.add_vector().if_unchanged_since();
+    oldest = std::min(oldest.value_or(position), position);
+  }
+  return oldest;
+}
+
+class StoreLogWriter final : public LogWriter {
+ public:
+  explicit StoreLogWriter(LogWriterOptions options)
+      : options_(std::move(options)),
+        scheduler_(options_.scheduler),
+        store_(scheduler_, options_.store, options_.cluster_name),
+        tail_(scheduler_, store_.MakeSource(), std::bind_front(&StoreLogWriter::IsEndKnown, this)) {
+  }
+
+  absl::Status Start() {
+    LOCKSTEP_ASSIGN_OR_RETURN(StoredLog log, store_.LoadLog());
+    LOCKSTEP_RETURN_IF_ERROR(log.damage);
+    tail_.ResetHistory(log.fold.GetHistory());
+    tail_.SetBackedRange(log.GetCheckpointPosition(), log.fold.GetPosition());
+    {
+      const absl::MutexLock lock(&mutex_);
+      checkpoint_position_ = log.GetCheckpointPosition();
+      fold_ = std::move(log.fold);
+      PublishState();
+    }
+    commit_task_ =
+        scheduler_.StartTask("log-commit", std::bind_front(&StoreLogWriter::RunCommits, this));
+    checkpoint_task_ = scheduler_.StartTask(
+        "log-checkpoint", [this, checkpoint = std::move(log.checkpoint)](const auto& stop_token) {
+          RunCheckpoints(checkpoint, stop_token);
+        });
+    return absl::OkStatus();
+  }
+
+  StatePointer GetState() const override {
+    const absl::MutexLock lock(&mutex_);
+    return state_;
+  }
+
+  absl::Status GetHealth() const override {
+    const absl::MutexLock lock(&mutex_);
+    return health_;
+  }
+
+  absl::StatusOr<internal::LogPoint> AppendCommands(internal::LogCommands commands) override {
+    return Append(std::make_shared<PendingAppend>(std::move(commands)));
+  }
+
+  absl::StatusOr<internal::LogPoint> AppendChanges(std::vector<v1::Change> changes,
+                                                   internal::LogCommands commands) override {
+    ValidatedWrite write = {.changes = std::move(changes)};
+    for (const v1::Change& change : write.changes) write.size_bytes += change.ByteSizeLong();
+    return Append(std::make_shared<PendingAppend>(std::move(commands), std::move(write)));
+  }
+
+  std::optional<uint64_t> FindReceipt(uint64_t request_hash) const override {
+    const absl::MutexLock lock(&mutex_);
+    return fold_.FindReceipt(request_hash);
+  }
+
+  void SetWriteSchema(WriteSchema schema) override {
+    auto shared_schema = std::make_shared<const WriteSchema>(std::move(schema));
+    const absl::MutexLock lock(&mutex_);
+    schema_ = std::move(shared_schema);
+  }
+
+  void SetClusterMemory(ClusterMemory memory) override {
+    auto shared_memory = std::make_shared<const ClusterMemory>(std::move(memory));
+    const absl::MutexLock lock(&mutex_);
+    memory_.swap(shared_memory);
+    ledger_.SettleCosts(*memory_);
+    if (!queue_.empty()) changed_->NotifyAll();
+  }
+
+  absl::Status GetMemoryRefusal() const override {
+    const absl::MutexLock lock(&mutex_);
+    return scheduler_.GetTime() < memory_refusal_expiry_ ? memory_refusal_ : absl::OkStatus();
+  }
+
+  absl::StatusOr<v1::WriteResponse> AppendWrite(v1::WriteRequest request) override {
+    const bool is_complete = !request.has_part() || request.part().is_last();
+    if (is_complete) LOCKSTEP_RETURN_IF_ERROR(ValidateProducer(request));
+    v1::WriteResponse response;
+    absl::ReleasableMutexLock lock(&mutex_);
+    if (IsFinal(health_)) return MakeAppendError();
+    response.set_last_sequence(fold_.GetLastSequence(request.producer_id()));
+    const bool is_repeated = is_complete && !request.producer_id().empty() &&
+                             request.sequence() <= response.last_sequence();
+    if (request.has_part() && !is_repeated) {
+      LOCKSTEP_ASSIGN_OR_RETURN(std::optional<v1::WriteRequest> whole,
+                                assembler_.AddPart(std::move(request), scheduler_.GetTime()));
+      if (!whole) return response;
+      request = *std::move(whole);
+    }
+    const StatePointer state = state_;
+    const std::shared_ptr<const WriteSchema> schema = schema_;
+    const std::shared_ptr<const ClusterMemory> memory = memory_;
+    lock.Release();
+
+    absl::StatusOr<ValidatedWrite> write = ValidateWrite(request, *schema, *state);
+    if (request.return_schema()) {
+      LOCKSTEP_RETURN_IF_ERROR(write.status());
+      *response.mutable_schema() = DescribeSchema(*schema, *state);
+    }
+    if (is_repeated || (request.has_if_last_sequence() &&
+                        request.if_last_sequence() != response.last_sequence())) {
+      // The caller may not have received the first response. One part does not tell the indexes.
+      if (write.ok() && !request.has_part())
+        response.mutable_errors()->Add(write->errors.begin(), write->errors.end());
+      response.set_log_position(GetResponsePosition(request, state->history().end().position()));
+      return response;
+    }
+    LOCKSTEP_RETURN_IF_ERROR(write.status());
+    if (!write->changes.empty()) LOCKSTEP_RETURN_IF_ERROR(schema->refusal);
+    if (const std::optional<uint64_t> position = FindOldestCondition(*write)) {
+      LOCKSTEP_RETURN_IF_ERROR(LoadVectorPositions(*position));
+    }
+    const auto append = std::make_shared<PendingAppend>(std::nullopt, *std::move(write),
+                                                        request.producer_id(), request.sequence());
+    if (request.has_if_last_sequence()) append->expected_last_sequence = request.if_last_sequence();
+    append->costs = EstimateCosts(append->write.changes, *memory);
+    LOCKSTEP_ASSIGN_OR_RETURN(const internal::LogPoint point, Append(append));
+    response.set_log_position(GetResponsePosition(request, point.position()));
+    response.mutable_errors()->Add(append->write.errors.begin(), append->write.errors.end());
+    const absl::MutexLock sequence_lock(&mutex_);
+    response.set_last_sequence(fold_.GetLastSequence(request.producer_id()));
+    return response;
+  }
+
+  absl::StatusOr<ReplayResult> ReplayChanges(uint64_t position,
+                                             const ChangeVisitor& visitor) override {
+    return tail_.MakeReader(position).ReplayChanges(position, visitor);
+  }
+
+  absl::StatusOr<internal::Takedown> ReadBlocklist() override {
+    LOCKSTEP_ASSIGN_OR_RETURN(const BlockedIds blocked, tail_.MakeReader(0).ReadBlockedIds());
+    return blocked.MakeTakedown();
+  }
+
+  absl::StatusOr<internal::ReadLogResponse> ReadLog(const internal::ReadLogRequest& request,
+                                                    const std::stop_token& stop_token) override {
+    return tail_.ReadLog(request, stop_token);
+  }
+
+ private:
+  using AppendPointer = std::shared_ptr<PendingAppend>;
+  using HistoryPointer = std::shared_ptr<const internal::LogHistory>;
+
+  // A router may repeat a write without its client's knowledge, so that gets the first position.
+  uint64_t GetResponsePosition(const v1::WriteRequest& request, uint64_t end_position) const {
+    const absl::MutexLock lock(&mutex_);
+    return fold_.FindWritePosition(request.producer_id(), request.sequence())
+        .value_or(end_position);
+  }
+
+  // Until the writer has appended, its predecessor may have added entries that it has not read.
+  bool IsEndKnown() const {
+    return GetState()->history().end().term() == term_ && !IsFinal(GetHealth()) &&
+           options_.is_elected();
+  }
+
+  absl::Status MakeAppendError() const ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+    if (absl::IsDataLoss(health_)) return absl::UnavailableError(health_.message());
+    return absl::UnavailableError(
+        fmt::format("the store has not confirmed the log entry, which may still take effect: {}",
+                    health_.ok() ? absl::UnavailableError("it is slow") : health_));
+  }
+
+  // Returns whether the nodes have memory for the write once they have reported all earlier ones.
+  bool FitsAlone(PendingAppend& append) const ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+    const absl::Status status =
+        ledger_.CheckCosts(append.costs, *memory_, /*counts_pending_costs=*/false);
+    if (!status.ok()) append.admission = status;
+    return status.ok();
+  }
+
+  absl::Status RecordAdmission(const PendingAppend& append) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    memory_refusal_expiry_ = scheduler_.GetTime() + kMemoryRefusalLifetime;
+    return memory_refusal_ = append.admission;
+  }
+
+  absl::StatusOr<internal::LogPoint> Append(const AppendPointer& append,
+                                            const std::stop_token& stop_token = {}) {
+    const uint64_t size_bytes = append->write.size_bytes;
+    const absl::MutexLock lock(&mutex_);
+    if (size_bytes > 0 && queued_bytes_ > 0 && queued_bytes_ + size_bytes > kMaxQueuedBytes) {
+      return absl::ResourceExhaustedError("the leader's queue of writes is full; try again");
+    }
+    if (!FitsAlone(*append)) return RecordAdmission(*append);
+    queue_.push_back(append);
+    queued_bytes_ += size_bytes;
+    changed_->NotifyAll();
+    const Duration timeout =
+        kAppendTimeout + FromSeconds((queued_bytes_ + committing_bytes_) / kMinStoreBytesPerSecond);
+    changed_->WaitUntil(mutex_, scheduler_.GetTime() + timeout, stop_token,
+                        [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+                          return append->result.has_value() || IsFinal(health_) ||
+                                 (!append->admission.ok() && !FitsAlone(*append));
+                        });
+    if (size_bytes > 0) RecordAdmission(*append).IgnoreError();
+    if (append->result) return *append->result;
+    if (std::erase(queue_, append) > 0) queued_bytes_ -= size_bytes;
+    changed_->NotifyAll();
+    return append->admission.ok() ? MakeAppendError() : append->admission;
+  }
+
+  // Makes `vector_positions_` cover the changes after `position`.
+  absl::Status LoadVectorPositions(uint64_t position) {
+    const TaskMutexLock load_lock(&load_mutex_);
+    {
+      const absl::MutexLock lock(&mutex_);
+      if (!vector_positions_) vector_positions_.emplace(fold_.GetPosition());
+      vector_position_expiry_ = TimePoint::max();
+      if (vector_positions_->GetStartPosition() <= position) {
+        vector_position_expiry_ = scheduler_.GetTime() + kVectorPositionLifetime;
+        return absl::OkStatus();
+      }
+    }
+    VectorPositions earlier(position);
+    const absl::Status status =
+        ReplayChanges(position, [&](uint64_t change_position, int64_t, const v1::Change& change) {
+          earlier.RecordChange(change_position, change);
+          return absl::OkStatus();
+        }).status();
+    const absl::MutexLock lock(&mutex_);
+    vector_position_expiry_ = scheduler_.GetTime() + kVectorPositionLifetime;
+    if (status.ok()) vector_positions_->Merge(earlier);
+    return status;
+  }
+
+  void RunCommits(const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested() && !IsFinal(GetHealth())) {
+      std::vector<AppendPointer> group;
+      std::optional<internal::LogEntry> message = TakeGroup(group, stop_token);
+      const TimePoint start_time = scheduler_.GetTime();
+      if (message) {
+        if (!CommitEntry(*EncodeEntry(*std::move(message)), stop_token)) return;
+      } else if (group.empty() && !stop_token.stop_requested()) {
+        SetHealth(CheckIdleLog());
+        continue;
+      }
+      AcknowledgeGroup(group, start_time, stop_token);
+      scheduler_.SleepFor(start_time + options_.commit_interval - scheduler_.GetTime(), stop_token);
+    }
+  }
+
+  // Then waits for the next writes of the group's producers, unless a command arrives. Each has one
+  // write in flight, and would otherwise just miss the next entry, and wait for two commits.
+  void AcknowledgeGroup(const std::vector<AppendPointer>& group, TimePoint start_time,
+                        const std::stop_token& stop_token) {
+    const absl::MutexLock lock(&mutex_);
+    for (const AppendPointer& append : group) append->result = fold_.GetHistory().end();
+    committing_bytes_ = 0;
+    changed_->NotifyAll();
+    const size_t expected_count = queue_.size() + group.size();
+    if (expected_count < 2) return;
+    const auto wait_until = [&](TimePoint deadline,
+                                size_t append_count) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+      changed_->WaitUntil(mutex_, deadline, stop_token, [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+        return queue_.size() >= append_count || std::ranges::any_of(queue_, [](const auto& append) {
+                 return append->commands.has_value();
+               });
+      });
+    };
+    wait_until(scheduler_.GetTime() + options_.commit_interval, expected_count);
+    wait_until(start_time + (kSharedIntervalFactor * options_.commit_interval), SIZE_MAX);
+  }
+
+  bool AdmitAppend(PendingAppend& append) const ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+    append.admission = ledger_.CheckCosts(append.costs, *memory_, /*counts_pending_costs=*/true);
+    return append.admission.ok();
+  }
+
+  // Waits for appends, moves some to `group`, and returns their entry if they need one.
+  std::optional<internal::LogEntry> TakeGroup(std::vector<AppendPointer>& group,
+                                              const std::stop_token& stop_token) {
+    const absl::MutexLock lock(&mutex_);
+    changed_->WaitUntil(
+        mutex_, scheduler_.GetTime() + kIdleCheckInterval, stop_token,
+        [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+          return std::ranges::any_of(
+              queue_, [&](const AppendPointer& append) ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+                return append->commands || (append == queue_.front() && AdmitAppend(*append));
+              });
+        });
+    if (queue_.empty() && scheduler_.GetTime() > vector_position_expiry_) vector_positions_.reset();
+    EntryBuilder builder(fold_, vector_positions_ ? &*vector_positions_ : nullptr);
+    std::deque<AppendPointer> remaining;
+    for (AppendPointer& append : queue_) {
+      const uint64_t size_bytes = append->write.size_bytes;
+      // Writes keep their order, so that small ones do not starve one that waits for memory.
+      if (!append->commands && !remaining.empty()) append->admission = remaining.front()->admission;
+      if (!append->commands &&
+          (!remaining.empty() || !AdmitAppend(*append) ||
+           (committing_bytes_ > 0 && committing_bytes_ + size_bytes > kMaxGroupBytes))) {
+        remaining.push_back(std::move(append));
+        continue;
+      }
+      queued_bytes_ -= size_bytes;
+      builder.AddAppend(*append);
+      if (!builder.IsEmpty()) ledger_.AddCosts(append->costs, GetNextPosition(fold_.GetHistory()));
+      committing_bytes_ += size_bytes;
+      group.push_back(std::move(append));
+    }
+    queue_ = std::move(remaining);
+    if (builder.IsEmpty()) return std::nullopt;
+    return builder.FinishEntry(term_, scheduler_.GetWallTimeMs(), state_->history().cluster_id());
+  }
+
+  // Returns the end that the store may have lost just before it took the last entry, or null.
+  HistoryPointer GetUncheckedEnd() const {
+    const absl::MutexLock lock(&mutex_);
+    // gc may delete what precedes a checkpoint, which was written after a check of its own.
+    if (unchecked_end_ && unchecked_end_->end().position() < checkpoint_position_) return nullptr;
+    return unchecked_end_;
+  }
+
+  absl::Status CheckIdleLog() {
+    if (const HistoryPointer end = GetUncheckedEnd())
+      LOCKSTEP_RETURN_IF_ERROR(store_.CheckEnd(*end));
+    SetUncheckedEnd(nullptr);
+    return store_.CheckEnd(tail_.GetHistory());
+  }
+
+  void SetUncheckedEnd(HistoryPointer end) {
+    const absl::MutexLock lock(&mutex_);
+    unchecked_end_ = std::move(end);
+  }
+
+  absl::Status StoreEntry(const Entry& entry, const HistoryPointer& history) {
+    if (history->end().term() != term_) return store_.AppendEntry(entry, *history);
+    LOCKSTEP_RETURN_IF_ERROR(store_.AppendEntryInTerm(entry, *history, GetUncheckedEnd().get()));
+    // A restore of the store may have lost the successor's fence.
+    return options_.is_elected() ? absl::OkStatus() : store_.CheckEnd(*history);
+  }
+
+  // Repeats the same bytes until the outcome is known, so that a term has one entry per position.
+  bool CommitEntry(const Entry& entry, const std::stop_token& stop_token) {
+    static prometheus::Histogram& duration =
+        GetLatencyHistogram("lockstep_log_commit_seconds", "Time to store one log entry.");
+    static prometheus::Counter& change_count =
+        GetCounter("lockstep_log_changes_total", "Changes of items that this leader has stored.");
+    const TimePoint start_time = scheduler_.GetTime();
+    const auto history = std::make_shared<const internal::LogHistory>(tail_.GetHistory());
+    for (Backoff backoff(20ms, 500ms);;) {
+      const absl::Status status = StoreEntry(entry, history);
+      SetHealth(status);
+      if (status.ok()) break;
+      if (IsFinal(status) || !scheduler_.SleepFor(backoff.TakeDelay(), stop_token)) return false;
+    }
+    duration.Observe(ToSeconds(scheduler_.GetTime() - start_time));
+    change_count.Increment(entry.message.changes_size());
+    // A follower's report of an entry that GetState lacks would look like a loss in the store.
+    const absl::MutexLock lock(&mutex_);
+    LOCKSTEP_CHECK(tail_.AppendEntry(entry).ok());
+    LOCKSTEP_CHECK(fold_.ApplyEntry(entry).ok());
+    if (history->end().term() == term_) unchecked_end_ = history;
+    if (vector_positions_) {
+      for (const v1::Change& change : entry.message.changes()) {
+        vector_positions_->RecordChange(entry.GetPosition(), change);
+      }
+    }
+    bytes_since_checkpoint_ += entry.bytes.size();
+    tail_.SetBackedRange(checkpoint_position_, entry.GetPosition());
+    PublishState();
+    return true;
+  }
+
+  void SetHealth(const absl::Status& health) {
+    const absl::MutexLock lock(&mutex_);
+    if (health.code() == health_.code()) return;
+    if (!health.ok()) spdlog::warn("cannot append to the change log: {}", health);
+    health_ = health;
+    changed_->NotifyAll();
+  }
+
+  void PublishState() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    auto state = std::make_shared<internal::LogState>(fold_.GetState());
+    if (fold_.GetPosition() == 0) {
+      state->mutable_history()->set_cluster_id(fmt::format("{:016x}", scheduler_.DrawRandomBits()));
+    }
+    state_ = std::move(state);
+  }
+
+  void RunCheckpoints(internal::LogCheckpoint previous, const std::stop_token& stop_token) {
+    while (std::optional<internal::LogCheckpoint> started = WaitForCheckpoint(stop_token)) {
+      const LogReader reader(scheduler_, {std::bind_front(&LogTail::ReadObject, &tail_)},
+                             started->state().history(),
+                             previous.state().history().end().position());
+      // Otherwise the checkpoint could hide a restore, and refer to parts that it has lost.
+      const HistoryPointer unchecked_end = GetUncheckedEnd();
+      const absl::Status status =
+          unchecked_end ? store_.CheckEnd(*unchecked_end) : absl::OkStatus();
+      auto checkpoint =
+          status.ok() ? WriteCheckpoint(*std::move(started), previous, reader, store_, stop_token)
+                      : status;
+      if (!checkpoint.ok()) {
+        if (stop_token.stop_requested()) return;
+        spdlog::warn("cannot write a checkpoint of the change log: {}", checkpoint.status());
+        GetCounter("lockstep_log_failed_checkpoints_total", "Checkpoints that were not written.")
+            .Increment();
+        scheduler_.SleepFor(5s, stop_token);
+        continue;
+      }
+      previous = *std::move(checkpoint);
+      internal::LogCommands commands;
+      commands.set_checkpoint_position(reader.GetHistory().end().position());
+      {
+        const absl::MutexLock lock(&mutex_);
+        checkpoint_position_ = commands.checkpoint_position();
+      }
+      // The next checkpoint is announced if this one is not.
+      Append(std::make_shared<PendingAppend>(std::move(commands)), stop_token).IgnoreError();
+    }
+  }
+
+  // A writer that has not appended writes no checkpoint, since its store may need a restore.
+  std::optional<internal::LogCheckpoint> WaitForCheckpoint(const std::stop_token& stop_token) {
+    const absl::MutexLock lock(&mutex_);
+    changed_->WaitUntil(
+        mutex_, TimePoint::max(), stop_token, [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+          return health_.ok() && fold_.GetHistory().end().term() == term_ &&
+                 (fold_.GetPosition() >= checkpoint_position_ + options_.checkpoint_entry_count ||
+                  bytes_since_checkpoint_ >= options_.checkpoint_bytes ||
+                  // A restore has lost the announced one.
+                  fold_.GetHistory().checkpoint_position() > checkpoint_position_);
+        });
+    if (stop_token.stop_requested()) return std::nullopt;
+    bytes_since_checkpoint_ = 0;
+    return fold_.StartCheckpoint();
+  }
+
+  const LogWriterOptions options_;
+  TaskScheduler& scheduler_;
+  const LogStore store_;
+  const uint64_t term_ = scheduler_.DrawRandomBits() | 1;
+  LogTail tail_;
+  TaskMutex load_mutex_{scheduler_};
+
+  mutable absl::Mutex mutex_;
+  const std::unique_ptr<TaskCondition> changed_ = scheduler_.CreateCondition();
+  LogFold fold_ ABSL_GUARDED_BY(mutex_);
+  StatePointer state_ ABSL_GUARDED_BY(mutex_);
+  HistoryPointer unchecked_end_ ABSL_GUARDED_BY(mutex_);
+  absl::Status health_ ABSL_GUARDED_BY(mutex_);
+  std::shared_ptr<const WriteSchema> schema_ ABSL_GUARDED_BY(mutex_) =
+      std::make_shared<const WriteSchema>();
+  std::shared_ptr<const ClusterMemory> memory_ ABSL_GUARDED_BY(mutex_) =
+      std::make_shared<const ClusterMemory>();
+  MemoryLedger ledger_ ABSL_GUARDED_BY(mutex_);
+  absl::Status memory_refusal_ ABSL_GUARDED_BY(mutex_);
+  TimePoint memory_refusal_expiry_ ABSL_GUARDED_BY(mutex_);
+  WriteAssembler assembler_ ABSL_GUARDED_BY(mutex_);
+  std::deque<AppendPointer> queue_ ABSL_GUARDED_BY(mutex_);
+  uint64_t queued_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t committing_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  // Unset unless conditional writes are arriving.
+  std::optional<VectorPositions> vector_positions_ ABSL_GUARDED_BY(mutex_);
+  TimePoint vector_position_expiry_ ABSL_GUARDED_BY(mutex_);
+  uint64_t checkpoint_position_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t bytes_since_checkpoint_ ABSL_GUARDED_BY(mutex_) = 0;
+
+  std::unique_ptr<Task> commit_task_;
+  std::unique_ptr<Task> checkpoint_task_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::shared_ptr<LogWriter>> LogWriter::Open(LogWriterOptions options) {
+  auto writer = std::make_shared<StoreLogWriter>(std::move(options));
+  LOCKSTEP_RETURN_IF_ERROR(writer->Start());
+  return writer;
+}
+
+}  // namespace lockstep::change_log

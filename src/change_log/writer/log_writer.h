@@ -1,0 +1,89 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "change_log/entry.h"
+#include "change_log/log_source.h"
+#include "change_log/writer/memory_admission.h"
+#include "common/task_scheduler.h"
+#include "lockstep/internal/version_entry.pb.h"
+#include "store/store.h"
+
+namespace lockstep::change_log {
+
+using StatePointer = std::shared_ptr<const internal::LogState>;
+
+struct LogWriterOptions {
+  TaskScheduler& scheduler;
+  store::Store& store;
+  std::string cluster_name;
+  // While this is false, and before its first append, the writer tells no follower that its last
+  // entry is the end of the log.
+  std::function<bool()> is_elected = [] { return true; };
+  // Entries start at least this far apart.
+  Duration commit_interval = std::chrono::milliseconds(20);
+  // A checkpoint is written after this many entries, or bytes of entries.
+  uint64_t checkpoint_entry_count = 500;
+  uint64_t checkpoint_bytes = 64 << 20;
+};
+
+// What the leader validates writes against, besides the log's spaces and attributes.
+struct WriteSchema {
+  // The active, previous and staged versions of all aliases, in that order. Empty while no version
+  // is active.
+  std::vector<internal::VersionEntry> versions;
+  // Unless OK, writes fail with this, as while a node's memory is full. Commands are unaffected.
+  absl::Status refusal;
+  // The number of active versions.
+  int active_count = 1;
+};
+
+// The only writer of a cluster's log, for one term. It commits what arrived during the previous
+// commit as one entry, serves followers, and writes checkpoints in the background. Thread-safe.
+//
+// An append fails with UNAVAILABLE if the store has not confirmed it in time. The writer then keeps
+// trying to store that entry, so it may still take effect, and it precedes every later append.
+class LogWriter : public LogSource {
+ public:
+  // Reads the newest checkpoint and the entries after it, and writes nothing. Fails with DATA_LOSS
+  // if the store has a gap or a corrupt object, which RestoreLog repairs.
+  static absl::StatusOr<std::shared_ptr<LogWriter>> Open(LogWriterOptions options);
+
+  // As of the last durable entry. An empty log has the cluster id that its first entry will hold.
+  virtual StatePointer GetState() const = 0;
+
+  // OK while the store takes entries, and UNAVAILABLE during an outage. The other two results are
+  // final: ABORTED once another leader has appended, and DATA_LOSS once the store has lost an
+  // entry.
+  virtual absl::Status GetHealth() const = 0;
+
+  // Returns the entry once it is durable. A full queue never refuses commands.
+  virtual absl::StatusOr<internal::LogPoint> AppendCommands(internal::LogCommands commands) = 0;
+  // The same with `changes`, which are unconditional and are not validated.
+  virtual absl::StatusOr<internal::LogPoint> AppendChanges(std::vector<v1::Change> changes,
+                                                           internal::LogCommands commands) = 0;
+  // Returns the rollout id of a durable receipt among the last 100,000.
+  virtual std::optional<uint64_t> FindReceipt(uint64_t request_hash) const = 0;
+
+  // Applies to the writes that arrive from now on.
+  virtual void SetWriteSchema(WriteSchema schema) = 0;
+  // A write that a node has no memory for fails with RESOURCE_EXHAUSTED. One that fits without the
+  // writes after the node's report waits for a later report.
+  virtual void SetClusterMemory(ClusterMemory memory) = 0;
+  // The error of the last write, if that was refused for its size within the last minute.
+  virtual absl::Status GetMemoryRefusal() const = 0;
+  // Implements WriteService.Write, apart from `wait_until_visible`.
+  virtual absl::StatusOr<v1::WriteResponse> AppendWrite(v1::WriteRequest request) = 0;
+
+  // Visits the durable changes after `position`.
+  virtual absl::StatusOr<ReplayResult> ReplayChanges(uint64_t position,
+                                                     const ChangeVisitor& visitor) = 0;
+  // Returns a takedown that adds the whole durable blocklist, with both lists ascending.
+  virtual absl::StatusOr<internal::Takedown> ReadBlocklist() = 0;
+};
+
+}  // namespace lockstep::change_log

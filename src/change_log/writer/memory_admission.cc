@@ -1,0 +1,193 @@
+#include "change_log/writer/memory_admission.h"
+
+#include <algorithm>
+
+#include "change_log/change_values.h"
+#include "common/units.h"
+#include "version/id_hash.h"
+
+namespace lockstep::change_log {
+namespace {
+
+// A buffer of rows doubles when it is full.
+constexpr uint64_t kBufferGrowthFactor = 2;
+// The capacity of a new buffer, in units of EstimateRowBytes.
+constexpr uint64_t kFirstBufferRowCount = 4;
+// A changed value copies the block of its column that has its row.
+constexpr uint64_t kBlockRowCount = 64;
+constexpr uint64_t kEmptyBlockBytes = 128;
+constexpr uint64_t kSnapshotBytes = 2048;
+
+// Of one write, in one shard of one version.
+struct ShardCost {
+  void AddValue(uint64_t value_bytes) {
+    size_bytes += 2 * value_bytes;
+    block_bytes += kEmptyBlockBytes + (kBlockRowCount * value_bytes);
+    ++block_count;
+  }
+
+  // Changes share the blocks once there are more of them than the shard has.
+  uint64_t CountBytes(uint64_t max_block_count) const {
+    const uint64_t mean_block_bytes = block_bytes / block_count;
+    return kSnapshotBytes + size_bytes +
+           (mean_block_bytes * std::min(block_count, max_block_count));
+  }
+
+  uint64_t size_bytes = 0;
+  uint64_t block_bytes = 0;
+  uint64_t block_count = 0;
+};
+
+uint64_t CountValueBytes(const v1::AttributeValue& value) {
+  return index::kNumberBytes + value.string_value().size();
+}
+
+uint64_t CountTagBytes(const google::protobuf::RepeatedPtrField<std::string>& tags) {
+  uint64_t size_bytes = 0;
+  for (const std::string& tag : tags) size_bytes += sizeof(std::string) + tag.size();
+  return size_bytes;
+}
+
+bool HasTagChanges(const v1::UpdateItem& update) {
+  return update.clear_tags() || !update.clear_tag_fields().empty() ||
+         !update.remove_tags().empty() || !update.add_tags().empty();
+}
+
+bool HasVectors(const v1::Change& change) {
+  return change.has_put() || change.has_add_vector() || !change.update().vectors().empty();
+}
+
+// A new vector takes over the tags of its item.
+bool ReadsTags(const v1::Change& change) {
+  return !change.has_put() && (HasVectors(change) || HasTagChanges(change.update()));
+}
+
+void AddChangeCost(const v1::Change& change, const VersionLayout& version, ShardCost& cost) {
+  const v1::UpdateItem& update = change.update();
+  const auto& attributes = change.has_put() ? change.put().attributes() : update.attributes();
+  const uint64_t tag_bytes = CountTagBytes(change.put().tags()) + CountTagBytes(update.add_tags());
+  if (HasVectors(change)) {
+    cost.size_bytes +=
+        version.row_bytes + (2 * (tag_bytes + (version.attribute_count * sizeof(std::string))));
+    for (const auto& [name, value] : attributes) cost.size_bytes += 2 * CountValueBytes(value);
+  } else {
+    for (const auto& [name, value] : attributes) cost.AddValue(CountValueBytes(value));
+    for (int i = 0; i < update.clear_attributes_size(); ++i) cost.AddValue(index::kNumberBytes);
+    if (HasTagChanges(update)) cost.AddValue(sizeof(std::string) + tag_bytes);
+  }
+  // The mark of the deleted or replaced row.
+  if (HasVectors(change) || change.has_delete_()) cost.AddValue(0);
+}
+
+// Returns the cost of each shard. With assigned shards, one element has that of all.
+std::vector<uint64_t> EstimateShardCosts(std::span<const v1::Change> changes,
+                                         const VersionLayout& version) {
+  std::vector<ShardCost> costs(version.has_assigned_shards ? 1 : version.shard_count);
+  for (const v1::Change& change : changes) {
+    if (const auto id = ConvertId(GetChangeId(change), version.id_type))
+      AddChangeCost(change, version, costs[version::GetDefaultShard(*id, costs.size())]);
+  }
+  const uint64_t max_block_count = (version.shard_row_count / kBlockRowCount + 1) *
+                                   (version.attribute_count + 2) * version.shard_count /
+                                   costs.size();
+  std::vector<uint64_t> sizes(costs.size());
+  std::ranges::transform(costs, sizes.begin(), [&](const ShardCost& cost) {
+    return cost.block_count == 0 ? 0 : cost.CountBytes(max_block_count);
+  });
+  return sizes;
+}
+
+}  // namespace
+
+uint64_t EstimateRowBytes(uint32_t dimension, v1::IdType id_type) {
+  const uint64_t string_bytes =
+      id_type == v1::ID_TYPE_STRING ? sizeof(uint32_t) + index::kMaxValueBytes : 0;
+  return kBufferGrowthFactor * (sizeof(uint64_t) + string_bytes + (dimension * sizeof(float)));
+}
+
+VersionLayout::VersionLayout(const internal::VersionEntry& version)
+    : id_type(version.columns().id_type()),
+      shard_count(std::max(version.segments_size(), 1)),
+      has_assigned_shards(std::ranges::any_of(version.segments(),
+                                              &internal::SegmentEntry::id_overrides_size_bytes)),
+      shard_row_count(version.item_count() / shard_count),
+      row_bytes(EstimateRowBytes(version.dimension(), id_type)),
+      attribute_count(version.columns().attributes_size()) {}
+
+std::vector<NodeCost> EstimateCosts(std::span<const v1::Change> changes,
+                                    const ClusterMemory& memory) {
+  const bool reads_tags = std::ranges::any_of(changes, ReadsTags);
+  const uint64_t first_row_count =
+      std::ranges::any_of(changes, HasVectors) ? kFirstBufferRowCount : 0;
+  std::vector<std::vector<uint64_t>> shard_costs;
+  shard_costs.reserve(memory.versions.size());
+  for (const VersionLayout& version : memory.versions)
+    shard_costs.push_back(EstimateShardCosts(changes, version));
+  std::vector<NodeCost> costs;
+  for (const auto& [name, node] : memory.nodes) {
+    NodeCost cost = {.node_name = name, .reads_tags = reads_tags};
+    for (size_t index = 0; index < node.shards.size(); ++index) {
+      const VersionLayout& version = memory.versions[index];
+      const std::vector<uint64_t>& sizes = shard_costs[index];
+      // A pointer for each block of each column, and the first buffer.
+      const uint64_t setup_bytes = (version.shard_row_count / kBlockRowCount * sizeof(void*) *
+                                    (version.attribute_count + 2)) +
+                                   (first_row_count * version.row_bytes);
+      if (version.has_assigned_shards && !node.shards[index].empty()) {
+        cost.size_bytes += sizes.front();
+        cost.setup_bytes += std::min(node.shards[index].size(), changes.size()) * setup_bytes;
+        continue;
+      }
+      for (const uint32_t shard : node.shards[index]) {
+        cost.size_bytes += sizes[shard];
+        if (sizes[shard] > 0) cost.setup_bytes += setup_bytes;
+      }
+    }
+    if (cost.size_bytes > 0) costs.push_back(std::move(cost));
+  }
+  return costs;
+}
+
+void MemoryLedger::SettleCosts(const ClusterMemory& memory) {
+  std::erase_if(pending_costs_,
+                [&](const auto& item) { return !memory.nodes.contains(item.first); });
+  for (auto& [name, pending] : pending_costs_) {
+    const uint64_t log_position = memory.nodes.at(name).log_position;
+    auto& entries = pending.entries;
+    for (; !entries.empty() && entries.front().log_position <= log_position; entries.pop_front())
+      pending.size_bytes -= entries.front().size_bytes;
+  }
+}
+
+absl::Status MemoryLedger::CheckCosts(std::span<const NodeCost> costs, const ClusterMemory& memory,
+                                      bool counts_pending_costs) const {
+  for (const NodeCost& cost : costs) {
+    const auto node = memory.nodes.find(cost.node_name);
+    if (node == memory.nodes.end()) continue;
+    uint64_t free_bytes = node->second.free_bytes;
+    if (const auto pending = pending_costs_.find(cost.node_name);
+        counts_pending_costs && pending != pending_costs_.end()) {
+      free_bytes -= std::min(free_bytes, pending->second.size_bytes);
+    }
+    const uint64_t size_bytes =
+        cost.size_bytes + cost.setup_bytes + (cost.reads_tags ? node->second.tag_table_bytes : 0);
+    if (size_bytes <= free_bytes) continue;
+    return absl::ResourceExhaustedError(fmt::format(
+        "writes are refused because the index memory of {} has {} left for changes, and one "
+        "needs up to {}; split it, roll out a newer export, or raise --index-memory-limit",
+        cost.node_name, FormatSize(free_bytes), FormatSize(size_bytes)));
+  }
+  return absl::OkStatus();
+}
+
+void MemoryLedger::AddCosts(std::span<const NodeCost> costs, uint64_t log_position) {
+  for (const NodeCost& cost : costs) {
+    PendingCosts& pending = pending_costs_[cost.node_name];
+    if (pending.entries.empty() || pending.entries.back().log_position != log_position)
+      pending.entries.push_back({log_position});
+    pending.entries.back().size_bytes += cost.size_bytes;
+    pending.size_bytes += cost.size_bytes;
+  }
+}
+
+}  // namespace lockstep::change_log

@@ -1,0 +1,45 @@
+#include "change_log/writer/write_assembler.h"
+
+namespace lockstep::change_log {
+namespace {
+
+constexpr Duration kPartTimeout = std::chrono::minutes(1);
+constexpr size_t kMaxIncompleteWriteCount = 1024;
+
+}  // namespace
+
+absl::StatusOr<std::optional<v1::WriteRequest>> WriteAssembler::AddPart(v1::WriteRequest request,
+                                                                        TimePoint now) {
+  std::erase_if(writes_, [&](const auto& entry) { return entry.second.expiry_time < now; });
+  const v1::WritePart part = request.part();
+  const auto known = writes_.find(part.write_id());
+  const uint32_t part_count = known == writes_.end() ? 0 : known->second.part_count;
+  if (part.index() < part_count && !part.is_last()) return std::nullopt;
+  if (part.index() != part_count) {
+    return absl::AbortedError(
+        fmt::format("the leader has {} parts of the write, and got part {}; send all parts again",
+                    part_count, part.index()));
+  }
+  const uint64_t part_bytes = request.ByteSizeLong();
+  if (known != writes_.end() && known->second.size_bytes + part_bytes > kMaxWriteBytes) {
+    writes_.erase(known);
+    return absl::InvalidArgumentError("the write is larger than 1 GiB; split its input");
+  }
+  uint64_t total_bytes = part_bytes;
+  for (const auto& [write_id, write] : writes_) total_bytes += write.size_bytes;
+  if (total_bytes > 2 * kMaxWriteBytes ||
+      (known == writes_.end() && writes_.size() >= kMaxIncompleteWriteCount)) {
+    return absl::ResourceExhaustedError("the leader holds too many incomplete writes");
+  }
+  IncompleteWrite& write = writes_[part.write_id()];
+  for (v1::Change& change : *request.mutable_changes()) *write.changes.Add() = std::move(change);
+  ++write.part_count;
+  write.size_bytes += part_bytes;
+  write.expiry_time = now + kPartTimeout;
+  if (!part.is_last()) return std::nullopt;
+  request.mutable_changes()->Swap(&write.changes);
+  writes_.erase(part.write_id());
+  return request;
+}
+
+}  // namespace lockstep::change_log

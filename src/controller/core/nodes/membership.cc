@@ -1,0 +1,351 @@
+#include "controller/core/nodes/membership.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <set>
+
+#include "controller/core/nodes/failure_domains.h"
+#include "controller/core/rollouts/versions.h"
+
+namespace lockstep::controller {
+namespace {
+
+// A wave can take half of the copies out of service. Connections, hedge delays and admission limits
+// follow the load on the others only if it rises in several steps.
+constexpr Duration kWithdrawalPeriod = std::chrono::seconds(6);
+constexpr int64_t kMissingRouterRetentionMs = int64_t{24} * 3'600'000;
+// Bounds the table where routers return under new names.
+constexpr int kMaxMissingRouterCount = 100;
+
+void WithdrawDrainingReplicas(TableUpdate& update) {
+  for (int index = 0; index < update.table.nodes_size(); ++index) {
+    const Duration delay = kWithdrawalPeriod * index / update.table.nodes_size();
+    for (auto& assignment : *update.table.mutable_nodes(index)->mutable_assignments()) {
+      if (assignment.draining() && assignment.routable() &&
+          update.observations.GetTableAge(assignment.table_number(), update.now) >= delay) {
+        assignment.set_routable(false);
+        assignment.set_table_number(update.table.number());
+      }
+    }
+  }
+}
+
+// Calls `visit` with each assignment on a live node and whether the replica is warm.
+template <typename Visitor>
+void VisitLiveAssignments(TableUpdate& update, const Visitor& visit) {
+  for (internal::NodeEntry& node : *update.table.mutable_nodes()) {
+    const internal::NodeReport* report = FindLiveReport(update.reports, node.name());
+    if (report == nullptr) continue;
+    for (internal::Assignment& assignment : *node.mutable_assignments()) {
+      if (!assignment.draining()) visit(assignment, IsReportedWarm(*report, assignment));
+    }
+  }
+}
+
+// A process that has lost its lease may still answer after another has taken its name.
+void UpdateReplacedNodes(TableUpdate& update) {
+  auto& nodes = *update.table.mutable_nodes();
+  std::set<std::string_view> reported_addresses;
+  for (const auto& [name, report] : update.reports.nodes) {
+    reported_addresses.insert(report->grpc_address());
+  }
+  // Two processes cannot have one address.
+  const auto has_departed = [&](const internal::NodeEntry& node) {
+    return reported_addresses.contains(node.grpc_address());
+  };
+  std::vector<internal::NodeEntry> replaced_nodes;
+  for (internal::NodeEntry& node : nodes) {
+    const auto report = update.reports.nodes.find(node.name());
+    if (report == update.reports.nodes.end() || node.grpc_address().empty() || node.has_stopped() ||
+        has_departed(node))
+      continue;
+    internal::NodeEntry& replaced = replaced_nodes.emplace_back(node);
+    replaced.set_name(fmt::format("{}@{}", node.name(), node.grpc_address()));
+    replaced.clear_assignments();
+    replaced.set_draining(true);
+    node.set_grpc_address(report->second->grpc_address());
+  }
+  const auto is_obsolete = [&](const auto& node) {
+    return IsReplacedNode(node) && has_departed(node);
+  };
+  nodes.erase(std::remove_if(nodes.begin(), nodes.end(), is_obsolete), nodes.end());
+  for (internal::NodeEntry& node : replaced_nodes) *nodes.Add() = std::move(node);
+}
+
+}  // namespace
+
+bool IsReplacedNode(const internal::NodeEntry& node) {
+  return node.suspect() && node.name().ends_with("@" + node.grpc_address());
+}
+
+bool IsReportedWarm(const internal::NodeReport& report, const internal::Assignment& assignment) {
+  const internal::ReplicaReport* replica = FindReplicaReport(report, assignment);
+  return replica != nullptr && replica->state() == internal::REPLICA_STATE_WARM &&
+         report.log().is_caught_up() && !report.log().is_diverged();
+}
+
+bool IsReportedFailed(const internal::NodeReport& report, const internal::Assignment& assignment) {
+  const internal::ReplicaReport* replica = FindReplicaReport(report, assignment);
+  return replica != nullptr && replica->state() == internal::REPLICA_STATE_FAILED;
+}
+
+void InvalidateFailureReports(TableUpdate& update, const internal::VersionEntry& version) {
+  const ShardsByDigest shards = IndexShards(version);
+  const ShardsByDigest active_shards = IndexShards(update.GetAlias().GetActive());
+  for (internal::NodeEntry& node : *update.table.mutable_nodes()) {
+    const internal::NodeReport* report = FindLiveReport(update.reports, node.name());
+    if (report == nullptr) continue;
+    for (internal::Assignment& assignment : *node.mutable_assignments()) {
+      const std::string& digest = assignment.segment_digest();
+      if (shards.contains(digest) && !active_shards.contains(digest) && !assignment.draining() &&
+          !IsReportedWarm(*report, assignment)) {
+        assignment.set_table_number(update.table.number());
+      }
+    }
+  }
+}
+
+void UpdateNodes(TableUpdate& update) {
+  UpdateReplacedNodes(update);
+  auto& nodes = *update.table.mutable_nodes();
+  std::set<std::string> known_names;
+  for (const internal::NodeEntry& node : nodes) known_names.insert(node.name());
+  for (const auto& [name, report] : update.reports.nodes) {
+    if (known_names.contains(name) || report->stopping()) continue;
+    internal::NodeEntry& node = *nodes.Add();
+    node.set_name(name);
+    node.set_is_joining(!update.table.active_versions().empty());
+  }
+  std::sort(nodes.pointer_begin(), nodes.pointer_end(),
+            [](const auto* left, const auto* right) { return left->name() < right->name(); });
+  for (internal::NodeEntry& node : nodes) {
+    const internal::NodeReport* report = FindLiveReport(update.reports, node.name());
+    node.set_suspect(report == nullptr);
+    if (const auto any = update.reports.nodes.find(node.name());
+        any != update.reports.nodes.end()) {
+      node.set_has_stopped(report == nullptr);
+      node.set_stopped_incarnation(report == nullptr ? any->second->incarnation() : 0);
+    }
+    if (report == nullptr) continue;
+    node.set_zone(report->zone());
+    node.set_query_address(report->query_address());
+    node.set_grpc_address(report->grpc_address());
+    node.set_index_memory_limit_bytes(report->index_memory_limit_bytes());
+  }
+  for (const auto& [name, report] : update.reports.nodes) {
+    for (const internal::RestartedNode& restart : report->restarted_nodes()) {
+      RecordRestart(update.reports, restart, update.table);
+    }
+  }
+}
+
+bool RecordRestart(const Reports& reports, const internal::RestartedNode& restart,
+                   internal::RoutingTable& table) {
+  const int index = cluster::FindNodeIndex(table, restart.name());
+  if (restart.cluster_id() != table.cluster_id() || index == table.nodes_size() ||
+      reports.nodes.contains(restart.name())) {
+    return false;
+  }
+  internal::NodeEntry& node = *table.mutable_nodes(index);
+  if (node.has_stopped() && node.stopped_incarnation() == restart.stopped_incarnation()) {
+    node.set_has_stopped(false);
+    node.set_grpc_address(restart.grpc_address());
+  }
+  return !node.has_stopped() && node.grpc_address() == restart.grpc_address();
+}
+
+bool HasJoiningNode(const internal::RoutingTable& table) {
+  return std::ranges::any_of(table.nodes(),
+                             [](const auto& node) { return node.is_joining() && !node.suspect(); });
+}
+
+void CompleteJoins(TableUpdate& update, bool is_plan_settled) {
+  if (!HasJoiningNode(update.table)) return;
+  const auto digests_in_use = ListSegmentsInUse(update.table);
+  const bool is_frozen = IsFrozen(update.table);
+  if (!is_frozen && IsUnloading(update)) return;
+  for (const internal::NodeEntry& node : update.table.nodes()) {
+    const internal::NodeReport* report = FindLiveReport(update.reports, node.name());
+    for (const internal::Assignment& assignment : node.assignments()) {
+      const std::string& digest = assignment.segment_digest();
+      const bool is_loading = report != nullptr && !assignment.routable() &&
+                              digests_in_use.contains(digest) &&
+                              !IsReportedFailed(*report, assignment);
+      // The planner replaces a missing node's replicas only after the waves of a staged version.
+      const bool is_leaving = assignment.draining() || (report == nullptr && !is_plan_settled);
+      if (is_leaving ? !is_frozen : is_loading) return;
+    }
+  }
+  for (internal::NodeEntry& node : *update.table.mutable_nodes()) {
+    if (!node.suspect()) node.set_is_joining(false);
+  }
+}
+
+bool IsRouterLive(const Reports& reports, const std::string& name,
+                  const std::string& grpc_address) {
+  return std::ranges::any_of(reports.routers, [&](const auto& entry) {
+    return entry.first == name || entry.second->name() == name ||
+           (!grpc_address.empty() && entry.second->grpc_address() == grpc_address);
+  });
+}
+
+void UpdateMissingRouters(TableUpdate& update) {
+  auto& routers = *update.GetMutableState().mutable_missing_routers();
+  const auto is_obsolete = [&](const internal::MissingRouter& router) {
+    return update.wall_time_ms - router.lease_end_time_ms() >= kMissingRouterRetentionMs ||
+           IsRouterLive(update.reports, router.name(), router.grpc_address());
+  };
+  routers.erase(std::remove_if(routers.begin(), routers.end(), is_obsolete), routers.end());
+  for (const auto& [name, report] : update.observations.GetLostRouters()) {
+    internal::MissingRouter& router = *routers.Add();
+    router.set_name(name);
+    router.set_grpc_address(report->grpc_address());
+    router.set_lease_end_time_ms(update.wall_time_ms);
+  }
+  TrimOldest(routers, kMaxMissingRouterCount);
+}
+
+void UpdateRoutability(TableUpdate& update) {
+  if (!IsFrozen(update.table)) WithdrawDrainingReplicas(update);
+  const auto digests_in_use = ListSegmentsInUse(update.table);
+  // The staged segments of the versions whose wave has not finished.
+  absl::flat_hash_set<std::string_view> waiting_digests;
+  for (const internal::VersionEntry& version : update.table.staged_versions()) {
+    if (update.observations.FindLaggingNode(update.table, update.now)) break;
+    const ShardsByDigest shards = IndexShards(version);
+    bool is_wave_finished = true;
+    VisitLiveAssignments(update, [&](const internal::Assignment& assignment, bool warm) {
+      const std::string& digest = assignment.segment_digest();
+      is_wave_finished &= warm || digests_in_use.contains(digest) || !shards.contains(digest);
+    });
+    if (is_wave_finished) continue;
+    for (const auto& [digest, shard] : shards) waiting_digests.insert(digest);
+  }
+  VisitLiveAssignments(update, [&](internal::Assignment& assignment, bool warm) {
+    const bool in_use = digests_in_use.contains(assignment.segment_digest());
+    if (!warm && in_use && assignment.routable()) assignment.set_repair(true);
+    if (warm) assignment.set_repair(false);
+    // No query needs a staged replica yet, so a whole wave shares one table write.
+    if (!warm || in_use || !waiting_digests.contains(assignment.segment_digest()))
+      assignment.set_routable(warm);
+  });
+}
+
+void RecordRetiredVersions(const internal::RoutingTable& current, TableUpdate& update) {
+  for (const internal::VersionEntry* version : cluster::ListVersionsInUse(current)) {
+    const auto is_same = [&](const auto* listed) { return IsSameVersion(*listed, *version); };
+    if (std::ranges::any_of(cluster::ListVersions(update.table), is_same)) continue;
+    internal::RetiredVersion& retired = *update.table.add_retired_versions();
+    retired.set_manifest_digest(version->manifest().digest());
+    retired.set_table_number(update.table.number());
+  }
+}
+
+void RemoveDrainedAssignments(TableUpdate& update) {
+  uint64_t drained_number = update.table.number() - 1;
+  for (const auto& [name, router] : update.reports.routers) {
+    drained_number = std::min(drained_number, router->drained_table_number());
+  }
+  const auto has_no_queries = [&](const auto& entry) {
+    return entry.table_number() <= drained_number ||
+           update.observations.GetTableAge(entry.table_number(), update.now) >=
+               update.options.drain_timeout;
+  };
+  auto& versions = *update.table.mutable_retired_versions();
+  versions.erase(std::remove_if(versions.begin(), versions.end(), has_no_queries), versions.end());
+  const auto is_drained = [&](const internal::Assignment& assignment) {
+    return assignment.draining() && !assignment.routable() && has_no_queries(assignment);
+  };
+  for (internal::NodeEntry& node : *update.table.mutable_nodes()) {
+    auto& assignments = *node.mutable_assignments();
+    assignments.erase(std::remove_if(assignments.begin(), assignments.end(), is_drained),
+                      assignments.end());
+  }
+}
+
+bool IsFrozen(const internal::RoutingTable& table) {
+  if (std::ranges::count(table.nodes(), true, &internal::NodeEntry::suspect) < 2) return false;
+  // The names of the domains do not depend on min_replicas.
+  const std::vector<FailureDomain> domains = ListFailureDomains(table, /*min_replicas=*/1);
+  std::set<std::string> names;
+  for (int index = 0; index < table.nodes_size(); ++index) {
+    const internal::NodeEntry& node = table.nodes(index);
+    if (node.suspect() && !node.assignments().empty()) names.insert(domains[index].name);
+  }
+  return names.size() > 1;
+}
+
+bool IsUnloading(const TableUpdate& update) {
+  return std::ranges::any_of(update.table.nodes(), [&](const internal::NodeEntry& node) {
+    const internal::NodeReport* report = FindLiveReport(update.reports, node.name());
+    return report != nullptr && IsUnloading(node, *report);
+  });
+}
+
+bool IsUnloading(const internal::NodeEntry& node, const internal::NodeReport& report) {
+  const auto is_unassigned = [&](const internal::ReplicaReport& replica) {
+    return replica.state() != internal::REPLICA_STATE_FAILED &&
+           std::ranges::count(node.assignments(), replica.segment_digest(),
+                              &internal::Assignment::segment_digest) == 0;
+  };
+  return std::ranges::any_of(node.assignments(), &internal::Assignment::draining) ||
+         std::ranges::any_of(report.replicas(), is_unassigned);
+}
+
+std::vector<std::string> ListMissingNodes(const internal::RoutingTable& table) {
+  std::vector<std::string> names;
+  for (const internal::NodeEntry& node : table.nodes()) {
+    if (node.suspect()) names.push_back(node.name());
+  }
+  return names;
+}
+
+std::string FormatNames(std::span<const std::string> names) {
+  constexpr size_t kMaxListedNameCount = 5;
+  if (names.size() <= kMaxListedNameCount) return fmt::format("{}", fmt::join(names, ", "));
+  return fmt::format("{} and {} more", fmt::join(names.first(kMaxListedNameCount), ", "),
+                     names.size() - kMaxListedNameCount);
+}
+
+void VisitServingReplicas(
+    const internal::RoutingTable& table, const Reports& reports,
+    const internal::VersionEntry& version,
+    const std::function<void(uint32_t shard, const internal::NodeReport& report)>& visit) {
+  const ShardsByDigest shards = IndexShards(version);
+  for (const internal::NodeEntry& node : table.nodes()) {
+    const internal::NodeReport* report = FindLiveReport(reports, node.name());
+    if (report == nullptr) continue;
+    for (const internal::Assignment& assignment : node.assignments()) {
+      const auto shard = shards.find(assignment.segment_digest());
+      if (shard != shards.end() && assignment.routable() &&
+          IsShardComplete(*report, version, shard->second)) {
+        visit(shard->second, *report);
+      }
+    }
+  }
+}
+
+std::vector<uint32_t> CountServingReplicas(const internal::RoutingTable& table,
+                                           const Reports& reports,
+                                           const internal::VersionEntry& version) {
+  std::vector<uint32_t> counts(version.segments_size());
+  VisitServingReplicas(table, reports, version,
+                       [&](uint32_t shard, const internal::NodeReport&) { ++counts[shard]; });
+  return counts;
+}
+
+bool IsShardComplete(const internal::NodeReport& report, const internal::VersionEntry& version,
+                     uint32_t shard) {
+  const internal::ManifestReport* manifest = FindManifestReport(report, version);
+  return manifest != nullptr && std::ranges::count(manifest->incomplete_shards(), shard) == 0;
+}
+
+const internal::ManifestReport* FindManifestReport(const internal::NodeReport& report,
+                                                   const internal::VersionEntry& version) {
+  const auto position = std::ranges::find(report.manifests(), version.manifest().digest(),
+                                          &internal::ManifestReport::manifest_digest);
+  return position == report.manifests().end() ? nullptr : &*position;
+}
+
+}  // namespace lockstep::controller

@@ -1,0 +1,112 @@
+#include "controller/core/nodes/query_load.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "controller/core/nodes/membership.h"
+#include "controller/core/rollouts/capacity_gate.h"
+#include "controller/core/rollouts/versions.h"
+
+namespace lockstep::controller {
+namespace {
+
+// Each recorded change is a table write.
+constexpr double kRecordingStep = 1.1;
+// Of the peak over the highest rate whose CPU time was recorded; above the recording steps' error.
+constexpr double kMaxUnmeasuredRatio = 1.25;
+// The CPU time of a sub-query outside the index: its part of two frames and of the merge, as
+// measured in the peak hour.
+constexpr double kMessageSeconds = 20e-6;
+// The previous version's rate is rounded to this share of the peak, so that noise causes no
+// planning.
+constexpr double kPreviousRateStep = 1.0 / 16;
+
+// Until the retention has passed, a rollback may return all queries to the previous version.
+double EstimatePreviousQps(const TableUpdate& update, double peak_qps) {
+  if (!update.GetAlias().HasPrevious() || peak_qps == 0) return 0;
+  const internal::Retention& retention = update.GetAlias().GetRetention();
+  if (GetRetentionTimeMs(update, retention) < retention.earliest_time_ms() ||
+      IsPreviousVersionRecent(update)) {
+    return peak_qps;
+  }
+  const double step_qps = kPreviousRateStep * peak_qps;
+  return step_qps * std::round(update.observations.GetFallbackQps() / step_qps);
+}
+
+}  // namespace
+
+void RecordBusyThreads(TableUpdate& update) {
+  const internal::RoutingTable& table = update.table;
+  auto& peaks = *update.GetMutableState().mutable_hourly_peaks();
+  double busy_count = 0;
+  for (const auto& [name, report] : update.reports.nodes) busy_count += report->busy_thread_count();
+  if (peaks.empty() || table.active_versions().empty() || !table.staged_versions().empty()) return;
+  internal::HourlyPeak& peak = *peaks.rbegin();
+  const double qps = SumOrdinaryQps(update.reports);
+  const bool is_busier = busy_count > kRecordingStep * peak.busy_thread_count();
+  const bool is_faster = qps > kRecordingStep * peak.steady_qps();
+  const auto lacks_replicas = [&](const internal::VersionEntry& version) {
+    return std::ranges::min(CountServingReplicas(table, update.reports, version)) <
+           std::min<size_t>(update.options.placement.replicas, table.nodes_size());
+  };
+  // Until it retires, the base of a refresh keeps its replaced rows in the merged lists.
+  const auto is_refreshed = [&](const internal::VersionEntry& version) {
+    return std::ranges::count(table.active_versions(), version.space(),
+                              &internal::VersionEntry::space) > 0;
+  };
+  if ((!is_busier && !is_faster) || std::ranges::any_of(table.active_versions(), lacks_replicas) ||
+      std::ranges::any_of(table.previous_versions(), is_refreshed)) {
+    return;
+  }
+  if (is_busier) peak.set_busy_thread_count(busy_count);
+  if (is_faster) peak.set_steady_qps(qps);
+}
+
+double SumOrdinaryQps(const Reports& reports) {
+  double qps = 0;
+  for (const auto& [name, router] : reports.routers)
+    qps += router->query_qps() - router->bulk_qps();
+  return qps;
+}
+
+uint32_t CountSearchThreads(const Reports& reports) {
+  uint32_t thread_count = 0;
+  for (const auto& [name, report] : reports.nodes) thread_count += report->search_thread_count();
+  return thread_count;
+}
+
+QueryLoad EstimateQueryLoad(const TableUpdate& update) {
+  const internal::RoutingTable& table = update.table;
+  QueryLoad load{.sub_query_seconds = kMessageSeconds};
+  if (!update.GetAlias().HasActive() || update.reports.nodes.empty()) return load;
+  load.threads_per_node =
+      std::max(1.0, 1.0 * CountSearchThreads(update.reports) / update.reports.nodes.size());
+  const std::optional<QueryCost> cost =
+      EstimateQueryCost(update.reports, update.GetAlias().GetActive());
+  if (cost) {
+    load.search_seconds = cost->whole_seconds - cost->sub_query_seconds;
+    load.sub_query_seconds += cost->sub_query_seconds;
+  }
+  const internal::HourlyPeak peak = GetPeakLoad(update.GetState(), update.wall_time_ms);
+  if (peak.qps() == 0) return load;
+  const double fan_out =
+      std::min<double>(update.GetAlias().GetActive().segments_size(),
+                       std::ceil(1.0 * table.nodes_size() / update.options.placement.replicas));
+  // The peak measures the whole cost of a query at the steady fan-out.
+  double query_seconds = peak.busy_thread_count() / peak.qps();
+  if (cost && peak.qps() > kMaxUnmeasuredRatio * peak.steady_qps()) {
+    // Those threads were busy with a far lower rate, so the nodes' own timing stands in, up to the
+    // cost at which they could still have answered the peak.
+    query_seconds =
+        std::max(query_seconds, std::min(load.search_seconds + (fan_out * load.sub_query_seconds),
+                                         CountSearchThreads(update.reports) / peak.qps()));
+  }
+  if (query_seconds == 0) return load;
+  load.sub_query_seconds = std::min(load.sub_query_seconds, query_seconds / fan_out);
+  load.search_seconds = query_seconds - (fan_out * load.sub_query_seconds);
+  load.peak_qps = peak.qps();
+  load.previous_qps = EstimatePreviousQps(update, peak.qps());
+  return load;
+}
+
+}  // namespace lockstep::controller

@@ -1,0 +1,203 @@
+#include "controller/core/rollouts/lineage.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "cluster/table.h"
+
+namespace lockstep::controller {
+namespace {
+
+using internal::ActivatedVersion;
+using Records = google::protobuf::RepeatedPtrField<ActivatedVersion>;
+
+// More than a day of hourly refreshes, and than a week of daily builds.
+constexpr int kMaxRefreshCount = 32;
+constexpr int kMaxBuildCount = 8;
+
+internal::VersionReference MakeReference(const internal::VersionEntry& version) {
+  internal::VersionReference reference;
+  reference.set_name(version.name());
+  reference.set_manifest_digest(version.manifest().digest());
+  return reference;
+}
+
+const std::string& GetDigest(const ActivatedVersion& record) {
+  return record.version().manifest_digest();
+}
+
+bool IsRefresh(const ActivatedVersion& record) { return !record.base_manifest_digest().empty(); }
+
+Records CopyRecords(const cluster::Alias& alias) {
+  Records records;
+  for (const ActivatedVersion& record : alias.GetTable().controller().activated_versions()) {
+    if (cluster::GetAliasName(record) == alias.GetName()) *records.Add() = record;
+  }
+  return records;
+}
+
+const ActivatedVersion* FindRecord(const Records& records, const std::string& digest) {
+  const auto record = std::ranges::find(records, digest, GetDigest);
+  return record == records.end() ? nullptr : &*record;
+}
+
+// Returns the records of `version` and of the versions from which it derives, newest first.
+std::vector<const ActivatedVersion*> ListLineage(const Records& records,
+                                                 const internal::VersionEntry& version) {
+  std::vector<const ActivatedVersion*> lineage;
+  if (const ActivatedVersion* own = FindRecord(records, version.manifest().digest()))
+    lineage.push_back(own);
+  const auto add_record = [&](const ActivatedVersion* record) {
+    if (record == nullptr || std::ranges::count(lineage, record) > 0) return false;
+    lineage.push_back(record);
+    return true;
+  };
+  const ActivatedVersion* base = FindRecord(records, version.base_manifest_digest());
+  while (add_record(base)) base = FindRecord(records, base->base_manifest_digest());
+  // The records of the refreshes in between may have been dropped.
+  for (const ActivatedVersion& record : records) {
+    if (!IsRefresh(record) && !version.base_manifest_digest().empty() &&
+        !record.build_id().empty() && record.build_id() == version.build_id()) {
+      add_record(&record);
+    }
+  }
+  return lineage;
+}
+
+bool IsDerivedFrom(const Records& records, const internal::VersionEntry& version,
+                   const std::string& ancestor_digest) {
+  return version.base_manifest_digest() == ancestor_digest ||
+         std::ranges::any_of(ListLineage(records, version), [&](const ActivatedVersion* record) {
+           return GetDigest(*record) == ancestor_digest;
+         });
+}
+
+std::optional<ActivatedVersion> FindInActiveLineage(const cluster::Alias& alias,
+                                                    const std::string& name) {
+  const Records records = CopyRecords(alias);
+  for (const auto* record : ListLineage(records, alias.GetActive())) {
+    if (record->version().name() == name) return *record;
+  }
+  return std::nullopt;
+}
+
+// Makes the record of `version` the last one, and creates it if there is none.
+ActivatedVersion& MoveRecordToEnd(Records& records, const internal::VersionEntry& version) {
+  const auto record = std::ranges::find(records, version.manifest().digest(), GetDigest);
+  if (record != records.end()) {
+    std::rotate(record, std::next(record), records.end());
+    return *records.rbegin();
+  }
+  ActivatedVersion& added = *records.Add();
+  *added.mutable_version() = MakeReference(version);
+  added.set_build_id(version.build_id());
+  added.set_base_manifest_digest(version.base_manifest_digest());
+  return added;
+}
+
+// The full build of `active` keeps its record however many refreshes follow it.
+void DropOldestRecords(Records& records, const internal::VersionEntry& active) {
+  while (std::ranges::count_if(records, IsRefresh) > kMaxRefreshCount)
+    records.erase(std::ranges::find_if(records, IsRefresh));
+  const auto is_other_build = [&](const ActivatedVersion& record) {
+    return !IsRefresh(record) && !IsDerivedFrom(records, active, GetDigest(record));
+  };
+  while (std::ranges::count_if(records, is_other_build) > kMaxBuildCount)
+    records.erase(std::ranges::find_if(records, is_other_build));
+}
+
+}  // namespace
+
+void RecordActivatedVersion(const cluster::Alias& alias, const internal::VersionEntry& version,
+                            bool is_rollback, internal::ControllerState& state) {
+  const internal::VersionEntry& active = alias.GetActive();
+  Records records = CopyRecords(alias);
+  // The table that `migrate` writes has no records.
+  if (alias.HasActive() && FindRecord(records, active.manifest().digest()) == nullptr) {
+    ActivatedVersion& record = MoveRecordToEnd(records, active);
+    if (alias.GetRollbackTarget().has_version())
+      *record.mutable_replaced() = MakeReference(alias.GetRollbackTarget().version());
+  }
+  // A refresh of a build that has not been active activates that build too.
+  if (!version.base_manifest_digest().empty() && !is_rollback && alias.HasActive() &&
+      active.build_id() != version.build_id() && ListLineage(records, version).empty()) {
+    ActivatedVersion& base = *records.Add();
+    base.mutable_version()->set_name(version.base_name());
+    base.mutable_version()->set_manifest_digest(version.base_manifest_digest());
+    base.set_build_id(version.build_id());
+    *base.mutable_replaced() = MakeReference(active);
+  }
+  const bool is_return = is_rollback || IsDerivedFrom(records, active, version.manifest().digest());
+  ActivatedVersion& record = MoveRecordToEnd(records, version);
+  if (alias.HasActive() && !is_return) *record.mutable_replaced() = MakeReference(active);
+  DropOldestRecords(records, version);
+  for (ActivatedVersion& kept : records) kept.set_alias(alias.GetName());
+  cluster::EraseByAlias(*state.mutable_activated_versions(), alias.GetName());
+  state.mutable_activated_versions()->MergeFrom(records);
+}
+
+cluster::Alias FindAliasOfVersion(const internal::RoutingTable& table, const std::string& name) {
+  for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
+    if (version->name() == name) return {table, cluster::GetAliasName(*version)};
+  }
+  for (const v1::Activation& activation : std::views::reverse(table.controller().history())) {
+    const cluster::Alias alias(table, cluster::GetAliasName(activation));
+    if (activation.version() == name && alias.HasActive()) return alias;
+  }
+  for (const cluster::Alias& alias : cluster::ListAliases(table)) {
+    if (FindEarlierVersion(alias, name)) return alias;
+  }
+  return cluster::GetDefaultAlias(table);
+}
+
+bool IsInActiveLineage(const cluster::Alias& alias, const std::string& name) {
+  return alias.HasActive() &&
+         (name == alias.GetActive().name() || FindInActiveLineage(alias, name).has_value());
+}
+
+std::optional<internal::VersionReference> FindReplacedVersion(const cluster::Alias& alias,
+                                                              const std::string& name) {
+  const Records records = CopyRecords(alias);
+  // If a rollback has activated `name`, that rollback is reversed.
+  if (const internal::VersionEntry& last = alias.GetRollbackTarget().version();
+      name == alias.GetActive().name() && last.has_manifest() &&
+      !IsDerivedFrom(records, last, alias.GetActive().manifest().digest())) {
+    return MakeReference(last);
+  }
+  const std::optional<ActivatedVersion> record = FindInActiveLineage(alias, name);
+  if (!record || !record->has_replaced()) return std::nullopt;
+  return record->replaced();
+}
+
+std::optional<internal::VersionReference> FindEarlierVersion(const cluster::Alias& alias,
+                                                             const std::string& name) {
+  const Records records = CopyRecords(alias);
+  if (alias.GetRollbackTarget().has_version() && alias.GetRollbackTarget().version().name() == name)
+    return MakeReference(alias.GetRollbackTarget().version());
+  // A name can be reused after garbage collection, so the last record counts.
+  for (const ActivatedVersion& record : std::views::reverse(records)) {
+    if (record.version().name() == name) return record.version();
+    if (record.has_replaced() && record.replaced().name() == name) return record.replaced();
+  }
+  const auto has_version = [&](const v1::Activation& activation) {
+    return activation.version() == name && cluster::GetAliasName(activation) == alias.GetName();
+  };
+  if (std::ranges::none_of(alias.GetTable().controller().history(), has_version))
+    return std::nullopt;
+  internal::VersionReference reference;
+  reference.set_name(name);
+  return reference;
+}
+
+std::vector<std::string> ListRollbackTargets(const cluster::Alias& alias) {
+  const Records records = CopyRecords(alias);
+  std::vector<std::string> names;
+  if (alias.GetRollbackTarget().has_version())
+    names.push_back(alias.GetRollbackTarget().version().name());
+  for (const ActivatedVersion* record : ListLineage(records, alias.GetActive())) {
+    if (record->has_replaced()) names.push_back(record->replaced().name());
+  }
+  return names;
+}
+
+}  // namespace lockstep::controller

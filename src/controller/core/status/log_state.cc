@@ -1,0 +1,86 @@
+#include "controller/core/status/log_state.h"
+
+#include <algorithm>
+#include <optional>
+#include <tuple>
+
+#include "absl/container/flat_hash_map.h"
+#include "cluster/table.h"
+#include "controller/core/nodes/membership.h"
+#include "controller/core/rollouts/versions.h"
+
+namespace lockstep::controller {
+
+MissingVectors CountMissingVectors(const internal::RoutingTable& table, const Reports& reports,
+                                   const internal::VersionEntry& version,
+                                   const internal::VersionEntry& baseline) {
+  const ShardsByDigest skipped_shards = IndexShards(
+      baseline.space() == version.space() ? baseline : internal::VersionEntry::default_instance());
+  // The log position, the overdue count and the count.
+  using ShardCounts = std::tuple<uint64_t, uint64_t, uint64_t>;
+  std::vector<std::optional<ShardCounts>> latest(version.segments_size());
+  VisitServingReplicas(
+      table, reports, version, [&](uint32_t shard, const internal::NodeReport& report) {
+        if (skipped_shards.contains(version.segments(static_cast<int>(shard)).digest())) return;
+        const auto& counts = FindManifestReport(report, version)->missing_vectors();
+        const auto entry = std::ranges::find(counts, shard, &internal::MissingVectorCount::shard);
+        const auto& count =
+            entry == counts.end() ? internal::MissingVectorCount::default_instance() : *entry;
+        latest[shard] = std::max<std::optional<ShardCounts>>(
+            latest[shard],
+            ShardCounts(report.log().end().position(), count.overdue_count(), count.count()));
+      });
+  MissingVectors total;
+  for (const auto& shard : latest) {
+    if (!shard) continue;
+    const auto& [position, overdue_count, count] = *shard;
+    total.count += count;
+    total.overdue_count += overdue_count;
+    total.log_position = std::min(total.log_position, position);
+  }
+  return total;
+}
+
+absl::Status CheckMemoryForWrites(const Snapshot& snapshot) {
+  std::vector<std::string> names;
+  for (const auto& [name, report] : snapshot.reports.nodes) {
+    if (report->is_memory_full() && !report->stopping()) names.push_back(name);
+  }
+  if (names.empty()) return absl::OkStatus();
+  return absl::ResourceExhaustedError(fmt::format(
+      "writes are refused because the index memory of {} is full; retire the previous version, "
+      "roll out a newer export, or raise --index-memory-limit",
+      FormatNames(names)));
+}
+
+change_log::ClusterMemory DescribeClusterMemory(const Snapshot& snapshot) {
+  change_log::ClusterMemory memory;
+  // By segment digest: the first version that lists it, and its shard.
+  absl::flat_hash_map<std::string_view, std::pair<size_t, uint32_t>> shards;
+  for (const internal::VersionEntry* version : cluster::ListVersions(*snapshot.table)) {
+    for (int shard = 0; shard < version->segments_size(); ++shard)
+      shards.try_emplace(version->segments(shard).digest(), memory.versions.size(), shard);
+    memory.versions.emplace_back(*version);
+  }
+  for (const internal::NodeEntry& entry : snapshot.table->nodes()) {
+    const internal::NodeReport* report = FindLiveReport(snapshot.reports, entry.name());
+    if (report == nullptr) continue;
+    change_log::NodeMemory& node = memory.nodes[entry.name()];
+    node.log_position = report->live_log_position();
+    node.tag_table_bytes = report->tag_table_bytes();
+    node.shards.resize(memory.versions.size());
+    uint64_t assigned_bytes = 0;
+    for (const internal::Assignment& assignment : entry.assignments()) {
+      if (!assignment.draining()) assigned_bytes += assignment.size_bytes();
+      if (const auto shard = shards.find(assignment.segment_digest()); shard != shards.end())
+        node.shards[shard->second.first].push_back(shard->second.second);
+    }
+    const uint64_t live_bytes = report->live_bytes();
+    const uint64_t used_bytes = std::max(report->index_bytes(), assigned_bytes + live_bytes) +
+                                change_log::GetLiveMarginBytes(live_bytes);
+    node.free_bytes = std::max(report->index_memory_limit_bytes(), used_bytes) - used_bytes;
+  }
+  return memory;
+}
+
+}  // namespace lockstep::controller

@@ -1,3 +1,0 @@
-lockstep_add_module(manifest
-  DEPENDENCIES lockstep_index lockstep_net lockstep_store
-  TEST_DEPENDENCIES lockstep_builder_testing lockstep_index_testing)

@@ -1,0 +1,93 @@
+#include "node/serving/scheduling/search_scheduler.h"
+
+#include <algorithm>
+
+#include "common/process.h"
+#include "node/serving/scheduling/core_partition.h"
+
+namespace lockstep::node {
+namespace {
+
+using namespace std::chrono_literals;
+
+// For this long after an ordinary sub-query, bulk work takes half of the threads. Priority alone
+// does not protect a CPU quota or the memory bandwidth.
+constexpr Duration kSharingHoldTime = 1s;
+
+// An event loop has the kernel's default slice, which is shorter, so it preempts a search at once.
+// Each thread has cores of its own, because the kernel otherwise queues two of them on one core
+// while others are idle. See journal/circular-scan.md.
+std::function<void(size_t)> MakeOrdinaryThreadInitializer(size_t thread_count) {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof(cores), &cores);
+  return [masks = PartitionCores(cores, thread_count)](size_t thread_index) {
+    SetThreadName("search");
+    SetThreadScheduling({.time_slice = 5ms});
+    sched_setaffinity(0, sizeof(cpu_set_t), &masks[thread_index]);
+  };
+}
+
+// It gets a quarter of a contended core, so that bulk work still meets its deadlines.
+void InitializeBulkThread(size_t /*thread_index*/) {
+  SetThreadName("search-bulk");
+  SetThreadScheduling({.nice_increment = 5, .time_slice = 10ms});
+}
+
+// The cost of an exact search is that of its shards, whatever the request.
+bool HasCostLimit(const SearchTask& task) {
+  return !task.GetSearchTraits().scans_all_rows && !task.query.has_item_query();
+}
+
+}  // namespace
+
+SearchScheduler::SearchScheduler(size_t thread_count, const FaultInjector& faults,
+                                 CircularScan::Callback on_finished)
+    : thread_count_(thread_count),
+      on_finished_(std::move(on_finished)),
+      ordinary_scan_({thread_count, MakeOrdinaryThreadInitializer(thread_count),
+                      std::bind_front(&SearchScheduler::DeliverOrdinaryTasks, this)},
+                     faults),
+      bulk_scan_({thread_count, InitializeBulkThread, on_finished_}, faults) {}
+
+void SearchScheduler::SubmitTasks(std::vector<TaskPointer>& tasks, TimePoint now) {
+  std::vector<TaskPointer> ordinary_tasks;
+  std::vector<TaskPointer> bulk_tasks;
+  for (TaskPointer& task : tasks) {
+    if (task->IsFinished()) continue;
+    const bool is_ordinary = !task->query.is_bulk() && !task->is_costly;
+    task->max_cost =
+        is_ordinary && HasCostLimit(*task)
+            ? cost_limit_.GetMaxCost(task->target->shards.size()) * task->CountVectors()
+            : UINT64_MAX;
+    std::vector<TaskPointer>& scan_tasks = is_ordinary ? ordinary_tasks : bulk_tasks;
+    scan_tasks.reserve(tasks.size());
+    scan_tasks.push_back(std::move(task));
+  }
+  if (!ordinary_tasks.empty()) {
+    last_ordinary_time_ = now;
+    ordinary_scan_.SubmitTasks(ordinary_tasks, now);
+    std::ranges::move(ordinary_tasks, std::back_inserter(tasks));
+  }
+  if (!bulk_tasks.empty()) {
+    const bool is_shared = now < last_ordinary_time_.load() + kSharingHoldTime;
+    bulk_scan_.LimitThreadCount(is_shared ? thread_count_ / 2 : thread_count_);
+    bulk_scan_.SubmitTasks(bulk_tasks, now);
+    std::ranges::move(bulk_tasks, std::back_inserter(tasks));
+  }
+  std::erase(tasks, nullptr);
+}
+
+void SearchScheduler::DeliverOrdinaryTasks(std::vector<TaskPointer> tasks) {
+  for (const TaskPointer& task : tasks) {
+    task->is_costly = !task->IsFinished();
+    if (task->is_costly) {
+      cost_limit_.RecordExcess();
+    } else if (task->code == internal::SUB_REPLY_CODE_OK && HasCostLimit(*task)) {
+      cost_limit_.RecordSearch(task->result.GetCost() / task->CountVectors(),
+                               task->target->shards.size());
+    }
+  }
+  on_finished_(std::move(tasks));
+}
+
+}  // namespace lockstep::node

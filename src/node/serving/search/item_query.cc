@@ -1,0 +1,90 @@
+#include "node/serving/search/item_query.h"
+
+#include <array>
+#include <charconv>
+
+#include "index/live/item_reader.h"
+#include "query/item_limits.h"
+#include "version/id_hash.h"
+
+namespace lockstep::node {
+namespace {
+
+using index::ValueType;
+
+// Returns the double with the shortest decimal form of `value`, such as 9.99 for 9.99F.
+double WidenFloat(float value) {
+  std::array<char, 32> text;
+  const char* const end = std::to_chars(text.begin(), text.end(), value).ptr;
+  double result = value;
+  std::from_chars(text.data(), end, result);
+  return result;
+}
+
+void DecodeValue(const std::string& bytes, ValueType type, v1::AttributeValue& value) {
+  if (type == ValueType::kString) return value.set_string_value(bytes);
+  if (type == ValueType::kInt64) return value.set_integer_value(index::DecodeInteger(bytes));
+  const double number = index::DecodeFloat(bytes);
+  value.set_float_value(type == ValueType::kFloat64 ? number
+                                                    : WidenFloat(static_cast<float>(number)));
+}
+
+v1::Item ConvertItem(index::Item item, const index::LiveShardOptions& options, bool omits_vector) {
+  v1::Item result;
+  result.set_state(item.vector.empty() ? v1::ITEM_STATE_MISSING_VECTOR : v1::ITEM_STATE_LIVE);
+  if (!omits_vector) result.mutable_vector()->Add(item.vector.begin(), item.vector.end());
+  for (std::string& tag : item.fields.tags) result.add_tags(std::move(tag));
+  for (size_t i = 0; i < options.attributes.size(); ++i) {
+    if (item.fields.attributes[i].empty()) continue;
+    DecodeValue(item.fields.attributes[i], options.attributes[i].type,
+                (*result.mutable_attributes())[options.attributes[i].name]);
+  }
+  return result;
+}
+
+}  // namespace
+
+bool IsItemQueryValid(const SearchTarget& target, const internal::ItemQuery& query) {
+  return query.ids_size() <= query::kMaxItemCount &&
+         query.string_ids_size() == (target.HasIdType(v1::ID_TYPE_STRING) ? query.ids_size() : 0);
+}
+
+internal::SubReply AnswerItemQuery(const SearchTarget& target, const internal::ItemQuery& query) {
+  const cluster::Blocklist& blocklist = *target.replica_snapshot->blocklist;
+  internal::SubReply reply;
+  size_t size_bytes = 0;
+  for (const uint32_t shard : target.shards) {
+    const LiveReplica& replica = *target.version->snapshots->GetReplicas()[shard];
+    std::vector<index::ItemKey> keys;
+    std::vector<int> id_indexes;
+    for (int i = 0; i < query.ids_size(); ++i) {
+      if (!replica.GetExportPositions().HasDisplacedRows() &&
+          version::GetDefaultShard(query.ids(i), replica.GetShardCount()) != shard) {
+        continue;
+      }
+      keys.push_back({.id = query.ids(i)});
+      if (!query.string_ids().empty()) keys.back().string_id = query.string_ids(i);
+      id_indexes.push_back(i);
+    }
+    for (auto& [key_index, id, item] :
+         index::ReadItems(*target.snapshot->shards[shard], replica.GetOptions(), keys)) {
+      v1::Item result;
+      if (blocklist.BlocksId(id) || blocklist.BlocksStringId(keys[key_index].string_id)) {
+        result.set_state(v1::ITEM_STATE_BLOCKED);
+      } else {
+        result = ConvertItem(std::move(item), replica.GetOptions(), query.omit_vectors());
+      }
+      reply.add_item_indexes(id_indexes[key_index]);
+      reply.add_ids(id);
+      reply.add_items(result.SerializeAsString());
+      size_bytes += result.GetCachedSize();
+      if (size_bytes <= query::kMaxItemBytes) continue;
+      reply = {};
+      reply.set_truncated(true);
+      return reply;
+    }
+  }
+  return reply;
+}
+
+}  // namespace lockstep::node

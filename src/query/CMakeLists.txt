@@ -1,0 +1,1 @@
+lockstep_add_module(query DEPENDENCIES lockstep_change_log lockstep_index lockstep_version)

@@ -1,0 +1,163 @@
+// The deferral and the shedding of calls under load.
+
+#include <algorithm>
+#include <cmath>
+
+#include "common/testing/assertions.h"
+#include "router/testing/dispatcher_fixture.h"
+
+namespace lockstep::router {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST_F(DispatcherTest, ShedsOverloadAndRecovers) {
+  StartCluster();
+  RunLoad(0.5 * kCapacityQps, 1s);
+  const Results results = RunLoad(2 * kCapacityQps, 4s);
+  EXPECT_GT(results.size() - CountFailures(results), 0.9 * kCapacityQps * 4);
+  // The answers stay fast, and only the calls of the first half second wait long for their error.
+  const auto count_slow = [&](bool is_answered) {
+    return std::ranges::count_if(results, [&](const CallResult* result) {
+      return result->status.ok() == is_answered && result->latency > 100ms;
+    });
+  };
+  EXPECT_EQ(count_slow(true), 0);
+  EXPECT_LT(count_slow(false), 0.6 * kCapacityQps);
+  for (const CallResult* result : results) {
+    ASSERT_TRUE(result->status.ok() || absl::IsResourceExhausted(result->status));
+  }
+  EXPECT_EQ(GetLateFraction(RunLoad(0.5 * kCapacityQps, 1s)), 0);
+}
+
+TEST_F(DispatcherTest, ShedsBeforeTheNodesRefuseEvenWithoutHistory) {
+  FakeCluster& cluster = StartCluster();
+  for (FakeNode& node : cluster.nodes) node.max_queue_delay = 250ms;
+  cluster.ScheduleEvent(1s, [&] { cluster.engine.TakeStatistics(); });
+  const Results results = RunLoad(5 * kCapacityQps, 4s);
+  EXPECT_GT(results.size() - CountFailures(results), 0.85 * kCapacityQps * 4);
+  EXPECT_EQ(cluster.engine.TakeStatistics().node_overloaded_count, 0);
+}
+
+TEST_F(DispatcherTest, SheddingEndsAlthoughQueriesTakeLongerThanTheTarget) {
+  StartCluster({.overload_latency = 2ms});
+  EXPECT_GT(CountFailures(RunLoad(2 * kCapacityQps, 1s)), 0);
+  RunLoad(0.2 * kCapacityQps, 2s);
+  EXPECT_EQ(CountFailures(RunLoad(0.2 * kCapacityQps, 1s)), 0);
+}
+
+TEST_F(DispatcherTest, DoesNotShedABacklogAfterAnIdlePeriod) {
+  FakeCluster& cluster = StartCluster();
+  RunLoad(0.2, 60s);
+  RunLoad(0.5 * kCapacityQps, 10ms);
+  for (FakeNode& node : cluster.nodes) node.busy_until += 170ms;
+  EXPECT_EQ(CountFailures(RunLoad(0.5 * kCapacityQps, 2s)), 0);
+}
+
+TEST_F(DispatcherTest, DefersNoGroupOfCallsOnceAStallHasEnded) {
+  FakeCluster& cluster = StartCluster();
+  for (FakeNode& node : cluster.nodes) node.shard_time = 2us;
+  for (int group = 0; group < 200; ++group) {
+    if (group == 50) {
+      for (FakeNode& node : cluster.nodes) node.busy_until = cluster.GetTime() + 100ms;
+    }
+    if (group == 100) cluster.engine.TakeStatistics();
+    cluster.StartCalls(MakeRequest(1), 30);
+    cluster.AdvanceTime(40ms);
+  }
+  const StageSums stages = cluster.engine.TakeStatistics().all_stages;
+  EXPECT_EQ(stages.query_count, 3000);
+  EXPECT_EQ(stages.times.wait, Duration());
+}
+
+TEST_F(DispatcherTest, BriefQueuesOnAllNodesDeferNoCall) {
+  FakeCluster& cluster = StartCluster();
+  for (FakeNode& node : cluster.nodes) node.shard_time = 25us;
+  for (int group = 0; group < 400; ++group) {
+    if (group % 50 == 25) {
+      for (FakeNode& node : cluster.nodes) node.busy_until = cluster.GetTime() + 40ms;
+    }
+    cluster.StartCalls(MakeRequest(1), 8);
+    cluster.AdvanceTime(FromSeconds(std::exponential_distribution(100.0)(cluster.random)));
+  }
+  EXPECT_EQ(cluster.engine.TakeStatistics().all_stages.times.wait, Duration());
+}
+
+TEST_F(DispatcherTest, CallsWithShortTimeoutsDoNotGetOthersShed) {
+  for (const uint32_t timeout_ms : {1, 25, 40, 100}) {
+    FakeCluster& cluster = StartCluster();
+    RunLoad(0.5 * kCapacityQps, 1s);
+    for (FakeNode& node : cluster.nodes) node.busy_until += 170ms;
+    v1::SearchRequest request = MakeRequest(1);
+    request.set_timeout_ms(timeout_ms);
+    Results short_calls;
+    for (Duration delay = 5ms; delay < 400ms; delay += 5ms)
+      cluster.ScheduleEvent(delay, [&] { short_calls.push_back(&cluster.StartCall({request})); });
+    EXPECT_EQ(CountFailures(RunLoad(0.5 * kCapacityQps, 2s)), 0) << timeout_ms << " ms";
+    EXPECT_TRUE(std::ranges::any_of(
+        short_calls,
+        [](const CallResult* result) { return absl::IsResourceExhausted(result->status); }))
+        << timeout_ms << " ms";
+  }
+}
+
+TEST_F(DispatcherTest, DemotedQueriesAreNotHedgedAndDoNotDelayOthers) {
+  FakeCluster& cluster = StartCluster();
+  for (FakeNode& node : cluster.nodes) node.straggler_probability = 0.01;
+  RunLoad(0.5 * kCapacityQps, 1s);
+  v1::SearchRequest request = MakeRequest(1);
+  request.mutable_vectors(0)->set_values(0, -1);
+  Results costly_calls;
+  for (Duration delay = 0ms; delay < 1500ms; delay += 2ms) {
+    cluster.ScheduleEvent(delay, [&] { costly_calls.push_back(&cluster.StartCall({request})); });
+  }
+  const Results results = RunLoad(0.5 * kCapacityQps, 2s);
+  EXPECT_EQ(GetLateFraction(results), 0);
+  size_t costly_shard_count = 0;
+  for (const FakeNode& node : cluster.nodes) {
+    for (const internal::SubQuery& query : node.received_queries) {
+      if (query.vector(0) < 0) costly_shard_count += query.shards_size();
+    }
+  }
+  EXPECT_EQ(costly_shard_count, 48 * costly_calls.size());
+  for (const CallResult* result : costly_calls) {
+    ASSERT_OK(result->status);
+    ASSERT_EQ(ListIds(result->batch.responses(0)), cluster.SearchByBruteForce("v1", 1, {}, -1));
+  }
+}
+
+TEST_F(DispatcherTest, DoesNotShedExpensiveQueriesOrABurst) {
+  FakeCluster& cluster = StartCluster();
+  Results burst(600);
+  for (const CallResult*& result : burst) result = &cluster.StartCall({MakeRequest(1)});
+  for (const CallResult* result : burst) EXPECT_OK(cluster.WaitForCall(*result).status);
+  EXPECT_OK(cluster.WaitForCall(cluster.StartCall(std::vector(5000, MakeRequest(1)))).status);
+
+  for (FakeNode& node : cluster.nodes) node.shard_time = 150 * kShardTime;
+  EXPECT_EQ(CountFailures(RunLoad(4, 60s)), 0);
+}
+
+TEST_F(DispatcherTest, AnswersAShortBurstInTheOrderOfItsArrival) {
+  FakeCluster& cluster = StartCluster({.hedging = HedgingMode::kOff}, {1, 1, 1, 1});
+  // The node answers 5,000 queries a second, so the burst ends with a queue of 20 ms.
+  cluster.nodes[0].shard_time = 40us;
+  RunLoad(2000, 1s);
+  Results results;
+  for (int call = 0; call < 1000; ++call) {
+    results.push_back(&cluster.StartCall({MakeRequest(1)}));
+    cluster.AdvanceTime(call < 600 ? 167us : 250us);
+  }
+  for (const CallResult* result : results) EXPECT_LT(cluster.WaitForCall(*result).latency, 25ms);
+}
+
+TEST_F(DispatcherTest, StartsABacklogOverSeveralTurnsWithoutWaiting) {
+  FakeCluster& cluster = StartCluster({}, {1, 1, 1, 1});
+  const Results results = cluster.StartCalls(MakeRequest(1), 500);
+  EXPECT_LT(cluster.engine.TakeStatistics().sub_query_count, 200);
+  cluster.AdvanceTime(1us);
+  EXPECT_GT(cluster.engine.TakeStatistics().sub_query_count, 300);
+  for (const CallResult* result : results) EXPECT_OK(cluster.WaitForCall(*result).status);
+}
+
+}  // namespace
+}  // namespace lockstep::router

@@ -1,0 +1,3 @@
+lockstep_add_module(version
+  DEPENDENCIES lockstep_index lockstep_net lockstep_store
+  TEST_DEPENDENCIES lockstep_builder_testing lockstep_index_testing)
