@@ -14,10 +14,4 @@ ruff format --check .
 ruff check .
 mypy
 
-plugin=build/release/clang_tidy_plugin.so
-ccache clang++-19 -std=c++20 -fPIC -isystem "$(llvm-config-19 --includedir)" \
-  -c scripts/clang_tidy_plugin.cc -o "$plugin.o"
-clang++-19 -shared "$plugin.o" -o "$plugin"
-list_files 'src/*.cc' 'experiments/*.cc' |
-  xargs -0 -n1 -P "$(nproc)" clang-tidy-19 -p build/release --quiet --load="$plugin" \
-    --checks=lockstep-skip-system-headers --extra-arg=-fno-caret-diagnostics
+list_files 'src/*.cc' 'experiments/*.cc' | xargs -0 scripts/clang_tidy.py

@@ -1,7 +1,7 @@
 # Commands register themselves, so their objects go into the executable and not into an archive.
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
 add_executable(lockstep ${sources})
-lockstep_use_precompiled_headers(lockstep product)
+lockstep_use_precompiled_headers(lockstep cli)
 target_compile_definitions(lockstep PRIVATE LOCKSTEP_VERSION="${PROJECT_VERSION}")
 target_link_libraries(lockstep PRIVATE CLI11::CLI11 nlohmann_json::nlohmann_json)
 foreach(module config net store builder generator node router server controller
