@@ -136,20 +136,25 @@ class VersionRequest(google.protobuf.message.Message):
     HEADER_FIELD_NUMBER: builtins.int
     VERSION_FIELD_NUMBER: builtins.int
     MAX_MISSING_VECTORS_FIELD_NUMBER: builtins.int
+    DROP_UNFIT_CHANGES_FIELD_NUMBER: builtins.int
     @property
     def header(self) -> global___CommandHeader: ...
     version: typing.Text
     max_missing_vectors: builtins.int
     """For ActivateVersion; replaces that of RolloutOptions."""
 
+    drop_unfit_changes: builtins.bool
+    """For a rollback: proceed although the target's types cannot hold a written id or value."""
+
     def __init__(self,
         *,
         header: typing.Optional[global___CommandHeader] = ...,
         version: typing.Text = ...,
         max_missing_vectors: typing.Optional[builtins.int] = ...,
+        drop_unfit_changes: builtins.bool = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["_max_missing_vectors",b"_max_missing_vectors","header",b"header","max_missing_vectors",b"max_missing_vectors"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["_max_missing_vectors",b"_max_missing_vectors","header",b"header","max_missing_vectors",b"max_missing_vectors","version",b"version"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["_max_missing_vectors",b"_max_missing_vectors","drop_unfit_changes",b"drop_unfit_changes","header",b"header","max_missing_vectors",b"max_missing_vectors","version",b"version"]) -> None: ...
     def WhichOneof(self, oneof_group: typing_extensions.Literal["_max_missing_vectors",b"_max_missing_vectors"]) -> typing.Optional[typing_extensions.Literal["max_missing_vectors"]]: ...
 global___VersionRequest = VersionRequest
 
@@ -179,6 +184,7 @@ class RolloutOptions(google.protobuf.message.Message):
     MAX_RETAIN_MS_FIELD_NUMBER: builtins.int
     ACCEPT_CONTENT_CHANGE_FIELD_NUMBER: builtins.int
     MAX_MISSING_VECTORS_FIELD_NUMBER: builtins.int
+    DROP_UNFIT_CHANGES_FIELD_NUMBER: builtins.int
     hold: builtins.bool
     """Stop at STAGED until Activate."""
 
@@ -201,6 +207,9 @@ class RolloutOptions(google.protobuf.message.Message):
     over a minute.
     """
 
+    drop_unfit_changes: builtins.bool
+    """That of the VersionRequest of a rollback. Other rollouts ignore it."""
+
     def __init__(self,
         *,
         hold: builtins.bool = ...,
@@ -209,9 +218,10 @@ class RolloutOptions(google.protobuf.message.Message):
         max_retain_ms: typing.Optional[builtins.int] = ...,
         accept_content_change: builtins.bool = ...,
         max_missing_vectors: builtins.int = ...,
+        drop_unfit_changes: builtins.bool = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["_max_retain_ms",b"_max_retain_ms","_retain_ms",b"_retain_ms","max_retain_ms",b"max_retain_ms","retain_ms",b"retain_ms"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["_max_retain_ms",b"_max_retain_ms","_retain_ms",b"_retain_ms","accept_content_change",b"accept_content_change","force",b"force","hold",b"hold","max_missing_vectors",b"max_missing_vectors","max_retain_ms",b"max_retain_ms","retain_ms",b"retain_ms"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["_max_retain_ms",b"_max_retain_ms","_retain_ms",b"_retain_ms","accept_content_change",b"accept_content_change","drop_unfit_changes",b"drop_unfit_changes","force",b"force","hold",b"hold","max_missing_vectors",b"max_missing_vectors","max_retain_ms",b"max_retain_ms","retain_ms",b"retain_ms"]) -> None: ...
     @typing.overload
     def WhichOneof(self, oneof_group: typing_extensions.Literal["_max_retain_ms",b"_max_retain_ms"]) -> typing.Optional[typing_extensions.Literal["max_retain_ms"]]: ...
     @typing.overload
@@ -983,20 +993,23 @@ class RefusedRollout(google.protobuf.message.Message):
     TIME_MS_FIELD_NUMBER: builtins.int
     REASON_FIELD_NUMBER: builtins.int
     COMMAND_FIELD_NUMBER: builtins.int
+    ALIAS_FIELD_NUMBER: builtins.int
     version: typing.Text
     time_ms: builtins.int
     reason: typing.Text
     command: typing.Text
     """"rollout", "activate" or "rollback"."""
 
+    alias: typing.Text
     def __init__(self,
         *,
         version: typing.Text = ...,
         time_ms: builtins.int = ...,
         reason: typing.Text = ...,
         command: typing.Text = ...,
+        alias: typing.Text = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["command",b"command","reason",b"reason","time_ms",b"time_ms","version",b"version"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["alias",b"alias","command",b"command","reason",b"reason","time_ms",b"time_ms","version",b"version"]) -> None: ...
 global___RefusedRollout = RefusedRollout
 
 class ControllerPage(google.protobuf.message.Message):
@@ -1142,7 +1155,9 @@ class ClusterStatus(google.protobuf.message.Message):
     def live_recall(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___LiveRecall]: ...
     @property
     def refused_rollouts(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___RefusedRollout]:
-        """The last 8 that this controller refused since it last accepted one, oldest first."""
+        """The last 8 that this controller refused, oldest first. Each is listed until the controller
+        accepts the same command or a rollout for its alias.
+        """
         pass
     @property
     def full_rollout(self) -> global___Rollout:
@@ -1365,14 +1380,20 @@ class RestoreResponse(google.protobuf.message.Message):
     RECOVERED_ENTRY_COUNT_FIELD_NUMBER: builtins.int
     LOG_POSITION_FIELD_NUMBER: builtins.int
     EPOCH_FIELD_NUMBER: builtins.int
+    OMISSIONS_FIELD_NUMBER: builtins.int
     recovered_entry_count: builtins.int
     log_position: builtins.int
     epoch: builtins.int
+    @property
+    def omissions(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]:
+        """Describes the lost changes and commands that were not applied, and why."""
+        pass
     def __init__(self,
         *,
         recovered_entry_count: builtins.int = ...,
         log_position: builtins.int = ...,
         epoch: builtins.int = ...,
+        omissions: typing.Optional[typing.Iterable[typing.Text]] = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["epoch",b"epoch","log_position",b"log_position","recovered_entry_count",b"recovered_entry_count"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["epoch",b"epoch","log_position",b"log_position","omissions",b"omissions","recovered_entry_count",b"recovered_entry_count"]) -> None: ...
 global___RestoreResponse = RestoreResponse

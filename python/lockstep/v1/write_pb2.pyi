@@ -5,12 +5,42 @@ isort:skip_file
 import builtins
 import google.protobuf.descriptor
 import google.protobuf.internal.containers
+import google.protobuf.internal.enum_type_wrapper
 import google.protobuf.message
 import lockstep.v1.search_pb2
 import typing
 import typing_extensions
 
 DESCRIPTOR: google.protobuf.descriptor.FileDescriptor
+
+class _ChangeErrorKind:
+    ValueType = typing.NewType('ValueType', builtins.int)
+    V: typing_extensions.TypeAlias = ValueType
+class _ChangeErrorKindEnumTypeWrapper(google.protobuf.internal.enum_type_wrapper._EnumTypeWrapper[_ChangeErrorKind.ValueType], builtins.type):
+    DESCRIPTOR: google.protobuf.descriptor.EnumDescriptor
+    CHANGE_ERROR_KIND_INVALID: _ChangeErrorKind.ValueType  # 0
+    """Sending the change again does not help."""
+
+    CHANGE_ERROR_KIND_SCHEMA_MISMATCH: _ChangeErrorKind.ValueType  # 1
+    """The change may be valid after `attribute create`, `space create`, an activation or `retire`."""
+
+    CHANGE_ERROR_KIND_RETIRED_SPACE: _ChangeErrorKind.ValueType  # 2
+    """Each vector of the change is in a space that was active, and has no resident version any more."""
+
+class ChangeErrorKind(_ChangeErrorKind, metaclass=_ChangeErrorKindEnumTypeWrapper):
+    pass
+
+CHANGE_ERROR_KIND_INVALID: ChangeErrorKind.ValueType  # 0
+"""Sending the change again does not help."""
+
+CHANGE_ERROR_KIND_SCHEMA_MISMATCH: ChangeErrorKind.ValueType  # 1
+"""The change may be valid after `attribute create`, `space create`, an activation or `retire`."""
+
+CHANGE_ERROR_KIND_RETIRED_SPACE: ChangeErrorKind.ValueType  # 2
+"""Each vector of the change is in a space that was active, and has no resident version any more."""
+
+global___ChangeErrorKind = ChangeErrorKind
+
 
 class ItemVector(google.protobuf.message.Message):
     DESCRIPTOR: google.protobuf.descriptor.Descriptor
@@ -60,7 +90,9 @@ class PutItem(google.protobuf.message.Message):
     id: typing.Text
     @property
     def vectors(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___ItemVector]:
-        """At least one, and at most one per space. The item has no vector in any other space."""
+        """At most one per space, and at least one in the space of an active version. The item has no
+        vector in any other space.
+        """
         pass
     @property
     def tags(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]: ...
@@ -106,7 +138,7 @@ class UpdateItem(google.protobuf.message.Message):
     id: typing.Text
     @property
     def vectors(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___ItemVector]:
-        """If not empty, the item has no vector in any other space afterwards."""
+        """If not empty, as in PutItem."""
         pass
     create_if_absent: builtins.bool
     """Needs a vector."""
@@ -118,7 +150,7 @@ class UpdateItem(google.protobuf.message.Message):
     @property
     def clear_attributes(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]: ...
     clear_tags: builtins.bool
-    """The next four apply in this order, and leave the tags of derived fields unchanged."""
+    """The next four apply in this order. `clear_tags` leaves the tags of derived fields unchanged."""
 
     @property
     def clear_tag_fields(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]:
@@ -177,12 +209,30 @@ class DeleteItem(google.protobuf.message.Message):
     def ClearField(self, field_name: typing_extensions.Literal["id",b"id"]) -> None: ...
 global___DeleteItem = DeleteItem
 
+class DerivedTagFields(google.protobuf.message.Message):
+    """The tag fields that are replaced together with a vector of one space."""
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    SPACE_FIELD_NUMBER: builtins.int
+    FIELDS_FIELD_NUMBER: builtins.int
+    space: typing.Text
+    @property
+    def fields(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]: ...
+    def __init__(self,
+        *,
+        space: typing.Text = ...,
+        fields: typing.Optional[typing.Iterable[typing.Text]] = ...,
+        ) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["fields",b"fields","space",b"space"]) -> None: ...
+global___DerivedTagFields = DerivedTagFields
+
 class Change(google.protobuf.message.Message):
     DESCRIPTOR: google.protobuf.descriptor.Descriptor
     PUT_FIELD_NUMBER: builtins.int
     UPDATE_FIELD_NUMBER: builtins.int
     ADD_VECTOR_FIELD_NUMBER: builtins.int
     DELETE_FIELD_NUMBER: builtins.int
+    DERIVED_TAG_FIELDS_FIELD_NUMBER: builtins.int
+    HAS_INTEGER_ID_FIELD_NUMBER: builtins.int
     @property
     def put(self) -> global___PutItem: ...
     @property
@@ -191,15 +241,28 @@ class Change(google.protobuf.message.Message):
     def add_vector(self) -> global___AddVector: ...
     @property
     def delete(self) -> global___DeleteItem: ...
+    @property
+    def derived_tag_fields(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___DerivedTagFields]:
+        """Set by the cluster, which ignores a client's value. Every version of such a space applies the
+        change with these fields in place of its own.
+        """
+        pass
+    has_integer_id: builtins.bool
+    """The caller gave the id as a number. With string ids, a number from 2^63 on is then refused,
+    because it may be the hash that SearchResponse.ids has for a string.
+    """
+
     def __init__(self,
         *,
         put: typing.Optional[global___PutItem] = ...,
         update: typing.Optional[global___UpdateItem] = ...,
         add_vector: typing.Optional[global___AddVector] = ...,
         delete: typing.Optional[global___DeleteItem] = ...,
+        derived_tag_fields: typing.Optional[typing.Iterable[global___DerivedTagFields]] = ...,
+        has_integer_id: builtins.bool = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["add_vector",b"add_vector","delete",b"delete","operation",b"operation","put",b"put","update",b"update"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["add_vector",b"add_vector","delete",b"delete","operation",b"operation","put",b"put","update",b"update"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["add_vector",b"add_vector","delete",b"delete","derived_tag_fields",b"derived_tag_fields","has_integer_id",b"has_integer_id","operation",b"operation","put",b"put","update",b"update"]) -> None: ...
     def WhichOneof(self, oneof_group: typing_extensions.Literal["operation",b"operation"]) -> typing.Optional[typing_extensions.Literal["put","update","add_vector","delete"]]: ...
 global___Change = Change
 
@@ -247,6 +310,23 @@ class WritePart(google.protobuf.message.Message):
     def ClearField(self, field_name: typing_extensions.Literal["index",b"index","is_last",b"is_last","write_id",b"write_id"]) -> None: ...
 global___WritePart = WritePart
 
+class WriteMessage(google.protobuf.message.Message):
+    """Consecutive changes of a request that come from one message of a stream."""
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    SEQUENCE_FIELD_NUMBER: builtins.int
+    CHANGE_COUNT_FIELD_NUMBER: builtins.int
+    sequence: builtins.int
+    """The message's number in the stream, from 1 to the request's `sequence`."""
+
+    change_count: builtins.int
+    def __init__(self,
+        *,
+        sequence: builtins.int = ...,
+        change_count: builtins.int = ...,
+        ) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["change_count",b"change_count","sequence",b"sequence"]) -> None: ...
+global___WriteMessage = WriteMessage
+
 class WriteRequest(google.protobuf.message.Message):
     DESCRIPTOR: google.protobuf.descriptor.Descriptor
     CHANGES_FIELD_NUMBER: builtins.int
@@ -258,6 +338,7 @@ class WriteRequest(google.protobuf.message.Message):
     ALL_OR_NOTHING_FIELD_NUMBER: builtins.int
     RETURN_SCHEMA_FIELD_NUMBER: builtins.int
     IF_LAST_SEQUENCE_FIELD_NUMBER: builtins.int
+    MESSAGES_FIELD_NUMBER: builtins.int
     @property
     def changes(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___Change]: ...
     @property
@@ -269,7 +350,9 @@ class WriteRequest(google.protobuf.message.Message):
 
     sequence: builtins.int
     """With `producer_id`: starts at 1, and may skip. A request whose sequence is not above the
-    producer's last one changes nothing, and succeeds. 0 without changes reads `last_sequence`.
+    producer's last one changes nothing. If the log has a record of that sequence, equal changes
+    get the first response, and other changes fail with FAILED_PRECONDITION. Otherwise the response
+    has `skipped`. 0 without changes reads `last_sequence`.
     """
 
     wait_until_visible: builtins.bool
@@ -286,10 +369,16 @@ class WriteRequest(google.protobuf.message.Message):
     """Sets WriteResponse.schema."""
 
     if_last_sequence: builtins.int
-    """With `producer_id`: the request changes nothing, and succeeds, unless the producer's last
-    sequence has this value. For a producer that two processes may run at once.
+    """With `producer_id`: the request is skipped unless the producer's last sequence has this value.
+    For a producer that two processes may run at once.
     """
 
+    @property
+    def messages(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___WriteMessage]:
+        """With `producer_id`, for a producer that groups a stream's messages differently in a replay.
+        They cover `changes`, and let `restore` recognize a message that was written twice.
+        """
+        pass
     def __init__(self,
         *,
         changes: typing.Optional[typing.Iterable[global___Change]] = ...,
@@ -301,9 +390,10 @@ class WriteRequest(google.protobuf.message.Message):
         all_or_nothing: builtins.bool = ...,
         return_schema: builtins.bool = ...,
         if_last_sequence: typing.Optional[builtins.int] = ...,
+        messages: typing.Optional[typing.Iterable[global___WriteMessage]] = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["_if_last_sequence",b"_if_last_sequence","if_last_sequence",b"if_last_sequence","part",b"part"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["_if_last_sequence",b"_if_last_sequence","all_or_nothing",b"all_or_nothing","changes",b"changes","if_last_sequence",b"if_last_sequence","part",b"part","probes",b"probes","producer_id",b"producer_id","return_schema",b"return_schema","sequence",b"sequence","wait_until_visible",b"wait_until_visible"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["_if_last_sequence",b"_if_last_sequence","all_or_nothing",b"all_or_nothing","changes",b"changes","if_last_sequence",b"if_last_sequence","messages",b"messages","part",b"part","probes",b"probes","producer_id",b"producer_id","return_schema",b"return_schema","sequence",b"sequence","wait_until_visible",b"wait_until_visible"]) -> None: ...
     def WhichOneof(self, oneof_group: typing_extensions.Literal["_if_last_sequence",b"_if_last_sequence"]) -> typing.Optional[typing_extensions.Literal["if_last_sequence"]]: ...
 global___WriteRequest = WriteRequest
 
@@ -311,16 +401,19 @@ class ChangeError(google.protobuf.message.Message):
     DESCRIPTOR: google.protobuf.descriptor.Descriptor
     INDEX_FIELD_NUMBER: builtins.int
     MESSAGE_FIELD_NUMBER: builtins.int
+    KIND_FIELD_NUMBER: builtins.int
     index: builtins.int
     """In WriteRequest.changes."""
 
     message: typing.Text
+    kind: global___ChangeErrorKind.ValueType
     def __init__(self,
         *,
         index: builtins.int = ...,
         message: typing.Text = ...,
+        kind: global___ChangeErrorKind.ValueType = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["index",b"index","message",b"message"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["index",b"index","kind",b"kind","message",b"message"]) -> None: ...
 global___ChangeError = ChangeError
 
 class CatalogSchema(google.protobuf.message.Message):
@@ -343,6 +436,7 @@ class CatalogSchema(google.protobuf.message.Message):
     ATTRIBUTES_FIELD_NUMBER: builtins.int
     TAG_FIELDS_FIELD_NUMBER: builtins.int
     DERIVED_TAG_FIELDS_FIELD_NUMBER: builtins.int
+    SPACE_TAG_FIELDS_FIELD_NUMBER: builtins.int
     DECLARED_TAG_FIELDS_FIELD_NUMBER: builtins.int
     DEFAULT_TYPE_ATTRIBUTES_FIELD_NUMBER: builtins.int
     CLUSTER_ID_FIELD_NUMBER: builtins.int
@@ -356,7 +450,13 @@ class CatalogSchema(google.protobuf.message.Message):
     @property
     def tag_fields(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]: ...
     @property
-    def derived_tag_fields(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]: ...
+    def derived_tag_fields(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]:
+        """The fields whose tags can be written only with a vector."""
+        pass
+    @property
+    def space_tag_fields(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___DerivedTagFields]:
+        """Those of each active version."""
+        pass
     @property
     def declared_tag_fields(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]:
         """Those of the active version's `build --tag-field`."""
@@ -376,11 +476,12 @@ class CatalogSchema(google.protobuf.message.Message):
         attributes: typing.Optional[typing.Mapping[typing.Text, typing.Text]] = ...,
         tag_fields: typing.Optional[typing.Iterable[typing.Text]] = ...,
         derived_tag_fields: typing.Optional[typing.Iterable[typing.Text]] = ...,
+        space_tag_fields: typing.Optional[typing.Iterable[global___DerivedTagFields]] = ...,
         declared_tag_fields: typing.Optional[typing.Iterable[typing.Text]] = ...,
         default_type_attributes: typing.Optional[typing.Iterable[typing.Text]] = ...,
         cluster_id: typing.Text = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["attributes",b"attributes","cluster_id",b"cluster_id","declared_tag_fields",b"declared_tag_fields","default_type_attributes",b"default_type_attributes","derived_tag_fields",b"derived_tag_fields","id_type",b"id_type","tag_fields",b"tag_fields"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["attributes",b"attributes","cluster_id",b"cluster_id","declared_tag_fields",b"declared_tag_fields","default_type_attributes",b"default_type_attributes","derived_tag_fields",b"derived_tag_fields","id_type",b"id_type","space_tag_fields",b"space_tag_fields","tag_fields",b"tag_fields"]) -> None: ...
 global___CatalogSchema = CatalogSchema
 
 class WriteResponse(google.protobuf.message.Message):
@@ -389,11 +490,12 @@ class WriteResponse(google.protobuf.message.Message):
     LAST_SEQUENCE_FIELD_NUMBER: builtins.int
     ERRORS_FIELD_NUMBER: builtins.int
     SCHEMA_FIELD_NUMBER: builtins.int
+    SKIPPED_FIELD_NUMBER: builtins.int
     log_position: builtins.int
     """A search at this position or a later one includes the changes."""
 
     last_sequence: builtins.int
-    """The producer's highest durable sequence."""
+    """The producer's highest durable sequence, after its pending writes have ended."""
 
     @property
     def errors(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___ChangeError]:
@@ -401,13 +503,19 @@ class WriteResponse(google.protobuf.message.Message):
         pass
     @property
     def schema(self) -> global___CatalogSchema: ...
+    skipped: builtins.bool
+    """True if the request applied nothing, because of its `sequence` or `if_last_sequence`, and is
+    not known to repeat an applied one.
+    """
+
     def __init__(self,
         *,
         log_position: builtins.int = ...,
         last_sequence: builtins.int = ...,
         errors: typing.Optional[typing.Iterable[global___ChangeError]] = ...,
         schema: typing.Optional[global___CatalogSchema] = ...,
+        skipped: builtins.bool = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["schema",b"schema"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["errors",b"errors","last_sequence",b"last_sequence","log_position",b"log_position","schema",b"schema"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["errors",b"errors","last_sequence",b"last_sequence","log_position",b"log_position","schema",b"schema","skipped",b"skipped"]) -> None: ...
 global___WriteResponse = WriteResponse
