@@ -5,13 +5,45 @@
 #include "common/digest.h"
 
 namespace lockstep::change_log {
+namespace {
+
+std::string_view GetBody(const std::string& bytes) {
+  return std::string_view(bytes).substr(kEntryDigestBytes);
+}
+
+}  // namespace
+
+void Entry::ForEachChange(absl::FunctionRef<void(const v1::Change&)> visitor) const {
+  ChangeCursor cursor(*this);
+  while (const v1::Change* change = cursor.ReadNext()) visitor(*change);
+}
+
+absl::Status Entry::VisitChanges(absl::FunctionRef<absl::Status(const v1::Change&)> visitor) const {
+  ChangeCursor cursor(*this);
+  while (const v1::Change* change = cursor.ReadNext()) LOCKSTEP_RETURN_IF_ERROR(visitor(*change));
+  return absl::OkStatus();
+}
+
+ChangeCursor::ChangeCursor(const Entry& entry)
+    : values_(GetBody(entry.bytes), internal::LogEntry::kChangesFieldNumber) {}
+
+const v1::Change* ChangeCursor::ReadNext() {
+  const std::optional<std::string_view> value = values_.ReadValue();
+  if (!value) return nullptr;
+  // The digest has shown that these are the bytes which the leader serialized.
+  LOCKSTEP_CHECK(change_.ParseFromArray(value->data(), static_cast<int>(value->size())));
+  ++read_count_;
+  return &change_;
+}
 
 EntryPointer EncodeEntry(internal::LogEntry message) {
   std::string bytes(kEntryDigestBytes, '\0');
   message.AppendToString(&bytes);
-  std::ranges::copy(ComputeBinaryDigest(std::string_view(bytes).substr(kEntryDigestBytes)),
-                    bytes.begin());
-  return std::make_shared<Entry>(std::move(message), std::move(bytes));
+  std::ranges::copy(ComputeBinaryDigest(GetBody(bytes)), bytes.begin());
+  // Clearing the field would keep the memory of its elements.
+  google::protobuf::RepeatedPtrField<v1::Change> changes;
+  changes.Swap(message.mutable_changes());
+  return std::make_shared<Entry>(std::move(message), std::move(bytes), changes.size());
 }
 
 absl::StatusOr<EntryPointer> DecodeEntry(std::string bytes) {
@@ -20,11 +52,16 @@ absl::StatusOr<EntryPointer> DecodeEntry(std::string bytes) {
   if (entry->bytes.size() < kEntryDigestBytes) {
     return absl::DataLossError("the log entry is shorter than its digest");
   }
-  const std::string_view body = std::string_view(entry->bytes).substr(kEntryDigestBytes);
+  const std::string_view body = GetBody(entry->bytes);
   if (!std::ranges::equal(ComputeBinaryDigest(body), entry->GetDigest(), {}, {},
-                          [](char byte) { return static_cast<unsigned char>(byte); }) ||
-      !entry->message.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
+                          [](char byte) { return static_cast<unsigned char>(byte); })) {
     return absl::DataLossError("the log entry does not match its digest");
+  }
+  std::string header_bytes;
+  FieldCursor changes(body, internal::LogEntry::kChangesFieldNumber);
+  while (changes.ReadValue(&header_bytes)) ++entry->change_count;
+  if (!changes.IsAtEnd() || !entry->header.ParseFromString(header_bytes)) {
+    return absl::DataLossError("the log entry cannot be parsed");
   }
   return entry;
 }

@@ -8,6 +8,8 @@
 #include <string>
 #include <string_view>
 
+#include "absl/functional/function_ref.h"
+#include "change_log/field_cursor.h"
 #include "common/status.h"
 #include "lockstep/internal/change_log.pb.h"
 
@@ -17,16 +19,39 @@ inline constexpr size_t kEntryDigestBytes = 32;
 // Of one atomic write.
 inline constexpr size_t kMaxWriteBytes = 1 << 30;
 
-// Immutable.
+// Its changes stay serialized, since a parsed change takes up to 30 times the memory. Immutable.
 struct Entry {
-  internal::LogEntry message;
-  // The SHA-256 digest of the serialized message, and then that.
+  // Every field except `changes`.
+  internal::LogEntry header;
+  // The SHA-256 digest of the whole serialized LogEntry, and then that.
   std::string bytes;
+  size_t change_count = 0;
 
-  uint64_t GetPosition() const { return message.point().position(); }
+  uint64_t GetPosition() const { return header.point().position(); }
   std::string_view GetDigest() const { return {bytes.data(), kEntryDigestBytes}; }
+
+  // Both parse one change at a time, in order. An error of `visitor` ends the call.
+  void ForEachChange(absl::FunctionRef<void(const v1::Change&)> visitor) const;
+  absl::Status VisitChanges(absl::FunctionRef<absl::Status(const v1::Change&)> visitor) const;
 };
 using EntryPointer = std::shared_ptr<const Entry>;
+
+// Parses the changes of an entry one at a time.
+class ChangeCursor {
+ public:
+  // `entry` must outlive the cursor.
+  explicit ChangeCursor(const Entry& entry);
+
+  // Returns null after the last change. The result is valid until the next call.
+  const v1::Change* ReadNext();
+  // Of the last result of ReadNext, in its entry.
+  size_t GetIndex() const { return read_count_ - 1; }
+
+ private:
+  FieldCursor values_;
+  v1::Change change_;
+  size_t read_count_ = 0;
+};
 
 EntryPointer EncodeEntry(internal::LogEntry message);
 // Fails with DATA_LOSS.

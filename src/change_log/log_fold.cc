@@ -9,7 +9,7 @@
 namespace lockstep::change_log {
 
 absl::Status AdvanceHistory(const Entry& entry, internal::LogHistory& history) {
-  const internal::LogEntry& message = entry.message;
+  const internal::LogEntry& message = entry.header;
   if (entry.GetPosition() != GetNextPosition(history) ||
       message.previous_digest() != history.end_digest()) {
     return absl::DataLossError(fmt::format("log entry {} does not follow entry {}",
@@ -44,12 +44,12 @@ LogFold::LogFold(const internal::LogCheckpoint& checkpoint) : state_(checkpoint.
 
 absl::Status LogFold::ApplyEntry(const Entry& entry) {
   LOCKSTEP_RETURN_IF_ERROR(AdvanceHistory(entry, *state_.mutable_history()));
-  const internal::LogEntry& message = entry.message;
+  const internal::LogEntry& message = entry.header;
   state_.set_time_ms(message.time_ms());
-  if (!message.changes().empty()) state_.set_change_position(entry.GetPosition());
-  for (const v1::Change& change : message.changes()) {
+  if (entry.change_count > 0) state_.set_change_position(entry.GetPosition());
+  entry.ForEachChange([this](const v1::Change& change) {
     RecordTagFields(change.has_put() ? change.put().tags() : change.update().add_tags());
-  }
+  });
   for (const auto& producer : message.producers()) RecordProducer(producer);
   const internal::LogCommands& commands = message.commands();
   if (!commands.table().empty()) {

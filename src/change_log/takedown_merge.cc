@@ -19,9 +19,8 @@ absl::StatusOr<BlockedIds> ReadLaterAdditions(const LogReader& log, uint64_t pos
                                               const std::set<uint64_t>& skipped_terms) {
   BlockedIds added;
   LOCKSTEP_RETURN_IF_ERROR(log.ReadEntries(position, [&](const EntryPointer& entry) {
-    if (skipped_terms.contains(entry->message.point().term())) return absl::OkStatus();
-    for (const auto& takedown : entry->message.commands().takedowns())
-      added.ApplyTakedown(takedown);
+    if (skipped_terms.contains(entry->header.point().term())) return absl::OkStatus();
+    for (const auto& takedown : entry->header.commands().takedowns()) added.ApplyTakedown(takedown);
     return absl::OkStatus();
   }));
   return added;
@@ -43,9 +42,11 @@ absl::StatusOr<internal::Takedown> MergeTakedowns(TaskScheduler& scheduler, cons
   const uint64_t start_position =
       later_checkpoint == checkpoints.begin() ? 0 : *std::prev(later_checkpoint);
   std::atomic<bool> has_store_failed = false;
-  const ObjectSource source = [&](const std::string& key) {
-    absl::StatusOr<std::string> bytes = store.ReadObject(key);
-    if (!bytes.ok() && !absl::IsNotFound(bytes.status())) has_store_failed = true;
+  const ObjectSource source = [&](const std::string& key, uint64_t max_size_bytes) {
+    absl::StatusOr<std::string> bytes = store.ReadObject(key, max_size_bytes);
+    if (!bytes.ok() && !absl::IsNotFound(bytes.status()) && !absl::IsOutOfRange(bytes.status())) {
+      has_store_failed = true;
+    }
     return bytes;
   };
   const auto find_removed_ids = [&]() -> absl::StatusOr<BlockedIds> {

@@ -18,7 +18,7 @@ void LogDispatcher::ResetLog(const internal::LogHistory& history) {
 }
 
 void LogDispatcher::ApplyEntry(const change_log::EntryPointer& entry) {
-  const auto& takedowns = entry->message.commands().takedowns();
+  const auto& takedowns = entry->header.commands().takedowns();
   for (const internal::Takedown& takedown : takedowns) {
     blocklist_ = blocklist_->ApplyTakedown(takedown, entry->GetPosition());
   }

@@ -92,9 +92,9 @@ SimulatedCluster::SimulatedCluster(const ClusterShape& cluster_shape, uint64_t s
                                                                          std::string_view bytes) {
     if (!key.starts_with(prefix)) return;
     const change_log::EntryPointer entry = change_log::DecodeEntry(std::string(bytes)).value();
-    scheduler.TraceEvent("the store has entry {}", entry->message.point().ShortDebugString());
-    checker.RecordViolation(writes.RecordStoredEntry(entry->message));
-    checker.RecordLoggedTable(entry->message.commands().table());
+    scheduler.TraceEvent("the store has entry {}", entry->header.point().ShortDebugString());
+    checker.RecordViolation(writes.RecordStoredEntry(entry->header));
+    checker.RecordLoggedTable(entry->header.commands().table());
   };
   etcd.GetKeys().AddListener(cluster::kRouterKeyPrefix, [this](const cluster::EtcdEntry*) {
     scheduler.ScheduleEvent({}, [this] {

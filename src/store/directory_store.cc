@@ -62,7 +62,12 @@ class DirectoryStore final : public Store {
   }
 
   absl::StatusOr<std::vector<ObjectInfo>> ListObjects(const std::string& prefix) override {
-    LOCKSTEP_ASSIGN_OR_RETURN(std::vector<ObjectInfo> files, ListFiles(prefix));
+    return ListObjectsAfter(prefix, "");
+  }
+
+  absl::StatusOr<std::vector<ObjectInfo>> ListObjectsAfter(const std::string& prefix,
+                                                           const std::string& start_key) override {
+    LOCKSTEP_ASSIGN_OR_RETURN(std::vector<ObjectInfo> files, ListFiles(prefix, start_key));
     std::erase_if(files, [](const ObjectInfo& file) { return IsTemporaryFile(file.key); });
     return files;
   }
@@ -97,7 +102,8 @@ class DirectoryStore final : public Store {
     return absl::OkStatus();
   }
 
-  absl::StatusOr<std::vector<ObjectInfo>> ListFiles(const std::string& prefix) {
+  absl::StatusOr<std::vector<ObjectInfo>> ListFiles(const std::string& prefix,
+                                                    const std::string& start_key = "") {
     std::vector<ObjectInfo> objects;
     const std::filesystem::path directory = root_ / prefix;
     std::error_code error;
@@ -105,8 +111,9 @@ class DirectoryStore final : public Store {
          !error && entry != end; entry.increment(error)) {
       std::error_code type_error;
       if (entry->is_directory(type_error)) continue;
-      absl::StatusOr<ObjectInfo> object =
-          GetObjectInfo(prefix + entry->path().lexically_relative(directory).string());
+      const std::string key = prefix + entry->path().native().substr(directory.native().size());
+      if (key <= start_key) continue;
+      absl::StatusOr<ObjectInfo> object = GetObjectInfo(key);
       if (absl::IsNotFound(object.status())) continue;
       LOCKSTEP_ASSIGN_OR_RETURN(objects.emplace_back(), std::move(object));
     }

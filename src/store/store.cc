@@ -21,6 +21,13 @@ absl::StatusOr<std::unique_ptr<Store>> OpenStore(const std::string& uri, Duratio
   return OpenDirectoryStore(uri);
 }
 
+absl::StatusOr<std::vector<ObjectInfo>> Store::ListObjectsAfter(const std::string& prefix,
+                                                                const std::string& start_key) {
+  LOCKSTEP_ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects, ListObjects(prefix));
+  std::erase_if(objects, [&](const ObjectInfo& object) { return object.key <= start_key; });
+  return objects;
+}
+
 absl::StatusOr<std::string> ReadWholeObject(Store& store, const std::string& key,
                                             uint64_t max_size_bytes) {
   std::string bytes;

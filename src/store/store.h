@@ -74,6 +74,11 @@ class Store {
   // Returns the objects below `prefix`, which ends in "/", ordered by key.
   virtual absl::StatusOr<std::vector<ObjectInfo>> ListObjects(const std::string& prefix) = 0;
 
+  // ListObjects without the keys up to `start_key`, which is empty or directly below `prefix`. The
+  // omitted keys cost far less than listed ones.
+  virtual absl::StatusOr<std::vector<ObjectInfo>> ListObjectsAfter(const std::string& prefix,
+                                                                   const std::string& start_key);
+
   // Succeeds if the key is absent.
   virtual absl::Status DeleteObject(const std::string& key) = 0;
 

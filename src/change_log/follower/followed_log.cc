@@ -61,8 +61,8 @@ absl::Status FollowedLog::AppendEntries(std::span<const EntryPointer> entries) {
   const internal::LogHistory history = tail_.GetHistory();
   absl::Status status;
   for (const EntryPointer& entry : entries) {
-    if (ContainsPoint(history, entry->message.point())) continue;
-    status = tail_.AppendEntry(*entry);
+    if (ContainsPoint(history, entry->header.point())) continue;
+    status = tail_.AppendEntry(entry);
     if (!status.ok()) break;
     subscriber_.ApplyEntry(entry);
   }

@@ -43,7 +43,7 @@ class TreeLogFollower final : public LogFollower {
         scheduler_(options_.scheduler),
         store_(scheduler_, options_.store, options_.cluster_name),
         mirror_(scheduler_, options_.local_store, options_.cluster_name),
-        tail_(scheduler_, mirror_.MakeSource()),
+        tail_(scheduler_, mirror_.GetStore()),
         log_(scheduler_, tail_, subscriber, [this] { return mirror_.GetSizeBytes(); }) {
     tasks_.push_back(
         scheduler_.StartTask("log-mirror", std::bind_front(&TreeLogFollower::RunMirror, this)));
@@ -115,11 +115,11 @@ class TreeLogFollower final : public LogFollower {
   // The store, and then nodes.
   std::vector<ObjectSource> ListRemoteSources() {
     std::vector<ObjectSource> sources = {store_.MakeSource()};
-    sources.emplace_back([this](const std::string& key) {
+    sources.emplace_back([this](const std::string& key, uint64_t max_size_bytes) {
       absl::StatusOr<std::string> bytes = absl::NotFoundError("no node has it");
       for (const std::string& address : GetSources().nodes) {
-        bytes = MakeObjectSource(Connect(address), stop_source_.get_token())(key);
-        if (bytes.ok()) break;
+        bytes = MakeObjectSource(Connect(address), stop_source_.get_token())(key, max_size_bytes);
+        if (bytes.ok() || absl::IsOutOfRange(bytes.status())) break;
       }
       return bytes;
     });
@@ -144,11 +144,11 @@ class TreeLogFollower final : public LogFollower {
     for (bool is_last = false; !is_last;) {
       // The last pass saves what is in memory.
       is_last = stop_token.stop_requested();
-      std::vector<ObjectSource> sources = {std::bind_front(&LogTail::ReadObject, &tail_)};
+      std::vector<ObjectSource> sources = {mirror_.GetStore().MakeSource()};
       if (!is_last) std::ranges::move(ListRemoteSources(), std::back_inserter(sources));
       const internal::LogHistory history = tail_.GetHistory();
-      const absl::Status status =
-          mirror_.SaveEntries(history, sources, is_last ? std::stop_token() : stop_token);
+      const absl::Status status = mirror_.SaveEntries(history, sources, tail_.MakeCache(),
+                                                      is_last ? std::stop_token() : stop_token);
       if (ContainsPoint(tail_.GetHistory(), history.end())) {
         tail_.SetBackedRange(mirror_.GetCheckpointPosition(), mirror_.GetEnd().position());
       }

@@ -24,10 +24,10 @@ LogReader LogMirror::LoadCopy() {
 
 absl::Status LogMirror::SaveEntries(const internal::LogHistory& history,
                                     const std::vector<ObjectSource>& sources,
-                                    const std::stop_token& stop_token) {
+                                    const EntryCache& cache, const std::stop_token& stop_token) {
   if (history.end().position() == 0) return absl::OkStatus();
   if (!is_valid_ || !ContainsPoint(history, GetEnd())) LOCKSTEP_RETURN_IF_ERROR(DeleteCopy());
-  const LogReader reader(scheduler_, sources, history, history.checkpoint_position());
+  const LogReader reader(scheduler_, sources, history, history.checkpoint_position(), cache);
   while (GetEnd().position() < history.end().position() && !stop_token.stop_requested()) {
     const uint64_t position = GetNextPosition(history, GetEnd().position());
     const bool is_in_checkpoint = position <= history.checkpoint_position();
@@ -44,7 +44,7 @@ absl::Status LogMirror::SaveEntries(const internal::LogHistory& history,
       continue;
     }
     LOCKSTEP_RETURN_IF_ERROR(store_.PutObject(GetEntryKey(position), (*entry)->bytes));
-    SetEnd((*entry)->message.point());
+    SetEnd((*entry)->header.point());
     size_bytes_ += (*entry)->bytes.size();
   }
   return absl::OkStatus();

@@ -21,15 +21,15 @@ class LogMirror {
   LogReader LoadCopy();
   // The next SaveEntries starts from nothing.
   void DiscardCopy() { is_valid_ = false; }
-  // Makes the copy that of `history`, whose objects `sources` have.
+  // Makes the copy that of `history`, whose objects `cache` or `sources` have.
   absl::Status SaveEntries(const internal::LogHistory& history,
-                           const std::vector<ObjectSource>& sources,
+                           const std::vector<ObjectSource>& sources, const EntryCache& cache,
                            const std::stop_token& stop_token);
   // Replaces saved entries by the reader's checkpoint, if that is newer and they reach it. That can
   // take long, and SaveEntries continues meanwhile.
   absl::Status ReplaceEntries(const LogReader& reader);
 
-  ObjectSource MakeSource() const { return store_.MakeSource(); }
+  const LogStore& GetStore() const { return store_; }
   uint64_t GetCheckpointPosition() const { return checkpoint_position_; }
   internal::LogPoint GetEnd() const;
   uint64_t GetSizeBytes() const { return size_bytes_; }

@@ -38,12 +38,11 @@ void LogTail::ResetHistory(internal::LogHistory history) {
   changed_->NotifyAll();
 }
 
-absl::Status LogTail::AppendEntry(const Entry& entry) {
-  auto bytes = std::make_shared<const std::string>(entry.bytes);
+absl::Status LogTail::AppendEntry(const EntryPointer& entry) {
   const absl::MutexLock lock(&mutex_);
-  LOCKSTEP_RETURN_IF_ERROR(AdvanceHistory(entry, history_));
-  entry_bytes_ += bytes->size();
-  entries_.emplace(entry.GetPosition(), std::move(bytes));
+  LOCKSTEP_RETURN_IF_ERROR(AdvanceHistory(*entry, history_));
+  entry_bytes_ += entry->bytes.size();
+  entries_.emplace(entry->GetPosition(), entry);
   DropOldEntries();
   changed_->NotifyAll();
   return absl::OkStatus();
@@ -69,7 +68,7 @@ void LogTail::DropOldEntries() {
                  : entries_.size() == 1 || entry_bytes_ <= kMaxUnsavedBytes) {
       return;
     }
-    entry_bytes_ -= entries_.begin()->second->size();
+    entry_bytes_ -= entries_.begin()->second->bytes.size();
     entries_.erase(entries_.begin());
   }
 }
@@ -97,33 +96,46 @@ void LogTail::WaitForChange(const internal::LogPoint& end, TimePoint deadline,
 }
 
 LogReader LogTail::MakeReader(uint64_t position, std::vector<ObjectSource> fallbacks) const {
-  fallbacks.insert(fallbacks.begin(), std::bind_front(&LogTail::ReadObject, this));
+  fallbacks.insert(fallbacks.begin(), backing_.MakeSource());
   const absl::MutexLock lock(&mutex_);
   return {scheduler_, std::move(fallbacks), history_,
-          HasEntriesAfter(position) && position > 0 ? 0 : GetCheckpointPosition()};
+          HasEntriesAfter(position) && position > 0 ? 0 : GetCheckpointPosition(), MakeCache()};
 }
 
-absl::StatusOr<std::string> LogTail::ReadObject(const std::string& key) const {
-  std::shared_ptr<const std::string> bytes;
-  if (uint64_t position = 0; key.starts_with(kEntryPrefix) &&
-                             absl::SimpleAtoi(key.substr(kEntryPrefix.size()), &position)) {
-    const absl::MutexLock lock(&mutex_);
-    if (const auto entry = entries_.find(position); entry != entries_.end()) bytes = entry->second;
+EntryPointer LogTail::FindEntry(uint64_t position) const {
+  const absl::MutexLock lock(&mutex_);
+  const auto entry = entries_.find(position);
+  return entry == entries_.end() ? nullptr : entry->second;
+}
+
+absl::StatusOr<internal::ReadLogResponse> LogTail::ReadObject(
+    const internal::ReadLogRequest& request) const {
+  const std::string& key = request.object_key();
+  if (!IsLogKey(key))
+    return absl::InvalidArgumentError("object_key is not a key of the change log");
+  const store::ByteRange range = {request.object_offset(), request.max_object_bytes() > 0
+                                                               ? request.max_object_bytes()
+                                                               : kMaxObjectBytes};
+  internal::ReadLogResponse response;
+  uint64_t position = 0;
+  const bool is_entry =
+      key.starts_with(kEntryPrefix) && absl::SimpleAtoi(key.substr(kEntryPrefix.size()), &position);
+  if (const EntryPointer entry = is_entry ? FindEntry(position) : nullptr) {
+    response.set_object(
+        entry->bytes.substr(std::min(range.offset, entry->bytes.size()), range.size_bytes));
+    response.set_object_size_bytes(entry->bytes.size());
+    return response;
   }
-  if (bytes) return *bytes;
-  return backing_(key);
+  LOCKSTEP_ASSIGN_OR_RETURN(auto stored, backing_.ReadObjectRange(key, range));
+  response.set_object(std::move(stored.first));
+  response.set_object_size_bytes(stored.second);
+  return response;
 }
 
 absl::StatusOr<internal::ReadLogResponse> LogTail::ReadLog(
     const internal::ReadLogRequest& request, const std::stop_token& stop_token) const {
+  if (!request.object_key().empty()) return ReadObject(request);
   internal::ReadLogResponse response;
-  if (!request.object_key().empty()) {
-    if (!IsLogKey(request.object_key())) {
-      return absl::InvalidArgumentError("object_key is not a key of the change log");
-    }
-    LOCKSTEP_ASSIGN_OR_RETURN(*response.mutable_object(), ReadObject(request.object_key()));
-    return response;
-  }
   const TimePoint start_time = scheduler_.GetTime();
   const uint64_t position = request.after().position();
   {
@@ -146,9 +158,9 @@ absl::StatusOr<internal::ReadLogResponse> LogTail::ReadLog(
   if (holds_start && !request.omits_entries() && HasEntriesAfter(position)) {
     size_t size_bytes = 0;
     for (auto entry = entries_.upper_bound(position); entry != entries_.end(); ++entry) {
-      size_bytes += entry->second->size();
+      size_bytes += entry->second->bytes.size();
       if (size_bytes > kMaxResponseBytes) break;
-      response.add_entries(*entry->second);
+      response.add_entries(entry->second->bytes);
       sent_position = entry->first;
     }
   }

@@ -8,7 +8,7 @@
 
 #include "absl/synchronization/mutex.h"
 #include "change_log/follower/log_follower.h"
-#include "change_log/storage/log_reader.h"
+#include "change_log/storage/log_store.h"
 
 namespace lockstep::change_log {
 
@@ -18,13 +18,13 @@ class LogTail {
  public:
   // `backing` has the objects that are not in memory. `is_leader`, if set, returns whether the last
   // entry is the end of the log at this moment.
-  LogTail(TaskScheduler& scheduler, ObjectSource backing, std::function<bool()> is_leader = nullptr)
+  LogTail(TaskScheduler& scheduler, LogStore backing, std::function<bool()> is_leader = nullptr)
       : scheduler_(scheduler), backing_(std::move(backing)), is_leader_(std::move(is_leader)) {}
 
   // Drops the entries and the confirmation.
   void ResetHistory(internal::LogHistory history);
   // Fails like AdvanceHistory.
-  absl::Status AppendEntry(const Entry& entry);
+  absl::Status AppendEntry(const EntryPointer& entry);
   // `backing` has this checkpoint and the entries from there to `saved_position`.
   void SetBackedRange(uint64_t checkpoint_position, uint64_t saved_position);
   // Unset while the process has not caught up.
@@ -37,27 +37,30 @@ class LogTail {
   // Returns a reader of the current history that tries memory, `backing` and then `fallbacks`. It
   // needs no checkpoint for the changes after `position` if those are in memory.
   LogReader MakeReader(uint64_t position, std::vector<ObjectSource> fallbacks = {}) const;
-  // Tries memory and then `backing`.
-  absl::StatusOr<std::string> ReadObject(const std::string& key) const;
+  // Returns the entries in memory. The tail must outlive the result.
+  EntryCache MakeCache() const { return std::bind_front(&LogTail::FindEntry, this); }
 
   absl::StatusOr<internal::ReadLogResponse> ReadLog(const internal::ReadLogRequest& request,
                                                     const std::stop_token& stop_token) const;
 
  private:
+  EntryPointer FindEntry(uint64_t position) const;
+  absl::StatusOr<internal::ReadLogResponse> ReadObject(
+      const internal::ReadLogRequest& request) const;
   // Returns whether memory has every entry after `position`.
   bool HasEntriesAfter(uint64_t position) const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   uint64_t GetCheckpointPosition() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   void DropOldEntries() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   TaskScheduler& scheduler_;
-  const ObjectSource backing_;
+  const LogStore backing_;
   const std::function<bool()> is_leader_;
 
   mutable absl::Mutex mutex_;
   const std::unique_ptr<TaskCondition> changed_ = scheduler_.CreateCondition();
   internal::LogHistory history_ ABSL_GUARDED_BY(mutex_);
-  // By position, in their stored form, which is several times smaller than the message.
-  std::map<uint64_t, std::shared_ptr<const std::string>> entries_ ABSL_GUARDED_BY(mutex_);
+  // By position.
+  std::map<uint64_t, EntryPointer> entries_ ABSL_GUARDED_BY(mutex_);
   uint64_t entry_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t checkpoint_position_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t saved_position_ ABSL_GUARDED_BY(mutex_) = 0;

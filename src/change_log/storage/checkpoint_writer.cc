@@ -1,11 +1,10 @@
 #include "change_log/storage/checkpoint_writer.h"
 
 #include <algorithm>
-#include <ranges>
-#include <span>
+#include <set>
 
 #include "change_log/change_values.h"
-#include "change_log/compaction.h"
+#include "change_log/storage/run_merger.h"
 
 namespace lockstep::change_log {
 namespace {
@@ -14,51 +13,44 @@ constexpr size_t kPartBytes = 4 << 20;
 constexpr int kPartIdCount = 100'000;
 // A run is merged into a newer one that has at least 1 / kRunSizeRatio of its size.
 constexpr uint64_t kRunSizeRatio = 2;
+// A temporary run has small parts, because a merge holds two of each of its runs.
+constexpr size_t kTemporaryPartBytes = 512 << 10;
+constexpr size_t kMaxTemporaryRunCount = 64;
 
-const std::string& GetRecordId(const internal::ChangeRecord& record) {
-  return GetChangeId(record.change());
-}
-
-// Iterates over the records of a run.
-struct RunCursor {
-  internal::CheckpointRun run;
-  int next_part_index = 0;
-  internal::ChangeRecords part;
-  int record_index = 0;
-
-  bool HasRecord() const { return record_index < part.records_size(); }
-  internal::ChangeRecord& GetRecord() { return *part.mutable_records(record_index); }
-
-  absl::Status LoadPartIfExhausted(const LogReader& reader) {
-    if (HasRecord() || next_part_index == run.parts_size()) return absl::OkStatus();
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        part, reader.ReadRecords({run.last_position(), run.parts(next_part_index++)}));
-    record_index = 0;
-    return absl::OkStatus();
+// Serialized records, to be put into the order of a run.
+class RecordBuffer {
+ public:
+  void AddRecord(const internal::ChangeRecords& single_record) {
+    const size_t offset = bytes_.size();
+    single_record.AppendToString(&bytes_);
+    const std::string& id = GetChangeId(single_record.records(0).change());
+    keys_.push_back({id, offset, bytes_.size() - offset});
+    memory_bytes_ += keys_.back().size_bytes + sizeof(Key) + id.size();
   }
-};
 
-// Returns the changes after the reader's checkpoint, in the order of a run.
-absl::StatusOr<internal::ChangeRecords> ReadNewRecords(const LogReader& reader) {
-  internal::ChangeRecords changes;
-  const auto add_record = [&](uint64_t position, int64_t time_ms, const v1::Change& change) {
-    internal::ChangeRecord& record = *changes.add_records();
-    record.set_position(position);
-    record.set_time_ms(time_ms);
-    *record.mutable_change() = change;
-    return absl::OkStatus();
+  uint64_t GetMemoryBytes() const { return memory_bytes_; }
+
+  // Empties the buffer, and returns a serialized ChangeRecords.
+  std::string TakeSortedRecords() {
+    std::ranges::stable_sort(keys_, {}, &Key::id);
+    std::string sorted;
+    sorted.reserve(bytes_.size());
+    for (const Key& key : keys_) sorted.append(bytes_, key.offset, key.size_bytes);
+    *this = {};
+    return sorted;
+  }
+
+ private:
+  struct Key {
+    std::string id;
+    size_t offset = 0;
+    size_t size_bytes = 0;
   };
-  LOCKSTEP_RETURN_IF_ERROR(
-      reader.ReplayChanges(reader.GetCheckpointPosition(), add_record).status());
-  // Comparing through the records would miss the cache four times per id.
-  std::vector<std::pair<std::string, internal::ChangeRecord*>> keys;
-  keys.reserve(changes.records_size());
-  for (internal::ChangeRecord& record : *changes.mutable_records())
-    keys.emplace_back(GetRecordId(record), &record);
-  std::ranges::stable_sort(keys, {}, [](const auto& key) -> const auto& { return key.first; });
-  std::ranges::copy(std::views::values(keys), changes.mutable_records()->pointer_begin());
-  return changes;
-}
+
+  std::string bytes_;
+  std::vector<Key> keys_;
+  uint64_t memory_bytes_ = 0;
+};
 
 absl::StatusOr<internal::BlobReference> PutPart(const LogStore& store, uint64_t position,
                                                 const std::string& bytes) {
@@ -67,45 +59,104 @@ absl::StatusOr<internal::BlobReference> PutPart(const LogStore& store, uint64_t 
   return part.blob;
 }
 
-// `cursors` are ordered from the oldest run to the newest.
-absl::StatusOr<internal::CheckpointRun> MergeRuns(std::span<RunCursor> cursors,
-                                                  const LogReader& reader, const LogStore& store,
-                                                  const std::stop_token& stop_token) {
-  const internal::LogHistory& history = reader.GetHistory();
-  internal::CheckpointRun run;
-  run.set_last_position(history.end().position());
-  // Serialized ChangeRecords concatenate.
-  std::string part_bytes;
-  std::vector<internal::ChangeRecord> records;
-  internal::ChangeRecords item;
-  while (true) {
-    if (stop_token.stop_requested()) return absl::CancelledError("the log writer is stopping");
-    std::optional<std::string> id;
-    for (RunCursor& cursor : cursors) {
-      LOCKSTEP_RETURN_IF_ERROR(cursor.LoadPartIfExhausted(reader));
-      if (cursor.HasRecord() && (!id || GetRecordId(cursor.GetRecord()) < *id)) {
-        id = GetRecordId(cursor.GetRecord());
-      }
-    }
-    if (part_bytes.size() >= kPartBytes || (!id && !part_bytes.empty())) {
-      LOCKSTEP_ASSIGN_OR_RETURN(*run.add_parts(), PutPart(store, run.last_position(), part_bytes));
-      part_bytes.clear();
-    }
-    if (!id) return run;
-    records.clear();
-    for (RunCursor& cursor : cursors) {
-      for (; cursor.HasRecord() && GetRecordId(cursor.GetRecord()) == *id; ++cursor.record_index) {
-        if (cursor.GetRecord().position() > history.truncated_position()) {
-          records.push_back(std::move(cursor.GetRecord()));
-        }
-      }
-    }
-    CompactRecords(records);
-    item.clear_records();
-    for (internal::ChangeRecord& record : records) *item.add_records() = std::move(record);
-    item.AppendToString(&part_bytes);
-  }
+uint64_t GetRunBytes(const internal::CheckpointRun& run) {
+  uint64_t size_bytes = 0;
+  for (const internal::BlobReference& part : run.parts()) size_bytes += part.size_bytes();
+  return size_bytes;
 }
+
+// Writes the run of one checkpoint, by an external sort whose temporary runs are in the store.
+class RunWriter {
+ public:
+  RunWriter(const LogReader& reader, const LogStore& store, const std::stop_token& stop_token)
+      : reader_(reader), store_(store), stop_token_(stop_token) {}
+
+  // Adds the changes after the reader's checkpoint to `runs`, which are those of that checkpoint.
+  absl::Status AddNewChanges(google::protobuf::RepeatedPtrField<internal::CheckpointRun>& runs,
+                             uint64_t buffer_bytes) {
+    RecordBuffer buffer;
+    std::vector<internal::CheckpointRun> inputs;
+    internal::ChangeRecords single_record;
+    internal::ChangeRecord& record = *single_record.add_records();
+    const auto add_record = [&](uint64_t position, int64_t time_ms, const v1::Change& change) {
+      record.set_position(position);
+      record.set_time_ms(time_ms);
+      *record.mutable_change() = change;
+      buffer.AddRecord(single_record);
+      if (buffer.GetMemoryBytes() < buffer_bytes) return absl::OkStatus();
+      std::vector<internal::CheckpointRun> merged_inputs;
+      if (inputs.size() == kMaxTemporaryRunCount) merged_inputs.swap(inputs);
+      LOCKSTEP_ASSIGN_OR_RETURN(
+          inputs.emplace_back(),
+          WriteRun(merged_inputs, buffer.TakeSortedRecords(), /*is_temporary=*/true));
+      return absl::OkStatus();
+    };
+    LOCKSTEP_RETURN_IF_ERROR(
+        reader_.ReplayChanges(reader_.GetCheckpointPosition(), add_record).status());
+    std::string newest_part = buffer.TakeSortedRecords();
+    uint64_t merged_bytes = newest_part.size();
+    for (const internal::CheckpointRun& input : inputs) merged_bytes += GetRunBytes(input);
+    while (!runs.empty() && GetRunBytes(*runs.rbegin()) <= kRunSizeRatio * merged_bytes) {
+      merged_bytes += GetRunBytes(*runs.rbegin());
+      inputs.insert(inputs.begin(), *runs.rbegin());
+      runs.RemoveLast();
+    }
+    LOCKSTEP_ASSIGN_OR_RETURN(auto run,
+                              WriteRun(inputs, std::move(newest_part), /*is_temporary=*/false));
+    if (!run.parts().empty()) *runs.Add() = std::move(run);
+    return absl::OkStatus();
+  }
+
+  // gc deletes those that remain after an error.
+  void DeleteTemporaryParts() {
+    for (const std::string& key : temporary_keys_) {
+      if (stop_token_.stop_requested() || !store_.DeleteObject(key).ok()) return;
+    }
+  }
+
+ private:
+  absl::StatusOr<internal::CheckpointRun> WriteRun(
+      const std::vector<internal::CheckpointRun>& inputs, std::string newest_part,
+      bool is_temporary) {
+    internal::CheckpointRun run;
+    run.set_last_position(reader_.GetHistory().end().position());
+    // Serialized ChangeRecords concatenate.
+    std::string part_bytes;
+    const auto flush_part = [&] {
+      LOCKSTEP_ASSIGN_OR_RETURN(const internal::BlobReference blob,
+                                PutPart(store_, run.last_position(), part_bytes));
+      *run.add_parts() = blob;
+      part_bytes.clear();
+      const std::string key = PartReference{run.last_position(), blob}.GetKey();
+      // A final part may equal a temporary one.
+      if (is_temporary) {
+        temporary_keys_.insert(key);
+      } else {
+        temporary_keys_.erase(key);
+      }
+      return absl::OkStatus();
+    };
+    internal::ChangeRecords item;
+    const auto append_item = [&](std::vector<internal::ChangeRecord>& records) {
+      if (stop_token_.stop_requested()) return absl::CancelledError("the log writer is stopping");
+      item.clear_records();
+      for (internal::ChangeRecord& record : records) *item.add_records() = std::move(record);
+      item.AppendToString(&part_bytes);
+      const bool is_full = part_bytes.size() >= (is_temporary ? kTemporaryPartBytes : kPartBytes);
+      return is_full ? flush_part() : absl::OkStatus();
+    };
+    LOCKSTEP_RETURN_IF_ERROR(
+        MergeRuns(reader_.GetScheduler(), std::bind_front(&LogReader::ReadPart, &reader_), inputs,
+                  std::move(newest_part), reader_.GetHistory().truncated_position(), append_item));
+    if (!part_bytes.empty()) LOCKSTEP_RETURN_IF_ERROR(flush_part());
+    return run;
+  }
+
+  const LogReader& reader_;
+  const LogStore& store_;
+  const std::stop_token& stop_token_;
+  std::set<std::string> temporary_keys_;
+};
 
 absl::Status WriteBlocklist(const LogReader& reader, const LogStore& store,
                             internal::LogCheckpoint& checkpoint) {
@@ -126,34 +177,23 @@ absl::Status WriteBlocklist(const LogReader& reader, const LogStore& store,
   return absl::OkStatus();
 }
 
-uint64_t GetRunBytes(const internal::CheckpointRun& run) {
-  uint64_t size_bytes = 0;
-  for (const internal::BlobReference& part : run.parts()) size_bytes += part.size_bytes();
-  return size_bytes;
-}
-
 }  // namespace
 
 absl::StatusOr<internal::LogCheckpoint> WriteCheckpoint(internal::LogCheckpoint checkpoint,
                                                         const internal::LogCheckpoint& previous,
                                                         const LogReader& reader,
                                                         const LogStore& store,
-                                                        const std::stop_token& stop_token) {
+                                                        const std::stop_token& stop_token,
+                                                        uint64_t buffer_bytes) {
   const internal::LogHistory& history = reader.GetHistory();
   auto& runs = *checkpoint.mutable_runs();
   for (const internal::CheckpointRun& run : previous.runs()) {
     if (run.last_position() > history.truncated_position()) *runs.Add() = run;
   }
-  std::vector<RunCursor> cursors(1);
-  LOCKSTEP_ASSIGN_OR_RETURN(cursors[0].part, ReadNewRecords(reader));
-  uint64_t merged_bytes = cursors[0].part.ByteSizeLong();
-  while (!runs.empty() && GetRunBytes(*runs.rbegin()) <= kRunSizeRatio * merged_bytes) {
-    merged_bytes += GetRunBytes(*runs.rbegin());
-    cursors.insert(cursors.begin(), RunCursor{*runs.rbegin()});
-    runs.RemoveLast();
-  }
-  LOCKSTEP_ASSIGN_OR_RETURN(auto run, MergeRuns(cursors, reader, store, stop_token));
-  if (!run.parts().empty()) *runs.Add() = std::move(run);
+  RunWriter run_writer(reader, store, stop_token);
+  const absl::Status status = run_writer.AddNewChanges(runs, buffer_bytes);
+  run_writer.DeleteTemporaryParts();
+  LOCKSTEP_RETURN_IF_ERROR(status);
 
   if (history.takedown_position() > reader.GetCheckpointPosition()) {
     LOCKSTEP_RETURN_IF_ERROR(WriteBlocklist(reader, store, checkpoint));

@@ -1,25 +1,16 @@
 #include "change_log/storage/log_reader.h"
 
 #include "change_log/history.h"
+#include "change_log/storage/entry_prefetcher.h"
+#include "change_log/storage/run_merger.h"
 #include "common/digest.h"
 
 namespace lockstep::change_log {
 namespace {
 
-constexpr uint64_t kConcurrentReadCount = 32;
 constexpr size_t kHexDigestBytes = 64;
 
 }  // namespace
-
-ObjectSource MakeObjectSource(std::shared_ptr<LogSource> source, std::stop_token stop_token) {
-  return [source = std::move(source), stop_token = std::move(stop_token)](
-             const std::string& key) -> absl::StatusOr<std::string> {
-    internal::ReadLogRequest request;
-    request.set_object_key(key);
-    LOCKSTEP_ASSIGN_OR_RETURN(auto response, source->ReadLog(request, stop_token));
-    return std::move(*response.mutable_object());
-  };
-}
 
 std::string EncodeCheckpoint(const internal::LogCheckpoint& checkpoint) {
   const std::string body = checkpoint.SerializeAsString();
@@ -36,78 +27,56 @@ absl::StatusOr<internal::LogCheckpoint> DecodeCheckpoint(std::string_view bytes)
   return checkpoint;
 }
 
-absl::Status ReadEntriesConcurrently(
-    TaskScheduler& scheduler, const ObjectSource& source,
-    const std::function<const internal::LogHistory&()>& get_history, uint64_t position,
-    uint64_t last_position,
-    const std::function<absl::Status(uint64_t position, absl::StatusOr<EntryPointer>)>& visitor) {
-  while (GetNextPosition(get_history(), position) <= last_position) {
-    const uint64_t start = GetNextPosition(get_history(), position);
-    std::vector<absl::StatusOr<std::string>> objects(
-        std::min(kConcurrentReadCount, last_position - start + 1));
-    std::vector<std::unique_ptr<Task>> tasks;
-    for (size_t i = 1; i < objects.size(); ++i) {
-      tasks.push_back(scheduler.StartTask("log-read", [&, i](const std::stop_token&) {
-        objects[i] = source(GetEntryKey(start + i));
-      }));
-    }
-    objects[0] = source(GetEntryKey(start));
-    tasks.clear();
-    for (size_t i = 0; i < objects.size() && GetNextPosition(get_history(), position) == start + i;
-         ++i) {
-      position = start + i;
-      LOCKSTEP_RETURN_IF_ERROR(visitor(
-          position, objects[i].ok() ? DecodeEntry(*std::move(objects[i])) : objects[i].status()));
-    }
-  }
-  return absl::OkStatus();
+bool LogReader::IsEntryOfLog(const Entry& entry, uint64_t position) const {
+  return entry.GetPosition() == position && ContainsPoint(history_, entry.header.point());
 }
 
-bool LogReader::IsEntryOfLog(const Entry& entry, uint64_t position) const {
-  return entry.GetPosition() == position && ContainsPoint(history_, entry.message.point());
+EntryPointer LogReader::FindCachedEntry(uint64_t position) const {
+  EntryPointer entry = cache_ ? cache_(position) : nullptr;
+  return entry != nullptr && IsEntryOfLog(*entry, position) ? entry : nullptr;
 }
 
 absl::Status LogReader::ReadEntryRange(uint64_t position, uint64_t last_position,
                                        const EntryVisitor& visitor) const {
-  const auto read_any_copy = [this](const std::string& key) -> absl::StatusOr<std::string> {
-    std::string content;
-    LOCKSTEP_RETURN_IF_ERROR(ReadObject(key, [&](std::string bytes) {
-      content = std::move(bytes);
-      return absl::OkStatus();
-    }));
-    return content;
-  };
-  return ReadEntriesConcurrently(
-      scheduler_, read_any_copy, std::bind_front(&LogReader::GetHistory, this), position,
-      last_position, [&](uint64_t entry_position, absl::StatusOr<EntryPointer> entry) {
-        if (entry.ok() ? !IsEntryOfLog(**entry, entry_position)
-                       : absl::IsDataLoss(entry.status())) {
-          entry = ReadEntry(entry_position);
-        }
-        return entry.ok() ? visitor(*entry) : entry.status();
-      });
+  EntryPrefetcher prefetcher(scheduler_, std::bind_front(&LogReader::ReadEntry, this),
+                             last_position);
+  while ((position = GetNextPosition(history_, position)) <= last_position) {
+    EntryPointer entry = FindCachedEntry(position);
+    if (entry == nullptr) {
+      LOCKSTEP_ASSIGN_OR_RETURN(entry, prefetcher.ReadEntry(position));
+    }
+    LOCKSTEP_RETURN_IF_ERROR(visitor(entry));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status LogReader::ReadObject(const std::string& key,
-                                   const std::function<absl::Status(std::string)>& accept) const {
+                                   const std::function<absl::Status(std::string)>& accept,
+                                   uint64_t max_size_bytes) const {
   absl::Status error = absl::NotFoundError("it is missing");
   for (const ObjectSource& source : sources_) {
-    absl::StatusOr<std::string> bytes = source(key);
+    absl::StatusOr<std::string> bytes = source(key, max_size_bytes);
     absl::Status status = bytes.ok() ? accept(*std::move(bytes)) : bytes.status();
-    if (status.ok()) return status;
+    if (status.ok() || absl::IsOutOfRange(status)) return status;
     if (!absl::IsNotFound(status)) error = std::move(status);
   }
   // Another process may still have it, or a newer checkpoint may have replaced it.
   return absl::UnavailableError(fmt::format("cannot read {} of the change log: {}", key, error));
 }
 
-absl::StatusOr<EntryPointer> LogReader::ReadEntry(uint64_t position) const {
-  EntryPointer entry;
-  LOCKSTEP_RETURN_IF_ERROR(ReadObject(GetEntryKey(position), [&](std::string bytes) {
-    LOCKSTEP_ASSIGN_OR_RETURN(entry, DecodeEntry(std::move(bytes)));
-    return IsEntryOfLog(*entry, position) ? absl::OkStatus()
-                                          : absl::DataLossError("another entry has its position");
-  }));
+absl::StatusOr<EntryPointer> LogReader::ReadEntry(uint64_t position,
+                                                  uint64_t max_size_bytes) const {
+  EntryPointer entry = FindCachedEntry(position);
+  if (entry != nullptr) return entry;
+  LOCKSTEP_RETURN_IF_ERROR(ReadObject(
+      GetEntryKey(position),
+      [&](std::string bytes) {
+        LOCKSTEP_ASSIGN_OR_RETURN(entry, DecodeEntry(std::move(bytes)));
+        return IsEntryOfLog(*entry, position)
+                   ? absl::OkStatus()
+                   : absl::DataLossError("another entry has its position");
+      },
+      max_size_bytes));
   return entry;
 }
 
@@ -140,13 +109,6 @@ absl::StatusOr<std::string> LogReader::ReadPart(const PartReference& part) const
   return content;
 }
 
-absl::StatusOr<internal::ChangeRecords> LogReader::ReadRecords(const PartReference& part) const {
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes, ReadPart(part));
-  internal::ChangeRecords records;
-  if (records.ParseFromString(bytes)) return records;
-  return absl::DataLossError(fmt::format("{} holds no changes", part.GetKey()));
-}
-
 absl::StatusOr<ReplayResult> LogReader::ReplayChanges(uint64_t position,
                                                       const ChangeVisitor& visitor) const {
   if (position < checkpoint_position_) {
@@ -156,32 +118,25 @@ absl::StatusOr<ReplayResult> LogReader::ReplayChanges(uint64_t position,
       return absl::FailedPreconditionError(fmt::format(
           "the log starts after position {}, so it lacks the changes after {}", start, position));
     }
-    std::vector<PartReference> parts;
+    std::vector<internal::CheckpointRun> runs;
     for (const internal::CheckpointRun& run : checkpoint.runs()) {
-      if (run.last_position() <= position) continue;
-      for (const auto& blob : run.parts()) parts.push_back({run.last_position(), blob});
+      if (run.last_position() > position) runs.push_back(run);
     }
-    // Each part is read and parsed while the one before it is visited.
-    absl::StatusOr<internal::ChangeRecords> next = internal::ChangeRecords();
-    for (size_t index = 0; index <= parts.size(); ++index) {
-      LOCKSTEP_RETURN_IF_ERROR(next.status());
-      internal::ChangeRecords part;
-      part.Swap(&*next);
-      const auto read_next = [&](const std::stop_token&) { next = ReadRecords(parts[index]); };
-      const auto task =
-          index < parts.size() ? scheduler_.StartTask("log-read", read_next) : nullptr;
-      for (const internal::ChangeRecord& record : part.records()) {
-        if (record.position() <= position) continue;
+    const auto visit_item = [&](const std::vector<internal::ChangeRecord>& records) {
+      for (const internal::ChangeRecord& record : records) {
         LOCKSTEP_RETURN_IF_ERROR(visitor(record.position(), record.time_ms(), record.change()));
       }
-    }
+      return absl::OkStatus();
+    };
+    LOCKSTEP_RETURN_IF_ERROR(MergeRuns(scheduler_, std::bind_front(&LogReader::ReadPart, this),
+                                       runs,
+                                       /*newest_part=*/"", position, visit_item));
     position = checkpoint_position_;
   }
   LOCKSTEP_RETURN_IF_ERROR(ReadEntries(position, [&](const EntryPointer& entry) {
-    for (const v1::Change& change : entry->message.changes()) {
-      LOCKSTEP_RETURN_IF_ERROR(visitor(entry->GetPosition(), entry->message.time_ms(), change));
-    }
-    return absl::OkStatus();
+    return entry->VisitChanges([&](const v1::Change& change) {
+      return visitor(entry->GetPosition(), entry->header.time_ms(), change);
+    });
   }));
   return ReplayResult{history_.end(), std::min(position, history_.end().position())};
 }
@@ -204,7 +159,7 @@ absl::Status LogReader::ReadTakedowns(uint64_t position, const TakedownVisitor& 
     position = checkpoint_position_;
   }
   return ReadEntryRange(position, last_position, [&](const EntryPointer& entry) {
-    for (const auto& takedown : entry->message.commands().takedowns()) visitor(takedown);
+    for (const auto& takedown : entry->header.commands().takedowns()) visitor(takedown);
     return absl::OkStatus();
   });
 }

@@ -7,12 +7,11 @@
 
 #include "absl/strings/numbers.h"
 #include "change_log/history.h"
+#include "change_log/storage/entry_prefetcher.h"
 
 namespace lockstep::change_log {
 namespace {
 
-// The limit of protobuf.
-constexpr uint64_t kMaxObjectBytes = (uint64_t{1} << 31) - 1;
 // Shorter than every entry, and long enough for a ranged read of its digest.
 constexpr std::string_view kFence = "a leader's term started here...\n";
 static_assert(kFence.size() == kEntryDigestBytes);
@@ -24,11 +23,45 @@ absl::Status RemoveLogObject(store::Store& store, const std::string& key, bool s
                      : store.DeleteObject(key);
 }
 
-absl::StatusOr<std::string> LogStore::ReadObject(const std::string& key) const {
-  absl::StatusOr<std::string> bytes =
-      store::ReadWholeObject(store_, prefix_ + key, kMaxObjectBytes);
-  if (bytes.ok() && *bytes == kFence) return absl::NotFoundError(key + " has been collected");
+absl::StatusOr<std::string> LogStore::ReadObject(const std::string& key,
+                                                 uint64_t max_size_bytes) const {
+  std::string bytes;
+  uint64_t limit_bytes = std::min(max_size_bytes, kObjectRangeBytes);
+  const auto append_chunk = [&](std::string_view chunk) {
+    if (bytes.size() + chunk.size() > limit_bytes) return MakeObjectSizeError(key, limit_bytes);
+    bytes.append(chunk);
+    return absl::OkStatus();
+  };
+  absl::Status status = store_.ReadObject(prefix_ + key, {}, append_chunk);
+  if (absl::IsOutOfRange(status) && limit_bytes < max_size_bytes) {
+    // A string that grows by doubling would need up to three times the size.
+    LOCKSTEP_ASSIGN_OR_RETURN(const store::ObjectInfo object, store_.GetObjectInfo(prefix_ + key));
+    limit_bytes = max_size_bytes;
+    bytes.reserve(std::min(object.size_bytes, limit_bytes));
+    status = store_.ReadObject(prefix_ + key, {.offset = bytes.size()}, append_chunk);
+  }
+  LOCKSTEP_RETURN_IF_ERROR(status);
+  if (bytes == kFence) return absl::NotFoundError(key + " has been collected");
   return bytes;
+}
+
+absl::StatusOr<std::pair<std::string, uint64_t>> LogStore::ReadObjectRange(
+    const std::string& key, store::ByteRange range) const {
+  if (range.offset == 0) {
+    absl::StatusOr<std::string> whole = ReadObject(key, range.size_bytes);
+    if (!absl::IsOutOfRange(whole.status())) {
+      LOCKSTEP_RETURN_IF_ERROR(whole.status());
+      const uint64_t size_bytes = whole->size();
+      return std::pair(*std::move(whole), size_bytes);
+    }
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const store::ObjectInfo object, store_.GetObjectInfo(prefix_ + key));
+  std::string bytes;
+  LOCKSTEP_RETURN_IF_ERROR(store_.ReadObject(prefix_ + key, range, [&](std::string_view chunk) {
+    bytes.append(chunk);
+    return absl::OkStatus();
+  }));
+  return std::pair(std::move(bytes), object.size_bytes);
 }
 
 absl::Status LogStore::PutObject(const std::string& key, std::string_view bytes,
@@ -80,15 +113,31 @@ absl::StatusOr<StoredLog> LogStore::LoadLog() const {
   log.fold = LogFold(log.checkpoint);
   // A listing can cover days of entries, but only it shows those beyond a gap.
   LOCKSTEP_ASSIGN_OR_RETURN(const auto positions, ListPositions(kEntryPrefix));
-  const absl::Status status = ReadEntriesConcurrently(
-      scheduler_, MakeSource(), std::bind_front(&LogFold::GetHistory, &log.fold),
-      log.fold.GetPosition(), positions.empty() ? 0 : positions.back(),
-      [&](uint64_t /*position*/, const absl::StatusOr<EntryPointer>& entry) {
-        return entry.ok() ? log.fold.ApplyEntry(**entry) : entry.status();
-      });
+  const uint64_t last_position = positions.empty() ? 0 : positions.back();
+  const auto read_entry = [this](uint64_t position,
+                                 uint64_t max_size_bytes) -> absl::StatusOr<EntryPointer> {
+    LOCKSTEP_ASSIGN_OR_RETURN(std::string bytes, ReadObject(GetEntryKey(position), max_size_bytes));
+    return DecodeEntry(std::move(bytes));
+  };
+  EntryPrefetcher prefetcher(scheduler_, read_entry, last_position);
+  absl::Status status;
+  while (status.ok() && GetNextPosition(log.fold.GetHistory()) <= last_position) {
+    const auto entry = prefetcher.ReadEntry(GetNextPosition(log.fold.GetHistory()));
+    status = entry.ok() ? log.fold.ApplyEntry(**entry) : entry.status();
+  }
   LOCKSTEP_RETURN_IF_ERROR(
       record_damage(GetEntryKey(GetNextPosition(log.fold.GetHistory())), status));
   return log;
+}
+
+absl::StatusOr<std::string> LogStore::ReadEntryDigest(uint64_t position) const {
+  std::string digest;
+  LOCKSTEP_RETURN_IF_ERROR(store_.ReadObject(prefix_ + GetEntryKey(position),
+                                             {0, kEntryDigestBytes}, [&](std::string_view chunk) {
+                                               digest.append(chunk);
+                                               return absl::OkStatus();
+                                             }));
+  return digest;
 }
 
 absl::StatusOr<bool> LogStore::HoldsEnd(const internal::LogHistory& history) const {
@@ -97,14 +146,9 @@ absl::StatusOr<bool> LogStore::HoldsEnd(const internal::LogHistory& history) con
     LOCKSTEP_ASSIGN_OR_RETURN(const auto checkpoints, ListPositions(kCheckpointPrefix));
     return checkpoints.empty();
   }
-  std::string digest;
-  absl::Status status = store_.ReadObject(prefix_ + GetEntryKey(position), {0, kEntryDigestBytes},
-                                          [&](std::string_view chunk) {
-                                            digest.append(chunk);
-                                            return absl::OkStatus();
-                                          });
-  if (status.ok()) return digest == history.end_digest();
-  if (!absl::IsNotFound(status)) return status;
+  const absl::StatusOr<std::string> digest = ReadEntryDigest(position);
+  if (digest.ok()) return *digest == history.end_digest();
+  if (!absl::IsNotFound(digest.status())) return digest.status();
   // A copied checkpoint may lack its last entry. gc deletes a checkpoint before the later entries.
   const absl::StatusOr<std::string> bytes = ReadObject(GetCheckpointKey(position));
   if (absl::IsNotFound(bytes.status())) return false;
@@ -118,10 +162,9 @@ absl::Status LogStore::PutEntry(const Entry& entry) const {
   if (const absl::Status status = PutObject(key, entry.bytes, store::PutMode::kIfAbsent);
       absl::IsAlreadyExists(status)) {
     // An earlier attempt may have succeeded without a response.
-    const absl::StatusOr<std::string> stored =
-        store::ReadWholeObject(store_, prefix_ + key, kMaxObjectBytes);
-    if (!stored.ok()) return absl::UnavailableError(stored.status().message());
-    if (*stored != entry.bytes) {
+    const absl::StatusOr<std::string> digest = ReadEntryDigest(entry.GetPosition());
+    if (!digest.ok()) return absl::UnavailableError(digest.status().message());
+    if (*digest != entry.GetDigest()) {
       return absl::AbortedError(
           fmt::format("another leader has appended log entry {}", entry.GetPosition()));
     }

@@ -37,7 +37,11 @@ class LogStore {
       : scheduler_(scheduler), store_(store), prefix_(GetClusterPrefix(cluster_name)) {}
 
   const std::string& GetPrefix() const { return prefix_; }
-  absl::StatusOr<std::string> ReadObject(const std::string& key) const;
+  absl::StatusOr<std::string> ReadObject(const std::string& key,
+                                         uint64_t max_size_bytes = kMaxObjectBytes) const;
+  // Returns the bytes of `range`, and the size of the whole object.
+  absl::StatusOr<std::pair<std::string, uint64_t>> ReadObjectRange(const std::string& key,
+                                                                   store::ByteRange range) const;
   // The store must outlive the result.
   ObjectSource MakeSource() const { return std::bind_front(&LogStore::ReadObject, *this); }
   absl::Status PutObject(const std::string& key, std::string_view bytes,
@@ -80,6 +84,8 @@ class LogStore {
       const internal::LogCheckpoint& checkpoint) const;
 
  private:
+  // Returns the first bytes of the entry or the fence at `position`.
+  absl::StatusOr<std::string> ReadEntryDigest(uint64_t position) const;
   absl::Status PutEntry(const Entry& entry) const;
 
   TaskScheduler& scheduler_;

@@ -66,7 +66,7 @@ absl::Status TestSubscriber::LoadBlocklist(const internal::LogHistory& history,
 void TestSubscriber::ApplyEntry(const EntryPointer& entry) {
   const absl::MutexLock lock(&mutex_);
   EXPECT_EQ(AdvanceHistory(*entry, history_), absl::OkStatus());
-  for (const auto& takedown : entry->message.commands().takedowns()) {
+  for (const auto& takedown : entry->header.commands().takedowns()) {
     blocked_.ApplyTakedown(takedown);
   }
 }

@@ -7,7 +7,7 @@
 
 #include "change_log/follower/log_tail.h"
 #include "change_log/history.h"
-#include "change_log/storage/checkpoint_writer.h"
+#include "change_log/storage/checkpoint_loop.h"
 #include "change_log/writer/entry_builder.h"
 #include "change_log/writer/write_assembler.h"
 #include "common/backoff.h"
@@ -47,14 +47,16 @@ std::optional<uint64_t> FindOldestCondition(const ValidatedWrite& write) {
   return oldest;
 }
 
-class StoreLogWriter final : public LogWriter {
+class StoreLogWriter final : public LogWriter, public CheckpointedLog {
  public:
   explicit StoreLogWriter(LogWriterOptions options)
       : options_(std::move(options)),
         scheduler_(options_.scheduler),
         store_(scheduler_, options_.store, options_.cluster_name),
-        tail_(scheduler_, store_.MakeSource(), std::bind_front(&StoreLogWriter::IsEndKnown, this)) {
-  }
+        tail_(scheduler_, store_, std::bind_front(&StoreLogWriter::IsEndKnown, this)) {}
+
+  // The loop makes virtual calls, which must end before the base classes are destroyed.
+  ~StoreLogWriter() override { checkpoint_loop_.Stop(); }
 
   absl::Status Start() {
     LOCKSTEP_ASSIGN_OR_RETURN(StoredLog log, store_.LoadLog());
@@ -69,10 +71,7 @@ class StoreLogWriter final : public LogWriter {
     }
     commit_task_ =
         scheduler_.StartTask("log-commit", std::bind_front(&StoreLogWriter::RunCommits, this));
-    checkpoint_task_ = scheduler_.StartTask(
-        "log-checkpoint", [this, checkpoint = std::move(log.checkpoint)](const auto& stop_token) {
-          RunCheckpoints(checkpoint, stop_token);
-        });
+    checkpoint_loop_.Start(std::move(log.checkpoint), tail_.GetHistory());
     return absl::OkStatus();
   }
 
@@ -85,6 +84,8 @@ class StoreLogWriter final : public LogWriter {
     const absl::MutexLock lock(&mutex_);
     return health_;
   }
+
+  absl::Status GetCheckpointDamage() const override { return checkpoint_loop_.GetDamage(); }
 
   absl::StatusOr<internal::LogPoint> AppendCommands(internal::LogCommands commands) override {
     return Append(std::make_shared<PendingAppend>(std::move(commands)));
@@ -278,7 +279,7 @@ class StoreLogWriter final : public LogWriter {
       std::optional<internal::LogEntry> message = TakeGroup(group, stop_token);
       const TimePoint start_time = scheduler_.GetTime();
       if (message) {
-        if (!CommitEntry(*EncodeEntry(*std::move(message)), stop_token)) return;
+        if (!CommitEntry(EncodeEntry(*std::move(message)), stop_token)) return;
       } else if (group.empty() && !stop_token.stop_requested()) {
         SetHealth(CheckIdleLog());
         continue;
@@ -360,8 +361,7 @@ class StoreLogWriter final : public LogWriter {
   }
 
   absl::Status CheckIdleLog() {
-    if (const HistoryPointer end = GetUncheckedEnd())
-      LOCKSTEP_RETURN_IF_ERROR(store_.CheckEnd(*end));
+    LOCKSTEP_RETURN_IF_ERROR(CheckStoredEntries());
     SetUncheckedEnd(nullptr);
     return store_.CheckEnd(tail_.GetHistory());
   }
@@ -379,7 +379,7 @@ class StoreLogWriter final : public LogWriter {
   }
 
   // Repeats the same bytes until the outcome is known, so that a term has one entry per position.
-  bool CommitEntry(const Entry& entry, const std::stop_token& stop_token) {
+  bool CommitEntry(const EntryPointer& entry, const std::stop_token& stop_token) {
     static prometheus::Histogram& duration =
         GetLatencyHistogram("lockstep_log_commit_seconds", "Time to store one log entry.");
     static prometheus::Counter& change_count =
@@ -387,25 +387,26 @@ class StoreLogWriter final : public LogWriter {
     const TimePoint start_time = scheduler_.GetTime();
     const auto history = std::make_shared<const internal::LogHistory>(tail_.GetHistory());
     for (Backoff backoff(20ms, 500ms);;) {
-      const absl::Status status = StoreEntry(entry, history);
+      const absl::Status status = StoreEntry(*entry, history);
       SetHealth(status);
       if (status.ok()) break;
       if (IsFinal(status) || !scheduler_.SleepFor(backoff.TakeDelay(), stop_token)) return false;
     }
     duration.Observe(ToSeconds(scheduler_.GetTime() - start_time));
-    change_count.Increment(entry.message.changes_size());
+    change_count.Increment(static_cast<double>(entry->change_count));
     // A follower's report of an entry that GetState lacks would look like a loss in the store.
     const absl::MutexLock lock(&mutex_);
     LOCKSTEP_CHECK(tail_.AppendEntry(entry).ok());
-    LOCKSTEP_CHECK(fold_.ApplyEntry(entry).ok());
+    LOCKSTEP_CHECK(fold_.ApplyEntry(*entry).ok());
     if (history->end().term() == term_) unchecked_end_ = history;
     if (vector_positions_) {
-      for (const v1::Change& change : entry.message.changes()) {
-        vector_positions_->RecordChange(entry.GetPosition(), change);
+      ChangeCursor changes(*entry);
+      while (const v1::Change* change = changes.ReadNext()) {
+        vector_positions_->RecordChange(entry->GetPosition(), *change);
       }
     }
-    bytes_since_checkpoint_ += entry.bytes.size();
-    tail_.SetBackedRange(checkpoint_position_, entry.GetPosition());
+    bytes_since_checkpoint_ += entry->bytes.size();
+    tail_.SetBackedRange(checkpoint_position_, entry->GetPosition());
     PublishState();
     return true;
   }
@@ -426,50 +427,34 @@ class StoreLogWriter final : public LogWriter {
     state_ = std::move(state);
   }
 
-  void RunCheckpoints(internal::LogCheckpoint previous, const std::stop_token& stop_token) {
-    while (std::optional<internal::LogCheckpoint> started = WaitForCheckpoint(stop_token)) {
-      const LogReader reader(scheduler_, {std::bind_front(&LogTail::ReadObject, &tail_)},
-                             started->state().history(),
-                             previous.state().history().end().position());
-      // Otherwise the checkpoint could hide a restore, and refer to parts that it has lost.
-      const HistoryPointer unchecked_end = GetUncheckedEnd();
-      const absl::Status status =
-          unchecked_end ? store_.CheckEnd(*unchecked_end) : absl::OkStatus();
-      auto checkpoint =
-          status.ok() ? WriteCheckpoint(*std::move(started), previous, reader, store_, stop_token)
-                      : status;
-      if (!checkpoint.ok()) {
-        if (stop_token.stop_requested()) return;
-        spdlog::warn("cannot write a checkpoint of the change log: {}", checkpoint.status());
-        GetCounter("lockstep_log_failed_checkpoints_total", "Checkpoints that were not written.")
-            .Increment();
-        scheduler_.SleepFor(5s, stop_token);
-        continue;
-      }
-      previous = *std::move(checkpoint);
-      internal::LogCommands commands;
-      commands.set_checkpoint_position(reader.GetHistory().end().position());
-      {
-        const absl::MutexLock lock(&mutex_);
-        checkpoint_position_ = commands.checkpoint_position();
-      }
-      // The next checkpoint is announced if this one is not.
-      Append(std::make_shared<PendingAppend>(std::move(commands)), stop_token).IgnoreError();
+  absl::Status CheckStoredEntries() override {
+    const HistoryPointer end = GetUncheckedEnd();
+    return end ? store_.CheckEnd(*end) : absl::OkStatus();
+  }
+
+  void AnnounceCheckpoint(uint64_t position, const std::stop_token& stop_token) override {
+    internal::LogCommands commands;
+    commands.set_checkpoint_position(position);
+    {
+      const absl::MutexLock lock(&mutex_);
+      checkpoint_position_ = position;
     }
+    // The next checkpoint is announced if this one is not.
+    Append(std::make_shared<PendingAppend>(std::move(commands)), stop_token).IgnoreError();
   }
 
   // A writer that has not appended writes no checkpoint, since its store may need a restore.
-  std::optional<internal::LogCheckpoint> WaitForCheckpoint(const std::stop_token& stop_token) {
+  std::optional<internal::LogCheckpoint> WaitForCheckpoint(
+      bool is_required, TimePoint deadline, const std::stop_token& stop_token) override {
     const absl::MutexLock lock(&mutex_);
-    changed_->WaitUntil(
-        mutex_, TimePoint::max(), stop_token, [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+    const bool is_due =
+        changed_->WaitUntil(mutex_, deadline, stop_token, [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
           return health_.ok() && fold_.GetHistory().end().term() == term_ &&
-                 (fold_.GetPosition() >= checkpoint_position_ + options_.checkpoint_entry_count ||
-                  bytes_since_checkpoint_ >= options_.checkpoint_bytes ||
-                  // A restore has lost the announced one.
-                  fold_.GetHistory().checkpoint_position() > checkpoint_position_);
+                 (is_required ||
+                  fold_.GetPosition() >= checkpoint_position_ + options_.checkpoint_entry_count ||
+                  bytes_since_checkpoint_ >= options_.checkpoint_bytes);
         });
-    if (stop_token.stop_requested()) return std::nullopt;
+    if (!is_due || stop_token.stop_requested()) return std::nullopt;
     bytes_since_checkpoint_ = 0;
     return fold_.StartCheckpoint();
   }
@@ -505,7 +490,8 @@ class StoreLogWriter final : public LogWriter {
   uint64_t bytes_since_checkpoint_ ABSL_GUARDED_BY(mutex_) = 0;
 
   std::unique_ptr<Task> commit_task_;
-  std::unique_ptr<Task> checkpoint_task_;
+  CheckpointLoop checkpoint_loop_{scheduler_, store_, *this, tail_.MakeCache(),
+                                  options_.list_copies};
 };
 
 }  // namespace

@@ -29,6 +29,8 @@ struct LogWriterOptions {
   // A checkpoint is written after this many entries, or bytes of entries.
   uint64_t checkpoint_entry_count = 500;
   uint64_t checkpoint_bytes = 64 << 20;
+  // If set, returns the processes that may have a copy of a damaged part of a checkpoint.
+  std::function<std::vector<std::shared_ptr<LogSource>>()> list_copies;
 };
 
 // What the leader validates writes against, besides the log's spaces and attributes.
@@ -60,6 +62,8 @@ class LogWriter : public LogSource {
   // final: ABORTED once another leader has appended, and DATA_LOSS once the store has lost an
   // entry.
   virtual absl::Status GetHealth() const = 0;
+  // DATA_LOSS while the store's checkpoint is known to be damaged, and nothing has replaced it.
+  virtual absl::Status GetCheckpointDamage() const = 0;
 
   // Returns the entry once it is durable. A full queue never refuses commands.
   virtual absl::StatusOr<internal::LogPoint> AppendCommands(internal::LogCommands commands) = 0;

@@ -28,14 +28,14 @@ absl::Status CatchUp::ReplayChanges(const ReplayFunction& replay) {
 
 void CatchUp::ApplyEntries(const std::vector<change_log::EntryPointer>& entries) {
   for (const change_log::EntryPointer& entry : entries) {
-    if (entry->GetPosition() > replay_end_.position()) replicas_.ApplyEntry(entry->message);
+    if (entry->GetPosition() > replay_end_.position()) replicas_.ApplyEntry(*entry);
   }
 }
 
 void ChangeApplier::ApplyEntry(const change_log::EntryPointer& entry, TimePoint now) {
-  const internal::LogPoint& point = entry->message.point();
+  const internal::LogPoint& point = entry->header.point();
   LOCKSTEP_CHECK(point.position() > GetEnd().position());
-  replicas_.ApplyEntry(entry->message);
+  replicas_.ApplyEntry(*entry);
   recent_ends_.push_back({GetEnd().position(), now});
   if (window_.history.term_starts().empty() || point.term() != GetEnd().term()) {
     *window_.history.add_term_starts() = point;

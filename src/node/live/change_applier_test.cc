@@ -170,7 +170,8 @@ TEST_F(ChangeApplierTest, SkipKeepsTheOldEndAndHasNoStateInBetween) {
   ApplyChanges({FormatPut(1, "a", 1)});
   log_.AppendEntry({FormatPut(1, "a", 2)});
   const change_log::EntryPointer last_entry = log_.AppendEntry({FormatPut(1, "a", 3)});
-  applier_.BeginSkip(log_.GetHistory()).value().ApplyChange(3, 0, last_entry->message.changes(0));
+  change_log::ChangeCursor changes(*last_entry);
+  applier_.BeginSkip(log_.GetHistory()).value().ApplyChange(3, 0, *changes.ReadNext());
   applier_.FinishSkip(log_.GetHistory(), now_);
   applier_.ExpirePositions(now_, kNoPinnedPosition);
   LogWindow window = applier_.GetWindow();

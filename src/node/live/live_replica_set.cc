@@ -30,10 +30,10 @@ void LiveReplicaSet::ApplyChange(uint64_t position, int64_t time_ms, const v1::C
   }
 }
 
-void LiveReplicaSet::ApplyEntry(const internal::LogEntry& entry) {
-  for (const v1::Change& change : entry.changes()) {
-    ApplyChange(entry.point().position(), entry.time_ms(), change);
-  }
+void LiveReplicaSet::ApplyEntry(const change_log::Entry& entry) {
+  entry.ForEachChange([&](const v1::Change& change) {
+    ApplyChange(entry.GetPosition(), entry.header.time_ms(), change);
+  });
   for (const auto& [key, replica] : replicas_) replica->CommitChanges();
 }
 

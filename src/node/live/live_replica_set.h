@@ -5,7 +5,7 @@
 #include <utility>
 #include <vector>
 
-#include "lockstep/internal/change_log.pb.h"
+#include "change_log/entry.h"
 #include "node/live/live_replica.h"
 
 namespace lockstep::node {
@@ -25,7 +25,7 @@ class LiveReplicaSet {
   // The change stays uncommitted.
   void ApplyChange(uint64_t position, int64_t time_ms, const v1::Change& change);
   // Applies and commits the changes of `entry`.
-  void ApplyEntry(const internal::LogEntry& entry);
+  void ApplyEntry(const change_log::Entry& entry);
 
  private:
   // The replicas of versions with one id type and one shard count.

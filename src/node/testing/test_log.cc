@@ -28,9 +28,10 @@ absl::StatusOr<change_log::ReplayResult> TestLog::ReplayChanges(
     uint64_t position, const change_log::ChangeVisitor& visitor) const {
   const absl::MutexLock lock(&mutex_);
   for (size_t index = position; index < entries_.size(); ++index) {
-    for (const v1::Change& change : entries_[index]->message.changes()) {
-      LOCKSTEP_RETURN_IF_ERROR(visitor(index + 1, entries_[index]->message.time_ms(), change));
-    }
+    const change_log::Entry& entry = *entries_[index];
+    LOCKSTEP_RETURN_IF_ERROR(entry.VisitChanges([&](const v1::Change& change) {
+      return visitor(index + 1, entry.header.time_ms(), change);
+    }));
   }
   return change_log::ReplayResult{.end = history_.end()};
 }

@@ -53,7 +53,7 @@ class SimulatedMember::Consumer final : public cluster::LogConsumer {
     if (incarnation_.IsAlive()) member_.ResetLog();
   }
   void ApplyEntry(const change_log::EntryPointer& entry) override {
-    if (incarnation_.IsAlive()) member_.ApplyEntry(entry->message);
+    if (incarnation_.IsAlive()) member_.ApplyEntry(*entry);
   }
   void UpdateLogStatus(const change_log::FollowerStatusPointer& status) override {
     if (!incarnation_.IsAlive()) return;

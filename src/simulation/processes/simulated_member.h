@@ -54,7 +54,7 @@ class SimulatedMember : public Process {
   virtual std::string SerializeReport() = 0;
   // The calls of a change_log::LogSubscriber. The last one may block.
   virtual void ResetLog() {}
-  virtual void ApplyEntry(const internal::LogEntry& /*entry*/) {}
+  virtual void ApplyEntry(const change_log::Entry& /*entry*/) {}
   virtual void HandleLogStatus(change_log::LogFollower& follower, Incarnation& incarnation) = 0;
 
   // Schedules SerializeReport.

@@ -105,10 +105,11 @@ std::string SimulatedNode::SerializeReport() {
   return report.SerializeAsString();
 }
 
-void SimulatedNode::ApplyEntry(const internal::LogEntry& entry) {
-  if (!applied_position_ || entry.point().position() <= *applied_position_) return;
-  LOCKSTEP_CHECK(entry.point().position() == ++*applied_position_);
-  for (const v1::Change& change : entry.changes()) items_.ApplyChange(*applied_position_, change);
+void SimulatedNode::ApplyEntry(const change_log::Entry& entry) {
+  if (!applied_position_ || entry.GetPosition() <= *applied_position_) return;
+  LOCKSTEP_CHECK(entry.GetPosition() == ++*applied_position_);
+  entry.ForEachChange(
+      [&](const v1::Change& change) { items_.ApplyChange(*applied_position_, change); });
 }
 
 void SimulatedNode::HandleLogStatus(change_log::LogFollower& follower, Incarnation& incarnation) {

@@ -48,7 +48,7 @@ class SimulatedNode final : public SimulatedMember {
   void ApplyTable() override;
   std::string SerializeReport() override;
   void ResetLog() override { applied_position_.reset(); }
-  void ApplyEntry(const internal::LogEntry& entry) override;
+  void ApplyEntry(const change_log::Entry& entry) override;
   void HandleLogStatus(change_log::LogFollower& follower, Incarnation& incarnation) override;
   void ReplayLog(change_log::LogFollower& follower, const Incarnation& incarnation);
   bool CanAnswer() const;

@@ -157,7 +157,12 @@ class S3Store final : public Store {
   }
 
   absl::StatusOr<std::vector<ObjectInfo>> ListObjects(const std::string& prefix) override {
-    return ListFirstObjects(prefix, std::numeric_limits<size_t>::max());
+    return ListObjectsAfter(prefix, "");
+  }
+
+  absl::StatusOr<std::vector<ObjectInfo>> ListObjectsAfter(const std::string& prefix,
+                                                           const std::string& start_key) override {
+    return ListFirstObjects(prefix, std::numeric_limits<size_t>::max(), start_key);
   }
 
   absl::Status DeleteObject(const std::string& key) override {
@@ -275,11 +280,13 @@ class S3Store final : public Store {
 
   // A page may have fewer keys than requested, or none, and still not be the last.
   absl::StatusOr<std::vector<ObjectInfo>> ListFirstObjects(const std::string& prefix,
-                                                           size_t max_count) {
+                                                           size_t max_count,
+                                                           const std::string& start_key = "") {
     S3Request request{.method = "GET",
                       .query = {{"list-type", "2"},
                                 {"max-keys", std::to_string(std::min(max_count, kMaxPageKeyCount))},
                                 {"prefix", prefix_ + prefix}}};
+    if (!start_key.empty()) request.query["start-after"] = prefix_ + start_key;
     std::vector<ObjectInfo> objects;
     while (objects.size() < max_count) {
       LOCKSTEP_ASSIGN_OR_RETURN(const S3Response response,
@@ -294,6 +301,7 @@ class S3Store final : public Store {
       }
       if (!page.child("IsTruncated").text().as_bool()) break;
       request.query["continuation-token"] = page.child_value("NextContinuationToken");
+      request.query.erase("start-after");
       if (request.query["continuation-token"].empty()) {
         return absl::UnavailableError(fmt::format("a truncated listing of {} has no token", uri_));
       }

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "change_log/storage/log_store.h"
+
+namespace lockstep::change_log {
+
+// What a CheckpointLoop needs from the writer of the log.
+class CheckpointedLog {
+ public:
+  virtual ~CheckpointedLog() = default;
+
+  // Returns the result of LogFold::StartCheckpoint once a checkpoint is due, or nothing at
+  // `deadline`. With `is_required`, one is due whatever the number of new entries.
+  virtual std::optional<internal::LogCheckpoint> WaitForCheckpoint(
+      bool is_required, TimePoint deadline, const std::stop_token& stop_token) = 0;
+  // Fails if the store may have lost an entry that the writer has appended.
+  virtual absl::Status CheckStoredEntries() = 0;
+  virtual void AnnounceCheckpoint(uint64_t position, const std::stop_token& stop_token) = 0;
+};
+
+// The leader's task that writes checkpoints. The references must outlive it.
+class CheckpointLoop {
+ public:
+  using CopyLister = std::function<std::vector<std::shared_ptr<LogSource>>()>;
+
+  // `list_copies` may be null.
+  CheckpointLoop(TaskScheduler& scheduler, const LogStore& store, CheckpointedLog& log,
+                 EntryCache cache, CopyLister list_copies)
+      : scheduler_(scheduler),
+        store_(store),
+        log_(log),
+        cache_(std::move(cache)),
+        list_copies_(std::move(list_copies)) {}
+
+  // The log has `history`, and starts at `checkpoint`.
+  void Start(internal::LogCheckpoint checkpoint, const internal::LogHistory& history);
+  void Stop() { task_.reset(); }
+
+  // See LogWriter::GetCheckpointDamage. Thread-safe.
+  absl::Status GetDamage() const;
+
+ private:
+  void RunLoop(const std::stop_token& stop_token);
+  absl::Status WriteNextCheckpoint(internal::LogCheckpoint started,
+                                   const std::stop_token& stop_token);
+
+  TaskScheduler& scheduler_;
+  const LogStore& store_;
+  CheckpointedLog& log_;
+  const EntryCache cache_;
+  const CopyLister list_copies_;
+  // The base of the next checkpoint.
+  internal::LogCheckpoint previous_;
+  // The log has announced a checkpoint that the store lacks.
+  bool is_required_ = false;
+
+  mutable absl::Mutex mutex_;
+  absl::Status damage_ ABSL_GUARDED_BY(mutex_);
+
+  std::unique_ptr<Task> task_;
+};
+
+}  // namespace lockstep::change_log
