@@ -132,7 +132,11 @@ class NodeRole final : public Node {
               : "the node has not caught up with the change log");
     }
     if (!table->active_versions().empty() && !manager_.HasCaughtUp()) {
-      return absl::UnavailableError("the node is loading its replicas of the versions in use");
+      return absl::UnavailableError(
+          manager_.HasLostReplica()
+              ? "the node has lost replicas because their changes exceed its index memory limit; "
+                "raise --index-memory-limit, or roll out a newer export"
+              : "the node is loading its replicas of the versions in use");
     }
     const internal::NodeEntry* entry = cluster::FindNode(*table, server_.name);
     if (!table->active_versions().empty() && (entry == nullptr || entry->is_joining())) {

@@ -90,6 +90,7 @@ void NodeReporter::PublishReport(internal::NodeReport report) {
   report.MergeFrom(identity_);
   report.set_busy_thread_count(busy_thread_count_);
   report.set_resident_set_bytes(GetResidentSetBytes());
+  report.set_memory_headroom_bytes(headroom_sampler_.SampleBytes(Clock::now()));
   if (!throttle_.AdmitReport(report, *member_.GetTable(), Clock::now())) return;
   member_.PublishReport(cluster::kNodeKeyPrefix, report.SerializeAsString());
   UpdateGauges(report);

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "cluster/membership/member.h"
+#include "common/headroom_sampler.h"
 #include "lockstep/internal/reports.pb.h"
 #include "node/core/batch_costs.h"
 #include "node/core/report_throttle.h"
@@ -26,6 +27,7 @@ class NodeReporter {
   const internal::NodeReport identity_;
   cluster::Member& member_;
   ReportThrottle throttle_;
+  HeadroomSampler headroom_sampler_;
   TimePoint window_start_ = Clock::now();
   Duration window_start_loop_time_{};
   ScanTotals window_start_scan_;

@@ -1,6 +1,7 @@
 #include "router/reporter.h"
 
 #include "cluster/etcd/keys.h"
+#include "common/headroom_sampler.h"
 #include "common/metrics.h"
 #include "net/listener/refusals.h"
 #include "router/metrics.h"
@@ -54,10 +55,12 @@ void Reporter::PublishReports(const internal::RouterReport& identity, RoutesSour
   prometheus::Gauge& table_gauge =
       GetGauge("lockstep_router_table_number", "The number of the router's routing table.");
   uint64_t refused_count = 0;
+  HeadroomSampler headroom_sampler;
   while (!stop_token.stop_requested()) {
     if (member.IsInitialized()) routes_source.FollowEmptyTable();
     const RoutesSource::Snapshot snapshot = routes_source.GetSnapshot();
     const change_log::FollowerStatusPointer log = shared_pins_.GetLogStatus();
+    const uint64_t headroom_bytes = headroom_sampler.SampleBytes(Clock::now());
     const absl::MutexLock lock(&mutex_);
     const uint64_t earlier_count = std::exchange(refused_count, GetRefusedRequestCount());
     builder_.AddRefusals(refused_count - earlier_count);
@@ -66,6 +69,7 @@ void Reporter::PublishReports(const internal::RouterReport& identity, RoutesSour
       internal::RouterReport report = identity;
       report.MergeFrom(builder_.BuildReport(table, log->MakeReport(), Clock::now()));
       report.set_stopping(is_stopping_);
+      report.set_memory_headroom_bytes(headroom_bytes);
       member.PublishReport(cluster::kRouterKeyPrefix, report.SerializeAsString());
       epoch_gauge.Set(table.epoch());
       table_gauge.Set(table.number());

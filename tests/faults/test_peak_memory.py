@@ -77,8 +77,10 @@ def test_replay_stays_within_the_limit(store, start_cluster):
     limit_bytes = int(1.2 * count_segment_bytes(store, "v1"))
     node = cluster.nodes[0]
     node.argv = replace_flags(node.argv, {"index-memory-limit": limit_bytes})
-    node.restart()
-    wait_until(lambda: node.get_metric("lockstep_node_replicas", state="warm") > 0)
-    wait_until(lambda: node.request_http("GET", "/readyz").ok)
+    node.restart(wait_until_ready=False)
+    wait_until(lambda: "cannot replay the change log" in node.read_log())
+    # A rolling restart must stop here, since the other nodes hold the remaining replicas.
+    wait_until(lambda: "lost replicas" in node.request_http("GET", "/readyz").text)
+    assert not node.request_http("GET", "/readyz").ok
     assert node.get_metric("lockstep_node_peak_index_bytes") <= limit_bytes
     model.check_cluster(cluster, "v1")

@@ -17,26 +17,12 @@ constexpr uint64_t kFirstBufferRowCount = 4;
 constexpr uint64_t kBlockRowCount = 64;
 constexpr uint64_t kEmptyBlockBytes = 128;
 constexpr uint64_t kSnapshotBytes = 2048;
-
-// Of one write, in one shard of one version.
-struct ShardCost {
-  void AddValue(uint64_t value_bytes) {
-    size_bytes += 2 * value_bytes;
-    block_bytes += kEmptyBlockBytes + (kBlockRowCount * value_bytes);
-    ++block_count;
-  }
-
-  // Changes share the blocks once there are more of them than the shard has.
-  uint64_t CountBytes(uint64_t max_block_count) const {
-    const uint64_t mean_block_bytes = block_bytes / block_count;
-    return kSnapshotBytes + size_bytes +
-           (mean_block_bytes * std::min(block_count, max_block_count));
-  }
-
-  uint64_t size_bytes = 0;
-  uint64_t block_bytes = 0;
-  uint64_t block_count = 0;
-};
+// A column is indexed again once this many rows of its mean block have changed.
+constexpr uint64_t kChangedRowsPerBlock = 4;
+// A follower holds this many copies of an entry while it receives, saves and forwards it.
+constexpr uint64_t kEntryCopyCount = 4;
+// The copies of an entry up to this size are part of a process's fixed memory.
+constexpr uint64_t kMaxUncountedEntryBytes = 16 << 20;
 
 uint64_t CountValueBytes(const v1::AttributeValue& value) {
   return index::kNumberBytes + value.string_value().size();
@@ -62,42 +48,65 @@ bool ReadsTags(const v1::Change& change) {
   return !change.has_put() && (HasVectors(change) || HasTagChanges(change.update()));
 }
 
-void AddChangeCost(const v1::Change& change, const VersionLayout& version, ShardCost& cost) {
-  const v1::UpdateItem& update = change.update();
-  const auto& attributes = change.has_put() ? change.put().attributes() : update.attributes();
-  const uint64_t tag_bytes = CountTagBytes(change.put().tags()) + CountTagBytes(update.add_tags());
-  if (HasVectors(change)) {
-    cost.size_bytes +=
-        version.row_bytes + (2 * (tag_bytes + (version.attribute_count * sizeof(std::string))));
-    for (const auto& [name, value] : attributes) cost.size_bytes += 2 * CountValueBytes(value);
-  } else {
-    for (const auto& [name, value] : attributes) cost.AddValue(CountValueBytes(value));
-    for (int i = 0; i < update.clear_attributes_size(); ++i) cost.AddValue(index::kNumberBytes);
-    if (HasTagChanges(update)) cost.AddValue(sizeof(std::string) + tag_bytes);
+absl::Status CheckHeadroom(const NodeCost& cost, const ClusterMemory& memory) {
+  const auto headroom = memory.headroom_bytes.find(cost.node_name);
+  const uint64_t size_bytes = cost.entry_bytes + cost.size_bytes + cost.setup_bytes;
+  if (cost.entry_bytes == 0 || headroom == memory.headroom_bytes.end() ||
+      size_bytes <= headroom->second) {
+    return absl::OkStatus();
   }
-  // The mark of the deleted or replaced row.
-  if (HasVectors(change) || change.has_delete_()) cost.AddValue(0);
-}
-
-// Returns the cost of each shard. With assigned shards, one element has that of all.
-std::vector<uint64_t> EstimateShardCosts(std::span<const v1::Change> changes,
-                                         const VersionLayout& version) {
-  std::vector<ShardCost> costs(version.has_assigned_shards ? 1 : version.shard_count);
-  for (const v1::Change& change : changes) {
-    if (const auto id = ConvertId(GetChangeId(change), version.id_type))
-      AddChangeCost(change, version, costs[version::GetDefaultShard(*id, costs.size())]);
-  }
-  const uint64_t max_block_count = (version.shard_row_count / kBlockRowCount + 1) *
-                                   (version.attribute_count + 2) * version.shard_count /
-                                   costs.size();
-  std::vector<uint64_t> sizes(costs.size());
-  std::ranges::transform(costs, sizes.begin(), [&](const ShardCost& cost) {
-    return cost.block_count == 0 ? 0 : cost.CountBytes(max_block_count);
-  });
-  return sizes;
+  return absl::ResourceExhaustedError(fmt::format(
+      "a write of {} is refused because {} can allocate {}, and needs up to {} to receive and "
+      "apply it; split it, or give that process more memory",
+      FormatSize(cost.entry_bytes / kEntryCopyCount), cost.node_name, FormatSize(headroom->second),
+      FormatSize(size_bytes)));
 }
 
 }  // namespace
+
+// Of one write, in one shard of one version.
+struct CostEstimator::ShardCost {
+  void AddValue(uint64_t value_bytes) {
+    size_bytes += 2 * value_bytes;
+    block_bytes += kEmptyBlockBytes + (kBlockRowCount * value_bytes);
+    ++block_count;
+  }
+
+  void AddChange(const v1::Change& change, const VersionLayout& version, uint64_t row_tag_bytes) {
+    const v1::UpdateItem& update = change.update();
+    const auto& attributes = change.has_put() ? change.put().attributes() : update.attributes();
+    const uint64_t tag_bytes =
+        CountTagBytes(change.put().tags()) + CountTagBytes(update.add_tags());
+    if (HasVectors(change)) {
+      size_bytes +=
+          version.row_bytes + (2 * (tag_bytes + (version.attribute_count * sizeof(std::string))));
+      for (const auto& [name, value] : attributes) size_bytes += 2 * CountValueBytes(value);
+    } else {
+      for (const auto& [name, value] : attributes) AddValue(CountValueBytes(value));
+      for (int i = 0; i < update.clear_attributes_size(); ++i) AddValue(index::kNumberBytes);
+      if (HasTagChanges(update)) AddValue(sizeof(std::string) + tag_bytes);
+    }
+    // A node stores all tags of a changed row, and not only the added ones.
+    if (ReadsTags(change)) {
+      size_bytes += 2 * row_tag_bytes;
+      block_bytes += kChangedRowsPerBlock * row_tag_bytes;
+    }
+    // The mark of the deleted or replaced row.
+    if (HasVectors(change) || change.has_delete_()) AddValue(0);
+  }
+
+  // Changes share the blocks once there are more of them than the shard has.
+  uint64_t CountBytes(uint64_t max_block_count) const {
+    if (block_count == 0) return 0;
+    const uint64_t mean_block_bytes = block_bytes / block_count;
+    return kSnapshotBytes + size_bytes +
+           (mean_block_bytes * std::min(block_count, max_block_count));
+  }
+
+  uint64_t size_bytes = 0;
+  uint64_t block_bytes = 0;
+  uint64_t block_count = 0;
+};
 
 uint64_t EstimateRowBytes(uint32_t dimension, v1::IdType id_type) {
   const uint64_t string_bytes =
@@ -114,20 +123,62 @@ VersionLayout::VersionLayout(const internal::VersionEntry& version)
       row_bytes(EstimateRowBytes(version.dimension(), id_type)),
       attribute_count(version.columns().attributes_size()) {}
 
-std::vector<NodeCost> EstimateCosts(std::span<const v1::Change> changes,
-                                    const ClusterMemory& memory) {
-  const bool reads_tags = std::ranges::any_of(changes, ReadsTags);
-  const uint64_t first_row_count =
-      std::ranges::any_of(changes, HasVectors) ? kFirstBufferRowCount : 0;
-  std::vector<std::vector<uint64_t>> shard_costs;
-  shard_costs.reserve(memory.versions.size());
+CostEstimator::CostEstimator(const ClusterMemory& memory) : memory_(memory) {
+  shard_costs_.reserve(memory.versions.size());
   for (const VersionLayout& version : memory.versions)
-    shard_costs.push_back(EstimateShardCosts(changes, version));
+    shard_costs_.emplace_back(version.has_assigned_shards ? 1 : version.shard_count);
+}
+
+CostEstimator::~CostEstimator() = default;
+
+void CostEstimator::AddChange(const v1::Change& change) {
+  ++change_count_;
+  encoded_bytes_ += change.ByteSizeLong();
+  reads_tags_ |= ReadsTags(change);
+  has_vectors_ |= HasVectors(change);
+  for (size_t index = 0; index < shard_costs_.size(); ++index) {
+    const VersionLayout& version = memory_.versions[index];
+    std::vector<ShardCost>& costs = shard_costs_[index];
+    if (const auto id = ConvertId(GetChangeId(change), version.id_type)) {
+      costs[version::GetDefaultShard(*id, costs.size())].AddChange(change, version,
+                                                                   memory_.row_tag_bytes);
+    }
+  }
+}
+
+std::vector<uint64_t> CostEstimator::ListShardBytes(size_t version_index) const {
+  const VersionLayout& version = memory_.versions[version_index];
+  const std::vector<ShardCost>& costs = shard_costs_[version_index];
+  const uint64_t max_block_count = (version.shard_row_count / kBlockRowCount + 1) *
+                                   (version.attribute_count + 2) * version.shard_count /
+                                   costs.size();
+  std::vector<uint64_t> sizes(costs.size());
+  std::ranges::transform(costs, sizes.begin(),
+                         [&](const ShardCost& cost) { return cost.CountBytes(max_block_count); });
+  return sizes;
+}
+
+// Every process follows the whole log, whichever shards it has.
+void CostEstimator::AddEntryCosts(std::vector<NodeCost>& costs) const {
+  if (encoded_bytes_ <= kMaxUncountedEntryBytes) return;
+  for (const auto& [name, headroom_bytes] : memory_.headroom_bytes) {
+    const auto found = std::ranges::find(costs, name, &NodeCost::node_name);
+    NodeCost& cost = found != costs.end() ? *found : costs.emplace_back(NodeCost{name});
+    cost.entry_bytes = kEntryCopyCount * encoded_bytes_;
+  }
+}
+
+std::vector<NodeCost> CostEstimator::ListCosts() const {
+  const uint64_t first_row_count = has_vectors_ ? kFirstBufferRowCount : 0;
+  std::vector<std::vector<uint64_t>> shard_costs;
+  shard_costs.reserve(shard_costs_.size());
+  for (size_t index = 0; index < shard_costs_.size(); ++index)
+    shard_costs.push_back(ListShardBytes(index));
   std::vector<NodeCost> costs;
-  for (const auto& [name, node] : memory.nodes) {
-    NodeCost cost = {.node_name = name, .reads_tags = reads_tags};
+  for (const auto& [name, node] : memory_.nodes) {
+    NodeCost cost = {.node_name = name, .reads_tags = reads_tags_};
     for (size_t index = 0; index < node.shards.size(); ++index) {
-      const VersionLayout& version = memory.versions[index];
+      const VersionLayout& version = memory_.versions[index];
       const std::vector<uint64_t>& sizes = shard_costs[index];
       // A pointer for each block of each column, and the first buffer.
       const uint64_t setup_bytes = (version.shard_row_count / kBlockRowCount * sizeof(void*) *
@@ -135,7 +186,7 @@ std::vector<NodeCost> EstimateCosts(std::span<const v1::Change> changes,
                                    (first_row_count * version.row_bytes);
       if (version.has_assigned_shards && !node.shards[index].empty()) {
         cost.size_bytes += sizes.front();
-        cost.setup_bytes += std::min(node.shards[index].size(), changes.size()) * setup_bytes;
+        cost.setup_bytes += std::min(node.shards[index].size(), change_count_) * setup_bytes;
         continue;
       }
       for (const uint32_t shard : node.shards[index]) {
@@ -145,7 +196,15 @@ std::vector<NodeCost> EstimateCosts(std::span<const v1::Change> changes,
     }
     if (cost.size_bytes > 0) costs.push_back(std::move(cost));
   }
+  AddEntryCosts(costs);
   return costs;
+}
+
+std::vector<NodeCost> EstimateCosts(std::span<const v1::Change> changes,
+                                    const ClusterMemory& memory) {
+  CostEstimator estimator(memory);
+  for (const v1::Change& change : changes) estimator.AddChange(change);
+  return estimator.ListCosts();
 }
 
 void MemoryLedger::SettleCosts(const ClusterMemory& memory) {
@@ -162,6 +221,7 @@ void MemoryLedger::SettleCosts(const ClusterMemory& memory) {
 absl::Status MemoryLedger::CheckCosts(std::span<const NodeCost> costs, const ClusterMemory& memory,
                                       bool counts_pending_costs) const {
   for (const NodeCost& cost : costs) {
+    LOCKSTEP_RETURN_IF_ERROR(CheckHeadroom(cost, memory));
     const auto node = memory.nodes.find(cost.node_name);
     if (node == memory.nodes.end()) continue;
     uint64_t free_bytes = node->second.free_bytes;

@@ -48,6 +48,11 @@ struct NodeMemory {
 struct ClusterMemory {
   std::vector<VersionLayout> versions;
   std::map<std::string, NodeMemory> nodes;
+  // NodeReport.memory_headroom_bytes, by the name of each node and router that reports it.
+  std::map<std::string, uint64_t> headroom_bytes;
+  // The highest NodeReport.row_tag_bytes, and the union of the NodeReport.tag_limit_ids, ascending.
+  uint64_t row_tag_bytes = 0;
+  std::vector<uint64_t> tag_limit_ids;
 };
 
 struct NodeCost {
@@ -57,9 +62,37 @@ struct NodeCost {
   uint64_t setup_bytes = 0;
   // It also needs NodeMemory::tag_table_bytes.
   bool reads_tags = false;
+  // What the process holds beyond its index memory limit while a large entry passes through it.
+  uint64_t entry_bytes = 0;
 };
 
-// Omits the nodes that `changes` do not affect.
+// Sums the costs of the changes of one write, and keeps none of them. Not thread-safe.
+class CostEstimator {
+ public:
+  // `memory` outlives this object.
+  explicit CostEstimator(const ClusterMemory& memory);
+  ~CostEstimator();
+
+  void AddChange(const v1::Change& change);
+  // Omits the processes that the write does not affect.
+  std::vector<NodeCost> ListCosts() const;
+
+ private:
+  struct ShardCost;
+
+  // By shard. With assigned shards, one element has the cost of all.
+  std::vector<uint64_t> ListShardBytes(size_t version_index) const;
+  void AddEntryCosts(std::vector<NodeCost>& costs) const;
+
+  const ClusterMemory& memory_;
+  // By version, and then as in ListShardBytes.
+  std::vector<std::vector<ShardCost>> shard_costs_;
+  uint64_t change_count_ = 0;
+  uint64_t encoded_bytes_ = 0;
+  bool reads_tags_ = false;
+  bool has_vectors_ = false;
+};
+
 std::vector<NodeCost> EstimateCosts(std::span<const v1::Change> changes,
                                     const ClusterMemory& memory);
 

@@ -16,8 +16,6 @@
 namespace lockstep::index {
 namespace {
 
-// Scoring this many rows one by one costs a query about as much as one more segment does.
-constexpr size_t kMinCompactedRowCount = 64;
 // Each segment has more than this multiple of the rows of the next one.
 constexpr size_t kExactSizeRatio = 4;
 // The same for lists, each of which costs a query more than an `exact` segment does.
@@ -174,9 +172,7 @@ std::vector<Tier> ListTiers(std::span<const std::vector<WrittenSegment>> shards,
     }
     row_count += tier.live_row_count;
     copy_bytes += tier.copy_bytes;
-    const uint64_t unused_bytes = quantizer != nullptr && row_count > kMaxUnpartitionedRowCount
-                                      ? MergedLists::GetMaxUnusedBytes(*quantizer)
-                                      : 0;
+    const uint64_t unused_bytes = CountUnusedListBytes(quantizer, row_count);
     if (tier.shards.empty() || copy_bytes + unused_bytes > max_bytes) return tiers;
     tiers.push_back(std::move(tier));
   }
@@ -240,6 +236,12 @@ absl::StatusOr<std::vector<CompactedSegment>> CompactShards(
 }
 
 }  // namespace
+
+uint64_t CountUnusedListBytes(const Quantizer* quantizer, size_t row_count) {
+  return quantizer != nullptr && row_count > kMaxUnpartitionedRowCount
+             ? MergedLists::GetMaxUnusedBytes(*quantizer)
+             : 0;
+}
 
 bool NeedsReindexing(const Segment& segment) {
   const auto is_due = [&](const ColumnChanges& column) {

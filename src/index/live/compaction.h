@@ -13,6 +13,9 @@
 
 namespace lockstep::index {
 
+// Scoring this many rows one by one costs a query about as much as one more segment does.
+inline constexpr size_t kMinCompactedRowCount = 64;
+
 // Describes a segment of written rows, or one from each of several shards.
 struct WrittenSegment {
   static constexpr uint64_t kBufferRecency = UINT64_MAX;
@@ -29,6 +32,9 @@ struct WrittenSegment {
 };
 
 WrittenSegment DescribeSegment(const Segment& segment, uint64_t copy_bytes);
+
+// An upper bound on what the lists of one compaction take beyond the copies of its rows.
+uint64_t CountUnusedListBytes(const Quantizer* quantizer, size_t row_count);
 
 // Each of `shards` has the segments of one shard's written rows, oldest first. Returns by shard how
 // many of the last ones are due for a joint compaction whose copies fit in `max_bytes`. The

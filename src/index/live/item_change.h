@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -9,6 +10,9 @@ namespace lockstep::index {
 
 // The field of the tags without a name.
 inline constexpr std::string_view kUnnamedTagField = "*";
+
+// The leader refuses a change with a longer list of tags, or that adds to an item with this many.
+inline constexpr int64_t kMaxTagCount = 10'000;
 
 // Returns the NAME of a tag NAME=VALUE, and otherwise kUnnamedTagField.
 inline std::string_view GetTagField(std::string_view tag) {
@@ -41,18 +45,21 @@ struct ItemChange {
   bool create_if_absent = false;
 
   VectorAction vector_action = VectorAction::kKeep;
-  // These two are for kSet. Only the tags of derived fields count.
+  // These two are for kSet.
   std::span<const float> vector;
   std::vector<std::string_view> vector_tags;
 
   // Applied in order. An attribute that the version lacks is ignored.
   std::vector<AttributeValue> attributes;
 
-  // Applied in this order, to all tags but those of derived fields.
+  // Applied in this order. `clear_tags` keeps the tags of derived fields. A `vector_action` other
+  // than kKeep removes those, and the tags of the fields of `vector_tags`.
   bool clear_tags = false;
   std::vector<std::string_view> clear_tag_fields;
   std::vector<std::string_view> remove_tags;
   std::vector<std::string_view> add_tags;
+  // Those at the time of the write. If unset, LiveShardOptions::derived_tag_fields.
+  std::optional<std::vector<std::string_view>> derived_tag_fields;
 };
 
 }  // namespace lockstep::index

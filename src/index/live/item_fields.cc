@@ -1,16 +1,28 @@
 #include "index/live/item_fields.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "index/live/tag_list.h"
 
 namespace lockstep::index {
 namespace {
 
-template <typename Names>
-bool ContainsName(const Names& names, std::string_view name) {
-  return std::ranges::find(names, name) != names.end();
-}
+// Answers in logarithmic time, so that the work of a change does not grow with the product of its
+// names and its item's tags.
+class NameSet {
+ public:
+  explicit NameSet(std::vector<std::string_view> names) : names_(std::move(names)) {
+    std::ranges::sort(names_);
+  }
+
+  bool ContainsName(std::string_view name) const {
+    return std::ranges::binary_search(names_, name);
+  }
+
+ private:
+  std::vector<std::string_view> names_;
+};
 
 }  // namespace
 
@@ -52,23 +64,28 @@ bool HasTagChanges(const ItemChange& change) {
 
 void ApplyTagChanges(const ItemChange& change, const LiveShardOptions& options,
                      std::vector<std::string>& tags) {
-  const auto is_derived = [&](std::string_view tag) {
-    return ContainsName(options.derived_tag_fields, GetTagField(tag));
-  };
+  const NameSet derived_fields(change.derived_tag_fields.value_or(std::vector<std::string_view>(
+      options.derived_tag_fields.begin(), options.derived_tag_fields.end())));
+  const bool sets_vector = change.vector_action == ItemChange::VectorAction::kSet;
+  std::vector<std::string_view> field_names = change.clear_tag_fields;
+  if (sets_vector) {
+    for (const std::string_view tag : change.vector_tags) field_names.push_back(GetTagField(tag));
+  }
+  const NameSet cleared_fields(std::move(field_names));
+  const NameSet removed_tags(change.remove_tags);
   std::erase_if(tags, [&](const std::string& tag) {
-    if (is_derived(tag)) return change.vector_action != ItemChange::VectorAction::kKeep;
-    return change.clear_tags || ContainsName(change.clear_tag_fields, GetTagField(tag)) ||
-           ContainsName(change.remove_tags, tag);
+    const std::string_view field = GetTagField(tag);
+    const bool is_cleared = derived_fields.ContainsName(field)
+                                ? change.vector_action != ItemChange::VectorAction::kKeep
+                                : change.clear_tags;
+    return is_cleared || cleared_fields.ContainsName(field) || removed_tags.ContainsName(tag);
   });
-  for (const std::string_view tag : change.add_tags) {
-    if (!is_derived(tag)) tags.emplace_back(tag);
-  }
-  if (change.vector_action == ItemChange::VectorAction::kSet) {
-    for (const std::string_view tag : change.vector_tags) {
-      if (is_derived(tag)) tags.emplace_back(tag);
-    }
-  }
-  std::ranges::sort(tags);
+  tags.insert(tags.end(), change.add_tags.begin(), change.add_tags.end());
+  if (sets_vector) tags.insert(tags.end(), change.vector_tags.begin(), change.vector_tags.end());
+  // An item's tags are normally in order already.
+  const auto unsorted = std::ranges::is_sorted_until(tags);
+  std::sort(unsorted, tags.end());
+  std::ranges::inplace_merge(tags, unsorted);
   tags.erase(std::ranges::unique(tags).begin(), tags.end());
 }
 

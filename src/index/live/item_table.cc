@@ -26,8 +26,11 @@ absl::Status ItemTable::ValidateChange(const ItemChange& change) const {
   for (const auto& [name, value] : change.attributes) {
     const std::optional<size_t> index = FindAttributeIndex(options, name);
     if (!index.has_value() || value.empty()) continue;
-    if (options.attributes[*index].type == ValueType::kString ? value.size() > kMaxValueBytes
-                                                              : value.size() != kNumberBytes) {
+    const ValueType type = options.attributes[*index].type;
+    // An int64 column holds a fraction as two numbers.
+    const bool is_number = value.size() == kNumberBytes ||
+                           (type == ValueType::kInt64 && value.size() == 2 * kNumberBytes);
+    if (type == ValueType::kString ? value.size() > kMaxValueBytes : !is_number) {
       return absl::InvalidArgumentError(
           fmt::format("attribute {} cannot hold a value of {} bytes", name, value.size()));
     }
@@ -62,6 +65,7 @@ absl::StatusOr<bool> ItemTable::ApplyChange(const ItemChange& change) {
   if (change.operation == Operation::kDelete) {
     RemoveItem(id);
     ReleaseId(ids);
+    RecordTagCount(change.id, 0);
     return true;
   }
   if (!ids.id.has_value()) {
@@ -85,6 +89,7 @@ absl::StatusOr<bool> ItemTable::ApplyChange(const ItemChange& change) {
       item.fields.attributes[*index] = value;
   }
   ApplyTagChanges(change, options, item.fields.tags);
+  RecordTagCount(change.id, item.fields.tags.size());
   InsertItem(id, std::move(item));
   return true;
 }
@@ -117,6 +122,20 @@ void ItemTable::UpdateRow(Location location, const ItemChange& change) {
   std::vector<std::string> tags = segment->ReadRowTags(row);
   ApplyTagChanges(change, context_->options, tags);
   segment->SetTags(row, tags);
+  RecordTagCount(change.id, tags.size());
+}
+
+void ItemTable::RecordTagCount(uint64_t id, size_t tag_count) {
+  if (std::cmp_less(tag_count, kMaxTagCount)) {
+    tag_limit_ids_.erase(id);
+  } else {
+    tag_limit_ids_.insert(id);
+  }
+}
+
+uint64_t ItemTable::CountTagTableBytes(uint64_t id) const {
+  const std::optional<Location> location = FindRow(id);
+  return location ? location->segment->CountTagTableBytes() : 0;
 }
 
 void ItemTable::RemoveItem(uint64_t id) {

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
 #include "common/status.h"
 #include "index/live/compaction.h"
@@ -26,6 +27,10 @@ class ItemTable {
   // Returns whether the change was applied, and not ignored for an absent item.
   absl::StatusOr<bool> ApplyChange(const ItemChange& change);
 
+  // See LiveShard.
+  uint64_t CountTagTableBytes(uint64_t id) const;
+  const absl::btree_set<uint64_t>& GetTagLimitIds() const { return tag_limit_ids_; }
+
   // The base, and then those of written rows, oldest first.
   std::span<const std::shared_ptr<MutableSegment>> GetSegments() const { return segments_; }
   // Replaces `source_count` recording segments, from index `first` on, by their compaction.
@@ -41,6 +46,7 @@ class ItemTable {
   std::optional<Location> FindRow(uint64_t id) const;
   bool HasItem(uint64_t id) const;
   void UpdateRow(Location location, const ItemChange& change);
+  void RecordTagCount(uint64_t id, size_t tag_count);
   // These two need an item that exists.
   void RemoveItem(uint64_t id);
   Item TakeItem(uint64_t id);
@@ -68,6 +74,7 @@ class ItemTable {
   std::vector<std::shared_ptr<MutableSegment>> segments_;
   // The rows of the buffers that are not deleted.
   absl::flat_hash_map<uint64_t, Location> buffered_rows_;
+  absl::btree_set<uint64_t> tag_limit_ids_;
 };
 
 }  // namespace lockstep::index

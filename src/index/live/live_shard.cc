@@ -9,6 +9,7 @@
 #include "absl/synchronization/mutex.h"
 #include "index/live/compaction.h"
 #include "index/live/item_table.h"
+#include "index/live/partial_compaction.h"
 
 namespace lockstep::index {
 namespace {
@@ -59,6 +60,15 @@ std::shared_ptr<ShardContext> MakeContext(LiveShardOptions options) {
   auto context = std::make_shared<ShardContext>();
   context->options = std::move(options);
   return context;
+}
+
+std::vector<SegmentRange> SelectDueSegments(std::span<const std::vector<WrittenSegment>> shards,
+                                            const Quantizer* quantizer, uint64_t max_bytes) {
+  std::vector<SegmentRange> ranges = SelectOldestBuffers(shards, quantizer, max_bytes);
+  if (!ranges.empty()) return ranges;
+  for (const size_t count : CountDueSegments(shards, quantizer, max_bytes))
+    ranges.push_back({shards[ranges.size()].size() - count, count});
+  return ranges;
 }
 
 }  // namespace
@@ -126,7 +136,8 @@ class LiveShard::Compactor {
       const auto group = std::ranges::stable_partition(remaining, [&](const State* state) {
         return state != last && !CanShareLists(state->context->options, last->context->options);
       });
-      LOCKSTEP_RETURN_IF_ERROR(CompactWrittenRows(group));
+      LOCKSTEP_RETURN_IF_ERROR(CompactWrittenRows(group, SelectDueSegments));
+      LOCKSTEP_RETURN_IF_ERROR(CompactWrittenRows(group, SelectSparseSegments));
       remaining.erase(group.begin(), group.end());
     }
     for (State* state : states_) {
@@ -162,7 +173,8 @@ class LiveShard::Compactor {
     has_compacted_ = true;
   }
 
-  absl::Status CompactWrittenRows(std::span<State* const> group) {
+  absl::Status CompactWrittenRows(std::span<State* const> group,
+                                  decltype(SelectDueSegments)& select_ranges) {
     std::vector<std::vector<WrittenSegment>> written(group.size());
     for (size_t i = 0; i < group.size(); ++i) {
       const absl::MutexLock lock(&group[i]->writer_mutex);
@@ -171,13 +183,13 @@ class LiveShard::Compactor {
                                              segment->EstimateCopyBytes(/*has_vectors=*/true)));
       }
     }
-    const std::vector<size_t> counts =
-        CountDueSegments(written, group.front()->context->options.quantizer.get(), free_bytes_);
+    const std::vector<SegmentRange> ranges =
+        select_ranges(written, group.front()->context->options.quantizer.get(), free_bytes_);
     std::vector<Selection> selections;
     std::vector<CompactionSource> sources;
-    for (size_t i = 0; i < group.size(); ++i) {
-      if (counts[i] == 0) continue;
-      selections.push_back(SelectSegments(*group[i], 1 + written[i].size() - counts[i], counts[i]));
+    for (size_t i = 0; i < ranges.size(); ++i) {
+      if (ranges[i].count == 0) continue;
+      selections.push_back(SelectSegments(*group[i], 1 + ranges[i].first_index, ranges[i].count));
       sources.push_back({selections.back().snapshot->segments, &group[i]->context->options});
     }
     if (sources.empty()) return absl::OkStatus();
@@ -270,6 +282,29 @@ uint64_t LiveShard::GetSizeBytes() const { return state_->context->memory.GetSiz
 uint64_t LiveShard::CountTagTableBytes() const {
   const absl::MutexLock lock(&state_->writer_mutex);
   return state_->items.GetSegments().front()->CountTagTableBytes();
+}
+
+uint64_t LiveShard::CountTagTableBytes(uint64_t id) const {
+  const absl::MutexLock lock(&state_->writer_mutex);
+  return state_->items.CountTagTableBytes(id);
+}
+
+uint64_t LiveShard::GetRowTagBytes() const {
+  const absl::MutexLock lock(&state_->writer_mutex);
+  uint64_t size_bytes = 0;
+  uint64_t row_count = 0;
+  for (const auto& segment : state_->items.GetSegments()) {
+    if (segment->IsBuffer()) continue;
+    size_bytes += segment->GetTagListBytes();
+    row_count += segment->GetNewestState().GetRowCount();
+  }
+  return size_bytes / std::max<uint64_t>(row_count, 1);
+}
+
+std::vector<uint64_t> LiveShard::ListTagLimitIds(size_t max_count) const {
+  const absl::MutexLock lock(&state_->writer_mutex);
+  const absl::btree_set<uint64_t>& ids = state_->items.GetTagLimitIds();
+  return {ids.begin(), std::next(ids.begin(), std::min<ptrdiff_t>(ids.size(), max_count))};
 }
 
 uint64_t LiveShard::CountBufferGrowthBytes(uint64_t appended_row_count) const {

@@ -84,8 +84,8 @@ class LiveShard {
   // Returns whether anything was due. Changes the state of no position.
   //
   // It may take seconds, and blocks the other calls only briefly, so call it on a background
-  // thread. It skips the shards of another running call, and the segments whose copies would need
-  // more than `max_bytes`.
+  // thread. It skips the shards of another running call. If the copies that are due would need more
+  // than `max_bytes`, it compacts a part, and a later call continues.
   static absl::StatusOr<bool> CompactShards(std::span<LiveShard* const> shards,
                                             uint64_t max_bytes = UINT64_MAX);
 
@@ -95,12 +95,19 @@ class LiveShard {
   std::vector<MissingVector> ListMissingVectors(uint64_t min_id = 0,
                                                 size_t max_count = SIZE_MAX) const;
 
+  // The items that have kMaxTagCount tags or more after a change, by ItemChange::id, ascending.
+  std::vector<uint64_t> ListTagLimitIds(size_t max_count) const;
+
   // The memory that changes take, with the superseded values and without the base segment.
   uint64_t GetSizeBytes() const;
   // What that grows by when a change first reads the tags of a row of the base.
   uint64_t CountTagTableBytes() const;
-  // What it grows by when the buffer of written rows next doubles, or 0 if the buffer has capacity
-  // for `appended_row_count` more rows.
+  // The same for the tags of one item, in whichever segment has it.
+  uint64_t CountTagTableBytes(uint64_t id) const;
+  // The mean size of a row's tags, which a change of the tags or of the vector copies.
+  uint64_t GetRowTagBytes() const;
+  // What the memory grows by when the buffer of written rows next doubles, or 0 if the buffer has
+  // capacity for `appended_row_count` more rows.
   uint64_t CountBufferGrowthBytes(uint64_t appended_row_count) const;
 
  private:

@@ -75,6 +75,37 @@ TEST_F(LiveShardTest, PredictsBufferGrowth) {
   EXPECT_NEAR(shard_.GetSizeBytes() - size_bytes, growth_bytes, 1024);
 }
 
+// A log from before the limit on tags can have such a change. Quadratic work takes hours.
+TEST_F(LiveShardTest, RemovesAMillionTagsFromOneItem) {
+  std::vector<std::string> tags(1'000'000);
+  for (size_t i = 0; i < tags.size(); ++i) tags[i] = fmt::format("viewer={:09}", i);
+  ApplyChange({.id = 5, .add_tags = {tags.begin(), tags.end()}});
+  EXPECT_THAT(shard_.ListTagLimitIds(10), ElementsAre(5));
+  ApplyChange({.id = 5, .remove_tags = {tags.begin(), tags.end()}});
+  EXPECT_TRUE(shard_.ListTagLimitIds(10).empty());
+}
+
+TEST_F(LiveShardTest, CompactsInPartsThatFitInTheMemory) {
+  constexpr uint64_t kWrittenCount = 40'000;
+  for (uint64_t row = 0; row < kWrittenCount; ++row) PutItem(kRowCount + row);
+  shard_.Commit(1);
+  // Enough for two of the ten buffers.
+  constexpr uint64_t kMaxBytes = 1'200'000;
+  const auto compact_all = [&](uint64_t position) {
+    while (LiveShard::CompactShards({{&shard_}}, kMaxBytes).value()) shard_.ReleaseBefore(position);
+    return shard_.GetSnapshot(position);
+  };
+  EXPECT_TRUE(std::ranges::all_of(compact_all(1)->segments, &Segment::HasIndex));
+
+  // The oldest rows are freed although the newer ones cannot be copied with them.
+  for (uint64_t row = 0; row < kWrittenCount / 2; ++row)
+    ApplyChange({Operation::kDelete, kRowCount + row});
+  shard_.Commit(2);
+  const auto snapshot = compact_all(2);
+  EXPECT_EQ(snapshot->item_count, kRowCount + (kWrittenCount / 2));
+  EXPECT_EQ(snapshot->stored_row_count, snapshot->item_count);
+}
+
 TEST_F(LiveShardTest, ReleasesOnlyEarlierStates) {
   for (const uint64_t position : {10, 20}) {
     PutItem(kRowCount + position);

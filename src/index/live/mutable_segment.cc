@@ -47,6 +47,7 @@ MutableSegment::MutableSegment(std::shared_ptr<ShardContext> context,
   for (size_t tag = 0; tag < tags.GetTagCount(); ++tag) {
     tag_table_bytes_ += sizeof(std::string) + tags.GetName(tag).size() +
                         (tags.GetRows(tag).row_count * sizeof(uint32_t));
+    tag_list_bytes_ += (sizeof(TagHeader) + tags.GetName(tag).size()) * tags.GetRows(tag).row_count;
   }
 }
 

@@ -60,6 +60,8 @@ class MutableSegment {
   std::vector<std::string> ReadRowTags(uint32_t row);
   // The memory that such a first call would still allocate.
   uint64_t CountTagTableBytes() const;
+  // The size of the stored tags of all rows, in the encoding of changed ones.
+  uint64_t GetTagListBytes() const { return tag_list_bytes_; }
   // An upper bound on the memory of a compacted copy, or of the base's reindexed columns.
   uint64_t EstimateCopyBytes(bool has_vectors) const;
   void SetTags(uint32_t row, std::span<const std::string> tags);
@@ -106,6 +108,7 @@ class MutableSegment {
   RowTags stored_tags_;
   // Of `stored_tags_`, once it is decoded.
   uint64_t tag_table_bytes_ = 0;
+  uint64_t tag_list_bytes_ = 0;
   std::optional<std::vector<uint32_t>> recorded_rows_;
 };
 

@@ -15,27 +15,22 @@ using VectorAction = ItemChange::VectorAction;
 bool IsDerived(std::string_view tag) { return tag.starts_with("topic="); }
 
 void ApplyTags(const ItemChange& change, std::set<std::string>& tags) {
-  const auto erase_plain_tags = [&](auto predicate) {
-    std::erase_if(tags, [&](const std::string& tag) { return !IsDerived(tag) && predicate(tag); });
-  };
-  erase_plain_tags([&](const std::string&) { return change.clear_tags; });
-  for (const std::string_view field : change.clear_tag_fields) {
-    erase_plain_tags([&](const std::string& tag) {
+  const auto erase_field = [&](std::string_view field) {
+    std::erase_if(tags, [&](const std::string& tag) {
       return field == "*" ? tag.find('=') == std::string::npos
                           : tag.starts_with(std::string(field) + "=");
     });
-  }
-  for (const std::string_view name : change.remove_tags) {
-    erase_plain_tags([&](const std::string& tag) { return tag == name; });
-  }
-  for (const std::string_view tag : change.add_tags) {
-    if (!IsDerived(tag)) tags.emplace(tag);
-  }
+  };
+  const bool sets_vector = change.vector_action == VectorAction::kSet;
+  if (change.clear_tags) std::erase_if(tags, std::not_fn(IsDerived));
   if (change.vector_action != VectorAction::kKeep) std::erase_if(tags, IsDerived);
-  if (change.vector_action != VectorAction::kSet) return;
+  for (const std::string_view field : change.clear_tag_fields) erase_field(field);
   for (const std::string_view tag : change.vector_tags) {
-    if (IsDerived(tag)) tags.emplace(tag);
+    if (sets_vector) erase_field(GetTagField(tag));
   }
+  for (const std::string_view tag : change.remove_tags) tags.erase(std::string(tag));
+  tags.insert(change.add_tags.begin(), change.add_tags.end());
+  if (sets_vector) tags.insert(change.vector_tags.begin(), change.vector_tags.end());
 }
 
 }  // namespace

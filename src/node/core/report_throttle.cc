@@ -30,6 +30,7 @@ void CopyLogProgress(const internal::NodeReport& published, internal::NodeReport
   report.set_live_bytes(published.live_bytes());
   report.set_live_log_position(published.live_log_position());
   report.set_tag_table_bytes(published.tag_table_bytes());
+  report.set_row_tag_bytes(published.row_tag_bytes());
   report.set_peak_index_bytes(published.peak_index_bytes());
   for (internal::ManifestReport& manifest : *report.mutable_manifests()) {
     const auto found = std::ranges::find(published.manifests(), manifest.manifest_digest(),

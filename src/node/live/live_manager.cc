@@ -11,6 +11,8 @@ namespace {
 
 // An item that has lacked its vector for this long is overdue.
 constexpr std::chrono::milliseconds kMissingVectorGracePeriod = std::chrono::minutes(1);
+// Bounds the size of a report.
+constexpr size_t kMaxTagLimitIdCount = 1024;
 
 void ReportMissingVectors(const ServedVersion& version, internal::ManifestReport& report) {
   const auto overdue_time = std::chrono::system_clock::now() - kMissingVectorGracePeriod;
@@ -23,6 +25,17 @@ void ReportMissingVectors(const ServedVersion& version, internal::ManifestReport
     missing.set_count(count);
     missing.set_overdue_count(replica->GetLiveShard().CountMissingVectors(overdue_time_ms));
   }
+}
+
+void ReportTags(const LiveReplicaSet::ReplicasByKey& replicas, internal::NodeReport& report) {
+  std::set<uint64_t> ids;
+  for (const auto& [key, replica] : replicas) {
+    const index::LiveShard& shard = replica->GetLiveShard();
+    report.set_row_tag_bytes(std::max(report.row_tag_bytes(), shard.GetRowTagBytes()));
+    for (const uint64_t id : shard.ListTagLimitIds(kMaxTagLimitIdCount - ids.size()))
+      ids.insert(id);
+  }
+  report.mutable_tag_limit_ids()->Assign(ids.begin(), ids.end());
 }
 
 internal::ManifestReport& FindManifestReport(const LoadedVersion& version,
@@ -121,6 +134,7 @@ void LiveManager::PublishReplicas(ReplicaSnapshot replica_snapshot,
   applier_.RetainReplicas(keys);
   std::erase_if(failures_, [&](const auto& item) { return !keys.contains(item.first); });
   ReportPendingReplicas(first_versions, report);
+  ReportTags(applier_.GetReplicas(), report);
   *report.mutable_log() = status_->MakeReport();
   *report.mutable_log()->mutable_end() = applier_.GetEnd();
 

@@ -165,10 +165,14 @@ internal::NodeReport ReplicaManager::RunStep(TimePoint deadline,
   const auto is_catching_up = [this](const internal::VersionEntry* version) {
     return live_manager_.IsCatchingUp(version->manifest().digest());
   };
-  if (step.has_caught_up &&
-      std::ranges::none_of(cluster::ListVersionsInUse(*step.table), is_catching_up)) {
+  if (!HasCaughtUp()) {
+    if (step.report.required_live_bytes() > 0) shortage_gate_.RecordShortage(*step.table);
+    has_lost_replica_ = shortage_gate_.HasLostReplica(*step.table);
+    const bool has_caught_up =
+        step.has_caught_up && !has_lost_replica_ &&
+        std::ranges::none_of(cluster::ListVersionsInUse(*step.table), is_catching_up);
     const absl::MutexLock lock(&mutex_);
-    caught_up_ = true;
+    caught_up_ = has_caught_up;
   }
   cost_monitor_.AmendReport(*step.table, snapshot_holder_.GetSnapshot(), step.report);
   return std::move(step.report);

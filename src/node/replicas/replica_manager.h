@@ -7,6 +7,7 @@
 
 #include "common/stoppable_condition.h"
 #include "node/core/disk_retention.h"
+#include "node/core/shortage_gate.h"
 #include "node/live/live_manager.h"
 #include "node/replicas/cost_monitor.h"
 #include "node/replicas/list_merger.h"
@@ -49,8 +50,11 @@ class ReplicaManager {
   const BatchCosts& GetBatchCosts() const { return cost_monitor_.GetBatchCosts(); }
 
   // Returns whether Reconciler::IsLoadingVersionInUse has been false at least once, with the lists
-  // of the active version merged and the changes of the log applied.
+  // of the active version merged and the changes of the log applied, while
+  // ShortageGate::HasLostReplica was false.
   bool HasCaughtUp() const;
+  // Returns the last result of ShortageGate::HasLostReplica.
+  bool HasLostReplica() const { return has_lost_replica_; }
 
  private:
   // The state after one reconciliation. The replica snapshot and the report lack the result of
@@ -103,7 +107,9 @@ class ReplicaManager {
   boost::asio::thread_pool unmapper_{1};
   ListMerger list_merger_;
   LiveManager live_manager_;
-  // Used by RunStep only.
+  std::atomic<bool> has_lost_replica_ = false;
+  // These two are used by RunStep only.
+  ShortageGate shortage_gate_{environment_.node_name};
   CostMonitor cost_monitor_;
   std::jthread cache_thread_;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 #include <tuple>
 
 #include "absl/container/flat_hash_map.h"
@@ -62,6 +63,7 @@ change_log::ClusterMemory DescribeClusterMemory(const Snapshot& snapshot) {
       shards.try_emplace(version->segments(shard).digest(), memory.versions.size(), shard);
     memory.versions.emplace_back(*version);
   }
+  std::set<uint64_t> tag_limit_ids;
   for (const internal::NodeEntry& entry : snapshot.table->nodes()) {
     const internal::NodeReport* report = FindLiveReport(snapshot.reports, entry.name());
     if (report == nullptr) continue;
@@ -79,6 +81,16 @@ change_log::ClusterMemory DescribeClusterMemory(const Snapshot& snapshot) {
     const uint64_t used_bytes = std::max(report->index_bytes(), assigned_bytes + live_bytes) +
                                 change_log::GetLiveMarginBytes(live_bytes);
     node.free_bytes = std::max(report->index_memory_limit_bytes(), used_bytes) - used_bytes;
+    if (report->has_memory_headroom_bytes())
+      memory.headroom_bytes[entry.name()] = report->memory_headroom_bytes();
+    memory.row_tag_bytes = std::max(memory.row_tag_bytes, report->row_tag_bytes());
+    tag_limit_ids.insert(report->tag_limit_ids().begin(), report->tag_limit_ids().end());
+  }
+  memory.tag_limit_ids.assign(tag_limit_ids.begin(), tag_limit_ids.end());
+  // A server's router has the name and the memory of its node.
+  for (const auto& [name, report] : snapshot.reports.routers) {
+    if (report->has_memory_headroom_bytes() && !report->stopping())
+      memory.headroom_bytes.try_emplace(name, report->memory_headroom_bytes());
   }
   return memory;
 }

@@ -1,0 +1,45 @@
+#include "change_log/writer/memory_admission.h"
+
+#include "common/testing/assertions.h"
+
+namespace lockstep::change_log {
+namespace {
+
+using absl::StatusCode;
+
+constexpr uint64_t kMiB = 1 << 20;
+
+class MemoryAdmissionTest : public testing::Test {
+ protected:
+  absl::Status CheckChanges(const v1::Change& change, size_t count) const {
+    CostEstimator estimator(memory_);
+    for (size_t i = 0; i < count; ++i) estimator.AddChange(change);
+    return MemoryLedger().CheckCosts(estimator.ListCosts(), memory_, false);
+  }
+
+  ClusterMemory memory_ = {.versions = {VersionLayout(internal::VersionEntry())},
+                           .nodes = {{"node-1", {.free_bytes = kMiB, .shards = {{0}}}}}};
+};
+
+TEST_F(MemoryAdmissionTest, ChangeOfOneTagCostsAllTagsOfItsRow) {
+  v1::Change change;
+  change.mutable_update()->set_id("1");
+  change.mutable_update()->add_add_tags("sale");
+  EXPECT_OK(CheckChanges(change, 1000));
+  memory_.row_tag_bytes = 1500;
+  EXPECT_THAT(CheckChanges(change, 1000), HasError(StatusCode::kResourceExhausted, "node-1"));
+}
+
+TEST_F(MemoryAdmissionTest, LargeEntryNeedsMemoryInProcessesWithoutItsShards) {
+  v1::Change change;
+  change.mutable_delete_()->set_id(std::string(kMiB, 'x'));
+  memory_.headroom_bytes = {{"node-1", 1000 * kMiB}, {"router-1", 50 * kMiB}};
+  EXPECT_THAT(CheckChanges(change, 60), HasError(StatusCode::kResourceExhausted, "router-1"));
+  memory_.headroom_bytes["router-1"] = 1000 * kMiB;
+  EXPECT_OK(CheckChanges(change, 60));
+  memory_.headroom_bytes["router-1"] = 0;
+  EXPECT_OK(CheckChanges(change, 1));
+}
+
+}  // namespace
+}  // namespace lockstep::change_log
