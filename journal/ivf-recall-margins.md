@@ -61,6 +61,8 @@ miss their product, where 6 may. A significance test for that count would also h
 
 ## Calibration on a sample of the shards
 
+[Calibration on the whole catalog](ivf-whole-catalog-calibration.md) has replaced all of this section.
+
 The first served measurement of 45M really trained items held at k = 100 to 1,000. But on one server, k = 30 had a mean of 0.943, and k = 10 a first percentile of 0.70.
 Calibration had searched 12 of 48 shards for at least min(k, 40) hits, so its k = 30 was the catalog's best 120. Smaller catalogs had never shown it, because they fit in 3 GiB.
 `ivf_benchmark --calibrated-shards 6` reproduces it on 1.5M items, and far worse on other models.

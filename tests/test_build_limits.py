@@ -1,10 +1,12 @@
 """The memory of calibration."""
 
-import re
+from dataclasses import replace
 
 import numpy as np
+import pytest
 from harness.catalog import Catalog
 from harness.store import read_manifest
+from lockstep import get_default_shards
 
 
 def draw_vectors(row_count, dimension, seed):
@@ -24,10 +26,31 @@ def test_memory_limit_bounds_calibration_and_the_build_can_be_repeated_with_anot
     flags = {"index": "ivf", "require_index": True, "shards": 24}
     log = store.run_build("v1", catalog, queries, memory_limit="4MiB", **flags).stderr
     manifest = read_manifest(store, "v1")
-    shard_count = int(re.search(r"calibrating on (\d+) of 24 shards", log)[1])
-    assert shard_count * int(manifest["segments"][0]["blob"]["size_bytes"]) < 4 << 20
+    assert "calibrating on 60000 items, whose vectors are streamed" in log
 
-    assert "calibrating on 24 of" in store.run_build("v1", catalog, queries, **flags).stderr
+    log = store.run_build("v1", catalog, queries, **flags).stderr
+    assert "calibrating on 60000 items\n" in log
     assert read_manifest(store, "v1") == manifest
     result = store.run_build("v1", catalog, queries, expected_status=1, recall=0.9, **flags)
     assert "already exists" in result.stderr
+
+
+def test_refresh_with_unchanged_rows_has_the_recall_of_its_base_under_a_memory_limit(store):
+    catalog, queries = make_clustered_catalog(60_000, 32, 24), draw_vectors(600, 32, seed=2)
+    base = store.build_version("base", catalog, queries, index="ivf", require_index=True)
+    catalog = replace(catalog, shards=get_default_shards(catalog.ids, 24))
+    store.build_refresh("refresh", base, catalog, [0], memory_limit="1MiB")
+    base_recall, recall = (read_manifest(store, name)["recall"] for name in ("base", "refresh"))
+    assert recall == pytest.approx(base_recall, abs=1e-3)
+
+
+def test_codes_that_exceed_the_memory_limit_need_a_temporary_directory(store, tmp_path):
+    catalog, queries = make_clustered_catalog(20_000, 32, 4), draw_vectors(300, 32, seed=2)
+    flags = {"index": "ivf", "require_index": True, "memory_limit": "1MiB"}
+    directory = tmp_path / "codes"
+    store.environment = store.environment | {"TMPDIR": str(directory)}
+    result = store.run_build("v1", catalog, queries, expected_status=1, **flags)
+    assert f"--memory-limit, and cannot be written to TMPDIR ({directory})" in result.stderr
+    directory.mkdir()
+    store.run_build("v1", catalog, queries, **flags)
+    assert not list(directory.iterdir())

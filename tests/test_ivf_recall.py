@@ -100,6 +100,23 @@ def test_items_that_differ_in_components_that_queries_lack(cluster):
     assert measure_item_recall(cluster, version, range(100)) >= 0.95
 
 
+def test_calibration_under_a_memory_limit_measures_assigned_hot_shards(cluster):
+    """Only the last of 12 shards has the long, unclustered vectors that are most of the hits."""
+    vectors = make_clustered_rows(48_000, slice(0, 32), 1)
+    shards = np.arange(len(vectors)) // 4000
+    vectors[shards == 11, :32] = 1.6 * np.random.default_rng(2).standard_normal((4000, 32))
+    catalog = replace(make_version_catalog(vectors), shards=shards, shard_count=12)
+    samples, queries = np.split(make_clustered_rows(1400, slice(0, 32), 3), [1200])
+    version = build_ivf_version(cluster, "hot-shards", catalog, samples, memory_limit="4MiB")
+    for k in (10, 100, 300, 1000):
+        recalls = [
+            measure_recall(cluster.search(query, k, space="hot-shards"), version, query, k)
+            for query in queries
+        ]
+        assert np.mean(recalls) >= 0.95, k
+        assert np.percentile(recalls, 1) >= 0.8, k
+
+
 def test_query_file_that_is_sorted_by_language(cluster):
     def make_sorted_rows(count, seed):
         languages = [slice(first, first + 32) for first in (0, 32, 64)]

@@ -51,7 +51,6 @@ struct Options {
   size_t checked_count = 1000;
   size_t timed_count = 4096;
   size_t repetition_count = 1;
-  size_t calibrated_shard_count = 48;
   // Each is a case with that many vectors per query.
   std::vector<size_t> vector_counts;
   // Each is a case without that many of each query's best items. Needs truth_rows.npy.
@@ -96,16 +95,12 @@ class Benchmark {
  public:
   Benchmark(const Options& options, const Catalog& catalog) : options_(options), catalog_(catalog) {
     const std::string calibration = LoadOrCompute(options.catalog, "calibration", [&] {
-      const std::span segments =
-          std::span(catalog.segments)
-              .first(std::min(options.calibrated_shard_count, catalog.segments.size()));
+      index::StreamedCatalog loaded(catalog.segments);
       return index::CalibrateIndex(
-                 {.quantizer = catalog.quantizer.get(),
-                  .segments = segments,
-                  .item_segment_count = segments.size(),
-                  .row_fraction = GetShare(segments.size()),
-                  .queries = {catalog.calibration_queries, catalog.schema.dimension},
-                  .target_recall = 0.95})
+                 loaded, {.quantizer = catalog.quantizer.get(),
+                          .item_segment_count = catalog.segments.size(),
+                          .queries = {catalog.calibration_queries, catalog.schema.dimension},
+                          .target_recall = 0.95})
           .value()
           .bytes;
     });
@@ -500,7 +495,6 @@ int RunBenchmark(int argc, char** argv) {
   app.add_option("--prior", options.catalog.training.has_prior);
   app.add_option("--total-items", options.catalog.training.total_row_count,
                  "Trains as for a larger catalog");
-  app.add_option("--calibrated-shards", options.calibrated_shard_count);
   app.add_option("--k", options.ks);
   app.add_option("--parts", options.part_counts);
   app.add_option("--batch", options.batch_sizes);

@@ -54,13 +54,12 @@ class WrittenNode {
     }
     share_ = static_cast<double>(row_count_) / catalog.quantizer->GetModel().row_count;
     const auto calibrate = [&] {
+      index::StreamedCatalog loaded(catalog.segments);
       return index::CalibrateIndex(
-                 {.quantizer = catalog.quantizer.get(),
-                  .segments = catalog.segments,
-                  .item_segment_count = catalog.segments.size(),
-                  .row_fraction = share_,
-                  .queries = {catalog.calibration_queries, catalog.schema.dimension},
-                  .target_recall = 0.95})
+                 loaded, {.quantizer = catalog.quantizer.get(),
+                          .item_segment_count = catalog.segments.size(),
+                          .queries = {catalog.calibration_queries, catalog.schema.dimension},
+                          .target_recall = 0.95})
           .value()
           .bytes;
     };

@@ -4,7 +4,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -13,7 +12,6 @@
 #include "common/status.h"
 #include "index/ivf/calibration/calibration.h"
 #include "store/store.h"
-#include "version/stored_shard.h"
 
 namespace lockstep::builder {
 
@@ -26,25 +24,15 @@ absl::StatusOr<std::vector<float>> ReadQueryFile(const std::string& path, size_t
 // ones, whose expected answers the unchanged shards keep.
 absl::Status ReplaceSampleQueries(const std::string& path, ManifestBuilder& builder);
 
-// A sample of the rows of a version's segments.
-struct CalibrationSegments {
-  // The first `item_segment_count` have the rows of the new shards.
-  std::vector<const index::Segment*> segments;
-  size_t item_segment_count = 0;
-  double row_fraction = 1;
-  // The owners of `segments`.
-  std::vector<std::optional<version::StoredShard>> stored_shards;
-};
-
-// Loads the ascending `new_shards`, or evenly spaced ones of them, and then others, as far as half
-// of `memory_limit_bytes` allows.
-absl::StatusOr<CalibrationSegments> LoadCalibrationSegments(store::Store& store,
-                                                            const ManifestBuilder& builder,
-                                                            std::span<const uint32_t> new_shards,
-                                                            uint64_t memory_limit_bytes);
+// Returns the segments that have rows, first those of the ascending `first_shards`. `store`
+// outlives the result.
+absl::StatusOr<index::StreamedCatalog> OpenStreamedCatalog(store::Store& store,
+                                                           const internal::Manifest& manifest,
+                                                           std::span<const uint32_t> first_shards,
+                                                           uint64_t memory_limit_bytes);
 
 // Sets the calibration and the measured recall of an ivf version that has all of its segments, by
-// searching its CalibrationSegments. A calibration that it has from its base is only tightened.
+// searching them. A calibration that it has from its base is only tightened.
 absl::StatusOr<index::Calibration> CalibrateVersion(store::Store& store,
                                                     std::span<const uint32_t> new_shards,
                                                     uint64_t memory_limit_bytes,

@@ -42,7 +42,6 @@ bool VectorPlanner::PlanVector(const PlannedCatalog& catalog, const SearchQuery&
            .excluded_share = GetExcludedShare(query),
            .k = query.k,
            .limit = query.k,
-           .represented_k = catalog.represented_k,
            .search_depth_factor = query.search_depth_factor,
            .is_item_vector = query.is_item_vector})) {
     return false;

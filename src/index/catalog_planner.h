@@ -27,8 +27,6 @@ struct PlannedCatalog {
   uint64_t row_count = 0;
   // The parts may have rows that were written after the build.
   bool has_written_rows = false;
-  // For calibration: the rows are a sample, and the query's k stands for this k of the catalog.
-  uint32_t represented_k = 0;
 };
 
 // The state of one query; reusable. Not thread-safe.

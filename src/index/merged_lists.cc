@@ -60,14 +60,23 @@ class MergedLists::Writer {
         dimension_(model_.centroids.dimension),
         merged_(merged) {}
 
-  absl::Status WriteLists(const ZeroedAllocator& allocate) {
+  absl::Status WriteLists(const ZeroedAllocator& allocate, const VectorLoader& load_vectors) {
     LOCKSTEP_RETURN_IF_ERROR(CountRows());
     if (merged_.lists_.back().row_count == merged_.row_count_) MoveOutliersToExtraList();
     LOCKSTEP_RETURN_IF_ERROR(AllocateSlots(allocate));
     merged_.cell_centers_ = quantizer_.GetCenters();
     merged_.outlier_center_.resize(dimension_);
     model_.centroids.DecodeRow(model_.GetOutlierCell(), merged_.outlier_center_);
-    tbb::parallel_for(size_t{0}, merged_.lists_.size(), [this](size_t list) { WriteList(list); });
+    const auto encode_cells = [this](size_t first_cell, size_t end_cell) {
+      // An extra list has the rows of the outlier cell.
+      const size_t end_list = end_cell > model_.GetOutlierCell() ? merged_.lists_.size() : end_cell;
+      tbb::parallel_for(first_cell, end_list, [this](size_t list) { WriteList(list); });
+    };
+    if (load_vectors == nullptr) {
+      encode_cells(0, model_.GetOutlierCell() + 1);
+    } else {
+      LOCKSTEP_RETURN_IF_ERROR(load_vectors(segments_, encode_cells));
+    }
     std::vector<TailBounds>& bounds = merged_.tail_bounds_;
     for (size_t block = bounds.size(); block-- > 1;) ExtendBounds(bounds[block], bounds[block - 1]);
     return WriteFilterIndex();
@@ -285,7 +294,7 @@ size_t MergedLists::GetMaxSegmentCount(uint32_t row_count) {
 
 absl::StatusOr<std::unique_ptr<MergedLists>> MergedLists::Merge(
     std::span<const Segment* const> segments, const Quantizer* quantizer,
-    const ZeroedAllocator& allocate) {
+    const ZeroedAllocator& allocate, const VectorLoader& load_vectors) {
   LOCKSTEP_CHECK(!segments.empty());
   const uint32_t max_row_count = FindMaxRowCount(segments);
   if (segments.size() > GetMaxSegmentCount(max_row_count)) {
@@ -306,7 +315,8 @@ absl::StatusOr<std::unique_ptr<MergedLists>> MergedLists::Merge(
     const uint64_t serial_number = segment->GetLists().GetSerialNumber();
     LOCKSTEP_CHECK(merged->segment_indexes_.emplace(serial_number, index).second);
   }
-  LOCKSTEP_RETURN_IF_ERROR(Writer(segments, *quantizer, *merged).WriteLists(allocate));
+  LOCKSTEP_RETURN_IF_ERROR(
+      Writer(segments, *quantizer, *merged).WriteLists(allocate, load_vectors));
   return merged;
 }
 
@@ -343,7 +353,8 @@ std::optional<uint32_t> MergedLists::FindSegment(const Segment& segment) const {
 }
 
 absl::StatusOr<std::vector<std::shared_ptr<const MergedLists>>> MergedLists::MergeAll(
-    std::span<const Segment* const> segments, const Quantizer* quantizer) {
+    std::span<const Segment* const> segments, const Quantizer* quantizer,
+    const ZeroedAllocator& allocate, const VectorLoader& load_vectors) {
   std::vector<const Segment*> accepted;
   std::ranges::copy_if(segments, std::back_inserter(accepted),
                        [&](const Segment* segment) { return CanMerge(*segment, quantizer); });
@@ -352,7 +363,8 @@ absl::StatusOr<std::vector<std::shared_ptr<const MergedLists>>> MergedLists::Mer
   for (size_t first = 0; first < accepted.size(); first += max_count) {
     LOCKSTEP_ASSIGN_OR_RETURN(
         merged.emplace_back(),
-        Merge({&accepted[first], std::min(accepted.size() - first, max_count)}, quantizer));
+        Merge({&accepted[first], std::min(accepted.size() - first, max_count)}, quantizer, allocate,
+              load_vectors));
   }
   return merged;
 }

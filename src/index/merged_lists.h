@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <limits>
 #include <memory>
 #include <optional>
@@ -47,6 +48,13 @@ class MergedLists {
     std::array<uint32_t, kBandCount> band_ends = {};
   };
 
+  // Reads the vectors of the cells from `first_cell` up to `end_cell`, and writes their codes.
+  using CellEncoder = std::function<void(uint32_t first_cell, uint32_t end_cell)>;
+  // Passes each cell, the outlier cell included, to `encode_cells` once, while its vectors in
+  // `segments` are in memory. Null if all vectors are.
+  using VectorLoader = std::function<absl::Status(std::span<const Segment* const> segments,
+                                                  const CellEncoder& encode_cells)>;
+
   // Of the slots at the end of all lists of one merge.
   static uint64_t GetMaxUnusedBytes(const Quantizer& quantizer);
   // The slots that a segment adds, or a few more. A merge leaves up to a block of each list unused.
@@ -62,7 +70,8 @@ class MergedLists {
   // DATA_LOSS. Runs on all threads of the current oneTBB arena.
   static absl::StatusOr<std::unique_ptr<MergedLists>> Merge(
       std::span<const Segment* const> segments, const Quantizer* quantizer,
-      const ZeroedAllocator& allocate = PageBuffer::Allocate);
+      const ZeroedAllocator& allocate = PageBuffer::Allocate,
+      const VectorLoader& load_vectors = nullptr);
   // Destroys `lists`, and returns the memory that Merge allocated.
   static PageBuffer TakeBuffer(std::unique_ptr<MergedLists> lists) {
     return std::move(lists->buffer_);
@@ -70,7 +79,9 @@ class MergedLists {
 
   // Merges those of any number of segments that can be merged.
   static absl::StatusOr<std::vector<std::shared_ptr<const MergedLists>>> MergeAll(
-      std::span<const Segment* const> segments, const Quantizer* quantizer);
+      std::span<const Segment* const> segments, const Quantizer* quantizer,
+      const ZeroedAllocator& allocate = PageBuffer::Allocate,
+      const VectorLoader& load_vectors = nullptr);
 
   size_t GetSizeBytes() const {
     return buffer_.GetBytes().size() + filter_buffer_.GetBytes().size();

@@ -136,6 +136,17 @@ bool Rescorer::AddToGroup(const RowReference& row, const Hit& hit) {
 
 void Rescorer::RescoreRows(std::span<const RowReference> rows) {
   ComputeScores(rows);
+  AddBestRows(rows);
+}
+
+void Rescorer::AddRows(std::span<const RowReference> rows, std::span<const float> scores) {
+  score_keys_.resize(rows.size());
+  std::ranges::transform(scores, score_keys_.begin(),
+                         [](float score) { return EncodeSortKey(score + 0.0F); });
+  AddBestRows(rows);
+}
+
+void Rescorer::AddBestRows(std::span<const RowReference> rows) {
   // Only the best rows need their ids, unless the query rejects some of them.
   const size_t rejected_count = rejected_count_;
   const SortKey cutoff_key = EncodeSortKey(cutoff_.score + 0.0F);

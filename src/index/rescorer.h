@@ -44,6 +44,8 @@ class Rescorer {
 
   // A row may be passed once per query. Long spans are faster, because their reads are prefetched.
   void RescoreRows(std::span<const RowReference> rows);
+  // The same for rows whose `scores` are known.
+  void AddRows(std::span<const RowReference> rows, std::span<const float> scores);
   // Drops all but the required hits, which RescoreRows does only from time to time.
   void SelectBestHits();
 
@@ -65,7 +67,9 @@ class Rescorer {
 
  private:
   void ComputeScores(std::span<const RowReference> rows);
-  // Adds those of the `rows` of ComputeScores that reach `min_key`, each at most once.
+  // Each takes the rows of `score_keys_`.
+  void AddBestRows(std::span<const RowReference> rows);
+  // Adds those that reach `min_key`, each at most once.
   void AddScoredRows(std::span<const RowReference> rows, SortKey min_key);
   // Returns false if the group of `row` has enough better hits. May displace one of its hits.
   bool AddToGroup(const RowReference& row, const Hit& hit);

@@ -22,6 +22,7 @@ inline constexpr size_t kMaxQueryVectorCount = 8;
 struct CalibratedParameters;
 class IdSet;
 class MergedLists;
+class RecordedScores;
 
 enum class Metric : uint8_t { kDot, kCosine, kL2 };
 enum class IndexType : uint8_t { kExact, kIvf };
@@ -157,9 +158,8 @@ struct SearchQuery {
   std::span<const std::shared_ptr<const MergedLists>> merged_lists;
   // Scores every row that passes, whatever the index type: the true hits, for measuring recall.
   bool is_brute_force = false;
-  // For calibration on a sample of the rows: scans no row outside the selected lists. The rest of
-  // a block would be a far larger part of a cell than it is in the catalog.
-  bool is_sample = false;
+  // For calibration: an `ivf` search of merged lists takes these scores, and reads no vector.
+  const RecordedScores* recorded_scores = nullptr;
 };
 
 struct SearchResult {

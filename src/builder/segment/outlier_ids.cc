@@ -24,7 +24,7 @@ constexpr float kMaxSquaredNormRatio = 2;
 // The calibration of a refresh samples enough changed rows if they exceed this fraction of its
 // rows.
 constexpr double kMinCalibratedRowFraction = 0.05;
-// More measured outliers than this fraction of the catalog are worth reading a sample of it.
+// More measured outliers than this fraction of the catalog are worth a search of it.
 constexpr double kMaxUnconfirmedRowFraction = 0.001;
 
 // The model's k-th scores can be too low, and ordinary rows below the true ones then count as
@@ -39,16 +39,17 @@ absl::StatusOr<std::vector<uint32_t>> DetectOutlierRows(store::Store& store,
       kMaxUnconfirmedRowFraction * builder.quantizer->GetModel().row_count) {
     return std::move(outliers.rows);
   }
-  const absl::StatusOr<CalibrationSegments> catalog = LoadCalibrationSegments(
-      store, builder, ListAllShards(builder.manifest.segments_size()), memory_limit_bytes);
+  const auto detect_with_catalog = [&]() -> absl::StatusOr<index::DetectedOutliers> {
+    LOCKSTEP_ASSIGN_OR_RETURN(index::StreamedCatalog catalog,
+                              OpenStreamedCatalog(store, builder.manifest, {}, memory_limit_bytes));
+    input.catalog = &catalog;
+    return index::DetectOutliers(input);
+  };
+  absl::StatusOr<index::DetectedOutliers> confirmed = detect_with_catalog();
   // A refresh can replace a shard whose blob is lost or damaged.
-  if (absl::IsNotFound(catalog.status()) || absl::IsDataLoss(catalog.status()))
-    return std::move(outliers.rows);
-  LOCKSTEP_RETURN_IF_ERROR(catalog.status());
-  input.catalog_segments = catalog->segments;
-  input.catalog_fraction = catalog->row_fraction;
-  LOCKSTEP_ASSIGN_OR_RETURN(outliers, index::DetectOutliers(input));
-  return std::move(outliers.rows);
+  if (absl::IsDataLoss(confirmed.status())) return std::move(outliers.rows);
+  LOCKSTEP_RETURN_IF_ERROR(confirmed.status());
+  return std::move(confirmed->rows);
 }
 
 // Checks the ascending `input_rows` of `input` as one set of rows.

@@ -1,5 +1,7 @@
 #include "index/segment/partial_segment.h"
 
+#include <sys/mman.h>
+
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
@@ -10,6 +12,7 @@
 namespace lockstep::index {
 namespace {
 
+constexpr size_t kPageBytes = 4096;
 constexpr size_t kBlockBytes = 16 << 10;
 // A request to an object store takes about as long as the transfer of this many bytes.
 constexpr size_t kRequestCostBytes = 1 << 20;
@@ -25,14 +28,17 @@ uint64_t ComputeChecksum(std::span<const std::byte> block) {
   return XXH3_64bits(block.data(), block.size());
 }
 
+// The list directory has the cell of each row.
+bool IsIdOrCellSection(SectionKind kind) {
+  using enum SectionKind;
+  return kind == kIds || kind == kRowsById || kind == kVectorChecksums ||
+         kind == kFormat1QuantizerHash || kind == kIvfQuantizerHash || kind == kIvfLists;
+}
+
 bool IsRowMetadata(SectionKind kind) {
-  // The list directory has the cell of each row.
-  if (kind == SectionKind::kFormat1QuantizerHash || kind == SectionKind::kIvfQuantizerHash ||
-      kind == SectionKind::kIvfLists) {
-    return true;
-  }
-  return kind != SectionKind::kVectors &&
-         (kind < SectionKind::kExactCenter || kind >= SectionKind::kFirstAttribute);
+  return IsIdOrCellSection(kind) ||
+         (kind != SectionKind::kVectors &&
+          (kind < SectionKind::kExactCenter || kind >= SectionKind::kFirstAttribute));
 }
 
 }  // namespace
@@ -50,26 +56,42 @@ void ComputeVectorChecksums(std::span<const std::byte> vectors, std::span<std::b
 
 absl::StatusOr<PartialSegment> PartialSegment::Open(RangeFiller fill_range, uint64_t size_bytes) {
   PartialSegment partial;
-  partial.fill_range_ = std::move(fill_range);
-  LOCKSTEP_ASSIGN_OR_RETURN(partial.buffer_, PageBuffer::Allocate(size_bytes));
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      const SegmentFile file,
-      SegmentFile::LoadSections(partial.buffer_.GetBytes(), partial.fill_range_, IsRowMetadata));
-  LOCKSTEP_ASSIGN_OR_RETURN(partial.segment_, Segment::OpenRows(file));
-  LOCKSTEP_ASSIGN_OR_RETURN(partial.vectors_, file.GetArray<std::byte>(SectionKind::kVectors));
-  if (file.HasSection(SectionKind::kVectorChecksums)) {
-    LOCKSTEP_ASSIGN_OR_RETURN(partial.checksums_,
-                              file.GetArray<uint64_t>(SectionKind::kVectorChecksums,
-                                                      CountBlocks(partial.vectors_.size())));
-  }
+  LOCKSTEP_RETURN_IF_ERROR(
+      partial.OpenSections(std::move(fill_range), size_bytes, /*has_columns=*/true));
   return partial;
 }
 
-absl::Status PartialSegment::LoadVectors(std::span<const uint32_t> rows) {
-  if (checksums_.empty() || rows.size() * kRequestCostBytes > vectors_.size()) {
-    const auto is_vectors = [](SectionKind kind) { return kind == SectionKind::kVectors; };
-    return SegmentFile::LoadSections(buffer_.GetBytes(), fill_range_, is_vectors).status();
+absl::StatusOr<PartialSegment> PartialSegment::OpenWithoutColumns(RangeFiller fill_range,
+                                                                  uint64_t size_bytes) {
+  PartialSegment partial;
+  LOCKSTEP_RETURN_IF_ERROR(
+      partial.OpenSections(std::move(fill_range), size_bytes, /*has_columns=*/false));
+  return partial;
+}
+
+absl::Status PartialSegment::OpenSections(RangeFiller fill_range, uint64_t size_bytes,
+                                          bool has_columns) {
+  fill_range_ = std::move(fill_range);
+  LOCKSTEP_ASSIGN_OR_RETURN(buffer_, PageBuffer::Allocate(size_bytes));
+  // Each short read would otherwise take a huge page.
+  madvise(buffer_.GetBytes().data(), size_bytes, MADV_NOHUGEPAGE);
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const SegmentFile file,
+      SegmentFile::LoadSections(buffer_.GetBytes(), fill_range_,
+                                has_columns ? IsRowMetadata : IsIdOrCellSection));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      segment_, has_columns ? Segment::OpenRows(file) : Segment::OpenWithoutColumns(file));
+  LOCKSTEP_ASSIGN_OR_RETURN(vectors_, file.GetArray<std::byte>(SectionKind::kVectors));
+  if (file.HasSection(SectionKind::kVectorChecksums)) {
+    LOCKSTEP_ASSIGN_OR_RETURN(checksums_, file.GetArray<uint64_t>(SectionKind::kVectorChecksums,
+                                                                  CountBlocks(vectors_.size())));
   }
+  return absl::OkStatus();
+}
+
+absl::Status PartialSegment::LoadVectors(std::span<const uint32_t> rows) {
+  if (checksums_.empty() || rows.size() * kRequestCostBytes > vectors_.size())
+    return LoadAllVectors();
   std::set<size_t> blocks;
   for (const uint32_t row : rows) {
     const std::span<const std::byte> vector = segment_->GetVectorBytes(row);
@@ -77,12 +99,50 @@ absl::Status PartialSegment::LoadVectors(std::span<const uint32_t> rows) {
     for (size_t block = offset / kBlockBytes; block < CountBlocks(offset + vector.size()); ++block)
       blocks.insert(block);
   }
-  for (const size_t block : blocks) {
-    const std::span<const std::byte> bytes = GetBlock(vectors_, block);
-    const size_t offset = bytes.data() - buffer_.GetBytes().data();
-    LOCKSTEP_RETURN_IF_ERROR(fill_range_(offset, buffer_.GetBytes().subspan(offset, bytes.size())));
-    if (ComputeChecksum(bytes) != checksums_[block]) {
-      return MakeDataLoss("the checksum of block {} of the vectors does not match", block);
+  for (const size_t block : blocks) LOCKSTEP_RETURN_IF_ERROR(LoadBlocks(block, block + 1));
+  return absl::OkStatus();
+}
+
+absl::Status PartialSegment::ComputeMissingChecksums() {
+  if (!checksums_.empty()) return absl::OkStatus();
+  LOCKSTEP_RETURN_IF_ERROR(LoadAllVectors());
+  computed_checksums_.resize(CountBlocks(vectors_.size()));
+  ComputeVectorChecksums(vectors_, std::as_writable_bytes(std::span(computed_checksums_)));
+  checksums_ = computed_checksums_;
+  ReleaseVectors();
+  return absl::OkStatus();
+}
+
+absl::Status PartialSegment::LoadVectorRange(size_t first_row, size_t row_count) {
+  if (row_count == 0) return absl::OkStatus();
+  LOCKSTEP_CHECK(!checksums_.empty());
+  const size_t row_bytes = segment_->GetVectorBytes(0).size();
+  return LoadBlocks(first_row * row_bytes / kBlockBytes,
+                    CountBlocks((first_row + row_count) * row_bytes));
+}
+
+void PartialSegment::ReleaseVectors() {
+  // The first and the last page may hold other sections.
+  const size_t offset = vectors_.data() - buffer_.GetBytes().data();
+  const size_t begin = offset + -offset % kPageBytes;
+  const size_t end = (offset + vectors_.size()) / kPageBytes * kPageBytes;
+  if (begin < end) madvise(&buffer_.GetBytes()[begin], end - begin, MADV_DONTNEED);
+}
+
+absl::Status PartialSegment::LoadAllVectors() {
+  const auto is_vectors = [](SectionKind kind) { return kind == SectionKind::kVectors; };
+  return SegmentFile::LoadSections(buffer_.GetBytes(), fill_range_, is_vectors).status();
+}
+
+absl::Status PartialSegment::LoadBlocks(size_t first_block, size_t end_block) {
+  const size_t begin = first_block * kBlockBytes;
+  const size_t size_bytes = std::min(end_block * kBlockBytes, vectors_.size()) - begin;
+  const size_t offset = vectors_.data() - buffer_.GetBytes().data() + begin;
+  LOCKSTEP_RETURN_IF_ERROR(fill_range_(offset, buffer_.GetBytes().subspan(offset, size_bytes)));
+  for (size_t block = first_block; block < end_block; ++block) {
+    if (ComputeChecksum(GetBlock(vectors_, block)) != checksums_[block]) {
+      return MakeDataLoss("the checksum of block {} of the vectors of shard {} does not match",
+                          block, segment_->GetShard());
     }
   }
   return absl::OkStatus();

@@ -34,6 +34,13 @@ absl::StatusOr<std::unique_ptr<Segment>> Segment::Open(std::span<const std::byte
 }
 
 absl::StatusOr<std::unique_ptr<Segment>> Segment::OpenRows(const SegmentFile& file) {
+  LOCKSTEP_ASSIGN_OR_RETURN(std::unique_ptr<Segment> segment, OpenWithoutColumns(file));
+  LOCKSTEP_ASSIGN_OR_RETURN(segment->filter_index_, FilterIndex::Open(file));
+  LOCKSTEP_ASSIGN_OR_RETURN(segment->string_ids_, StringIdList::Open(file));
+  return segment;
+}
+
+absl::StatusOr<std::unique_ptr<Segment>> Segment::OpenWithoutColumns(const SegmentFile& file) {
   std::unique_ptr<Segment> segment(new Segment);
   segment->properties_ = file.GetProperties();
   const size_t row_count = segment->properties_.row_count;
@@ -46,8 +53,7 @@ absl::StatusOr<std::unique_ptr<Segment>> Segment::OpenRows(const SegmentFile& fi
   LOCKSTEP_ASSIGN_OR_RETURN(segment->rows_by_id_,
                             file.GetArray<uint32_t>(SectionKind::kRowsById, row_count));
   LOCKSTEP_RETURN_IF_ERROR(ValidateIdLookup(segment->rows_by_id_, segment->ids_));
-  LOCKSTEP_ASSIGN_OR_RETURN(segment->filter_index_, FilterIndex::Open(file));
-  LOCKSTEP_ASSIGN_OR_RETURN(segment->string_ids_, StringIdList::Open(file));
+  segment->filter_index_.row_count = row_count;
   if (segment->GetSchema().type != IndexType::kExact) {
     LOCKSTEP_ASSIGN_OR_RETURN(ListDirectory lists, ListDirectory::Open(file));
     segment->lists_ = std::make_shared<ListDirectory>(std::move(lists));

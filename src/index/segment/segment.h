@@ -42,6 +42,9 @@ class Segment {
   // Opens all but the codes of `exact`, so the result cannot be searched.
   static absl::StatusOr<std::unique_ptr<Segment>> OpenRows(const SegmentFile& file);
 
+  // The same without tags, attributes and string ids, whose sections it does not read.
+  static absl::StatusOr<std::unique_ptr<Segment>> OpenWithoutColumns(const SegmentFile& file);
+
   // Returns a segment without an index, stored tags or stored attributes, in which deleted rows may
   // repeat an id. The arguments outlive it, and the row count is that of `ids`.
   static Segment ViewRows(SegmentProperties properties, std::span<const uint64_t> ids,

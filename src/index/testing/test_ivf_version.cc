@@ -61,11 +61,11 @@ TestIvfVersion BuildTestIvfVersion(Metric metric, std::span<const TestItem> item
     version.segments.push_back(version.shards.back().segment.get());
   }
   version.merged_lists = {GetValue(MergedLists::Merge(version.segments, version.quantizer.get()))};
-  version.calibration = GetValue(CalibrateIndex({.quantizer = version.quantizer.get(),
-                                                 .segments = version.segments,
-                                                 .item_segment_count = shard_count,
-                                                 .queries = query_matrix,
-                                                 .target_recall = target_recall}));
+  StreamedCatalog catalog(version.segments);
+  version.calibration = GetValue(CalibrateIndex(catalog, {.quantizer = version.quantizer.get(),
+                                                          .item_segment_count = shard_count,
+                                                          .queries = query_matrix,
+                                                          .target_recall = target_recall}));
   version.parameters = GetValue(ParseCalibration(version.calibration.bytes));
   return version;
 }

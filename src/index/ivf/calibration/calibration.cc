@@ -51,19 +51,23 @@ struct ItemQueries {
 };
 
 // Rows are ordered by cell, so equal steps sample all cells.
-ItemQueries SampleItems(std::span<const Segment* const> segments, size_t max_count) {
+absl::StatusOr<ItemQueries> SampleItems(StreamedCatalog& catalog, size_t segment_count,
+                                        size_t max_count) {
+  const std::span<const Segment* const> segments = catalog.GetSegments().first(segment_count);
   size_t row_count = 0;
   for (const Segment* segment : segments) row_count += segment->GetRowCount();
   const size_t step = row_count / max_count + 1;
   ItemQueries items;
+  std::vector<StreamedCatalog::RowRange> ranges;
   size_t row = 0;
-  for (const Segment* segment : segments) {
-    for (; row < segment->GetRowCount(); row += step) {
-      std::ranges::copy(segment->GetVector(row), std::back_inserter(items.values));
-      items.ids.push_back(segment->GetIds()[row]);
+  for (uint32_t segment = 0; segment < segments.size(); ++segment) {
+    for (; row < segments[segment]->GetRowCount(); row += step) {
+      ranges.push_back({segment, static_cast<uint32_t>(row), 1});
+      items.ids.push_back(segments[segment]->GetIds()[row]);
     }
-    row -= segment->GetRowCount();
+    row -= segments[segment]->GetRowCount();
   }
+  LOCKSTEP_ASSIGN_OR_RETURN(items.values, catalog.ReadVectors(ranges));
   return items;
 }
 
@@ -121,8 +125,10 @@ class Calibrator {
         queries_(queries),
         meter_(queries, std::move(excluded_ids), input.target_recall),
         target_gates_(RecallGates::ForTarget(input.target_recall)),
-        gates_(target_gates_.ForQueryCount(queries.GetRowCount())),
-        row_fraction_(input.row_fraction) {}
+        gates_(target_gates_.ForQueryCount(queries.GetRowCount())) {}
+
+  // Needs its true hits before FitRequests.
+  RecallMeter& GetMeter() { return meter_; }
 
   // `base` may be null.
   RequestParameters FitRequests(const RequestParameters* base, double miss_factor) {
@@ -131,21 +137,19 @@ class Calibrator {
     if (base == nullptr) SetFeatureRanges(*searched_.quantizer, queries_, request);
     // The queries of a refresh may be for its outliers.
     if (base != nullptr) meter_.SetDistanceRange(base->distances);
-    meter_.FindTrueHits(searched_, GetSample(kCalibratedKs.size() - 1).planned_k);
+    const RecallGates gates = gates_.AddMargin(miss_factor);
     for (size_t level = 0; level < kCalibratedKs.size(); ++level) {
-      const LevelSample sample = GetSample(level);
-      meter_.SetCatalogK(sample.catalog_k, sample.top_hit_count);
-      const RecallGates gates = GetGates(level).AddMargin(miss_factor);
+      const uint32_t k = kCalibratedKs[level];
       SearchParameters& parameters = request.levels[level];
-      if (base == nullptr || !gates.IsMet(meter_.MeasureRecall(
-                                 searched_, sample.k, QuerySubset::kFitting, parameters))) {
-        parameters = FitParameters(meter_, searched_, sample, gates);
+      if (base == nullptr ||
+          !gates.IsMet(meter_.MeasureRecall(searched_, k, QuerySubset::kFitting, parameters))) {
+        parameters = FitParameters(meter_, searched_, k, gates);
         if (base != nullptr) TightenParameters(base->levels[level], parameters);
       }
-      if (std::ranges::none_of(ListHeldOutGates(level), [&](const RecallGates& held_out_gates) {
+      if (std::ranges::none_of(ListHeldOutGates(), [&](const RecallGates& held_out_gates) {
             return TightenUntilVerified(level, held_out_gates, parameters);
           })) {
-        spdlog::warn("no search parameters meet the recall gates at k={}", sample.catalog_k);
+        spdlog::warn("no search parameters meet the recall gates at k={}", k);
         parameters = RaiseRecall(parameters, kMaxRecallAmount);
         meets_gates_ = false;
       }
@@ -179,29 +183,23 @@ class Calibrator {
     return true;
   }
 
-  LevelSample GetSample(size_t level) const { return LevelSample::ForLevel(level, row_fraction_); }
-
-  RecallGates GetGates(size_t level) const {
-    return gates_.ForSample(GetSample(level).k, kCalibratedKs[level]);
-  }
-
   // In descending order of the first percentile's margin. The codes may lose too many of a query's
   // hits for any margin, so only the last gates, which have none, can fail a build.
-  std::vector<RecallGates> ListHeldOutGates(size_t level) const {
+  std::vector<RecallGates> ListHeldOutGates() const {
     std::vector<RecallGates> gates;
     for (const double fraction : kHeldOutLowFractions) {
-      gates.emplace_back(GetGates(level)).max_low_fraction = fraction;
+      gates.emplace_back(gates_).max_low_fraction = fraction;
     }
-    gates.push_back(target_gates_.ForSample(GetSample(level).k, kCalibratedKs[level]));
+    gates.push_back(target_gates_);
     return gates;
   }
 
   bool VerifyLevel(size_t level, RecallGates gates, const SearchParameters& parameters) {
     const RecallMeasurement measurement =
-        meter_.MeasureRecall(searched_, GetSample(level).k, QuerySubset::kHeldOut, parameters);
+        meter_.MeasureRecall(searched_, kCalibratedKs[level], QuerySubset::kHeldOut, parameters);
     gates.mean_margin = kHeldOutMargin;
     spdlog::debug("held-out k {}: recall {:.4f}, first percentile {:.2f}; rows {:.0f}",
-                  GetSample(level).k, measurement.mean, measurement.GetQuantile(0.01),
+                  kCalibratedKs[level], measurement.mean, measurement.GetQuantile(0.01),
                   measurement.work.scanned_row_count);
     const bool is_met = gates.IsMet(measurement) &&
                         1 - measurement.mean <= kVectorMissFactor * (1 - gates.mean) + 1e-9;
@@ -217,7 +215,6 @@ class Calibrator {
   RecallGates target_gates_;
   // With a margin for the number of queries.
   RecallGates gates_;
-  double row_fraction_;
   bool meets_gates_ = true;
   RecallMeasurement reported_;
   bool is_reported_met_ = false;
@@ -233,7 +230,8 @@ std::vector<float> SelectFittingQueries(MatrixView queries) {
   return values;
 }
 
-absl::StatusOr<Calibration> CalibrateIndex(const CalibrationInput& input) {
+absl::StatusOr<Calibration> CalibrateIndex(StreamedCatalog& catalog,
+                                           const CalibrationInput& input) {
   if (!(input.target_recall > 0 && input.target_recall <= 1) || input.queries.values.empty() ||
       input.queries.dimension != input.quantizer->GetSchema().dimension) {
     return absl::InvalidArgumentError(fmt::format(
@@ -242,17 +240,23 @@ absl::StatusOr<Calibration> CalibrateIndex(const CalibrationInput& input) {
         input.quantizer->GetSchema().dimension, input.target_recall, input.queries.values.size(),
         input.queries.dimension));
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto merged_lists,
-                            MergedLists::MergeAll(input.segments, input.quantizer));
-  const SearchedSegments searched = {input.quantizer, input.segments, merged_lists,
-                                     input.row_fraction < 1};
-  ItemQueries items = SampleItems(
-      input.segments.first(input.item_segment_count),
-      std::clamp(input.queries.GetRowCount() / 2, kMinItemQueryCount, kMaxItemQueryCount));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto merged_lists, catalog.MergeLists(*input.quantizer));
+  const SearchedSegments searched = {input.quantizer, catalog.GetSegments(), merged_lists,
+                                     catalog.HasAllVectors()};
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      ItemQueries items, SampleItems(catalog, input.item_segment_count,
+                                     std::clamp(input.queries.GetRowCount() / 2, kMinItemQueryCount,
+                                                kMaxItemQueryCount)));
   const MatrixView item_vectors =
       items.ids.empty() ? input.queries : MatrixView{items.values, input.queries.dimension};
   Calibrator vectors(searched, input.queries, {}, input);
   Calibrator by_id(searched, item_vectors, std::move(items.ids), input);
+  std::vector<SearchQuery> exact_queries = vectors.GetMeter().ListExactQueries(searched);
+  const size_t vector_count = exact_queries.size();
+  std::ranges::move(by_id.GetMeter().ListExactQueries(searched), std::back_inserter(exact_queries));
+  LOCKSTEP_ASSIGN_OR_RETURN(auto true_hits, catalog.FindTrueHits(exact_queries));
+  vectors.GetMeter().SetTrueHits(searched, std::span(true_hits).first(vector_count));
+  by_id.GetMeter().SetTrueHits(searched, std::span(true_hits).subspan(vector_count));
   std::optional<CalibratedParameters> base;
   double max_scanned_fraction = std::numeric_limits<double>::infinity();
   if (!input.base_calibration.empty()) {
@@ -273,8 +277,7 @@ absl::StatusOr<Calibration> CalibrateIndex(const CalibrationInput& input) {
                         .first_percentile = reported.GetQuantile(0.01),
                         .worst_shard = reported.worst_segment,
                         .item_mean = by_id.GetReportedMeasurement().mean};
-  size_t row_count = 0;
-  for (const Segment* segment : input.segments) row_count += segment->GetRowCount();
+  const size_t row_count = catalog.CountRows();
   calibration.scanned_fraction =
       reported.work.scanned_row_count / static_cast<double>(std::max<size_t>(row_count, 1));
   calibration.meets_gates &= calibration.scanned_fraction <= max_scanned_fraction;

@@ -1,6 +1,6 @@
-// Calibration finds the cheapest search parameters that meet the recall gates, by searching real
-// segments with the sample queries and with the vectors of their items. It runs on all threads of
-// the current oneTBB arena.
+// Calibration finds the cheapest search parameters that meet the recall gates, by searching the
+// whole catalog with the sample queries and with the vectors of its items. It runs on all threads
+// of the current oneTBB arena.
 
 #pragma once
 
@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "index/ivf/calibration/streamed_catalog.h"
 #include "index/quantizer.h"
 #include "index/types.h"
 
@@ -52,18 +53,15 @@ struct Calibration {
 // The caller owns everything referenced.
 struct CalibrationInput {
   const Quantizer* quantizer = nullptr;
-  // All or some of the version's segments; at least one.
-  std::span<const Segment* const> segments;
-  // The rows of the first this many are searched by id.
+  // The rows of the first this many segments are searched by id.
   size_t item_segment_count = 0;
-  // The share of the version's rows that `segments` have. They hold that share of a query's hits.
-  double row_fraction = 1;
   MatrixView queries;
   double target_recall = 0;
   // For a refresh, the calibration of its base, which the result only tightens.
   std::string_view base_calibration;
 };
 
-absl::StatusOr<Calibration> CalibrateIndex(const CalibrationInput& input);
+// `catalog` has at least one segment.
+absl::StatusOr<Calibration> CalibrateIndex(StreamedCatalog& catalog, const CalibrationInput& input);
 
 }  // namespace lockstep::index

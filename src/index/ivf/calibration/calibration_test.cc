@@ -9,6 +9,7 @@
 #include "common/testing/assertions.h"
 #include "index/ivf/calibration/parameter_fit.h"
 #include "index/ivf/planning/search_parameters.h"
+#include "index/searcher.h"
 #include "index/testing/test_ivf_version.h"
 
 namespace lockstep::index {
@@ -79,47 +80,78 @@ std::vector<TestItem> MakeSmallClusters(size_t count, uint64_t seed) {
   return items;
 }
 
-TEST(CalibrationTest, MeetsTheGatesOfTheWholeCatalogFromASampleOfItsShards) {
+StreamedCatalog OpenCatalog(const TestIvfVersion& version, uint64_t memory_limit_bytes) {
+  std::vector<StreamedCatalog::SegmentSource> sources;
+  for (const TestSegment& shard : version.shards) {
+    const std::span<const std::byte> bytes = shard.bytes.GetBytes();
+    const auto fill_range = [bytes](uint64_t offset, std::span<std::byte> output) {
+      std::ranges::copy(bytes.subspan(offset, output.size()), output.begin());
+      return absl::OkStatus();
+    };
+    sources.push_back({fill_range, bytes.size()});
+  }
+  return GetValue(StreamedCatalog::Open(sources, memory_limit_bytes));
+}
+
+class StreamedCalibrationTest : public testing::TestWithParam<Metric> {};
+
+TEST_P(StreamedCalibrationTest, ReportsTheRecallThatSearchesOfTheVectorsHave) {
   const std::vector<TestItem> samples = MakeSmallClusters(900, 3);
+  const std::vector<float> sample_values = JoinVectors(samples);
   const TestIvfVersion version =
-      BuildTestIvfVersion(Metric::kDot, MakeSmallClusters(48'000, 2), samples, 8, 0.95, 100);
-  const CalibratedParameters parameters = GetValue(
-      ParseCalibration(GetValue(CalibrateIndex({.quantizer = version.quantizer.get(),
-                                                .segments = std::span(version.segments).first(1),
-                                                .item_segment_count = 1,
-                                                .row_fraction = 1.0 / 8,
-                                                .queries = {JoinVectors(samples), 24},
-                                                .target_recall = 0.95}))
-                           .bytes));
-  const std::vector<float> queries = JoinVectors(MakeSmallClusters(1000, 4));
-  const SearchedSegments catalog = {version.quantizer.get(), version.segments,
-                                    version.merged_lists};
-  RecallMeter meter({queries, 24}, {}, 0.95);
-  meter.FindTrueHits(catalog, kCalibratedKs.back());
+      BuildTestIvfVersion(GetParam(), MakeSmallClusters(48'000, 2), samples, 8, 0.95, 100);
+  StreamedCatalog streamed = OpenCatalog(version, /*memory_limit_bytes=*/1 << 20);
+  ASSERT_FALSE(streamed.HasAllVectors());
+  const Calibration calibration =
+      GetValue(CalibrateIndex(streamed, {.quantizer = version.quantizer.get(),
+                                         .item_segment_count = 8,
+                                         .queries = {sample_values, 24},
+                                         .target_recall = 0.95}));
+  EXPECT_NEAR(calibration.scanned_fraction / version.calibration.scanned_fraction, 1, 0.02);
+  const auto levels = GetValue(ParseCalibration(calibration.bytes)).vector_queries.levels;
+
+  const SearchedSegments searched = {version.quantizer.get(), version.segments,
+                                     version.merged_lists};
+  const auto make_meter = [&](std::span<const float> values) {
+    RecallMeter meter({values, 24}, {}, 0.95);
+    auto true_hits =
+        GetValue(StreamedCatalog(version.segments).FindTrueHits(meter.ListExactQueries(searched)));
+    meter.SetTrueHits(searched, true_hits);
+    return meter;
+  };
+  EXPECT_NEAR(
+      make_meter(sample_values).MeasureRecall(searched, 300, QuerySubset::kHeldOut, levels[3]).mean,
+      calibration.recall.mean, 1e-4);
+  const std::vector<float> other_values = JoinVectors(MakeSmallClusters(1000, 4));
+  const RecallMeter meter = make_meter(other_values);
   for (size_t level = 0; level < kCalibratedKs.size(); ++level) {
-    const RecallMeasurement measurement = meter.MeasureRecall(
-        catalog, kCalibratedKs[level], QuerySubset::kAll, parameters.vector_queries.levels[level]);
+    const RecallMeasurement measurement =
+        meter.MeasureRecall(searched, kCalibratedKs[level], QuerySubset::kAll, levels[level]);
     EXPECT_GE(measurement.mean, 0.95) << "k " << kCalibratedKs[level];
     EXPECT_GE(measurement.GetQuantile(0.01), 0.8) << "k " << kCalibratedKs[level];
   }
 }
 
-TEST(CalibrationTest, ParsesLevelsWithoutAMinimumPlannedK) {
-  CalibratedParameters expected;
-  expected.vector_queries.levels.back().coarse_margin = 1.5;
-  expected.item_queries.levels.front().tail_factor = 2;
-  expected.item_queries.allowed_miss = 0.1F;
-  std::string bytes;
-  for (const RequestParameters& request : {expected.vector_queries, expected.item_queries}) {
-    for (const SearchParameters& level : request.levels)
-      bytes.append(reinterpret_cast<const char*>(&level), 32);
-    bytes.append(reinterpret_cast<const char*>(&request.alphas), 24);
-  }
-  for (const std::string marker : {"", "P"}) {
-    EXPECT_EQ(SerializeCalibration(GetValue(ParseCalibration(bytes + marker))),
-              SerializeCalibration(expected));
-    EXPECT_EQ(IsCalibratedForPlans(bytes + marker), !marker.empty());
-  }
+INSTANTIATE_TEST_SUITE_P(, StreamedCalibrationTest, testing::Values(Metric::kDot, Metric::kL2));
+
+TEST(StreamedCatalogTest, FindsTheHitsOfAllSegmentsInSteps) {
+  const TestIvfVersion version = BuildClusteredVersion(20'000);
+  const std::vector<TestItem> items = MakeClusteredItems(1, kDimension, 3);
+  SearchQuery query = {.vector = items.front().vector, .limit = 500};
+  const std::vector<Hit> hits = GetValue(OpenCatalog(version, 1).FindTrueHits({&query, 1})).front();
+  query.segments = version.segments;
+  query.is_brute_force = true;
+  EXPECT_EQ(hits, GetValue(Searcher().Search({&query, 1}, nullptr).front()).hits);
+  for (const Hit& hit : hits) EXPECT_TRUE(version.segments[hit.location]->FindRow(hit.id));
+}
+
+TEST(StreamedCatalogTest, RefusesADamagedVector) {
+  TestIvfVersion version = BuildClusteredVersion(6000);
+  StreamedCatalog catalog = OpenCatalog(version, 1);
+  const std::span<std::byte> bytes = version.shards[1].bytes.GetBytes();
+  bytes[version.segments[1]->GetVectorBytes(2000).data() - bytes.data()] ^= std::byte{1};
+  EXPECT_THAT(catalog.MergeLists(*version.quantizer),
+              HasError(absl::StatusCode::kDataLoss, "vectors of shard 1"));
 }
 
 TEST(RecallGatesTest, AllowsSmallerMissesToFewQueries) {
@@ -133,10 +165,10 @@ TEST(CalibrationTest, RefusesInvalidInput) {
   TestIvfVersion version = BuildClusteredVersion(500);
   const std::vector<float> values = JoinVectors(MakeClusteredItems(300, kDimension, 2));
   const auto calibrate = [&](uint32_t dimension, double target_recall) {
-    return CalibrateIndex({.quantizer = version.quantizer.get(),
-                           .segments = version.segments,
-                           .queries = {values, dimension},
-                           .target_recall = target_recall});
+    StreamedCatalog catalog(version.segments);
+    return CalibrateIndex(catalog, {.quantizer = version.quantizer.get(),
+                                    .queries = {values, dimension},
+                                    .target_recall = target_recall});
   };
   EXPECT_OK(calibrate(kDimension, 1));
   EXPECT_THAT(calibrate(kDimension, 1.5), HasError(kInvalid, "1.5"));

@@ -16,7 +16,6 @@
 #include "index/ivf/format/ivf_index.h"
 #include "index/ivf/planning/hit_model.h"
 #include "index/ivf/planning/search_planner.h"
-#include "index/merged_lists.h"
 
 namespace lockstep::index {
 namespace {
@@ -74,11 +73,8 @@ class CatalogModel {
   // Returns the lists that every search scans if its last hit has `score`, or nothing if
   // the model predicts no such row.
   std::vector<CellSelection> SelectLists(float score) {
-    float scaled_score = terms_.ScaleScore(score);
+    const float scaled_score = terms_.ScaleScore(score);
     if (model_.PredictHits(scaled_score, {}).GetHitCount() < 1) return {};
-    if (parameters_.min_planned_k > k_)
-      scaled_score =
-          std::min(scaled_score, model_.PredictScore(parameters_.min_planned_k, {}).score);
     const float hit_count =
         model_.PredictHits(scaled_score, {}, parameters_.tail_factor).GetHitCount();
     model_.SelectLists({.min_row_count = GetMinRowCount(parameters_, k_, model_.GetRowCount()),
@@ -98,29 +94,20 @@ class CatalogModel {
   float last_score_ = 0;
 };
 
-// Sets the `catalog_scores` of `queries`, which have one `max_level`.
-void MeasureCatalogScores(const SearchedSegments& catalog, double catalog_fraction,
-                          std::span<TestQuery> queries) {
-  if (catalog.segments.empty() || queries.empty()) return;
+// Sets the `catalog_scores` of `queries`.
+absl::Status MeasureCatalogScores(StreamedCatalog& catalog, std::span<TestQuery> queries) {
   // The first hit of a search by id may be the stored copy of its item.
-  const auto get_rank = [&](size_t level) {
-    return static_cast<uint32_t>(std::ceil(catalog_fraction * kCalibratedKs[level])) + 1;
-  };
-  std::vector<float> values;
-  for (const TestQuery& query : queries)
-    std::ranges::copy(query.vector, std::back_inserter(values));
-  std::vector<size_t> query_indexes(queries.size());
-  std::iota(query_indexes.begin(), query_indexes.end(), 0);
-  const size_t max_level = queries.front().max_level;
-  const std::vector<SearchResult> results =
-      RecallMeter({values, catalog.quantizer->GetSchema().dimension}, {},
-                  1 - queries.front().parameters->allowed_miss)
-          .SearchQueries(catalog, get_rank(max_level), query_indexes,
-                         queries.front().parameters->levels[max_level]);
+  const auto get_rank = [](size_t level) { return kCalibratedKs[level] + 1; };
+  std::vector<SearchQuery> searches(queries.size());
+  for (size_t i = 0; i < queries.size(); ++i)
+    searches[i] = {.vector = queries[i].vector, .limit = get_rank(queries[i].max_level)};
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto hits, catalog.FindTrueHits(searches));
   for (size_t i = 0; i < queries.size(); ++i) {
-    for (size_t level = 0; level <= max_level && get_rank(level) <= results[i].hits.size(); ++level)
-      queries[i].catalog_scores[level] = results[i].hits[get_rank(level) - 1].score;
+    for (size_t level = 0; level <= queries[i].max_level && get_rank(level) <= hits[i].size();
+         ++level)
+      queries[i].catalog_scores[level] = hits[i][get_rank(level) - 1].score;
   }
+  return absl::OkStatus();
 }
 
 // Sets the hits of `queries` that reach their minimum score. Returns the list key of each row.
@@ -276,7 +263,6 @@ struct MeasuredRows {
 };
 
 absl::StatusOr<MeasuredRows> MeasureRows(const OutlierDetectionInput& input,
-                                         const SearchedSegments& catalog,
                                          size_t max_neighbour_query_count) {
   LOCKSTEP_ASSIGN_OR_RETURN(const CalibratedParameters parameters,
                             ParseCalibration(input.calibration));
@@ -296,8 +282,8 @@ absl::StatusOr<MeasuredRows> MeasureRows(const OutlierDetectionInput& input,
   const auto vector_queries = std::span(queries).first(sample_count);
   const auto item_queries = std::span(queries).subspan(sample_count, item_count);
   const auto neighbour_queries = std::span(queries).subspan(sample_count + item_count);
-  for (const std::span<TestQuery> group : {vector_queries, item_queries, neighbour_queries})
-    MeasureCatalogScores(catalog, input.catalog_fraction, group);
+  if (input.catalog != nullptr)
+    LOCKSTEP_RETURN_IF_ERROR(MeasureCatalogScores(*input.catalog, queries));
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint32_t> list_keys, FindTrueHits(input, queries));
   tbb::parallel_for(size_t{0}, queries.size(), [&](size_t i) {
     for (size_t level = 0; level <= queries[i].max_level; ++level)
@@ -339,11 +325,7 @@ absl::StatusOr<MeasuredRows> MeasureRows(const OutlierDetectionInput& input,
 }  // namespace
 
 absl::StatusOr<DetectedOutliers> DetectOutliers(const OutlierDetectionInput& input) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto merged_lists,
-                            MergedLists::MergeAll(input.catalog_segments, input.quantizer));
-  const SearchedSegments catalog = {input.quantizer, input.catalog_segments, merged_lists};
-  LOCKSTEP_ASSIGN_OR_RETURN(const MeasuredRows all,
-                            MeasureRows(input, catalog, kMaxNeighbourQueryCount));
+  LOCKSTEP_ASSIGN_OR_RETURN(const MeasuredRows all, MeasureRows(input, kMaxNeighbourQueryCount));
   if (all.clustered_rows.empty() || all.outliers.rows.size() == input.row_count)
     return all.outliers;
   // Ordinary rows dilute the misses of new clusters, so those are also measured on their own.
@@ -356,7 +338,7 @@ absl::StatusOr<DetectedOutliers> DetectOutliers(const OutlierDetectionInput& inp
     return input.read_vectors(input_rows);
   };
   LOCKSTEP_ASSIGN_OR_RETURN(const MeasuredRows clustered,
-                            MeasureRows(clustered_input, catalog, /*max_neighbour_query_count=*/0));
+                            MeasureRows(clustered_input, /*max_neighbour_query_count=*/0));
   std::set<uint32_t> rows(all.outliers.rows.begin(), all.outliers.rows.end());
   for (const uint32_t row : clustered.outliers.rows) rows.insert(get_input_row(row));
   return DetectedOutliers{{rows.begin(), rows.end()}, all.outliers.assigned_count};

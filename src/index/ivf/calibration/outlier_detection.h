@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "index/ivf/calibration/streamed_catalog.h"
 #include "index/quantizer.h"
 #include "index/types.h"
 
@@ -28,10 +29,9 @@ struct OutlierDetectionInput {
   size_t row_count = 0;
   // Returns the valid vectors of the ascending `rows`. Thread-safe.
   std::function<absl::StatusOr<std::vector<float>>(std::span<const uint32_t> rows)> read_vectors;
-  // Optional: segments with `catalog_fraction` of the catalog's rows. Their search gives the k-th
-  // score of each query, which is otherwise the model's prediction.
-  std::span<const Segment* const> catalog_segments;
-  double catalog_fraction = 1;
+  // Optional. Its search gives the k-th score of each query, which is otherwise the model's
+  // prediction.
+  StreamedCatalog* catalog = nullptr;
 };
 
 struct DetectedOutliers {

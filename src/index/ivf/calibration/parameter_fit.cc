@@ -102,19 +102,18 @@ SearchParameters FitHitCounts(const RecallMeter& meter, const SearchedSegments& 
 // Searches for one k. Not thread-safe.
 class DepthFitter {
  public:
-  DepthFitter(const RecallMeter& meter, const SearchedSegments& searched, const LevelSample& sample,
+  DepthFitter(const RecallMeter& meter, const SearchedSegments& searched, uint32_t k,
               const RecallGates& gates)
       : meter_(meter),
         searched_(searched),
-        k_(sample.k),
+        k_(k),
         gates_(gates),
-        parameters_(FitHitCounts(meter, searched, sample.planned_k)) {
-    parameters_.min_planned_k = sample.min_planned_k;
+        parameters_(FitHitCounts(meter, searched, k)) {
     for (const Segment* segment : searched.segments)
       row_count_ += static_cast<double>(segment->GetRowCount());
     // One missed row is more of a small k, and few rows are cheap to refine.
-    extra_margin_ = 0.4 * std::log(0.05 / GetAllowedMiss(gates)) +
-                    0.2 * std::log(std::max(300.0 / sample.catalog_k, 1.0));
+    extra_margin_ =
+        0.4 * std::log(0.05 / GetAllowedMiss(gates)) + 0.2 * std::log(std::max(300.0 / k, 1.0));
   }
 
   SearchParameters FitParameters() {
@@ -256,14 +255,6 @@ RecallGates RecallGates::AddMargin(double miss_factor) const {
           .mean_margin = 2};
 }
 
-RecallGates RecallGates::ForSample(uint32_t k, uint32_t catalog_k) const {
-  // Half a standard deviation of the added noise; the true effect is nearer to a whole one.
-  const double variance = low_recall * (1 - low_recall) * (1.0 / k - 1.0 / catalog_k);
-  RecallGates gates = *this;
-  gates.low_recall -= std::sqrt(std::max(variance, 0.0)) / 2;
-  return gates;
-}
-
 RecallGates RecallGates::ForQueryCount(size_t query_count) const {
   // In 19 of 20 samples, at most this many in `query_count` other queries are below the worst.
   constexpr double kUnseenQueryCount = 3;
@@ -278,33 +269,13 @@ RecallGates RecallGates::ForQueryCount(size_t query_count) const {
 bool RecallGates::IsMet(const RecallMeasurement& measurement) const {
   constexpr double kRoundingError = 1e-9;
   return BoundMean(measurement.recalls, mean_margin) + kRoundingError >= mean &&
-         BoundMean(measurement.top_recalls, mean_margin) + kRoundingError >= mean &&
          measurement.GetQuantile(max_low_fraction) + kRoundingError >= low_recall &&
          measurement.worst_segment + kRoundingError >= worst_segment;
 }
 
-LevelSample LevelSample::ForLevel(size_t level, double row_fraction) {
-  // With fewer planned hits, the probe and the margins for their count set a search's thresholds,
-  // and those do not shrink with the sample (journal/ivf-recall-margins.md).
-  constexpr double kMinPlannedHitCount = 24;
-  // Fewer hits cannot tell a query's recall. The lowest k gets 4, of which one may be missed.
-  constexpr double kMinHitCount = 8;
-  constexpr double kMinHitFraction = 0.4;
-  const uint32_t catalog_k = kCalibratedKs[level];
-  const double share = catalog_k * row_fraction;
-  const double planned_count = row_fraction < 1 ? std::max(share, kMinPlannedHitCount) : share;
-  const double hit_count = std::max(share, std::min(kMinHitCount, kMinHitFraction * catalog_k));
-  return {.catalog_k = catalog_k,
-          .top_hit_count = static_cast<uint32_t>(std::max(std::lround(share), 1L)),
-          .k = static_cast<uint32_t>(std::lround(hit_count)),
-          .planned_k = static_cast<uint32_t>(std::lround(planned_count)),
-          .min_planned_k =
-              planned_count > share ? static_cast<float>(planned_count / row_fraction) : 0};
-}
-
 SearchParameters FitParameters(const RecallMeter& meter, const SearchedSegments& searched,
-                               const LevelSample& sample, const RecallGates& gates) {
-  return DepthFitter(meter, searched, sample, gates).FitParameters();
+                               uint32_t k, const RecallGates& gates) {
+  return DepthFitter(meter, searched, k, gates).FitParameters();
 }
 
 }  // namespace lockstep::index

@@ -18,9 +18,6 @@ struct RecallGates {
   // Returns gates that a sample must meet for other queries to meet these. They allow `miss_factor`
   // times the mean miss.
   RecallGates AddMargin(double miss_factor) const;
-  // Returns the gates for the `k` hits that a part of the catalog has of a query's `catalog_k`. A
-  // query's recall of fewer hits varies more.
-  RecallGates ForSample(uint32_t k, uint32_t catalog_k) const;
   // Returns the gates for `query_count` sample queries, whose worst may be above the first
   // percentile of others.
   RecallGates ForQueryCount(size_t query_count) const;
@@ -35,24 +32,9 @@ struct RecallGates {
   double mean_margin = 0;
 };
 
-// What the searched segments, which may be a sample of the catalog, stand for at one level.
-struct LevelSample {
-  // `row_fraction` is their share of the catalog.
-  static LevelSample ForLevel(size_t level, double row_fraction);
-
-  uint32_t catalog_k = 0;
-  // The segments' share of those, the hits that their search returns, and those that it plans for.
-  // Each is at least the one before.
-  uint32_t top_hit_count = 0;
-  uint32_t k = 0;
-  uint32_t planned_k = 0;
-  // See SearchParameters.
-  float min_planned_k = 0;
-};
-
 // Fits them to the queries of `meter` that are not held out. If no parameters meet `gates`, the
 // result scans all lists.
 SearchParameters FitParameters(const RecallMeter& meter, const SearchedSegments& searched,
-                               const LevelSample& sample, const RecallGates& gates);
+                               uint32_t k, const RecallGates& gates);
 
 }  // namespace lockstep::index

@@ -5,10 +5,8 @@
 
 #include <algorithm>
 #include <array>
-#include <limits>
-#include <numeric>
+#include <iterator>
 
-#include "absl/synchronization/mutex.h"
 #include "index/catalog_planner.h"
 #include "index/ivf/planning/hit_model.h"
 #include "index/merged_lists.h"
@@ -20,26 +18,10 @@ namespace lockstep::index {
 namespace {
 
 constexpr size_t kBatchSize = 32;
-// The values in one temporary exact segment.
-constexpr size_t kChunkValueCount = 1 << 21;
 constexpr size_t kMinSegmentHitCount = 200;
-
-struct Chunk {
-  uint32_t segment;
-  size_t first_row;
-  size_t row_count;
-};
-
-std::vector<Chunk> ListChunks(std::span<const Segment* const> segments, size_t max_row_count) {
-  std::vector<Chunk> chunks;
-  for (uint32_t i = 0; i < segments.size(); ++i) {
-    const size_t row_count = segments[i]->GetRowCount();
-    for (size_t row = 0; row < row_count; row += max_row_count) {
-      chunks.push_back({i, row, std::min(max_row_count, row_count - row)});
-    }
-  }
-  return chunks;
-}
+// A search for the highest k finds its last hit within these ranks, unless it misses the gates by
+// far.
+constexpr uint32_t kRecordedHitCount = 2 * kCalibratedKs.back();
 
 // Ascending.
 std::vector<uint64_t> ListOutlierIds(const SearchedSegments& searched) {
@@ -54,17 +36,6 @@ std::vector<uint64_t> ListOutlierIds(const SearchedSegments& searched) {
   }
   std::ranges::sort(ids);
   return ids;
-}
-
-std::vector<absl::StatusOr<SearchResult>> SearchChunkExactly(const Segment& segment,
-                                                             const Chunk& chunk,
-                                                             std::vector<SearchQuery> queries) {
-  const uint32_t dimension = segment.GetSchema().dimension;
-  std::vector<float> values(chunk.row_count * dimension);
-  segment.ReadVectors(chunk.first_row, values);
-  return SearchRowsExactly(segment.GetSchema().metric,
-                           segment.GetIds().subspan(chunk.first_row, chunk.row_count),
-                           {values, dimension}, std::move(queries));
 }
 
 }  // namespace
@@ -97,7 +68,7 @@ std::vector<SearchResult> RecallMeter::SearchQueries(const SearchedSegments& sea
   calibration.vector_queries.levels.fill(parameters);
   calibration.vector_queries.allowed_miss = allowed_miss_;
   calibration.vector_queries.distances = distances_;
-  PlannedCatalog catalog = {.quantizer = searched.quantizer, .represented_k = catalog_k_};
+  PlannedCatalog catalog = {.quantizer = searched.quantizer};
   for (const Segment* segment : searched.segments) catalog.row_count += segment->GetRowCount();
   tbb::enumerable_thread_specific<Searcher> searchers;
   tbb::enumerable_thread_specific<std::array<CatalogPlanner, kBatchSize>> thread_planners;
@@ -110,10 +81,9 @@ std::vector<SearchResult> RecallMeter::SearchQueries(const SearchedSegments& sea
       query.calibration = &calibration;
       query.segments = searched.segments;
       query.merged_lists = searched.merged_lists;
-      query.is_sample = searched.is_sample;
+      if (!searched.has_all_vectors) query.recorded_scores = &recorded_scores_[query_indexes[i]];
       query.k = k;
-      if (catalog_k_ > 0 && planners[i - first].PlanQuery(catalog, query))
-        query.plan = planners[i - first].GetPlan();
+      if (planners[i - first].PlanQuery(catalog, query)) query.plan = planners[i - first].GetPlan();
     }
     auto batch_results = searcher.Search(queries, searched.quantizer);
     for (size_t i = 0; i < queries.size(); ++i) {
@@ -127,36 +97,23 @@ std::vector<SearchResult> RecallMeter::SearchQueries(const SearchedSegments& sea
   return results;
 }
 
-void RecallMeter::FindTrueHits(const SearchedSegments& searched, uint32_t max_k) {
-  std::vector<size_t> query_indexes(queries_.GetRowCount());
-  std::iota(query_indexes.begin(), query_indexes.end(), 0);
-  std::vector<SearchQuery> queries;
-  for (const SearchResult& result : SearchQueries(searched, max_k, query_indexes, {})) {
-    SearchQuery& query = queries.emplace_back(MakeQuery(queries.size(), max_k));
-    if (result.hits.size() == max_k) query.minimum_score = result.hits.back().score;
-  }
-  const std::vector<Chunk> chunks =
-      ListChunks(searched.segments, kChunkValueCount / queries_.dimension);
-  const auto keep_best = [max_k](std::vector<TrueHit>& hits) {
-    std::ranges::sort(hits, [](const TrueHit& left, const TrueHit& right) {
-      return RanksBefore({left.id, left.score}, {right.id, right.score});
-    });
-    hits.resize(std::min<size_t>(hits.size(), max_k));
-  };
-  true_hits_.assign(queries.size(), {});
-  absl::Mutex mutex;
-  tbb::parallel_for(size_t{0}, chunks.size(), [&](size_t i) {
-    const auto results =
-        SearchChunkExactly(*searched.segments[chunks[i].segment], chunks[i], queries);
-    const absl::MutexLock lock(&mutex);
-    for (size_t query = 0; query < queries.size(); ++query) {
-      std::vector<TrueHit>& hits = true_hits_[query];
-      for (const Hit& hit : results[query].value().hits)
-        hits.push_back({hit.id, hit.score, chunks[i].segment});
-      if (hits.size() > 4 * size_t{max_k}) keep_best(hits);
-    }
+std::vector<SearchQuery> RecallMeter::ListExactQueries(const SearchedSegments& searched) const {
+  std::vector<SearchQuery> queries(queries_.GetRowCount());
+  for (size_t i = 0; i < queries.size(); ++i)
+    queries[i] = MakeQuery(i, searched.has_all_vectors ? kCalibratedKs.back() : kRecordedHitCount);
+  return queries;
+}
+
+void RecallMeter::SetTrueHits(const SearchedSegments& searched,
+                              std::span<std::vector<Hit>> true_hits) {
+  true_hits_.assign(std::move_iterator(true_hits.begin()), std::move_iterator(true_hits.end()));
+  if (searched.has_all_vectors) return;
+  recorded_scores_.resize(true_hits_.size());
+  tbb::parallel_for(size_t{0}, true_hits_.size(), [&](size_t i) {
+    recorded_scores_[i] = RecordedScores(true_hits_[i]);
+    true_hits_[i].resize(std::min<size_t>(true_hits_[i].size(), kCalibratedKs.back()));
+    true_hits_[i].shrink_to_fit();
   });
-  tbb::parallel_for(size_t{0}, queries.size(), [&](size_t i) { keep_best(true_hits_[i]); });
 }
 
 std::vector<float> RecallMeter::PredictHitCounts(const SearchedSegments& searched, uint32_t k,
@@ -181,7 +138,7 @@ std::vector<float> RecallMeter::PredictHitCounts(const SearchedSegments& searche
                      spread_factor);
     model.PredictScore(static_cast<float>(k), {});
     counts[i] = model.PredictHits(terms.ScaleScore(true_hits_[i][k - 1].score), {}).GetHitCount();
-    for (const TrueHit& hit : std::span(true_hits_[i]).first(k))
+    for (const Hit& hit : std::span(true_hits_[i]).first(k))
       counts[i] += std::ranges::binary_search(outlier_ids, hit.id) ? 1 : 0;
   });
   std::erase_if(counts, [](float count) { return !(count >= 0); });
@@ -205,23 +162,18 @@ RecallMeasurement RecallMeter::MeasureRecall(const SearchedSegments& searched, u
   std::vector<size_t> expected_counts(searched.segments.size());
   std::vector<size_t> found_counts(searched.segments.size());
   for (size_t i = 0; i < results.size(); ++i) {
-    const std::vector<TrueHit>& expected = true_hits_[query_indexes[i]];
+    const std::vector<Hit>& expected = true_hits_[query_indexes[i]];
     const size_t expected_count = std::min<size_t>(expected.size(), k);
     // Both are in the order of an answer, so the true hits that were found come first.
     const std::vector<Hit>& hits = results[i].hits;
-    const size_t top_count = std::min<size_t>(expected_count, top_hit_count_);
     size_t found_count = 0;
-    size_t top_found_count = 0;
     for (size_t rank = 0; rank < expected_count; ++rank) {
-      const TrueHit& hit = expected[rank];
+      const Hit& hit = expected[rank];
       const bool is_found = found_count < hits.size() && hits[found_count].score == hit.score;
-      ++expected_counts[hit.segment];
-      found_counts[hit.segment] += is_found ? 1 : 0;
+      ++expected_counts[hit.location];
+      found_counts[hit.location] += is_found ? 1 : 0;
       found_count += is_found ? 1 : 0;
-      if (rank < top_count) top_found_count = found_count;
     }
-    measurement.top_recalls.push_back(
-        top_count == 0 ? 1 : static_cast<double>(top_found_count) / top_count);
     measurement.recalls.push_back(
         expected_count == 0 ? 1 : static_cast<double>(found_count) / expected_count);
     measurement.mean += measurement.recalls.back();

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "index/ivf/planning/search_parameters.h"
+#include "index/ivf/search/recorded_scores.h"
 #include "index/quantizer.h"
 #include "index/types.h"
 
@@ -22,8 +23,8 @@ struct SearchedSegments {
   const Quantizer* quantizer = nullptr;
   std::span<const Segment* const> segments;
   std::span<const std::shared_ptr<const MergedLists>> merged_lists;
-  // See SearchQuery.
-  bool is_sample = false;
+  // See StreamedCatalog.
+  bool has_all_vectors = true;
 };
 
 // Means per query.
@@ -39,8 +40,6 @@ struct RecallMeasurement {
   // Ascending, one per query.
   std::vector<double> recalls;
   double mean = 0;
-  // One per query: the recall of only those hits that stand for the catalog's best k.
-  std::vector<double> top_recalls;
   // Of the segments that hold enough hits to tell.
   double worst_segment = 1;
   SearchWork work;
@@ -69,16 +68,12 @@ class RecallMeter {
 
   // Queries outside `distances` are then searched as unusual ones, as a node does.
   void SetDistanceRange(FeatureRange distances) { distances_ = distances; }
-  // The following searches stand for ones of the whole catalog with `catalog_k`, and are planned
-  // and checked as a router does. Their first `top_hit_count` hits are among those.
-  void SetCatalogK(uint32_t catalog_k, uint32_t top_hit_count) {
-    catalog_k_ = catalog_k;
-    top_hit_count_ = top_hit_count;
-  }
-  // Finds them with an exact search. A search of the lists only gives it a starting threshold.
-  void FindTrueHits(const SearchedSegments& searched, uint32_t max_k);
+  // Returns the searches whose true hits SetTrueHits takes.
+  std::vector<SearchQuery> ListExactQueries(const SearchedSegments& searched) const;
+  // `true_hits` are from StreamedCatalog::FindTrueHits, and are moved.
+  void SetTrueHits(const SearchedSegments& searched, std::span<std::vector<Hit>> true_hits);
 
-  // `searched` has the rows of FindTrueHits. An empty `subset` stands for all queries.
+  // Plans and checks each search as a router does. An empty `subset` stands for all queries.
   RecallMeasurement MeasureRecall(const SearchedSegments& searched, uint32_t k, QuerySubset subset,
                                   const SearchParameters& parameters) const;
   // Returns, in ascending order, the hits that the model predicts at the true k-th score of each of
@@ -87,29 +82,22 @@ class RecallMeter {
   std::vector<float> PredictHitCounts(const SearchedSegments& searched, uint32_t k,
                                       float spread_factor, size_t query_count,
                                       bool adds_outliers) const;
-  // Returns the result of each of `query_indexes`. Needs no true hits.
+
+ private:
+  SearchQuery MakeQuery(size_t query_index, uint32_t limit) const;
+  // Returns the result of each of `query_indexes`.
   std::vector<SearchResult> SearchQueries(const SearchedSegments& searched, uint32_t k,
                                           std::span<const size_t> query_indexes,
                                           const SearchParameters& parameters) const;
-
- private:
-  struct TrueHit {
-    uint64_t id;
-    float score;
-    // The index in SearchedSegments::segments.
-    uint32_t segment;
-  };
-
-  SearchQuery MakeQuery(size_t query_index, uint32_t limit) const;
 
   MatrixView queries_;
   std::vector<uint64_t> excluded_ids_;
   float allowed_miss_;
   FeatureRange distances_;
-  uint32_t catalog_k_ = 0;
-  uint32_t top_hit_count_ = UINT32_MAX;
-  // By query, best first.
-  std::vector<std::vector<TrueHit>> true_hits_;
+  // By query, best first. Hit::location is the index in SearchedSegments::segments.
+  std::vector<std::vector<Hit>> true_hits_;
+  // By query. Empty if the segments have their vectors.
+  std::vector<RecordedScores> recorded_scores_;
 };
 
 }  // namespace lockstep::index

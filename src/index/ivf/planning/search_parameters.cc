@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <cstddef>
 
 #include "index/binary_format.h"
 
@@ -11,24 +10,6 @@ namespace {
 
 // Follows the parameters; see IsCalibratedForPlans.
 constexpr char kPlansMarker = 'P';
-
-// The size of a calibration whose levels lack `min_planned_k`.
-constexpr size_t kShortSizeBytes =
-    sizeof(CalibratedParameters) - 2 * kCalibratedKs.size() * sizeof(float);
-
-// Returns `bytes` with a `min_planned_k` of 0 in each level, if they have none.
-std::string AddMissingFields(std::string_view bytes) {
-  std::string result(bytes);
-  if (bytes.size() != kShortSizeBytes && bytes.size() != kShortSizeBytes + 1) return result;
-  for (const size_t request : {size_t{0}, sizeof(RequestParameters)}) {
-    for (size_t level = 0; level < kCalibratedKs.size(); ++level) {
-      result.insert(
-          request + level * sizeof(SearchParameters) + offsetof(SearchParameters, min_planned_k),
-          sizeof(float), '\0');
-    }
-  }
-  return result;
-}
 
 // False for NaN.
 bool IsValid(const RequestParameters& request) {
@@ -40,8 +21,7 @@ bool IsValid(const RequestParameters& request) {
            FeatureRange{0.1F, 100}.Contains(level.fine_margin) &&
            FeatureRange{0, 1}.Contains(level.min_scanned_fraction) &&
            FeatureRange{1, 100}.Contains(level.max_count_error) &&
-           FeatureRange{0, 1}.Contains(level.scanned_fraction) &&
-           FeatureRange{0, 1e9F}.Contains(level.min_planned_k);
+           FeatureRange{0, 1}.Contains(level.scanned_fraction);
   };
   return std::ranges::all_of(request.levels, is_valid_level) &&
          request.alphas.min <= request.alphas.max && request.max_norm >= 0 &&
@@ -60,7 +40,6 @@ void TightenParameters(const SearchParameters& other, SearchParameters& paramete
   parameters.coarse_margin = std::max(parameters.coarse_margin, other.coarse_margin);
   parameters.fine_margin = std::max(parameters.fine_margin, other.fine_margin);
   parameters.max_count_error = std::max(parameters.max_count_error, other.max_count_error);
-  parameters.min_planned_k = std::max(parameters.min_planned_k, other.min_planned_k);
 }
 
 SearchParameters RaiseRecall(SearchParameters parameters, float amount) {
@@ -80,14 +59,12 @@ std::string SerializeCalibration(const CalibratedParameters& parameters) {
 }
 
 bool IsCalibratedForPlans(std::string_view bytes) {
-  return AddMissingFields(bytes).size() == sizeof(CalibratedParameters) + 1 &&
-         bytes.back() == kPlansMarker;
+  return bytes.size() == sizeof(CalibratedParameters) + 1 && bytes.back() == kPlansMarker;
 }
 
 absl::StatusOr<CalibratedParameters> ParseCalibration(std::string_view bytes) {
   CalibratedParameters parameters;
-  const std::string all_fields = AddMissingFields(bytes);
-  std::string_view rest = all_fields;
+  std::string_view rest = bytes;
   if (ReadValue(rest, parameters) && (rest.empty() || IsCalibratedForPlans(bytes)) &&
       IsValid(parameters.vector_queries) && IsValid(parameters.item_queries)) {
     return parameters;

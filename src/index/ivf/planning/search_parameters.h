@@ -30,9 +30,6 @@ struct SearchParameters {
   float max_count_error = 4;
   // Of the rows, for a typical query.
   float scanned_fraction = 0.02F;
-  // A search for fewer hits has the lists and thresholds of one for this many of the catalog. A
-  // calibration on a sample of the rows cannot measure a shallower plan.
-  float min_planned_k = 0;
 };
 
 inline constexpr std::array<uint32_t, 5> kCalibratedKs = {10, 30, 100, 300, 1000};

@@ -186,8 +186,7 @@ void SearchPlanner::StartModel(InstructionSet instruction_set, const PlannerInpu
                     input.row_count, GetRowFraction(), parameters_.spread_factor);
   const float catalog_fraction =
       input.named_fraction * model_.GetRowCount() / input.quantizer->GetModel().row_count;
-  hit_count_ = std::max(EstimateHitCount(input.k, input.limit, catalog_fraction),
-                        parameters_.min_planned_k * catalog_fraction * input.passing_fraction);
+  hit_count_ = EstimateHitCount(input.k, input.limit, catalog_fraction);
   const float distance = model_.GetCentroidDistance();
   is_distant_ = distance > kMaxDistanceRatio * calibration.distances.max;
   if (!calibration.alphas.Contains(input.query->alpha) ||
@@ -265,7 +264,7 @@ bool SearchPlanner::CheckScores(absl::FunctionRef<float(size_t)> find_score,
       evidence.limit_score < pass_.threshold &&
       static_cast<float>(rescored_row_count) < model_.GetScannedRowCount() &&
       AddCountMargin(static_cast<float>(count_scores(pass_.threshold))) <
-          kMinShareAboveThreshold * std::min(hit_count_, static_cast<float>(input_.limit))) {
+          kMinShareAboveThreshold * hit_count_) {
     input_.rejects_best_rows = true;
     evidence.is_filled = false;
     evidence.needs_restart = true;
@@ -330,9 +329,9 @@ HitModel::Prediction SearchPlanner::SelectLists(const Evidence& evidence) {
   const float scanned_count = model_.GetScannedRowCount();
   const float typical_row_count = parameters_.scanned_fraction * model_.GetRowCount();
   HitModel::Goal goal = {
-      .min_row_count =
-          GetMinRowCount(parameters_, GetDepth() / row_fraction, model_.GetRowCount()) -
-          scanned_count,
+      .min_row_count = GetMinRowCount(parameters_, static_cast<float>(input_.limit) / row_fraction,
+                                      model_.GetRowCount()) -
+                       scanned_count,
       .max_row_count = std::max(kMaxPassRowCount, kMaxPassFactor * typical_row_count),
       .max_missed_hit_count = allowed_count};
   if (is_single_pass_) {
@@ -370,17 +369,13 @@ HitModel::Prediction SearchPlanner::SelectLists(const Evidence& evidence) {
 }
 
 void SearchPlanner::ChooseThresholds(const HitModel::Prediction& last_hit, float known_score) {
-  const float depth = GetDepth();
+  const auto limit = static_cast<float>(input_.limit);
   // An observation makes the prediction more precise.
   const float count_error = pass_count_ == 0
                                 ? parameters_.max_count_error
                                 : std::min(parameters_.max_count_error, kMaxUnprobedCountError);
-  const float count =
-      input_.represented_k == 0
-          ? depth
-          : std::max({depth, static_cast<float>(input_.represented_k), parameters_.min_planned_k});
-  HitModel::Prediction floor = model_.PredictScore(
-      floor_factor_ * count_error * AddCountMargin(count) * (depth / count), offsets_, &last_hit);
+  HitModel::Prediction floor =
+      model_.PredictScore(floor_factor_ * count_error * AddCountMargin(limit), offsets_, &last_hit);
   if (pass_.is_probe) {
     const HitModel::Prediction probed_floor =
         model_.PredictScore(count_error * kProbedHitCount, {0, -kInfinity});
@@ -398,7 +393,7 @@ void SearchPlanner::ChooseThresholds(const HitModel::Prediction& last_hit, float
   pass_.fine_margin = parameters_.fine_margin;
   pass_.rank_error =
       trust_ == 1 && last_hit.distance > 0 ? last_hit.slope * last_hit.deviation * kFineError : 0;
-  pass_.ReduceFineMargin(depth, hit_count_);
+  pass_.ReduceFineMargin(limit, hit_count_);
   last_hit_ = last_hit;
 }
 

@@ -50,8 +50,6 @@ struct PlannerInput {
   // The hits that the request asks of the whole catalog, and those that this search returns.
   uint32_t k = 0;
   uint32_t limit = 0;
-  // See PlannedCatalog.
-  uint32_t represented_k = 0;
   float minimum_score = kNoThreshold;
   float search_depth_factor = 1;
   bool is_item_vector = false;
@@ -172,8 +170,6 @@ class SearchPlanner {
   // Plans for that many more hits, with as many misses as before.
   void SetRejectedShare(float share);
   float GetRowFraction() const;
-  // The rows that a pass must have above its floor.
-  float GetDepth() const { return std::max(static_cast<float>(input_.limit), hit_count_); }
   // Moves the parameters towards those that assume nothing about the query, unless they are nearer.
   void LimitTrust(float max_trust);
   // Returns whether the model predicts `row_count` scanned rows at `score` as precisely as it does
@@ -194,8 +190,7 @@ class SearchPlanner {
   // From 1 for a query like those of calibration down to 0.
   float trust_ = 1;
   float rejected_share_ = 0;
-  // The hits of this search that are expected among the best k of the catalog, or among the best
-  // `min_planned_k`. It may then exceed the limit.
+  // The hits of this search that are expected among the best k of the catalog.
   float hit_count_ = 0;
   // The prediction of the last pass for the last of them.
   HitModel::Prediction last_hit_;

@@ -5,6 +5,8 @@
 #include <limits>
 #include <utility>
 
+#include "index/ivf/search/recorded_scores.h"
+
 namespace lockstep::index {
 namespace {
 
@@ -113,7 +115,7 @@ void IvfSearch::RestartPasses(InstructionSet instruction_set) {
   removed_row_count_ = 0;
   rescorer_.StartQuery(*query_, model.metric, instruction_set,
                        is_plan_given_ ? 0 : planner_.GetObservedRowCount());
-  pass_.StartQuery(rows_, terms_, model, query_->is_sample);
+  pass_.StartQuery(rows_, terms_, model);
   extra_threshold_ = kInfinity;
 }
 
@@ -292,7 +294,8 @@ bool IvfSearch::RescoreCandidates(IvfScratch& scratch) {
     removed_row_count_ += rows.size() - kept_count;
     rows = rows.first(kept_count);
     rows_.ResolveRows(rows, scratch.references);
-    rescorer_.RescoreRows(scratch.references);
+    query_->recorded_scores == nullptr ? rescorer_.RescoreRows(scratch.references)
+                                       : AddRecordedRows(scratch.references);
     rescorer_.SelectBestHits();
     work_.rescored_row_count += rows.size();
     rescored_written_count_ += std::ranges::count_if(
@@ -306,6 +309,17 @@ bool IvfSearch::RescoreCandidates(IvfScratch& scratch) {
   }
   estimates.resize(kept_count);
   return estimates.empty();
+}
+
+void IvfSearch::AddRecordedRows(std::span<const RowReference> rows) {
+  const std::span<const FineEstimate> estimates = std::span(rescored_estimates_).last(rows.size());
+  std::vector<float> scores(rows.size());
+  for (const RowReference& row : rows) __builtin_prefetch(&row.GetId());
+  for (size_t i = 0; i < rows.size(); ++i) {
+    scores[i] = query_->recorded_scores->GetScore(
+        rows[i].GetId(), static_cast<float>(terms_.RestoreScore(estimates[i].score)));
+  }
+  rescorer_.AddRows(rows, scores);
 }
 
 void IvfSearch::ObserveRows(IvfScratch& scratch) const {

@@ -90,6 +90,8 @@ class IvfSearch {
   // Rescores candidates, best first, until none can be a hit. Returns false if it uses up
   // `rescoring_budget_` before.
   bool RescoreCandidates(IvfScratch& scratch);
+  // `rows` are those of the last `rescored_estimates_`, since calibration has no blocklist.
+  void AddRecordedRows(std::span<const RowReference> rows);
   // Fills the observed scores of `scratch` with the hits and the best candidates that are
   // left.
   void ObserveRows(IvfScratch& scratch) const;

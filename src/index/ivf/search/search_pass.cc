@@ -21,9 +21,7 @@ size_t CountPartitions(size_t slot_count) {
 
 }  // namespace
 
-void SearchPass::StartQuery(const RowSet& rows, const QueryTerms& terms, const IvfModel& model,
-                            bool is_sample) {
-  granularity_ = is_sample ? 1 : kBlockSlotCount;
+void SearchPass::StartQuery(const RowSet& rows, const QueryTerms& terms, const IvfModel& model) {
   rows_ = &rows;
   terms_ = &terms;
   cell_count_ = model.GetOutlierCell() + 1;
@@ -62,7 +60,7 @@ void SearchPass::SelectRanges(std::span<const CellSelection> cells, float extra_
       if (tables[table].merged != nullptr) {
         if (tables[table].is_written || tables[table].merged->GetListSizes().empty()) continue;
         const MergedLists::List& list = tables[table].merged->GetLists()[cell.cell];
-        AddCellRanges(table, cell, list.GetFirstSlot(), list.band_ends, granularity_);
+        AddCellRanges(table, cell, list.GetFirstSlot(), list.band_ends, kBlockSlotCount);
         continue;
       }
       const ListDirectory& lists = rows_->GetSegment(tables[table]).GetLists();

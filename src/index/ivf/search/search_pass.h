@@ -23,9 +23,8 @@ class SearchPass {
   };
 
   // Clears the set of slots that earlier passes have scanned. The arguments outlive the following
-  // calls. `is_sample` is that of SearchQuery.
-  void StartQuery(const RowSet& rows, const QueryTerms& terms, const IvfModel& model,
-                  bool is_sample = false);
+  // calls.
+  void StartQuery(const RowSet& rows, const QueryTerms& terms, const IvfModel& model);
   // Selects the slots of `cells`, and those of the extra lists that may reach `extra_threshold`,
   // unless an earlier pass had them.
   // The written rows of the ascending `whole_cells` are selected in all bands.
@@ -59,8 +58,6 @@ class SearchPass {
   const QueryTerms* terms_ = nullptr;
   // The outlier cell included.
   uint32_t cell_count_ = 0;
-  // The selected bands of a merged list are extended to a multiple of this many slots.
-  uint32_t granularity_ = 0;
   // The partitions in use are this far apart.
   uint32_t partition_stride_ = 1;
   // In ascending order of partition.
