@@ -5,6 +5,7 @@
 #include "absl/strings/ascii.h"
 #include "common/file.h"
 #include "common/units.h"
+#include "net/certificate_check.h"
 #include "version/names.h"
 
 namespace lockstep::cli {
@@ -139,7 +140,8 @@ absl::Status CompleteServerOptions(ServerOptions& options) {
   for (const std::string& endpoint : options.etcd_endpoints) {
     LOCKSTEP_RETURN_IF_ERROR(AddContext(ParseAddress(endpoint).status(), "--etcd-endpoints"));
   }
-  return CheckListenHost(options.listen_host, options.security);
+  LOCKSTEP_RETURN_IF_ERROR(CheckListenHost(options.listen_host, options.security));
+  return CheckCertificate(options.security, options.advertise_host);
 }
 
 }  // namespace lockstep::cli

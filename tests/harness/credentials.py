@@ -12,17 +12,9 @@ class Credentials:
         self.authority = directory / "ca.pem"
         self.certificate = directory / "certificate.pem"
         self.key = directory / "key.pem"
-        authority_key = directory / "ca-key.pem"
-        create_certificate("test authority", self.authority, authority_key)
-        create_certificate(
-            "lockstep",
-            self.certificate,
-            self.key,
-            *("-CA", self.authority, "-CAkey", authority_key),
-            *("-addext", "basicConstraints=critical,CA:FALSE"),
-            *("-addext", "extendedKeyUsage=serverAuth,clientAuth"),
-            *("-addext", "subjectAltName=IP:127.0.0.1,DNS:localhost"),
-        )
+        self.authority_key = directory / "ca-key.pem"
+        create_certificate("test authority", self.authority, self.authority_key)
+        self.issue_certificate()
         self.search_token = secrets.token_hex(16)
         self.admin_token = secrets.token_hex(16)
         self.write_token = secrets.token_hex(16)
@@ -32,6 +24,18 @@ class Credentials:
         self.admin_token_file = directory / "admin-token"
         self.search_token_file.write_text(self.search_token + "\n")
         self.admin_token_file.write_text(self.admin_token + "\n")
+
+    def issue_certificate(self, hosts="IP:127.0.0.1,DNS:localhost", usages="serverAuth,clientAuth"):
+        """Replaces the certificate and its key."""
+        create_certificate(
+            "lockstep",
+            self.certificate,
+            self.key,
+            *("-CA", self.authority, "-CAkey", self.authority_key),
+            *("-addext", "basicConstraints=critical,CA:FALSE"),
+            *("-addext", f"extendedKeyUsage={usages}"),
+            *("-addext", f"subjectAltName={hosts}"),
+        )
 
     def list_client_flags(self):
         return [
