@@ -89,7 +89,9 @@ def test_failures_of_rollouts_and_the_store(mock_s3, start_cluster, browser, tmp
     cluster.run_command("rollout", "v1")
     with watch_cluster(cluster, browser, tmp_path) as view:
         cluster.run_command("rollout", "misspelt", expected_status=1)
-        assert re.search(r"refused +misspelt at 20.*: .*misspelt", view.read_status())
+        cluster.run_command("rollback", "--from", "misspelt")
+        refusal_pattern = r"refused +misspelt at 20.* \(rollout, alias default\): .*misspelt"
+        assert re.search(refusal_pattern, view.read_status())
         wait_for_text(browser, "#refusals", "misspelt was refused at 20")
         view.prometheus.wait_for_alerts("RolloutRefused")
 

@@ -179,7 +179,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: A rollout, an activation or a rollback was refused, and none has been accepted since
+          summary: A rollout, an activation or a rollback was refused, and has not succeeded for its alias since
       - alert: LockstepRolloutRejected
         expr: max(lockstep_controller_rollout_phase{phase="rejected"}) == 1
         labels: {severity: warning}

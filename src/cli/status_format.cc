@@ -116,9 +116,9 @@ Table ListSummaryRows(const v1::ClusterStatus& status) {
     AddAliasRows(alias, rows);
   }
   for (const v1::RefusedRollout& refusal : status.refused_rollouts()) {
-    rows.push_back({"refused", fmt::format("{} at {} ({}): {}", refusal.version(),
+    rows.push_back({"refused", fmt::format("{} at {} ({}, alias {}): {}", refusal.version(),
                                            FormatTime(refusal.time_ms()), refusal.command(),
-                                           refusal.reason())});
+                                           refusal.alias(), refusal.reason())});
   }
   rows.push_back({"log", fmt::format("position {}", status.log_position())});
   for (const v1::SpaceStatus& space : status.spaces())

@@ -121,11 +121,11 @@ function renderRollouts(status) {
   );
   setContent(
     "refusals",
-    status.refused_rollouts.map(({ command, version, time_ms: timeMs, reason }) =>
+    status.refused_rollouts.map(({ command, version, alias, time_ms: timeMs, reason }) =>
       createElement(
         "p",
         { className: "alert warning" },
-        `${command} ${version} was refused at ${formatTime(timeMs)}: ${reason}`,
+        `${command} ${version} was refused at ${formatTime(timeMs)} for alias ${alias}: ${reason}`,
       ),
     ),
   );

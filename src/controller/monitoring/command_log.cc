@@ -67,20 +67,26 @@ void CommandLog::RecordOutcome(const std::string& command, const std::string& ve
                                const cluster::Alias& alias, const absl::Status& status) {
   const absl::MutexLock lock(&mutex_);
   if (status.ok()) {
-    std::erase_if(refusals_, [&](const Refusal& refusal) {
-      return refusal.alias == alias.GetName() ||
-             !cluster::Alias(alias.GetTable(), refusal.alias).HasVersions();
+    std::erase_if(refusals_, [&](const v1::RefusedRollout& refusal) {
+      // A pipeline rolls back after a refused rollout, which leaves the refusal's cause in place.
+      if (command != "rollout")
+        return refusal.command() == command && refusal.alias() == alias.GetName();
+      return refusal.alias() == alias.GetName() ||
+             !cluster::Alias(alias.GetTable(), refusal.alias()).HasVersions();
     });
     return;
   }
   const std::string name = EscapeControlCharacters(version.substr(0, kMaxLoggedStringBytes));
+  const std::string alias_name =
+      EscapeControlCharacters(alias.GetName().substr(0, kMaxLoggedStringBytes));
   // A repeated refusal must not evict those of other versions.
-  std::erase_if(refusals_, [&](const Refusal& refusal) {
-    return refusal.entry.version() == name && refusal.entry.command() == command;
+  std::erase_if(refusals_, [&](const v1::RefusedRollout& refusal) {
+    return refusal.version() == name && refusal.command() == command &&
+           refusal.alias() == alias_name;
   });
   if (refusals_.size() == kMaxRefusalCount) refusals_.erase(refusals_.begin());
-  v1::RefusedRollout& refusal =
-      refusals_.emplace_back(alias.GetName().substr(0, kMaxLoggedStringBytes)).entry;
+  v1::RefusedRollout& refusal = refusals_.emplace_back();
+  refusal.set_alias(alias_name);
   refusal.set_command(command);
   refusal.set_version(name);
   refusal.set_time_ms(absl::ToUnixMillis(absl::Now()));
@@ -89,7 +95,7 @@ void CommandLog::RecordOutcome(const std::string& command, const std::string& ve
 
 void CommandLog::AddRefusedRollouts(v1::ClusterStatus& status) const {
   const absl::MutexLock lock(&mutex_);
-  for (const Refusal& refusal : refusals_) *status.add_refused_rollouts() = refusal.entry;
+  status.mutable_refused_rollouts()->Add(refusals_.begin(), refusals_.end());
 }
 
 }  // namespace lockstep::controller

@@ -20,21 +20,16 @@ class CommandLog {
   // Returns a handler that also records its calls, unless `method` only reads.
   static rpc::BlockingHandler WrapHandler(const std::string& method, rpc::BlockingHandler handler);
 
-  // `command` is as in RefusedRollout. A success clears the refusals of its alias, and those of
-  // the aliases that do not exist.
+  // `command` is as in RefusedRollout. A success clears its alias's refusals of that command. A
+  // rollout clears all of them, and those of the aliases that do not exist.
   void RecordOutcome(const std::string& command, const std::string& version,
                      const cluster::Alias& alias, const absl::Status& status);
   void AddRefusedRollouts(v1::ClusterStatus& status) const;
 
  private:
-  struct Refusal {
-    std::string alias;
-    v1::RefusedRollout entry;
-  };
-
   mutable absl::Mutex mutex_;
   // As ClusterStatus.refused_rollouts.
-  std::deque<Refusal> refusals_ ABSL_GUARDED_BY(mutex_);
+  std::deque<v1::RefusedRollout> refusals_ ABSL_GUARDED_BY(mutex_);
 };
 
 // Returns the fields of `request` on one line. Long lists and strings are cut, with their size.

@@ -74,6 +74,7 @@ void AddRejectedAlias(const internal::RoutingTable& table, v1::ClusterStatus& st
   }
   v1::RefusedRollout& refusal = *status.add_refused_rollouts();
   refusal.set_command("rollout");
+  refusal.set_alias(std::string(cluster::GetAliasName(rollout)));
   refusal.set_version(rollout.version());
   refusal.set_time_ms(rollout.start_time_ms());
   refusal.set_reason(rollout.reason());
