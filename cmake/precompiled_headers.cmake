@@ -1,4 +1,4 @@
-# lockstep_use_precompiled_headers(<target> <product|test|cli>)
+# lockstep_use_precompiled_headers(<target> <product|fuzzed|test|cli>)
 #
 # Compiles <target> with the library headers that most files include. The lint preset disables them,
 # so clang-tidy finds a missing #include.
@@ -28,11 +28,15 @@ set(product_headers
     <google/protobuf/message.h> <spdlog/spdlog.h>)
 set(cli_headers ${product_headers} <CLI/CLI.hpp> <grpcpp/grpcpp.h> <nlohmann/json.hpp>)
 set(test_headers ${product_headers} <gmock/gmock.h>)
-# The fuzzers need no coverage of test code.
-set(lockstep_test_options -fno-sanitize=fuzzer-no-link)
+set(kinds product test cli)
+if(LOCKSTEP_SANITIZERS MATCHES "address")
+  list(APPEND kinds fuzzed)
+  set(fuzzed_headers ${product_headers})
+  set(lockstep_fuzzed_options -fsanitize=fuzzer-no-link)
+endif()
 
 file(CONFIGURE OUTPUT empty.cc CONTENT "")
-foreach(kind product test cli)
+foreach(kind IN LISTS kinds)
   add_library(lockstep_${kind}_headers OBJECT ${PROJECT_BINARY_DIR}/empty.cc)
   target_link_libraries(lockstep_${kind}_headers PRIVATE spdlog::spdlog)
   target_compile_options(lockstep_${kind}_headers PRIVATE ${lockstep_${kind}_options})

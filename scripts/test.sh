@@ -8,7 +8,7 @@
 #   asan     the C++ tests, the fuzzers and a cluster under AddressSanitizer and UBSan
 #   tsan     the C++ tests of the concurrent core under ThreadSanitizer
 #   large    the simulation of 1,000 nodes, which takes minutes on one core
-# The default is: unit cluster. With 16 cores or more, independent jobs run concurrently, and each
+# The default is: unit cluster. With 8 cores or more, independent jobs run concurrently, and each
 # prints its output, which is also in build/logs, when it ends.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -19,19 +19,46 @@ tsan_modules=(change_log client cluster net node router server)
 load_test_files=(tests/faults/test_scenarios.py tests/test_bench.py)
 # Their slow tests have a job of their own.
 upgrade_test_files=(tests/test_upgrade.py tests/test_merged_size.py)
+# It mostly waits, for longer than any other job.
+long_test='tests/test_node_resources.py::test_resources_are_flat_over_cutovers[400]'
+test_timeout_s=1800
 declare -A job_names
 failed_jobs=()
+
+read_stolen_seconds() {
+  awk -v tick_rate="$(getconf CLK_TCK)" 'NR == 1 { print int($9 / tick_rate) }' /proc/stat
+}
+
+# Sets available_core_count to the CPU time that one busy loop per core gets. Unlike core_count, it
+# follows a CPU quota, other programs and the time that a hypervisor steals.
+measure_available_cores() {
+  local TIMEFORMAT=%P percent
+  percent=$({ time {
+    for ((index = 0; index < core_count; ++index)); do timeout 2 sh -c 'while :; do :; done' & done
+    wait
+  }; } 2>&1)
+  available_core_count=$(((${percent%[.,]*} + 99) / 100))
+  echo "== $available_core_count of $core_count cores are available"
+}
+
+run_timed_job() {
+  local stolen_seconds
+  stolen_seconds=$(read_stolen_seconds)
+  # shellcheck disable=SC2064
+  trap "echo stolen \$((\$(read_stolen_seconds) - $stolen_seconds)) core-seconds" EXIT
+  time "$1"
+}
 
 # Runs the function $1, on a large machine in the background until wait_for_jobs.
 start_job() {
   echo "== $1 starts at $SECONDS s"
-  if ((core_count < 16)); then
+  if ((core_count < 8)); then
     # A failure exits the script.
     failed_jobs=("$1")
     "$1" 2>&1 | tee "build/logs/$1.log"
     failed_jobs=()
   else
-    { time "$1"; } >"build/logs/$1.log" 2>&1 &
+    run_timed_job "$1" >"build/logs/$1.log" 2>&1 &
     job_names[$!]=$1
   fi
 }
@@ -89,16 +116,21 @@ build_preset() {
 }
 
 run_ctest() {
-  ctest --test-dir "build/$1" --output-on-failure --no-tests=error -j "$(((core_count + 1) / 2))" "${@:2}"
+  ctest --test-dir "build/$1" --output-on-failure --no-tests=error --timeout "$test_timeout_s" \
+    -j "$(((available_core_count + 1) * 2 / 3))" "${@:2}"
 }
 
-# Uses one worker per $1 cores.
+# Uses one worker per $1 available cores.
 run_pytest() {
-  /usr/bin/python3 -m pytest -n "$(((core_count + $1 - 1) / $1))" --durations=5 "${@:2}"
+  /usr/bin/python3 -m pytest -n "$(((available_core_count + $1 - 1) / $1))" --durations=10 \
+    --timeout="$test_timeout_s" "${@:2}"
+}
+
+run_confined_pytest() {
+  TEST_WORKER_CORE_COUNT=4 run_pytest "$@"
 }
 
 build_release() {
-  if has_stage lint; then build_preset release lockstep_proto_sources; fi
   if has_stage unit; then build_preset release all; fi
   if has_stage large; then build_preset release simulation_test; fi
   if has_stage cluster; then build_preset release lockstep round_trip_probe; fi
@@ -109,7 +141,7 @@ build_previous_release() {
 }
 
 run_upgrade_tests() {
-  run_pytest 8 -m slow "${upgrade_test_files[@]}"
+  run_confined_pytest 8 -m slow "${upgrade_test_files[@]}"
 }
 
 run_large_simulation() {
@@ -132,12 +164,16 @@ run_lint() {
 }
 
 run_short_cluster_tests() {
-  run_pytest 4 -m 'not slow'
+  run_confined_pytest 3 -m 'not slow'
 }
 
 run_slow_cluster_tests() {
-  run_pytest 4 -m 'slow and not many_nodes' "${upgrade_test_files[@]/#/--ignore=}" \
-    "${load_test_files[@]/#/--ignore=}"
+  run_confined_pytest 3 -m 'slow and not many_nodes' "${upgrade_test_files[@]/#/--ignore=}" \
+    "${load_test_files[@]/#/--ignore=}" --deselect="$long_test"
+}
+
+run_long_cluster_test() {
+  run_confined_pytest "$core_count" "$long_test"
 }
 
 run_many_node_tests() {
@@ -157,7 +193,7 @@ run_asan_tests() {
 
 run_asan_cluster_tests() {
   # The omitted tests limit the router's memory to less than AddressSanitizer's quarantine needs.
-  LOCKSTEP_BINARY=build/asan/lockstep run_pytest 4 -m 'not slow' -k 'not large_list_of_strings' \
+  LOCKSTEP_BINARY=build/asan/lockstep run_confined_pytest 3 -m 'not slow' -k 'not large_list_of_strings' \
     tests/test_{search_api,router_clients,node_clients,filters,blocklist,takedowns,server}.py \
     tests/test_{python_catalog,write_api,write_rollouts,staged_version}.py
 }
@@ -182,6 +218,7 @@ scripts/install-dependencies.sh --tests
 mkdir -p build/logs
 trap print_failures EXIT
 
+measure_available_cores
 start_job build_release
 # Tests of several jobs run it.
 if has_stage cluster; then start_job build_previous_release; fi
@@ -194,6 +231,8 @@ if has_stage asan || has_stage tsan; then start_job build_sanitizers; fi
 # A saturated machine is a fault that the cluster tests did not inject.
 wait_for_jobs run_unit_tests
 if has_stage cluster; then
+  measure_available_cores
+  start_job run_long_cluster_test
   start_job run_slow_cluster_tests
   start_job run_short_cluster_tests
   start_job run_upgrade_tests
@@ -204,16 +243,20 @@ wait_for_jobs build_sanitizers
 if has_stage lint; then start_job run_lint; fi
 wait_for_jobs run_{short_cluster,slow_cluster,upgrade,conda_python}_tests
 
+measure_available_cores
 if has_stage asan; then start_job run_asan_tests; fi
 if has_stage tsan; then start_job run_tsan_tests; fi
 wait_for_jobs run_{asan,tsan}_tests
 
 if has_stage asan; then start_job run_asan_cluster_tests; fi
 if has_stage cluster; then start_job run_many_node_tests; fi
-wait_for_jobs run_lint run_{asan_cluster,many_node}_tests
+wait_for_jobs
 
 # With the other cluster tests, these can exceed the kernel's default limit of 32,768 threads.
-if has_stage cluster; then start_job run_load_tests; fi
+if has_stage cluster; then
+  measure_available_cores
+  start_job run_load_tests
+fi
 wait_for_jobs
 exit_if_jobs_failed
 echo "== passed in $SECONDS s"
