@@ -61,6 +61,8 @@ void EncodeSections(std::string_view name, ValueType type, size_t position, Inde
   for (const std::string_view value : dictionary) {
     value_offsets.push_back(value_bytes.append(value).size());
   }
+  // Written fractions in an int64 column are longer, so they need the layout of strings.
+  if (value_bytes.size() != kNumberBytes * (dictionary.size() - 1)) type = ValueType::kString;
   if (type != ValueType::kString) value_offsets.clear();
 
   const auto add_section = [&](Part part, const auto& elements) {

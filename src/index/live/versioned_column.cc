@@ -49,8 +49,13 @@ void VersionedColumn::SetValue(size_t row, std::string_view value, uint64_t gene
   const uint64_t bit = uint64_t{1} << row % 64;
   const size_t index = block.GetValueIndex(row % 64);
   const size_t old_size = block.GetValue(row % 64).size();
+  if (block.offsets.empty() && !value.empty() && value.size() != kNumberBytes) {
+    for (size_t offset = 0; offset <= block.bytes.size(); offset += kNumberBytes) {
+      block.offsets.push_back(offset);
+    }
+  }
   block.bytes.replace(block.GetOffset(index), old_size, value);
-  if (!has_numbers_) {
+  if (!block.offsets.empty()) {
     std::vector<uint32_t>& offsets = block.offsets;
     const auto next_index = static_cast<ptrdiff_t>(index + 1);
     if (old_size == 0) offsets.insert(offsets.begin() + next_index, offsets[index]);
