@@ -275,3 +275,22 @@ def test_drain_undrain_and_remove_a_node(store, start_cluster):
     cluster.wait_for_status(lambda status: sum(node["live"] for node in status["nodes"]) == 5)
     cluster.run_command("remove-node", "node-0")
     assert "node-0" not in get_nodes()
+
+
+def test_id_that_starts_like_the_help_flag_is_refused(active_cluster):
+    result = active_cluster.run_command("blocklist", "add", "1", "-hXy3", expected_status=2)
+    assert "-hXy3" in result.stderr and "put -- before" in result.stderr
+    assert "Usage" in active_cluster.run_command("blocklist", "add", "-h").stdout
+
+
+@pytest.mark.parametrize(
+    ("command_line", "flag"),
+    [
+        ("write", "--delete-ids"),
+        ("blocklist add 1", "--file"),
+        ("search --item-id=1", "--pin-version"),
+    ],
+)
+def test_empty_value_is_not_read_as_an_absent_flag(active_cluster, command_line, flag):
+    result = active_cluster.run_command(*command_line.split(), flag, "", expected_status=2)
+    assert f"{flag}: the value is empty" in result.stderr

@@ -160,3 +160,16 @@ def test_warning_of_the_builder_is_logged(store, caplog):
     [(logger, level, message)] = caplog.record_tuples
     assert (logger, level) == ("lockstep", logging.WARNING)
     assert message.startswith("--queries is not used")
+
+
+def test_table_is_refused_in_a_filter():
+    with pytest.raises(TypeError, match="none_of is a DataFrame"):
+        lockstep.TagFilter(none_of=DataFrame())
+    with pytest.raises(TypeError, match="any_of is a DataFrame"):
+        lockstep.Values("seller", any_of=DataFrame())
+
+
+def test_array_is_not_a_missing_attribute_value(store):
+    prices = [np.array([9.5])] * len(VECTORS)
+    with pytest.raises(TypeError, match="expected a single value"):
+        lockstep.build_version(store.uri, "v1", "a", VECTORS, attributes={"p": prices}, **OPTIONS)

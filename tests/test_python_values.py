@@ -85,6 +85,15 @@ def test_command_line_bound_with_a_decimal_point_is_exact(cluster, version):
     assert json.loads(cluster.run_command("search", *flags).stdout)["string_ids"] == [IDS[1]]
 
 
+def test_command_line_excludes_the_integer_ids_of_an_answer(cluster, version):
+    def search(*flags):
+        flags = ("--item-id=SKU-20", "--k=3", "--json", *flags)
+        return json.loads(cluster.run_command("search", *flags).stdout)["ids"]
+
+    first_page = search()
+    assert not set(first_page) & set(search("--exclude-ids", ",".join(map(str, first_page))))
+
+
 def test_live_comparison_repeats_searches_by_string_id(cluster, client, version):
     for item_id in IDS[:100]:
         client.search_similar(item_id, 5)

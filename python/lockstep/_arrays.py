@@ -81,8 +81,11 @@ def convert_scalar(value: Any) -> Any:
     if hasattr(value, "as_py"):
         is_float32 = str(value.type) == "float" and value.is_valid
         value = np.float32(value.as_py()) if is_float32 else value.as_py()
-    # NaN and NaT differ from themselves. With pandas.NA, the comparison gives no boolean.
-    if not isinstance(is_equal := value == value, bool | np.bool_) or not is_equal:
+    # NaN and NaT differ from themselves. With pandas.NA, the comparison gives the value itself.
+    is_equal = value == value
+    if not isinstance(is_equal, bool | np.bool_) and is_equal is not value:
+        raise TypeError(f"{value!r:.60} is a {type(value).__name__}; expected a single value")
+    if not isinstance(is_equal, bool | np.bool_) or not is_equal:
         return None
     if isinstance(value, np.datetime64):
         return int(convert_timestamps(np.array([value]))[0])

@@ -8,6 +8,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from lockstep._arrays import check_column
+
 
 @dataclass(frozen=True, slots=True)
 class Range:
@@ -34,6 +36,7 @@ def _make_reusable(values: Any, parameter: str) -> Any:
     """Returns a collection unchanged, and a tuple for an iterator, which can be read only once."""
     if values is None or isinstance(values, str | bytes | Mapping):
         raise TypeError(f"{parameter} is {values!r}; expected a sequence")
+    check_column(values, parameter, is_ordered=False)
     return values if isinstance(values, Collection) else tuple(values)
 
 

@@ -65,6 +65,35 @@ void RejectEmptyValues(std::span<char*> arguments) {
   }
 }
 
+// An unset shell variable in `--flag "$VALUE"` must not select the default. An empty --zone stands
+// for a host without a zone label.
+void RejectEmptyText(const CLI::App& command) {
+  for (const CLI::Option* flag : command.parse_order()) {
+    if (flag->get_type_name().starts_with("TEXT") && flag->nonpositional() &&
+        !flag->check_lname("zone") && std::ranges::count(flag->results(), "") > 0) {
+      throw CLI::ValidationError(flag->get_name(), "the value is empty");
+    }
+  }
+  for (const CLI::App* subcommand : command.get_subcommands()) RejectEmptyText(*subcommand);
+}
+
+// CLI11 reads an id such as -hXy as -h and further flags, and prints the help with exit status 0.
+void ParseArguments(CLI::App& program, std::span<char*> arguments) {
+  RejectEmptyValues(arguments);
+  try {
+    program.parse(static_cast<int>(arguments.size()), arguments.data());
+  } catch (const CLI::CallForHelp&) {
+    for (const std::string_view argument : arguments) {
+      if (argument.starts_with("-h") && argument != "-h") {
+        throw CLI::ValidationError(std::string(argument),
+                                   "unknown flag; put -- before ids that start with -");
+      }
+    }
+    throw;
+  }
+  RejectEmptyText(program);
+}
+
 int RunProgram(int argument_count, char** arguments) {
   CLI::App program("Sharded, replicated vector retrieval with whole-version cutover", "lockstep");
   const CLI::Option* const version_flag =
@@ -78,8 +107,7 @@ int RunProgram(int argument_count, char** arguments) {
   }
   AddFlagSources(program);
   try {
-    RejectEmptyValues({arguments, arguments + argument_count});
-    program.parse(argument_count, arguments);
+    ParseArguments(program, {arguments, arguments + argument_count});
     if (*version_flag) {
       // A subcommand passes unknown flags up, and `rollout --version v2` must not succeed.
       if (!program.get_subcommands().empty()) throw CLI::ExtrasError({"--version"});

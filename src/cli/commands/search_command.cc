@@ -72,6 +72,10 @@ absl::Status SetIds(SearchFlags& flags, client::SearchClient& client) {
   for (const std::string& text : flags.exclude_ids) {
     const std::optional<uint64_t> id = parse_plain_id("--exclude-ids", text);
     id ? request.add_exclude_ids(*id) : request.add_exclude_string_ids(text);
+    // A larger number is either a string id, or the integer id that an answer has for one.
+    const auto number = version::ParseIntegerId(text, v1::ID_TYPE_UNSIGNED);
+    if (!id && number.ok() && version != nullptr && version->id_type() == v1::ID_TYPE_STRING)
+      request.add_exclude_ids(*number);
   }
   return absl::OkStatus();
 }
