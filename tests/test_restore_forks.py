@@ -42,14 +42,15 @@ def restore_with_empty_disks(cluster, backup, processes, **options):
     wait_for_live_nodes(cluster, len(set(processes) & set(cluster.nodes)))
 
 
-def merge_processes(cluster, processes):
+def merge_processes(cluster, processes, expected_status=0):
     """Starts processes, and runs the restore that the leader then demands."""
     restart_processes(processes)
     for process in processes:
         wait_until(lambda process=process: process.read_log().count("serves HTTP") > 1, "the start")
     wait_for_problem(cluster, "restore_needed")
     stopped_names = [node.name for node in cluster.nodes if not node.is_running()]
-    cluster.run_command("restore", *[f"--without={name}" for name in stopped_names])
+    flags = [f"--without={name}" for name in stopped_names]
+    return cluster.run_command("restore", *flags, expected_status=expected_status)
 
 
 def check_item_is_never_returned(cluster, router, item_id):
@@ -304,7 +305,9 @@ def test_version_from_a_lost_position_hides_no_later_write(
         copy_versions(tmp_path / "with-v4", store)
         wait_for_answer(cluster, empty[0])
         delete_item(empty[0], 6)
-        merge_processes(cluster, [holder])
+        output = merge_processes(cluster, [holder], expected_status=1).stdout
+        assert 'version "v4" has the --log-position of a lost entry' in output
+        cluster.run_command("restore")
     else:
         # Only etcd knows of v4.
         for process in cluster.controllers + cluster.servers:

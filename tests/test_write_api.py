@@ -171,8 +171,11 @@ def test_repeated_sequence_changes_nothing_on_any_router(cluster):
         return send_write(router, body | {"producer_id": "prices", "sequence": sequence})
 
     first = write_price(cluster.routers[0], 41, 20)
-    repeated = write_price(cluster.routers[1], 41, 30)
-    assert repeated.last_sequence == 41 and repeated.log_position >= first.log_position
+    assert write_price(cluster.routers[1], 41, 20) == first and not first.skipped
+    assert write_price(cluster.routers[1], 40, 30).skipped
+    body = {"changes": [make_update(3, price=30)], "producer_id": "prices", "sequence": 41}
+    response = cluster.routers[1].request_http("POST", "/v1/write", json=body)
+    assert response.status_code == 409 and "get_last_sequence()" in response.text
     assert read_attribute(cluster.routers[1], "price")[0][3] == 20
 
 

@@ -1,11 +1,13 @@
 """The state and the operations that WriteClient and AsyncWriteClient share."""
 
 import functools
+import logging
 import os
 import random
 import secrets
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass
 from typing import Any, ClassVar
 
 from numpy.typing import ArrayLike
@@ -25,8 +27,15 @@ RETRY_CODES = frozenset({"UNAVAILABLE", "CANCELLED", "INTERNAL", "UNKNOWN", "DEA
 FIRST_RETRY_DELAY_S = 0.01
 MAX_RETRY_DELAY_S = 0.5
 PART_SIZE_BYTES = 1 << 20
-# Each change of leader loses the parts that were sent.
-MAX_UPLOAD_COUNT = 3
+# Each change of leader loses the parts that were sent, and one upload may outlast the timeout.
+MIN_UPLOAD_COUNT = 3
+LOGGER = logging.getLogger("lockstep")
+
+
+@dataclass
+class WriteState:
+    # An attempt has ended without a known outcome.
+    may_be_applied: bool = False
 
 
 class WriteSession(Connection):
@@ -66,7 +75,7 @@ class WriteSession(Connection):
             self._random_id, self._random_id_pid = secrets.token_hex(16), os.getpid()
         return self._producer_id or self._random_id
 
-    def _send_request(self, request: Any) -> Operation[WriteResponse]:
+    def _send_request(self, request: Any, state: WriteState) -> Operation[WriteResponse]:
         payload = request.SerializeToString()
         deadline = time.monotonic() + self._timeout_s
         delay_s = FIRST_RETRY_DELAY_S
@@ -75,19 +84,21 @@ class WriteSession(Connection):
             reply = yield Wait(None, Call(address, METHOD, payload, deadline - time.monotonic()))
             if not isinstance(error := reply.outcome, LockstepError):
                 return WriteResponse.FromString(reply.outcome)
-            if error.code not in RETRY_CODES:
+            # Only a request with a sequence applies changes.
+            state.may_be_applied |= request.sequence > 0 and error.code in RETRY_CODES
+            # A refusal for overload does not tell the outcome of an earlier attempt.
+            is_undecided = state.may_be_applied and error.code == "RESOURCE_EXHAUSTED"
+            if error.code not in RETRY_CODES and not is_undecided:
                 raise error
             self._router_index = (self._router_index + 1) % len(self._addresses)
             if time.monotonic() + delay_s >= deadline:
-                message = (
-                    "the write was not acknowledged, and may have been applied; "
-                    f"last attempt: {error}"
-                )
-                raise make_error("UNAVAILABLE", message)
+                raise make_error("UNAVAILABLE", error.message)
             yield Wait(delay_s)
             delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
 
-    def _send_parts(self, template: Any, parts: list[list[Any]]) -> Operation[WriteResponse]:
+    def _send_parts(
+        self, template: Any, parts: list[list[Any]], state: WriteState
+    ) -> Operation[WriteResponse]:
         """template has all fields but the changes."""
         write_id = secrets.randbits(64)
         for index, changes in enumerate(parts):
@@ -98,17 +109,31 @@ class WriteSession(Connection):
                 request.part.is_last = is_last
             if is_last:
                 request.MergeFrom(template)
-            response = yield from self._send_request(request)
+            response = yield from self._send_request(request, state)
         return response
 
     def _upload_changes(self, template: Any, changes: list[Any]) -> Operation[WriteResponse]:
         parts = _split_changes(changes)
-        for _ in range(MAX_UPLOAD_COUNT - 1):
+        state = WriteState()
+        deadline = time.monotonic() + self._timeout_s
+        upload_count = 0
+        while True:
+            upload_count += 1
             try:
-                return (yield from self._send_parts(template, parts))
-            except BusyError:
-                continue
-        return (yield from self._send_parts(template, parts))
+                return (yield from self._send_parts(template, parts, state))
+            except LockstepError as error:
+                is_busy = isinstance(error, BusyError)
+                if not is_busy or (
+                    upload_count >= MIN_UPLOAD_COUNT and time.monotonic() >= deadline
+                ):
+                    if not state.may_be_applied:
+                        raise
+                    message = (
+                        "the write was not acknowledged, and may have been applied; "
+                        f"last attempt: {error.message}"
+                    )
+                    raise make_error("UNAVAILABLE" if is_busy else error.code, message) from None
+            yield Wait(min(upload_count * FIRST_RETRY_DELAY_S, MAX_RETRY_DELAY_S))
 
 
 def _split_changes(changes: list[Any]) -> list[list[Any]]:
@@ -158,8 +183,12 @@ def write(
 
     Each of encoders computes the vectors of the changes that have content, and its probes, in one
     call. For vectors that were computed elsewhere, probes has that encoder's probes by space.
-    A write whose sequence is not above the producer's last one changes nothing. An invalid change
-    raises InvalidArgumentError; without all_or_nothing, it fails alone in WriteResult.errors.
+    An invalid change raises InvalidArgumentError; without all_or_nothing, it fails alone in
+    WriteResult.errors.
+
+    A write whose sequence is not above the producer's last one changes nothing. A repetition gets
+    the first result, and other changes under that sequence raise FailedPreconditionError. If the
+    cluster has no record of the sequence, the result has skipped.
     """
     if (sequence is None) != (session._producer_id is None):
         raise ValueError("a write takes a sequence if and only if the client has a producer_id")
@@ -196,12 +225,23 @@ def write(
     finally:
         session._lock.release()
     errors = {error.index: error.message for error in response.errors}
-    return WriteResult(response.log_position, response.last_sequence, errors)
+    if response.skipped:
+        message = (
+            f"the write of producer {template.producer_id!r} with sequence {template.sequence} "
+            f"was not applied, because get_last_sequence() is {response.last_sequence}"
+        )
+        if sequence is None:
+            raise make_error("FAILED_PRECONDITION", f"{message}; is the client a copy of another?")
+        LOGGER.warning(message)
+    return WriteResult(response.log_position, response.last_sequence, errors, response.skipped)
 
 
 def get_last_sequence(session: WriteSession) -> Operation[int]:
-    """Returns the producer's highest durable sequence, or 0. A restarted job continues after it."""
+    """Returns the producer's highest durable sequence, or 0. A restarted job continues after it.
+
+    Waits for the outcome of a write of the producer that the leader is still storing.
+    """
     if session._producer_id is None:
         raise ValueError("get_last_sequence needs a client with a producer_id")
     request = WriteRequest(producer_id=session._producer_id)
-    return (yield from session._send_request(request)).last_sequence
+    return (yield from session._send_request(request, WriteState())).last_sequence

@@ -74,6 +74,9 @@ class WriteResult:
     last_sequence: int
     # The message for each change that was not applied, by its index.
     errors: Mapping[int, str]
+    # True if nothing was applied, because the sequence is not above the producer's last one and
+    # the cluster has no record with which to compare the changes.
+    skipped: bool = False
 
 
 @dataclass(frozen=True, slots=True, eq=False)

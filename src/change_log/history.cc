@@ -59,4 +59,11 @@ bool IsReusedPosition(const internal::LogHistory& history, uint64_t position) {
   });
 }
 
+bool PrecedesMergedChanges(const internal::LogHistory& history, uint64_t position) {
+  return std::ranges::any_of(history.merged_forks(), [&](const internal::MergedFork& fork) {
+    return fork.has_export_position() && position > fork.export_position() &&
+           position < fork.merge_position();
+  });
+}
+
 }  // namespace lockstep::change_log

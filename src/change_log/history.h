@@ -38,4 +38,8 @@ inline bool HoldsLostEntries(const internal::LogHistory& history, const internal
 // position ambiguous.
 bool IsReusedPosition(const internal::LogHistory& history, uint64_t position);
 
+// Returns whether a merge has appended changes after `position` that may be older than an export at
+// that position, and would replace its values.
+bool PrecedesMergedChanges(const internal::LogHistory& history, uint64_t position);
+
 }  // namespace lockstep::change_log

@@ -4,6 +4,7 @@
 
 #include "change_log/change_values.h"
 #include "change_log/history.h"
+#include "change_log/origin.h"
 #include "lockstep/internal/table.pb.h"
 
 namespace lockstep::change_log {
@@ -18,6 +19,11 @@ absl::Status AdvanceHistory(const Entry& entry, internal::LogHistory& history) {
   if (entry.GetPosition() == 1) history.set_cluster_id(message.cluster_id());
   if (entry.GetPosition() == 1 || message.point().term() != history.end().term()) {
     *history.add_term_starts() = message.point();
+  }
+  if (message.starts_term_time()) {
+    internal::TermTime& time = *history.add_term_times();
+    time.set_term(message.point().term());
+    time.set_start_time_ms(message.time_ms());
   }
   *history.mutable_end() = message.point();
   history.set_end_digest(std::string(entry.GetDigest()));
@@ -37,7 +43,9 @@ absl::Status AdvanceHistory(const Entry& entry, internal::LogHistory& history) {
   return absl::OkStatus();
 }
 
-LogFold::LogFold(const internal::LogCheckpoint& checkpoint) : state_(checkpoint.state()) {
+LogFold::LogFold(const internal::LogCheckpoint& checkpoint)
+    : state_(checkpoint.state()),
+      merged_writes_(checkpoint.merged_writes().begin(), checkpoint.merged_writes().end()) {
   for (const auto& producer : checkpoint.producers()) RecordProducer(producer);
   for (const auto& receipt : checkpoint.receipts()) RecordReceipt(receipt);
 }
@@ -51,6 +59,10 @@ absl::Status LogFold::ApplyEntry(const Entry& entry) {
     RecordTagFields(change.has_put() ? change.put().tags() : change.update().add_tags());
   });
   for (const auto& producer : message.producers()) RecordProducer(producer);
+  for (const internal::MergedWrite& write : message.merged_writes()) {
+    merged_writes_.push_back(write);
+    if (merged_writes_.size() > kMaxMergedWriteCount) merged_writes_.pop_front();
+  }
   const internal::LogCommands& commands = message.commands();
   if (!commands.table().empty()) {
     state_.set_table(commands.table());
@@ -71,18 +83,6 @@ absl::Status LogFold::ApplyEntry(const Entry& entry) {
   return absl::OkStatus();
 }
 
-uint64_t LogFold::GetLastSequence(const std::string& producer_id) const {
-  const auto producer = producers_.find(producer_id);
-  return producer == producers_.end() ? 0 : producer->second.sequence;
-}
-
-std::optional<uint64_t> LogFold::FindWritePosition(const std::string& producer_id,
-                                                   uint64_t sequence) const {
-  const auto producer = producers_.find(producer_id);
-  if (producer == producers_.end() || producer->second.sequence != sequence) return std::nullopt;
-  return producer->second.position;
-}
-
 std::optional<uint64_t> LogFold::FindReceipt(uint64_t request_hash) const {
   const auto receipt = rollout_ids_.find(request_hash);
   if (receipt == rollout_ids_.end()) return std::nullopt;
@@ -92,17 +92,15 @@ std::optional<uint64_t> LogFold::FindReceipt(uint64_t request_hash) const {
 internal::LogCheckpoint LogFold::StartCheckpoint() {
   internal::LogCheckpoint checkpoint;
   *checkpoint.mutable_state() = state_;
-  std::vector<std::pair<std::string, Producer>> producers(producers_.begin(), producers_.end());
-  std::ranges::sort(producers, {}, [](const auto& entry) { return entry.second.write_index; });
-  for (const auto& [producer_id, producer] : producers) {
-    if (producers_.size() > kMaxProducerCount) {
-      producers_.erase(producer_id);
-      continue;
-    }
-    internal::ProducerSequence& kept = *checkpoint.add_producers();
-    kept.set_producer_id(producer_id);
-    kept.set_sequence(producer.sequence);
+  producers_.EvictRecords();
+  for (const std::string& producer_id : producers_.ListProducerIds()) {
+    *checkpoint.add_producers() = producers_.DescribeProducer(producer_id);
   }
+  if (const auto& forks = GetHistory().merged_forks();
+      !forks.empty() && forks.rbegin()->merge_position() <= GetHistory().truncated_position()) {
+    merged_writes_.clear();
+  }
+  checkpoint.mutable_merged_writes()->Add(merged_writes_.begin(), merged_writes_.end());
   for (const uint64_t request_hash : receipt_order_) {
     internal::CommandReceipt& receipt = *checkpoint.add_receipts();
     receipt.set_request_hash(request_hash);
@@ -111,9 +109,12 @@ internal::LogCheckpoint LogFold::StartCheckpoint() {
   return checkpoint;
 }
 
-void LogFold::RecordProducer(const internal::ProducerSequence& producer) {
-  Producer& known = producers_[producer.producer_id()];
-  known = {std::max(known.sequence, producer.sequence()), ++write_count_, GetPosition()};
+void LogFold::RecordProducer(internal::ProducerSequence record) {
+  // A release without digests recorded no TermTime, and its checkpoints have no positions.
+  if (record.digest() == 0 && record.position() == 0 && !record.has_origin()) {
+    *record.mutable_origin() = GetOrigin(GetHistory(), GetPosition(), state_.time_ms());
+  }
+  producers_.AddRecords(std::move(record), GetPosition());
 }
 
 void LogFold::RecordReceipt(const internal::CommandReceipt& receipt) {

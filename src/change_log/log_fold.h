@@ -11,12 +11,12 @@
 #include "absl/container/flat_hash_map.h"
 #include "change_log/entry.h"
 #include "change_log/log_keys.h"
+#include "change_log/producer_table.h"
 
 namespace lockstep::change_log {
 
 inline constexpr size_t kMaxReceiptCount = 100'000;
-// A checkpoint keeps the sequences of this many producers, those that wrote last.
-inline constexpr size_t kMaxProducerCount = 100'000;
+inline constexpr size_t kMaxMergedWriteCount = 50'000;
 inline constexpr int kMaxTagFieldCount = 4096;
 
 // Fails with DATA_LOSS, and changes nothing, unless `entry` directly follows `history`.
@@ -34,32 +34,22 @@ class LogFold {
   const internal::LogState& GetState() const { return state_; }
   const internal::LogHistory& GetHistory() const { return state_.history(); }
   uint64_t GetPosition() const { return state_.history().end().position(); }
-  // 0 for an unknown producer.
-  uint64_t GetLastSequence(const std::string& producer_id) const;
-  // Returns the position of the producer's last write if that has `sequence`, or of the checkpoint
-  // that includes it.
-  std::optional<uint64_t> FindWritePosition(const std::string& producer_id,
-                                            uint64_t sequence) const;
+  const ProducerTable& GetProducers() const { return producers_; }
+  // The latest ones, until the log is truncated after their merge.
+  const std::deque<internal::MergedWrite>& GetMergedWrites() const { return merged_writes_; }
   std::optional<uint64_t> FindReceipt(uint64_t request_hash) const;
 
-  // Also evicts the producers beyond kMaxProducerCount.
+  // Also evicts records of producers.
   internal::LogCheckpoint StartCheckpoint();
 
  private:
-  struct Producer {
-    uint64_t sequence = 0;
-    // Orders the producers by their last write.
-    uint64_t write_index = 0;
-    uint64_t position = 0;
-  };
-
-  void RecordProducer(const internal::ProducerSequence& producer);
+  void RecordProducer(internal::ProducerSequence record);
   void RecordReceipt(const internal::CommandReceipt& receipt);
   void RecordTagFields(const google::protobuf::RepeatedPtrField<std::string>& tags);
 
   internal::LogState state_;
-  absl::flat_hash_map<std::string, Producer> producers_;
-  uint64_t write_count_ = 0;
+  ProducerTable producers_;
+  std::deque<internal::MergedWrite> merged_writes_;
   std::deque<uint64_t> receipt_order_;
   absl::flat_hash_map<uint64_t, uint64_t> rollout_ids_;
 };

@@ -2,82 +2,68 @@
 
 #include <spdlog/spdlog.h>
 
-#include <atomic>
+#include <algorithm>
+
+#include "change_log/history.h"
+#include "change_log/origin.h"
 
 namespace lockstep::change_log {
 namespace {
 
-BlockedIds SubtractIds(BlockedIds minuend, const BlockedIds& subtrahend) {
-  absl::erase_if(minuend.ids, [&](uint64_t id) { return subtrahend.ids.contains(id); });
-  absl::erase_if(minuend.string_ids,
-                 [&](const std::string& id) { return subtrahend.string_ids.contains(id); });
-  return minuend;
-}
-
-// `log` must start at or before `position`, and so reads every entry after it.
-absl::StatusOr<BlockedIds> ReadLaterAdditions(const LogReader& log, uint64_t position,
-                                              const std::set<uint64_t>& skipped_terms) {
-  BlockedIds added;
-  LOCKSTEP_RETURN_IF_ERROR(log.ReadEntries(position, [&](const EntryPointer& entry) {
-    if (skipped_terms.contains(entry->header.point().term())) return absl::OkStatus();
-    for (const auto& takedown : entry->header.commands().takedowns()) added.ApplyTakedown(takedown);
-    return absl::OkStatus();
-  }));
-  return added;
+// A leader that recorded no TermTime wrote checkpoints without origins. The entries have them.
+absl::StatusOr<TakedownLedger> ReadLogLedger(const MergeContext& context) {
+  const internal::LogHistory& history = context.log.GetHistory();
+  const uint64_t base_position = context.base_position;
+  if (context.log.GetCheckpointPosition() <= base_position ||
+      HasTermTime(history, GetPoint(history, base_position + 1).term())) {
+    return ReadTakedownLedger(context.log);
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto positions, context.store.ListPositions(kCheckpointPrefix));
+  const auto later = std::ranges::upper_bound(positions, base_position);
+  TakedownLedger ledger;
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const bool is_read,
+      context.ReadReplacedObjects(history, later == positions.begin() ? 0 : *std::prev(later),
+                                  [&](const LogReader& reader) {
+                                    LOCKSTEP_ASSIGN_OR_RETURN(ledger, ReadTakedownLedger(reader));
+                                    return absl::OkStatus();
+                                  }));
+  if (is_read) return ledger;
+  spdlog::warn("ids that were unblocked since position {} may be blocked again", base_position);
+  return ReadTakedownLedger(context.log);
 }
 
 }  // namespace
 
-absl::StatusOr<internal::Takedown> MergeTakedowns(TaskScheduler& scheduler, const LogStore& store,
-                                                  const LogReader& log, const LogReader& fork,
-                                                  uint64_t base_position,
-                                                  const std::set<uint64_t>& repeated_terms) {
-  LOCKSTEP_ASSIGN_OR_RETURN(BlockedIds added, fork.ReadBlockedIds(base_position));
-  LOCKSTEP_ASSIGN_OR_RETURN(const BlockedIds fork_ids, fork.ReadBlockedIds());
-  LOCKSTEP_ASSIGN_OR_RETURN(const BlockedIds log_ids, log.ReadBlockedIds());
-
-  // A checkpoint has the whole list without positions, so this starts at one before the fork.
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto checkpoints, store.ListPositions(kCheckpointPrefix));
-  const auto later_checkpoint = std::ranges::upper_bound(checkpoints, base_position);
-  const uint64_t start_position =
-      later_checkpoint == checkpoints.begin() ? 0 : *std::prev(later_checkpoint);
-  std::atomic<bool> has_store_failed = false;
-  const ObjectSource source = [&](const std::string& key, uint64_t max_size_bytes) {
-    absl::StatusOr<std::string> bytes = store.ReadObject(key, max_size_bytes);
-    if (!bytes.ok() && !absl::IsNotFound(bytes.status()) && !absl::IsOutOfRange(bytes.status())) {
-      has_store_failed = true;
+absl::StatusOr<TakedownLedger> MergeTakedowns(const MergeContext& context) {
+  const internal::LogHistory& fork_history = context.fork.GetHistory();
+  if (fork_history.takedown_position() <= context.base_position) return TakedownLedger();
+  LOCKSTEP_ASSIGN_OR_RETURN(const TakedownLedger log, ReadLogLedger(context));
+  LOCKSTEP_ASSIGN_OR_RETURN(const TakedownLedger fork, ReadTakedownLedger(context.fork));
+  TakedownLedger merged{.origins = fork.origins};
+  const auto last_index = static_cast<uint32_t>(merged.origins.size());
+  merged.origins.push_back(GetOrigin(fork_history, fork_history.takedown_position(),
+                                     context.fork_fold.GetState().time_ms()));
+  // A ledger that lacks an id although it has seen its takedown has unblocked it, and evicted it.
+  const auto merge_states = [&](const auto& log_states, const auto& fork_states, auto& states) {
+    for (const auto& [id, state] : fork_states) {
+      const internal::Origin& origin = fork.origins[state.origin_index];
+      const auto own = log_states.find(id);
+      if (own == log_states.end() ? !KnowsOrigin(context.log.GetHistory(), origin)
+                                  : IsEarlier(log.origins[own->second.origin_index], origin)) {
+        states[id] = state;
+      }
     }
-    return bytes;
+    for (const auto& [id, state] : log_states) {
+      if (state.is_blocked && !fork_states.contains(id) &&
+          KnowsOrigin(fork_history, log.origins[state.origin_index])) {
+        states[id] = {last_index, false};
+      }
+    }
   };
-  const auto find_removed_ids = [&]() -> absl::StatusOr<BlockedIds> {
-    internal::LogHistory base = log.GetHistory();
-    base.set_takedown_position(std::min(base.takedown_position(), base_position));
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        const BlockedIds base_ids,
-        LogReader(scheduler, {source}, base, start_position).ReadBlockedIds());
-    if (fork.GetCheckpointPosition() > base_position) added = SubtractIds(added, base_ids);
-    // Usually the fork has unblocked nothing, and a day's entries need not be read.
-    const BlockedIds candidates =
-        SubtractIds(repeated_terms.empty() ? base_ids : log_ids, fork_ids);
-    if (candidates.ids.empty() && candidates.string_ids.empty()) return BlockedIds();
-    const LogReader entries(scheduler, {source}, log.GetHistory(), start_position);
-    LOCKSTEP_ASSIGN_OR_RETURN(const BlockedIds later_ids,
-                              ReadLaterAdditions(entries, base_position, repeated_terms));
-    return SubtractIds(candidates, later_ids);
-  };
-  const absl::StatusOr<BlockedIds> removed = find_removed_ids();
-  internal::Takedown takedown = added.MakeTakedown();
-  if (removed.ok()) {
-    takedown.mutable_removed_ids()->Add(removed->ids.begin(), removed->ids.end());
-    takedown.mutable_removed_string_ids()->Add(removed->string_ids.begin(),
-                                               removed->string_ids.end());
-  } else if (has_store_failed) {
-    return removed.status();
-  } else {
-    spdlog::warn("ids that were unblocked since position {} may be blocked again: {}",
-                 base_position, removed.status());
-  }
-  return takedown;
+  merge_states(log.ids, fork.ids, merged.ids);
+  merge_states(log.string_ids, fork.string_ids, merged.string_ids);
+  return merged;
 }
 
 }  // namespace lockstep::change_log

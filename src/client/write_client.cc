@@ -11,8 +11,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t kPartBytes = 1 << 20;
-// Each change of leader loses the parts that were sent.
-constexpr int kMaxUploadCount = 3;
+// Each change of leader loses the parts that were sent, and one upload may outlast the timeout.
+constexpr int kMinUploadCount = 3;
 // Ends a call to a paused or unreachable router.
 constexpr KeepaliveOptions kKeepalive = {.interval_ms = 1000, .timeout_ms = 2000};
 
@@ -36,21 +36,51 @@ WriteClient::WriteClient(WriteClientOptions options)
 absl::StatusOr<v1::WriteResponse> WriteClient::Write(v1::WriteRequest request) {
   const absl::MutexLock lock(&mutex_);
   request.set_producer_id(options_.producer_id);
-  if (request.sequence() == 0) {
+  bool may_be_applied = false;
+  const bool chooses_sequence = request.sequence() == 0;
+  if (chooses_sequence) {
     if (!last_sequence_) {
       v1::WriteRequest empty_request;
       empty_request.set_producer_id(options_.producer_id);
-      LOCKSTEP_ASSIGN_OR_RETURN(const v1::WriteResponse response, SendRequest(empty_request));
+      LOCKSTEP_ASSIGN_OR_RETURN(const v1::WriteResponse response,
+                                SendRequest(empty_request, may_be_applied));
       last_sequence_ = response.last_sequence();
     }
     request.set_sequence(*last_sequence_ + 1);
   }
   // A failed write may have used its sequence.
   if (last_sequence_) last_sequence_ = std::max(*last_sequence_, request.sequence());
-  if (request.ByteSizeLong() <= kPartBytes) return SendRequest(request);
+  absl::StatusOr<v1::WriteResponse> response = UploadRequest(request, may_be_applied);
+  const absl::Status& status = response.status();
+  if (!status.ok() && may_be_applied) {
+    const bool is_transient = absl::IsAborted(status) || absl::IsResourceExhausted(status);
+    return absl::Status(
+        is_transient ? absl::StatusCode::kUnavailable : status.code(),
+        fmt::format("the write was not acknowledged, and may have been applied; last attempt: {}",
+                    std::string(status.message())));
+  }
+  if (status.ok() && response->skipped() && chooses_sequence && !request.has_if_last_sequence()) {
+    last_sequence_ = response->last_sequence();
+    return absl::FailedPreconditionError(
+        fmt::format("the write was not applied: another process has reached sequence {} as "
+                    "producer {:?}",
+                    response->last_sequence(), options_.producer_id));
+  }
+  return response;
+}
+
+absl::StatusOr<v1::WriteResponse> WriteClient::UploadRequest(v1::WriteRequest& request,
+                                                             bool& may_be_applied) {
+  if (request.ByteSizeLong() <= kPartBytes) return SendRequest(request, may_be_applied);
+  const TimePoint deadline = Clock::now() + options_.timeout;
+  Backoff backoff(10ms, 500ms);
   for (int upload_count = 1;; ++upload_count) {
-    absl::StatusOr<v1::WriteResponse> response = SendParts(request);
-    if (!absl::IsAborted(response.status()) || upload_count == kMaxUploadCount) return response;
+    absl::StatusOr<v1::WriteResponse> response = SendParts(request, may_be_applied);
+    if (!absl::IsAborted(response.status()) ||
+        (upload_count >= kMinUploadCount && Clock::now() >= deadline) ||
+        !SleepFor(backoff.TakeDelay(), options_.stop_token)) {
+      return response;
+    }
   }
 }
 
@@ -59,7 +89,8 @@ absl::StatusOr<v1::CatalogSchema> WriteClient::GetSchema() {
   request.set_producer_id(options_.producer_id);
   request.set_return_schema(true);
   const absl::MutexLock lock(&mutex_);
-  LOCKSTEP_ASSIGN_OR_RETURN(const v1::WriteResponse response, SendRequest(request));
+  bool may_be_applied = false;
+  LOCKSTEP_ASSIGN_OR_RETURN(const v1::WriteResponse response, SendRequest(request, may_be_applied));
   return response.schema();
 }
 
@@ -68,7 +99,8 @@ uint64_t WriteClient::GetRetryCount() const {
   return retry_count_;
 }
 
-absl::StatusOr<v1::WriteResponse> WriteClient::SendParts(v1::WriteRequest& request) {
+absl::StatusOr<v1::WriteResponse> WriteClient::SendParts(v1::WriteRequest& request,
+                                                         bool& may_be_applied) {
   google::protobuf::RepeatedPtrField<v1::Change> changes;
   changes.Swap(request.mutable_changes());
   v1::WriteRequest last_part = request;
@@ -79,7 +111,7 @@ absl::StatusOr<v1::WriteResponse> WriteClient::SendParts(v1::WriteRequest& reque
   size_t size_bytes = 0;
   for (const v1::Change& change : request.changes()) {
     if (size_bytes >= kPartBytes) {
-      LOCKSTEP_RETURN_IF_ERROR(SendRequest(part).status());
+      LOCKSTEP_RETURN_IF_ERROR(SendRequest(part, may_be_applied).status());
       part.clear_changes();
       part.mutable_part()->set_index(part.part().index() + 1);
       size_bytes = 0;
@@ -89,10 +121,11 @@ absl::StatusOr<v1::WriteResponse> WriteClient::SendParts(v1::WriteRequest& reque
   }
   last_part.MergeFrom(part);
   last_part.mutable_part()->set_is_last(true);
-  return SendRequest(last_part);
+  return SendRequest(last_part, may_be_applied);
 }
 
-absl::StatusOr<v1::WriteResponse> WriteClient::SendRequest(const v1::WriteRequest& request) {
+absl::StatusOr<v1::WriteResponse> WriteClient::SendRequest(const v1::WriteRequest& request,
+                                                           bool& may_be_applied) {
   const TimePoint deadline = Clock::now() + options_.timeout;
   for (Backoff backoff(10ms, 500ms);; ++retry_count_) {
     grpc::ClientContext context;
@@ -102,12 +135,15 @@ absl::StatusOr<v1::WriteResponse> WriteClient::SendRequest(const v1::WriteReques
     absl::Status status =
         FromGrpcStatus(stubs_[router_index_]->Write(&context, request, &response));
     if (status.ok()) return response;
-    if (!absl::IsUnavailable(status) && !absl::IsDeadlineExceeded(status)) return status;
+    const bool is_unanswered = absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status);
+    // Only a request with a sequence applies changes.
+    may_be_applied |= request.sequence() > 0 && (is_unanswered || absl::IsCancelled(status));
+    // A refusal for overload does not tell the outcome of an earlier attempt.
+    if (!is_unanswered && !(may_be_applied && absl::IsResourceExhausted(status))) return status;
     router_index_ = (router_index_ + 1) % stubs_.size();
     const Duration delay = backoff.TakeDelay();
     if (Clock::now() + delay >= deadline || !SleepFor(delay, options_.stop_token)) {
-      return absl::UnavailableError(fmt::format(
-          "the write was not acknowledged, and may have been applied; last attempt: {}", status));
+      return absl::UnavailableError(status.message());
     }
   }
 }

@@ -35,16 +35,21 @@ class WriteClient {
   explicit WriteClient(WriteClientOptions options);
 
   // Sets `producer_id`, and `sequence` unless the request has one. Sends a large request in parts.
-  // After UNAVAILABLE or CANCELLED the write may have been applied.
+  // After UNAVAILABLE or CANCELLED the write may have been applied. Another error says so if it
+  // may. A write whose sequence the client has chosen fails if the leader skips it.
   absl::StatusOr<v1::WriteResponse> Write(v1::WriteRequest request);
   absl::StatusOr<v1::CatalogSchema> GetSchema();
   // The requests that were sent again.
   uint64_t GetRetryCount() const;
 
  private:
-  absl::StatusOr<v1::WriteResponse> SendParts(v1::WriteRequest& request)
+  // Each sets `may_be_applied` once an attempt has ended without a known outcome.
+  absl::StatusOr<v1::WriteResponse> UploadRequest(v1::WriteRequest& request, bool& may_be_applied)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  absl::StatusOr<v1::WriteResponse> SendRequest(const v1::WriteRequest& request)
+  absl::StatusOr<v1::WriteResponse> SendParts(v1::WriteRequest& request, bool& may_be_applied)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  absl::StatusOr<v1::WriteResponse> SendRequest(const v1::WriteRequest& request,
+                                                bool& may_be_applied)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   WriteClientOptions options_;

@@ -1381,12 +1381,19 @@ class RestoreResponse(google.protobuf.message.Message):
     LOG_POSITION_FIELD_NUMBER: builtins.int
     EPOCH_FIELD_NUMBER: builtins.int
     OMISSIONS_FIELD_NUMBER: builtins.int
+    WARNINGS_FIELD_NUMBER: builtins.int
     recovered_entry_count: builtins.int
     log_position: builtins.int
     epoch: builtins.int
     @property
     def omissions(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]:
-        """Describes the lost changes and commands that were not applied, and why."""
+        """Describes the lost changes and commands that were not applied, and why. Of many, only the
+        first ones, and then the key of an object in the store that has all.
+        """
+        pass
+    @property
+    def warnings(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]:
+        """Describes what the store lacks, and no process can give back."""
         pass
     def __init__(self,
         *,
@@ -1394,6 +1401,7 @@ class RestoreResponse(google.protobuf.message.Message):
         log_position: builtins.int = ...,
         epoch: builtins.int = ...,
         omissions: typing.Optional[typing.Iterable[typing.Text]] = ...,
+        warnings: typing.Optional[typing.Iterable[typing.Text]] = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["epoch",b"epoch","log_position",b"log_position","omissions",b"omissions","recovered_entry_count",b"recovered_entry_count"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["epoch",b"epoch","log_position",b"log_position","omissions",b"omissions","recovered_entry_count",b"recovered_entry_count","warnings",b"warnings"]) -> None: ...
 global___RestoreResponse = RestoreResponse

@@ -4,13 +4,14 @@
 #include <set>
 
 #include "change_log/change_values.h"
+#include "change_log/origin.h"
 #include "change_log/storage/run_merger.h"
+#include "change_log/takedown_ledger.h"
 
 namespace lockstep::change_log {
 namespace {
 
 constexpr size_t kPartBytes = 4 << 20;
-constexpr int kPartIdCount = 100'000;
 // A run is merged into a newer one that has at least 1 / kRunSizeRatio of its size.
 constexpr uint64_t kRunSizeRatio = 2;
 // A temporary run has small parts, because a merge holds two of each of its runs.
@@ -78,10 +79,8 @@ class RunWriter {
     std::vector<internal::CheckpointRun> inputs;
     internal::ChangeRecords single_record;
     internal::ChangeRecord& record = *single_record.add_records();
-    const auto add_record = [&](uint64_t position, int64_t time_ms, const v1::Change& change) {
-      record.set_position(position);
-      record.set_time_ms(time_ms);
-      *record.mutable_change() = change;
+    const auto add_record = [&](internal::ChangeRecord& added) {
+      record.Swap(&added);
       buffer.AddRecord(single_record);
       if (buffer.GetMemoryBytes() < buffer_bytes) return absl::OkStatus();
       std::vector<internal::CheckpointRun> merged_inputs;
@@ -91,8 +90,9 @@ class RunWriter {
           WriteRun(merged_inputs, buffer.TakeSortedRecords(), /*is_temporary=*/true));
       return absl::OkStatus();
     };
-    LOCKSTEP_RETURN_IF_ERROR(
-        reader_.ReplayChanges(reader_.GetCheckpointPosition(), add_record).status());
+    LOCKSTEP_RETURN_IF_ERROR(reader_.ReadEntries(
+        reader_.GetCheckpointPosition(),
+        [&](const EntryPointer& entry) { return VisitRecords(*entry, add_record); }));
     std::string newest_part = buffer.TakeSortedRecords();
     uint64_t merged_bytes = newest_part.size();
     for (const internal::CheckpointRun& input : inputs) merged_bytes += GetRunBytes(input);
@@ -160,21 +160,14 @@ class RunWriter {
 
 absl::Status WriteBlocklist(const LogReader& reader, const LogStore& store,
                             internal::LogCheckpoint& checkpoint) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const BlockedIds blocked, reader.ReadBlockedIds());
-  auto id = blocked.ids.begin();
-  auto string_id = blocked.string_ids.begin();
-  while (id != blocked.ids.end() || string_id != blocked.string_ids.end()) {
-    internal::Takedown part;
-    while (id != blocked.ids.end() && part.added_ids_size() < kPartIdCount)
-      part.add_added_ids(*id++);
-    while (string_id != blocked.string_ids.end() && part.added_string_ids_size() < kPartIdCount) {
-      part.add_added_string_ids(*string_id++);
-    }
+  LOCKSTEP_ASSIGN_OR_RETURN(TakedownLedger ledger, ReadTakedownLedger(reader));
+  ledger.EvictUnblockedIds();
+  return ledger.VisitTakedowns([&](const internal::Takedown& part) {
     LOCKSTEP_ASSIGN_OR_RETURN(
         *checkpoint.add_blocklist_parts(),
         PutPart(store, reader.GetHistory().takedown_position(), part.SerializeAsString()));
-  }
-  return absl::OkStatus();
+    return absl::OkStatus();
+  });
 }
 
 }  // namespace

@@ -1,22 +1,50 @@
 #include "change_log/writer/entry_builder.h"
 
 #include <algorithm>
+#include <tuple>
 
+#include "change_log/origin.h"
+#include "change_log/writer/write_record.h"
 #include "common/text.h"
 
 namespace lockstep::change_log {
 
+void LinkEntry(const LogFold& fold, uint64_t term, int64_t time_ms, internal::LogEntry& entry) {
+  const internal::LogHistory& history = fold.GetHistory();
+  entry.mutable_point()->set_position(GetNextPosition(history));
+  entry.mutable_point()->set_term(term);
+  entry.set_previous_digest(history.end_digest());
+  entry.set_starts_term_time(history.end().term() != term);
+  // Whatever its leader's clock says, a term is later than a lost rest of the term before it.
+  entry.set_time_ms(
+      std::max(time_ms, fold.GetState().time_ms() + (entry.starts_term_time() ? 1 : 0)));
+}
+
+void ExtendSpans(const internal::ChangeSpan& span, internal::LogEntry& entry) {
+  const auto identify_span = [](const internal::ChangeSpan& source) {
+    return std::tuple(source.write_hash(), source.message_sequence(), source.origin().term(),
+                      source.origin().position());
+  };
+  auto& spans = *entry.mutable_spans();
+  if (spans.empty() || identify_span(*spans.rbegin()) != identify_span(span)) {
+    *spans.Add() = span;
+    spans.rbegin()->clear_change_count();
+  }
+  spans.rbegin()->set_change_count(spans.rbegin()->change_count() + 1);
+}
+
 void EntryBuilder::AddAppend(PendingAppend& append) {
   if (append.commands) entry_.mutable_commands()->MergeFrom(*append.commands);
-  if (!append.producer_id.empty()) {
-    const auto queued = sequences_.find(append.producer_id);
-    const uint64_t last_sequence =
-        queued != sequences_.end() ? queued->second : fold_.GetLastSequence(append.producer_id);
-    if (append.sequence <= last_sequence ||
-        append.expected_last_sequence.value_or(last_sequence) != last_sequence) {
-      return;
-    }
+  internal::ChangeSpan span;
+  if (const auto& record = append.record) {
+    span.set_write_hash(
+        append.messages.empty()
+            ? ComputeWriteHash(record->producer_id(), record->sequence(), record->digest())
+            : ComputeMessageHash(record->producer_id()));
   }
+  auto message = append.messages.begin();
+  // In the request, of the first change of `message`.
+  uint32_t message_index = 0;
   ValidatedWrite& write = append.write;
   for (size_t i = 0; i < write.changes.size(); ++i) {
     v1::Change& change = write.changes[i];
@@ -37,23 +65,20 @@ void EntryBuilder::AddAppend(PendingAppend& append) {
     }
     if (vector_positions_ != nullptr) added_vectors_.RecordChange(position_, change);
     *entry_.add_changes() = std::move(change);
+    for (; message != append.messages.end() && message_index <= write.indexes[i]; ++message) {
+      span.set_message_sequence(message->sequence());
+      message_index += message->change_count();
+    }
+    ExtendSpans(span, entry_);
   }
   std::ranges::sort(write.errors, {}, &v1::ChangeError::index);
-  if (!append.producer_id.empty()) sequences_[append.producer_id] = append.sequence;
+  if (append.record) RecordErrors(write.errors, *entry_.add_producers() = *append.record);
 }
 
 internal::LogEntry EntryBuilder::FinishEntry(uint64_t term, int64_t time_ms,
                                              const std::string& cluster_id) {
-  entry_.mutable_point()->set_position(position_);
-  entry_.mutable_point()->set_term(term);
-  entry_.set_previous_digest(fold_.GetHistory().end_digest());
-  entry_.set_time_ms(std::max(time_ms, fold_.GetState().time_ms()));
+  LinkEntry(fold_, term, time_ms, entry_);
   if (position_ == 1) entry_.set_cluster_id(cluster_id);
-  for (const auto& [producer_id, sequence] : sequences_) {
-    internal::ProducerSequence& producer = *entry_.add_producers();
-    producer.set_producer_id(producer_id);
-    producer.set_sequence(sequence);
-  }
   return std::move(entry_);
 }
 

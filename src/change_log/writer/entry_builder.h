@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <optional>
 #include <string>
 
@@ -15,9 +14,9 @@ namespace lockstep::change_log {
 struct PendingAppend {
   std::optional<internal::LogCommands> commands;
   ValidatedWrite write;
-  std::string producer_id;
-  uint64_t sequence = 0;
-  std::optional<uint64_t> expected_last_sequence;
+  // Set for a write of a producer, which has no other pending write. It has no outcome yet.
+  std::optional<internal::ProducerSequence> record;
+  google::protobuf::RepeatedPtrField<v1::WriteMessage> messages;
   std::vector<NodeCost> costs;
   // Why the write is still in the queue, if it waits for memory.
   absl::Status admission;
@@ -25,6 +24,12 @@ struct PendingAppend {
   // Set once the entry is durable.
   std::optional<internal::LogPoint> result;
 };
+
+// Makes `entry` the one that follows `fold` in `term`. Its time is at least `time_ms`.
+void LinkEntry(const LogFold& fold, uint64_t term, int64_t time_ms, internal::LogEntry& entry);
+
+// Adds one change to the spans of `entry`. The count of `span` is ignored.
+void ExtendSpans(const internal::ChangeSpan& span, internal::LogEntry& entry);
 
 // Combines appends into the entry that follows `fold`, and decides their conditions, so that the
 // entry has none. No I/O, and not thread-safe.
@@ -36,9 +41,9 @@ class EntryBuilder {
 
   // Moves the content of `append` into the entry.
   void AddAppend(PendingAppend& append);
-  // True if the appends repeat earlier ones or have no valid change.
+  // True if the appends have no command, no producer and no valid change.
   bool IsEmpty() const {
-    return !entry_.has_commands() && entry_.changes().empty() && sequences_.empty();
+    return !entry_.has_commands() && entry_.changes().empty() && entry_.producers().empty();
   }
   // `cluster_id` is used by the first entry.
   internal::LogEntry FinishEntry(uint64_t term, int64_t time_ms, const std::string& cluster_id);
@@ -48,7 +53,6 @@ class EntryBuilder {
   const VectorPositions* const vector_positions_;
   const uint64_t position_ = GetNextPosition(fold_.GetHistory());
   internal::LogEntry entry_;
-  std::map<std::string, uint64_t> sequences_;
   VectorPositions added_vectors_{position_ - 1};
 };
 

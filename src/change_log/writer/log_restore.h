@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -14,14 +15,20 @@ struct RestoreResult {
   // The last serialized RoutingTable of each fork that had one of its own. The log does not get
   // them: the caller must continue above their epochs.
   std::vector<std::string> fork_tables;
+  // Describes each lost change and declaration that the log does not get.
+  std::vector<std::string> omissions;
 };
 
+// Returns the newest position at which a version of the log's table was exported.
+using ExportFinder = std::function<absl::StatusOr<uint64_t>(const internal::LogState&)>;
+
 // Gives the store the entries that `sources` hold and that it has lost. Entries that continue the
-// store's log return to their positions. Those of a fork are appended again: its additions to the
-// blocklist, and its changes that nothing has superseded. The log then continues above the fork's
-// last position. Every source must answer. No LogWriter of the cluster may be in use. An
-// interrupted call can be repeated.
-absl::StatusOr<RestoreResult> RestoreLog(const LogWriterOptions& options,
-                                         std::span<const std::shared_ptr<LogSource>> sources);
+// store's log return to their positions. Those of a fork are merged: each item and each blocked id
+// gets the state that the changes of both logs give in the order of their origins. The log then
+// continues above the fork's last position. Every source must answer. No LogWriter of the cluster
+// may be in use. An interrupted call can be repeated with the same `result`, which it extends.
+absl::Status RestoreLog(const LogWriterOptions& options,
+                        std::span<const std::shared_ptr<LogSource>> sources,
+                        const ExportFinder& find_export, RestoreResult& result);
 
 }  // namespace lockstep::change_log

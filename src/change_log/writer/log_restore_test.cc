@@ -1,7 +1,5 @@
 #include "change_log/writer/log_restore.h"
 
-#include <gtest/gtest-spi.h>
-
 #include <filesystem>
 #include <utility>
 
@@ -19,6 +17,13 @@ class LogRestoreTest : public testing::Test {
  protected:
   void WritePrice(const std::string& id, int64_t price) {
     ASSERT_OK(writer_->AppendWrite(MakePriceWrite(id, price)));
+  }
+
+  v1::WriteResponse WriteSequence(uint64_t sequence, int64_t price) {
+    v1::WriteRequest request = MakePriceWrite("x", price);
+    request.set_producer_id("feed");
+    request.set_sequence(sequence);
+    return writer_->AppendWrite(request).value();
   }
 
   void UnblockId(uint64_t id) {
@@ -55,12 +60,17 @@ class LogRestoreTest : public testing::Test {
     writer_.reset();
     EXPECT_TRUE(WaitUntil([&] { return node.follower->GetStatus()->history.has_end(); }));
     const std::vector<std::shared_ptr<LogSource>> sources = {node.follower};
-    const absl::StatusOr<RestoreResult> result = RestoreLog(log_.MakeOptions(), sources);
-    EXPECT_OK(result);
+    RestoreResult result;
+    const auto find_export = [this](const internal::LogState&) { return export_position_; };
+    EXPECT_OK(RestoreLog(log_.MakeOptions(), sources, find_export, result));
     log_.ReplaceLeader(writer_);
-    return result.ok() ? result->recovered_entry_count : 0;
+    omissions_ = result.omissions;
+    return result.recovered_entry_count;
   }
 
+  uint64_t export_position_ = 0;
+  // Of the last restore.
+  std::vector<std::string> omissions_;
   TestLog log_;
   std::shared_ptr<LogWriter> writer_ = log_.StartLeader();
 };
@@ -249,7 +259,6 @@ TEST_F(LogRestoreTest, ForkUnblocksNothingOnceGcHasDeletedTheLaterEntries) {
   EXPECT_THAT(writer_->ReadBlocklist()->added_ids(), ElementsAre(7, 8));
 }
 
-// An expected failure; see docs/known-issues.md.
 TEST_F(LogRestoreTest, ForkUnblocksItsIdAfterGcHasDeletedTheLaterEntries) {
   ASSERT_OK(writer_->AppendCommands(MakeTakedown(7)));
   log_.SaveBackup();
@@ -261,8 +270,7 @@ TEST_F(LogRestoreTest, ForkUnblocksItsIdAfterGcHasDeletedTheLaterEntries) {
   WaitForCheckpoint();
   log_.CollectGarbage();
   RestoreFrom(log_.StartNode("a"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(writer_->ReadBlocklist()->added_ids(), ElementsAre(8)),
-                          "{ 7, 8 }");
+  EXPECT_THAT(writer_->ReadBlocklist()->added_ids(), ElementsAre(8));
 }
 
 TEST_F(LogRestoreTest, ForkUndoesNoChangeThatGcHasDropped) {
@@ -278,7 +286,58 @@ TEST_F(LogRestoreTest, ForkUndoesNoChangeThatGcHasDropped) {
   ASSERT_OK(writer_->AppendCommands(commands));
   RestoreFrom(log_.StartNode("a"));
   EXPECT_THAT(ReplayPrices(*writer_, commands.truncated_position()), testing::IsEmpty());
+  EXPECT_THAT(omissions_, ElementsAre(testing::HasSubstr(R"(the update of item "x")")));
   EXPECT_THAT(writer_->ReadBlocklist()->added_ids(), ElementsAre(7));
+}
+
+TEST_F(LogRestoreTest, WriteThatARepetitionHasReplacedReturnsFromBehindACheckpoint) {
+  log_.SaveBackup();
+  const auto write_feed = [&](uint64_t sequence) {
+    v1::WriteRequest request = MakePriceWrite("y", static_cast<int64_t>(sequence));
+    request.set_producer_id("feed");
+    request.set_sequence(sequence);
+    ASSERT_OK(writer_->AppendWrite(request));
+  };
+  for (const uint64_t sequence : {1, 2}) write_feed(sequence);
+  CopyLogToNode("a");
+  LoseEntriesSinceBackup();
+  log_.ReplaceLeader(writer_);
+  WritePrice("y", 9);
+  write_feed(1);
+  WaitForCheckpoint();
+  RestoreFrom(log_.StartNode("a"));
+  write_feed(2);
+  EXPECT_THAT(ReplayPrices(*writer_), ElementsAre(Pair("x", 1), Pair("y", 9)));
+}
+
+TEST_F(LogRestoreTest, ReusedSequenceIsALaterWriteAndIsNotPassed) {
+  log_.SaveBackup();
+  for (const int64_t sequence : {1, 2, 3}) WriteSequence(sequence, sequence);
+  CopyLogToNode("a");
+  LoseEntriesSinceBackup();
+  log_.ReplaceLeader(writer_);
+  WriteSequence(1, 10);
+  RestoreFrom(log_.StartNode("a"));
+  EXPECT_THAT(ReplayPrices(*writer_), ElementsAre(Pair("x", 10)));
+  EXPECT_EQ(WriteSequence(2, 20).last_sequence(), 2);
+  EXPECT_THAT(ReplayPrices(*writer_), ElementsAre(Pair("x", 20)));
+}
+
+TEST_F(LogRestoreTest, ChangeBeforeAnExportIsNamedAndItsSequenceIsNotPassed) {
+  log_.SaveBackup();
+  WriteSequence(1, 1);
+  CopyLogToNode("a");
+  LoseEntriesSinceBackup();
+  log_.ReplaceLeader(writer_);
+  export_position_ = writer_->GetState()->history().end().position();
+  const TestNode& node = log_.StartNode("a");
+  RestoreFrom(node);
+  EXPECT_THAT(omissions_, ElementsAre(testing::HasSubstr("precedes the export at position 2")));
+  EXPECT_THAT(ReplayPrices(*writer_), testing::IsEmpty());
+  RestoreFrom(node);
+  EXPECT_THAT(omissions_, testing::IsEmpty());
+  WriteSequence(1, 1);
+  EXPECT_THAT(ReplayPrices(*writer_), ElementsAre(Pair("x", 1)));
 }
 
 TEST_F(LogRestoreTest, CorruptEntryIsRepairedFromANode) {

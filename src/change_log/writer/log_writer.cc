@@ -5,11 +5,14 @@
 #include <algorithm>
 #include <deque>
 
+#include "absl/cleanup/cleanup.h"
+#include "absl/container/flat_hash_set.h"
 #include "change_log/follower/log_tail.h"
 #include "change_log/history.h"
 #include "change_log/storage/checkpoint_loop.h"
 #include "change_log/writer/entry_builder.h"
 #include "change_log/writer/write_assembler.h"
+#include "change_log/writer/write_record.h"
 #include "common/backoff.h"
 #include "common/metrics.h"
 
@@ -123,52 +126,23 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
   }
 
   absl::StatusOr<v1::WriteResponse> AppendWrite(v1::WriteRequest request) override {
-    const bool is_complete = !request.has_part() || request.part().is_last();
-    if (is_complete) LOCKSTEP_RETURN_IF_ERROR(ValidateProducer(request));
+    const std::string producer_id = request.producer_id();
     v1::WriteResponse response;
-    absl::ReleasableMutexLock lock(&mutex_);
-    if (IsFinal(health_)) return MakeAppendError();
-    response.set_last_sequence(fold_.GetLastSequence(request.producer_id()));
-    const bool is_repeated = is_complete && !request.producer_id().empty() &&
-                             request.sequence() <= response.last_sequence();
-    if (request.has_part() && !is_repeated) {
-      LOCKSTEP_ASSIGN_OR_RETURN(std::optional<v1::WriteRequest> whole,
-                                assembler_.AddPart(std::move(request), scheduler_.GetTime()));
-      if (!whole) return response;
-      request = *std::move(whole);
-    }
-    const StatePointer state = state_;
-    const std::shared_ptr<const WriteSchema> schema = schema_;
-    const std::shared_ptr<const ClusterMemory> memory = memory_;
-    lock.Release();
-
-    absl::StatusOr<ValidatedWrite> write = ValidateWrite(request, *schema, *state);
-    if (request.return_schema()) {
-      LOCKSTEP_RETURN_IF_ERROR(write.status());
-      *response.mutable_schema() = DescribeSchema(*schema, *state);
-    }
-    if (is_repeated || (request.has_if_last_sequence() &&
-                        request.if_last_sequence() != response.last_sequence())) {
-      // The caller may not have received the first response. One part does not tell the indexes.
-      if (write.ok() && !request.has_part())
-        response.mutable_errors()->Add(write->errors.begin(), write->errors.end());
-      response.set_log_position(GetResponsePosition(request, state->history().end().position()));
+    if (request.has_part() && !request.part().is_last()) {
+      const absl::MutexLock lock(&mutex_);
+      if (IsFinal(health_)) return MakeAppendError();
+      LOCKSTEP_RETURN_IF_ERROR(
+          assembler_.AddPart(std::move(request), scheduler_.GetTime()).status());
+      response.set_last_sequence(fold_.GetProducers().GetLastSequence(producer_id));
       return response;
     }
-    LOCKSTEP_RETURN_IF_ERROR(write.status());
-    if (!write->changes.empty()) LOCKSTEP_RETURN_IF_ERROR(schema->refusal);
-    if (const std::optional<uint64_t> position = FindOldestCondition(*write)) {
-      LOCKSTEP_RETURN_IF_ERROR(LoadVectorPositions(*position));
-    }
-    const auto append = std::make_shared<PendingAppend>(std::nullopt, *std::move(write),
-                                                        request.producer_id(), request.sequence());
-    if (request.has_if_last_sequence()) append->expected_last_sequence = request.if_last_sequence();
-    append->costs = EstimateCosts(append->write.changes, *memory);
-    LOCKSTEP_ASSIGN_OR_RETURN(const internal::LogPoint point, Append(append));
-    response.set_log_position(GetResponsePosition(request, point.position()));
-    response.mutable_errors()->Add(append->write.errors.begin(), append->write.errors.end());
-    const absl::MutexLock sequence_lock(&mutex_);
-    response.set_last_sequence(fold_.GetLastSequence(request.producer_id()));
+    LOCKSTEP_RETURN_IF_ERROR(ValidateProducer(request));
+    LOCKSTEP_RETURN_IF_ERROR(AcquireProducer(producer_id));
+    const absl::Cleanup release_producer = [&] { ReleaseProducer(producer_id); };
+    LOCKSTEP_RETURN_IF_ERROR(request.has_part() ? ApplyLastPart(std::move(request), response)
+                                                : ApplyWrite(request, response));
+    const absl::MutexLock lock(&mutex_);
+    response.set_last_sequence(fold_.GetProducers().GetLastSequence(producer_id));
     return response;
   }
 
@@ -191,11 +165,88 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
   using AppendPointer = std::shared_ptr<PendingAppend>;
   using HistoryPointer = std::shared_ptr<const internal::LogHistory>;
 
-  // A router may repeat a write without its client's knowledge, so that gets the first position.
-  uint64_t GetResponsePosition(const v1::WriteRequest& request, uint64_t end_position) const {
+  // Waits until the producer's earlier requests have a known outcome, so that `fold_` has it.
+  absl::Status AcquireProducer(const std::string& producer_id) {
     const absl::MutexLock lock(&mutex_);
-    return fold_.FindWritePosition(request.producer_id(), request.sequence())
-        .value_or(end_position);
+    const bool is_free = changed_->WaitUntil(
+        mutex_, GetAppendDeadline(), {}, [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+          return IsFinal(health_) || (!active_producers_.contains(producer_id) &&
+                                      !committing_producers_.contains(producer_id));
+        });
+    if (!is_free || IsFinal(health_)) return MakeAppendError();
+    if (!producer_id.empty()) active_producers_.insert(producer_id);
+    return absl::OkStatus();
+  }
+
+  void ReleaseProducer(const std::string& producer_id) {
+    const absl::MutexLock lock(&mutex_);
+    if (active_producers_.erase(producer_id) > 0) changed_->NotifyAll();
+  }
+
+  absl::Status ApplyLastPart(v1::WriteRequest part, v1::WriteResponse& response) {
+    absl::ReleasableMutexLock lock(&mutex_);
+    const auto* record = fold_.GetProducers().FindRecord(part.producer_id(), part.sequence());
+    const bool is_repeated = record != nullptr && record->write_id() != 0 &&
+                             record->write_id() == part.part().write_id();
+    auto request = assembler_.AddPart(std::move(part), scheduler_.GetTime());
+    // The first copy of this part has consumed the others.
+    if (absl::IsAborted(request.status()) && is_repeated) {
+      RepeatResponse(*record, response);
+      return absl::OkStatus();
+    }
+    lock.Release();
+    LOCKSTEP_RETURN_IF_ERROR(request.status());
+    LOCKSTEP_RETURN_IF_ERROR(ValidateProducer(**request));
+    return ApplyWrite(**request, response);
+  }
+
+  // Sets all fields of `response` but `last_sequence`.
+  absl::Status ApplyWrite(v1::WriteRequest& request, v1::WriteResponse& response) {
+    LOCKSTEP_RETURN_IF_ERROR(ValidateMessages(request));
+    const auto append = std::make_shared<PendingAppend>();
+    if (!request.producer_id().empty()) append->record = StartWriteRecord(request);
+    absl::ReleasableMutexLock lock(&mutex_);
+    const ProducerTable& producers = fold_.GetProducers();
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        const WriteDecision decision,
+        DecideWrite(request, append->record ? append->record->digest() : 0, producers));
+    if (decision == WriteDecision::kRepeatResponse) {
+      RepeatResponse(*producers.FindRecord(request.producer_id(), request.sequence()), response);
+      if (!request.return_schema()) return absl::OkStatus();
+    }
+    const StatePointer state = state_;
+    const std::shared_ptr<const WriteSchema> schema = schema_;
+    const std::shared_ptr<const ClusterMemory> memory = memory_;
+    lock.Release();
+
+    absl::StatusOr<ValidatedWrite> write = ValidateWrite(request, *schema, *state);
+    if (request.return_schema()) {
+      LOCKSTEP_RETURN_IF_ERROR(write.status());
+      *response.mutable_schema() = DescribeSchema(*schema, *state);
+    }
+    if (decision == WriteDecision::kRepeatResponse) return absl::OkStatus();
+    if (decision == WriteDecision::kSkip) {
+      if (write.ok()) response.mutable_errors()->Add(write->errors.begin(), write->errors.end());
+      response.set_log_position(state->history().end().position());
+      response.set_skipped(request.sequence() > 0);
+      return absl::OkStatus();
+    }
+    LOCKSTEP_ASSIGN_OR_RETURN(append->write, std::move(write));
+    if (!append->write.changes.empty()) LOCKSTEP_RETURN_IF_ERROR(schema->refusal);
+    if (const std::optional<uint64_t> position = FindOldestCondition(append->write)) {
+      LOCKSTEP_RETURN_IF_ERROR(LoadVectorPositions(*position));
+    }
+    append->messages.Swap(request.mutable_messages());
+    append->costs = EstimateCosts(append->write.changes, *memory);
+    LOCKSTEP_ASSIGN_OR_RETURN(const internal::LogPoint point, Append(append));
+    response.set_log_position(point.position());
+    response.mutable_errors()->Add(append->write.errors.begin(), append->write.errors.end());
+    return absl::OkStatus();
+  }
+
+  TimePoint GetAppendDeadline() const ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+    return scheduler_.GetTime() + kAppendTimeout +
+           FromSeconds((queued_bytes_ + committing_bytes_) / kMinStoreBytesPerSecond);
   }
 
   // Until the writer has appended, its predecessor may have added entries that it has not read.
@@ -235,9 +286,7 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
     queue_.push_back(append);
     queued_bytes_ += size_bytes;
     changed_->NotifyAll();
-    const Duration timeout =
-        kAppendTimeout + FromSeconds((queued_bytes_ + committing_bytes_) / kMinStoreBytesPerSecond);
-    changed_->WaitUntil(mutex_, scheduler_.GetTime() + timeout, stop_token,
+    changed_->WaitUntil(mutex_, GetAppendDeadline(), stop_token,
                         [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
                           return append->result.has_value() || IsFinal(health_) ||
                                  (!append->admission.ok() && !FitsAlone(*append));
@@ -296,6 +345,7 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
     const absl::MutexLock lock(&mutex_);
     for (const AppendPointer& append : group) append->result = fold_.GetHistory().end();
     committing_bytes_ = 0;
+    committing_producers_.clear();
     changed_->NotifyAll();
     const size_t expected_count = queue_.size() + group.size();
     if (expected_count < 2) return;
@@ -329,6 +379,7 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
               });
         });
     if (queue_.empty() && scheduler_.GetTime() > vector_position_expiry_) vector_positions_.reset();
+    assembler_.DropExpiredWrites(scheduler_.GetTime());
     EntryBuilder builder(fold_, vector_positions_ ? &*vector_positions_ : nullptr);
     std::deque<AppendPointer> remaining;
     for (AppendPointer& append : queue_) {
@@ -345,6 +396,7 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
       builder.AddAppend(*append);
       if (!builder.IsEmpty()) ledger_.AddCosts(append->costs, GetNextPosition(fold_.GetHistory()));
       committing_bytes_ += size_bytes;
+      if (append->record) committing_producers_.insert(append->record->producer_id());
       group.push_back(std::move(append));
     }
     queue_ = std::move(remaining);
@@ -483,6 +535,9 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
   std::deque<AppendPointer> queue_ ABSL_GUARDED_BY(mutex_);
   uint64_t queued_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t committing_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  // Those with a request in AppendWrite, and those with a write in the entry that is being stored.
+  absl::flat_hash_set<std::string> active_producers_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_set<std::string> committing_producers_ ABSL_GUARDED_BY(mutex_);
   // Unset unless conditional writes are arriving.
   std::optional<VectorPositions> vector_positions_ ABSL_GUARDED_BY(mutex_);
   TimePoint vector_position_expiry_ ABSL_GUARDED_BY(mutex_);

@@ -73,6 +73,110 @@ TEST_F(LogWriterTest, RepeatedSequenceChangesNothingUnderAnyLeader) {
   EXPECT_THAT(ReplayPrices(*writer_), ElementsAre(Pair("x", 2)));
 }
 
+v1::WriteRequest MakeJobWrite(uint64_t sequence, const std::string& id, int64_t price) {
+  v1::WriteRequest request = MakePriceWrite(id, price);
+  request.set_producer_id("job");
+  request.set_sequence(sequence);
+  return request;
+}
+
+TEST_F(LogWriterTest, OtherChangesUnderAnOldSequenceFailOrAreReportedAsSkipped) {
+  for (const uint64_t sequence : {1, 2, 5}) {
+    EXPECT_FALSE(writer_->AppendWrite(MakeJobWrite(sequence, "x", 1)).value().skipped());
+  }
+  log_.ReplaceLeader(writer_, /*checkpoint_entry_count=*/3);
+  WriteUntilCheckpoint(*writer_);
+  log_.ReplaceLeader(writer_);
+  for (const uint64_t sequence : {1, 2, 5}) {
+    EXPECT_THAT(writer_->AppendWrite(MakeJobWrite(sequence, "x", 2)),
+                HasError(StatusCode::kFailedPrecondition, "5, which get_last_sequence()"));
+    EXPECT_FALSE(writer_->AppendWrite(MakeJobWrite(sequence, "x", 1)).value().skipped());
+  }
+  EXPECT_TRUE(writer_->AppendWrite(MakeJobWrite(3, "x", 2)).value().skipped());
+  v1::WriteRequest conditional = MakeJobWrite(5, "x", 2);
+  conditional.set_if_last_sequence(2);
+  EXPECT_TRUE(writer_->AppendWrite(conditional).value().skipped());
+  EXPECT_THAT(ReplayPrices(*writer_), ElementsAre(Pair("x", 1)));
+}
+
+TEST_F(LogWriterTest, RepetitionGetsTheFirstResponseWithItsErrors) {
+  ASSERT_OK(writer_->AppendWrite(
+      ParseWrite(R"(changes { put { id: "x" vectors { space: "a" values: [1, 2] } } })")));
+  const auto make_request = [](const std::string& tags) {
+    return ParseWrite(R"(producer_id: "job" sequence: 1
+        changes { add_vector { id: "x" if_unchanged_since: 1 vector { space: "a" values: [3, 4] } } }
+        changes { delete { id: " k" } }
+        changes { update { id: "y" add_tags: )" +
+                      tags + "} }");
+  };
+  const auto first = writer_->AppendWrite(make_request(R"(["color=red", "color=tan"])")).value();
+  EXPECT_THAT(first.errors(),
+              ElementsAre(IsChangeError(0, "got new vectors"), IsChangeError(1, "whitespace")));
+  log_.ReplaceLeader(writer_, /*checkpoint_entry_count=*/3);
+  WriteUntilCheckpoint(*writer_);
+  log_.ReplaceLeader(writer_);
+  EXPECT_EQ(writer_->AppendWrite(make_request(R"(["color=tan", "color=red"])"))->DebugString(),
+            first.DebugString());
+}
+
+TEST_F(LogWriterTest, LastSequenceWaitsForAPendingWrite) {
+  log_.store.is_down = true;
+  EXPECT_THAT(writer_->AppendWrite(MakeJobWrite(1, "x", 1)),
+              HasError(StatusCode::kUnavailable, "may still take effect"));
+  log_.store.is_down = false;
+  EXPECT_EQ(writer_->AppendWrite(ParseWrite(R"(producer_id: "job")")).value().last_sequence(), 1);
+}
+
+TEST_F(LogWriterTest, RepeatedPartsGetTheFirstResponseAndAreFreed) {
+  const auto send_parts = [&](uint64_t write_id, uint64_t sequence, uint32_t first_index) {
+    v1::WriteRequest request = ParseWrite(R"(producer_id: "job" changes { delete { id: " k" } })");
+    request.mutable_part()->set_write_id(write_id);
+    if (first_index == 0) EXPECT_OK(writer_->AppendWrite(request));
+    request.clear_changes();
+    request.set_sequence(sequence);
+    request.mutable_part()->set_index(1);
+    request.mutable_part()->set_is_last(true);
+    return writer_->AppendWrite(request);
+  };
+  EXPECT_THAT(send_parts(1, 0, 0), HasError(StatusCode::kInvalidArgument, "needs a sequence"));
+  const v1::WriteResponse first = send_parts(2, 1, 0).value();
+  EXPECT_THAT(first.errors(), ElementsAre(IsChangeError(0, "whitespace")));
+  EXPECT_EQ(send_parts(2, 1, 1).value().DebugString(), first.DebugString());
+  EXPECT_THAT(send_parts(3, 1, 1), HasError(StatusCode::kAborted, "send all parts again"));
+  // More than the leader holds at once.
+  for (uint64_t write_id = 4; write_id < 1100; ++write_id) {
+    ASSERT_EQ(send_parts(write_id, 1, 0).value().DebugString(), first.DebugString());
+  }
+}
+
+TEST_F(LogWriterTest, MessagesMustCoverTheChanges) {
+  v1::WriteRequest request = MakeJobWrite(1, "x", 1);
+  request.add_messages()->set_sequence(2);
+  EXPECT_THAT(writer_->AppendWrite(request), HasError(StatusCode::kInvalidArgument, "sequence 2"));
+  request.set_sequence(2);
+  EXPECT_THAT(writer_->AppendWrite(request), HasError(StatusCode::kInvalidArgument, "0 changes"));
+}
+
+TEST(ProducerTableTest, KeepsTheFirstAndTheLastRecordsWithinABound) {
+  ProducerTable table;
+  internal::ProducerSequence record;
+  record.set_digest(1);
+  for (int producer = 0; producer < 300; ++producer) {
+    record.set_producer_id(fmt::to_string(producer));
+    for (uint64_t sequence = 1; sequence <= 1100; ++sequence) {
+      record.set_sequence(sequence);
+      table.AddRecords(record, sequence);
+    }
+  }
+  table.EvictRecords();
+  EXPECT_THAT(table.GetRecords("0"),
+              ElementsAre(Property(&internal::ProducerSequence::sequence, 1),
+                          Property(&internal::ProducerSequence::sequence, 1100)));
+  EXPECT_EQ(table.GetRecords("299").size(), kMaxWriteRecordCount);
+  EXPECT_NE(table.FindRecord("299", 1), nullptr);
+  EXPECT_EQ(table.FindRecord("299", 2), nullptr);
+}
+
 TEST_F(LogWriterTest, OneOfConcurrentWritesAfterOneLastSequenceIsApplied) {
   {
     std::vector<std::jthread> processes;

@@ -10,15 +10,18 @@ constexpr size_t kMaxIncompleteWriteCount = 1024;
 
 absl::StatusOr<std::optional<v1::WriteRequest>> WriteAssembler::AddPart(v1::WriteRequest request,
                                                                         TimePoint now) {
-  std::erase_if(writes_, [&](const auto& entry) { return entry.second.expiry_time < now; });
+  DropExpiredWrites(now);
   const v1::WritePart part = request.part();
   const auto known = writes_.find(part.write_id());
   const uint32_t part_count = known == writes_.end() ? 0 : known->second.part_count;
   if (part.index() < part_count && !part.is_last()) return std::nullopt;
   if (part.index() != part_count) {
-    return absl::AbortedError(
-        fmt::format("the leader has {} parts of the write, and got part {}; send all parts again",
-                    part_count, part.index()));
+    if (part.is_last()) writes_.erase(part.write_id());
+    const bool may_be_applied = part.is_last() && request.producer_id().empty();
+    return absl::AbortedError(fmt::format(
+        "the leader has {} parts of the write, and got part {}; send all parts again{}", part_count,
+        part.index(),
+        may_be_applied ? ". If this part was sent before, the write may have been applied" : ""));
   }
   const uint64_t part_bytes = request.ByteSizeLong();
   if (known != writes_.end() && known->second.size_bytes + part_bytes > kMaxWriteBytes) {
@@ -40,6 +43,10 @@ absl::StatusOr<std::optional<v1::WriteRequest>> WriteAssembler::AddPart(v1::Writ
   request.mutable_changes()->Swap(&write.changes);
   writes_.erase(part.write_id());
   return request;
+}
+
+void WriteAssembler::DropExpiredWrites(TimePoint now) {
+  std::erase_if(writes_, [&](const auto& entry) { return entry.second.expiry_time < now; });
 }
 
 }  // namespace lockstep::change_log

@@ -15,6 +15,8 @@ class WriteAssembler {
   // Returns the whole request once `request` is its last part. Fails with ABORTED if earlier parts
   // are missing, and with RESOURCE_EXHAUSTED while too many bytes are incomplete.
   absl::StatusOr<std::optional<v1::WriteRequest>> AddPart(v1::WriteRequest request, TimePoint now);
+  // Frees the parts of the writes that their clients have abandoned.
+  void DropExpiredWrites(TimePoint now);
 
  private:
   struct IncompleteWrite {

@@ -1,3 +1,5 @@
+#include <spdlog/spdlog.h>
+
 #include <memory>
 
 #include "cli/admin_runner.h"
@@ -16,7 +18,16 @@ CommandRunner ConfigureRestore(CLI::App& command) {
     LOCKSTEP_ASSIGN_OR_RETURN(const v1::RestoreResponse response, admin.RestoreLog(*without));
     fmt::print("recovered {} log entries; the log ends at position {}, epoch {}\n",
                response.recovered_entry_count(), response.log_position(), response.epoch());
-    return absl::OkStatus();
+    for (const std::string& name : *without) {
+      spdlog::warn("proceeded without {}; entries that only it holds stay lost until it returns",
+                   name);
+    }
+    for (const std::string& warning : response.warnings()) spdlog::warn("{}", warning);
+    if (response.omissions().empty()) return absl::OkStatus();
+    for (const std::string& omission : response.omissions()) fmt::print("left out: {}\n", omission);
+    return absl::DataLossError(
+        "the restore is complete, except for the lost changes that it has listed; repeat those "
+        "that are still needed");
   });
 }
 

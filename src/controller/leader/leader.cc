@@ -9,6 +9,7 @@
 #include "common/metrics.h"
 #include "controller/core/nodes/membership.h"
 #include "controller/core/status/log_state.h"
+#include "controller/leader/alias_merge.h"
 #include "controller/telemetry.h"
 
 namespace lockstep::controller {
@@ -426,17 +427,7 @@ absl::Status Leader::CheckEtcdTable(const Step& step) {
 bool Leader::AppendTable(const Step& step, internal::LogCommands commands,
                          internal::RoutingTable& table) {
   DescribeLeader(options_, table);
-  const auto identify_versions = [](const internal::RoutingTable& source) {
-    std::vector<std::string> digests;
-    for (const auto* versions : {&source.active_versions(), &source.staged_versions()}) {
-      for (const auto& version : *versions) digests.push_back(version.manifest().digest());
-      digests.emplace_back();
-    }
-    return digests;
-  };
-  if (identify_versions(table) != identify_versions(*step.snapshot.table)) {
-    table.set_rollout_position(step.snapshot.log->history().end().position() + 1);
-  }
+  RecordRolloutPositions(*step.snapshot.table, *step.snapshot.log, table);
   table.set_base_number(step.snapshot.table->number());
   commands.set_table(table.SerializeAsString());
   const std::optional<internal::LogPoint> point =

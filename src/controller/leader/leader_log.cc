@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "absl/cleanup/cleanup.h"
+#include "change_log/storage/log_store.h"
 #include "change_log/writer/log_restore.h"
 #include "common/digest.h"
 #include "controller/leader/restore_plan.h"
@@ -24,6 +25,7 @@ constexpr Duration kRetryInterval = 500ms;
 constexpr const char* kLeaderHolderName = "the leader";
 constexpr size_t kMaxNamedHolderCount = 10;
 constexpr int kMaxRestoreAttemptCount = 10;
+constexpr size_t kMaxListedOmissionCount = 1000;
 
 absl::Status MakeLossError(const std::string& cause) {
   return absl::DataLossError(
@@ -46,6 +48,25 @@ absl::Status CheckEtcdCluster(const internal::RoutingTable& table, const interna
       fmt::format("etcd holds cluster {}, but the store holds cluster {}; correct --store or "
                   "--etcd-endpoints, or empty etcd",
                   table.cluster_id(), log.history().cluster_id()));
+}
+
+// The processes delete a merged fork, so the store keeps the list even if the response is lost.
+void ReportOmissions(std::span<const std::string> omissions,
+                     const change_log::LogWriterOptions& options, v1::RestoreResponse& response) {
+  if (omissions.empty()) return;
+  const change_log::LogStore store(options.scheduler, options.store, options.cluster_name);
+  const std::string text = fmt::format("{}\n", fmt::join(omissions, "\n"));
+  const std::string key =
+      fmt::format("{}omissions-{:.16}.txt", change_log::kOrphanPrefix, ComputeDigest(text));
+  const absl::Status status = store.PutObject(key, text);
+  const std::string location =
+      status.ok() ? fmt::format("{}{} in the store lists all", store.GetPrefix(), key)
+                  : fmt::format("their list cannot be stored: {}", status);
+  spdlog::warn("the restore leaves out {} lost changes; {}", omissions.size(), location);
+  const auto listed = omissions.first(std::min(omissions.size(), kMaxListedOmissionCount));
+  response.mutable_omissions()->Add(listed.begin(), listed.end());
+  if (listed.size() == omissions.size()) return;
+  response.add_omissions(fmt::format("{} more; {}", omissions.size() - listed.size(), location));
 }
 
 // The processes hold the placement that etcd has lost.
@@ -308,6 +329,7 @@ absl::StatusOr<v1::RestoreResponse> LeaderLog::RestoreLog(const v1::RestoreReque
   restore_responses_[request_id] = response;
   lost_holdings_.clear();
   lost_writer_.reset();
+  for (const std::string& warning : response.warnings()) spdlog::warn("{}", warning);
   spdlog::warn("restored {} entries of the change log; it ends at position {}, in epoch {}",
                response.recovered_entry_count(), response.log_position(), response.epoch());
   return response;
@@ -340,14 +362,22 @@ absl::StatusOr<v1::RestoreResponse> LeaderLog::MergeSurvey(const v1::RestoreRequ
   const auto should_retry = [&](const absl::Status& status) {
     return absl::IsAborted(status) && is_elected_() && ++attempt_count < kMaxRestoreAttemptCount;
   };
-  auto result = change_log::RestoreLog(writer_options_, sources);
-  while (should_retry(result.status())) result = change_log::RestoreLog(writer_options_, sources);
-  LOCKSTEP_RETURN_IF_ERROR(MapStoreError(result.status()));
+  change_log::RestoreResult result;
+  const auto find_export = [this](const internal::LogState& state) {
+    return FindNewestExport(state, writer_options_.store);
+  };
+  absl::Status status;
+  do {
+    status = change_log::RestoreLog(writer_options_, sources, find_export, result);
+  } while (should_retry(status));
+  ReportOmissions(result.omissions, writer_options_, unreported_restore_);
+  LOCKSTEP_RETURN_IF_ERROR(MapStoreError(status));
   while (true) {
     const auto writer = change_log::LogWriter::Open(writer_options_);
     LOCKSTEP_RETURN_IF_ERROR(MapStoreError(writer.status()));
-    auto restored = MakeRestoredTable(survey, result->fork_tables, log.history(),
-                                      *(*writer)->GetState(), writer_options_.store);
+    v1::RestoreResponse response = unreported_restore_;
+    auto restored = MakeRestoredTable(survey, result.fork_tables, log.history(),
+                                      *(*writer)->GetState(), writer_options_.store, response);
     LOCKSTEP_RETURN_IF_ERROR(MapStoreError(restored.status()));
     internal::RoutingTable& table = *restored;
     table.set_cluster_name(options_.cluster_name);
@@ -357,8 +387,8 @@ absl::StatusOr<v1::RestoreResponse> LeaderLog::MergeSurvey(const v1::RestoreRequ
     const auto point = (*writer)->AppendCommands(std::move(commands));
     if (!point.ok() && should_retry((*writer)->GetHealth())) continue;
     LOCKSTEP_RETURN_IF_ERROR(MapStoreError(point.status()));
-    v1::RestoreResponse response;
-    response.set_recovered_entry_count(result->recovered_entry_count);
+    unreported_restore_.Clear();
+    response.set_recovered_entry_count(result.recovered_entry_count);
     response.set_log_position(point->position());
     response.set_epoch(table.epoch());
     return response;

@@ -112,6 +112,8 @@ class LeaderLog {
 
   // By request id. A receipt in the log lacks the number of recovered entries.
   std::map<std::string, v1::RestoreResponse> restore_responses_ ABSL_GUARDED_BY(open_mutex_);
+  // Has the omissions of a restore that failed after a merge.
+  v1::RestoreResponse unreported_restore_ ABSL_GUARDED_BY(open_mutex_);
 
   std::atomic<bool> is_restoring_ = false;
 

@@ -1,58 +1,25 @@
 #include "controller/leader/restore_plan.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <ranges>
 #include <set>
 
 #include "change_log/history.h"
 #include "controller/core/rollouts/versions.h"
+#include "controller/leader/alias_merge.h"
 #include "controller/leader/table_refill.h"
 #include "version/manifest.h"
 
 namespace lockstep::controller {
 namespace {
 
-// A version ignores the changes up to its export positions. If one of those is the position of a
-// lost entry, it would ignore the writes that take that position in this log.
-absl::StatusOr<bool> AreVersionsOfLog(const internal::RoutingTable& lost, uint64_t base_position,
-                                      const internal::LogHistory& history, store::Store& store) {
-  const std::vector<const internal::VersionEntry*> resident_versions = cluster::ListVersions(lost);
-  for (const internal::VersionEntry* version : cluster::ListRetainedVersions(lost)) {
-    const auto manifest = version::ReadManifestBlob(store, version->manifest());
-    if (!manifest.ok() && !absl::IsDataLoss(manifest.status())) return manifest.status();
-    // The store may lack a version that is not resident. No node can load it then.
-    if (!manifest.ok() && std::ranges::count(resident_versions, version) == 0) continue;
-    const auto is_lost = [&](uint64_t position) {
-      return position > base_position || change_log::IsReusedPosition(history, position);
-    };
-    if (manifest.ok() && std::ranges::none_of(ListExportPositions(*manifest), is_lost)) {
-      continue;
-    }
-    spdlog::warn("the lost rollouts are not restored: version {:?} {}", version->name(),
-                 manifest.ok() ? "has the --log-position of a lost entry" : "is not in the store");
-    return false;
-  }
-  return true;
-}
-
-// Both tables continue the log up to `base_position`. The rollouts and each node's drain come from
-// `lost` if only that has changed them since.
-absl::StatusOr<internal::RoutingTable> MergeLostTable(const internal::RoutingTable& current,
-                                                      const internal::RoutingTable& lost,
-                                                      uint64_t base_position,
-                                                      const internal::LogHistory& history,
-                                                      store::Store& store) {
+// Gives `table` the nodes of `current`, and a node's drain from `lost` if only that has changed it
+// after `base_position`.
+void MergeNodes(const internal::RoutingTable& current, const internal::RoutingTable& lost,
+                uint64_t base_position, internal::RoutingTable& table) {
   const auto is_lost_newer = [&](uint64_t current_position, uint64_t lost_position) {
     return current_position <= base_position && lost_position > current_position;
   };
-  bool takes_rollouts = is_lost_newer(current.rollout_position(), lost.rollout_position());
-  if (takes_rollouts) {
-    LOCKSTEP_ASSIGN_OR_RETURN(takes_rollouts,
-                              AreVersionsOfLog(lost, base_position, history, store));
-  }
-  internal::RoutingTable table = takes_rollouts ? lost : current;
   for (const internal::NodeEntry& node : current.nodes()) {
     if (cluster::FindNode(table, node.name()) == nullptr) *table.add_nodes() = node;
   }
@@ -65,7 +32,6 @@ absl::StatusOr<internal::RoutingTable> MergeLostTable(const internal::RoutingTab
   }
   std::sort(table.mutable_nodes()->pointer_begin(), table.mutable_nodes()->pointer_end(),
             [](const auto* left, const auto* right) { return left->name() < right->name(); });
-  return table;
 }
 
 }  // namespace
@@ -89,11 +55,27 @@ absl::Status CheckProcessesAnswered(const Survey& survey, const internal::LogSta
       fmt::join(names, ", "), fmt::join(names, " --without ")));
 }
 
+absl::StatusOr<uint64_t> FindNewestExport(const internal::LogState& log, store::Store& store) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const LoggedTable logged, ParseLoggedTable(log));
+  uint64_t position = 0;
+  for (const internal::VersionEntry* version : cluster::ListRetainedVersions(logged.table)) {
+    position = std::max(position, version->export_log_position());
+    const auto manifest = version::ReadManifestBlob(store, version->manifest());
+    if (absl::IsDataLoss(manifest.status())) continue;
+    LOCKSTEP_RETURN_IF_ERROR(manifest.status());
+    for (const uint64_t shard_position : ListExportPositions(*manifest)) {
+      position = std::max(position, shard_position);
+    }
+  }
+  return position;
+}
+
 absl::StatusOr<internal::RoutingTable> MakeRestoredTable(const Survey& survey,
                                                          std::span<const std::string> fork_tables,
                                                          const internal::LogHistory& old_history,
                                                          const internal::LogState& log,
-                                                         store::Store& store) {
+                                                         store::Store& store,
+                                                         v1::RestoreResponse& response) {
   LOCKSTEP_ASSIGN_OR_RETURN(const LoggedTable logged, ParseLoggedTable(log));
   std::vector<cluster::TablePointer> lost_tables;
   for (const cluster::TablePointer& table : survey.tables) {
@@ -120,16 +102,34 @@ absl::StatusOr<internal::RoutingTable> MakeRestoredTable(const Survey& survey,
        log.history().merged_forks() | std::views::drop(old_history.merged_forks_size())) {
     base_position = std::min(base_position, fork.base_position());
   }
+  // An interrupted restore may have merged the fork of a lost table.
+  for (const internal::MergedFork& fork : old_history.merged_forks()) {
+    for (const cluster::TablePointer& lost : lost_tables) {
+      if (std::ranges::count(fork.term_ends(), lost->log_point().term(),
+                             &internal::LogPoint::term) > 0) {
+        base_position = std::min(base_position, fork.base_position());
+      }
+    }
+  }
   internal::RoutingTable table = MakeRefillTable(logged, survey.tables, 0);
   if (!lost_tables.empty()) {
-    const auto get_number = [](const cluster::TablePointer& lost) { return lost->number(); };
-    const cluster::TablePointer lost = std::ranges::max(lost_tables, {}, get_number);
-    LOCKSTEP_ASSIGN_OR_RETURN(table,
-                              MergeLostTable(table, *lost, base_position, log.history(), store));
+    std::ranges::stable_sort(lost_tables, {}, &internal::RoutingTable::number);
+    const internal::RoutingTable current = std::move(table);
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        table,
+        MergeAliases(current, {lost_tables, base_position, old_history, log.history(), store},
+                     response));
+    MergeNodes(current, *lost_tables.back(), base_position, table);
+  }
+  for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
+    const absl::Status status = version::ReadManifestBlob(store, version->manifest()).status();
+    if (absl::IsDataLoss(status)) {
+      response.add_warnings(fmt::format("the store lacks version {:?}", version->name()));
+    }
   }
 
   const uint64_t highest_epoch =
-      std::max(logged.table.epoch(), highest_number / kTableNumbersPerEpoch);
+      std::max({logged.table.epoch(), table.epoch(), highest_number / kTableNumbersPerEpoch});
   if (highest_epoch > 0) table.set_epoch(highest_epoch + 1);
   // Only the tables that are written from now on have a later placement.
   table.set_base_number(highest_number);

@@ -16,13 +16,17 @@ namespace lockstep::controller {
 absl::Status CheckProcessesAnswered(const Survey& survey, const internal::LogState& log,
                                     const v1::RestoreRequest& request);
 
+// Returns the newest export position of the versions that the log's table retains.
+absl::StatusOr<uint64_t> FindNewestExport(const internal::LogState& log, store::Store& store);
+
 // Returns the table with which the cluster continues after RestoreLog has turned `old_history` into
 // `log`. Its epoch and its number are above those of `survey` and `fork_tables`. Reads the
-// manifests of lost versions from `store`.
+// manifests of lost versions from `store`, and adds omissions and warnings to `response`.
 absl::StatusOr<internal::RoutingTable> MakeRestoredTable(const Survey& survey,
                                                          std::span<const std::string> fork_tables,
                                                          const internal::LogHistory& old_history,
                                                          const internal::LogState& log,
-                                                         store::Store& store);
+                                                         store::Store& store,
+                                                         v1::RestoreResponse& response);
 
 }  // namespace lockstep::controller

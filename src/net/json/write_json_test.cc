@@ -98,7 +98,9 @@ TEST(WriteJsonTest, ResponseHasTheCausesOfUnreadableChanges) {
   }
   EXPECT_EQ(FormatWriteJson(response, {{4, "cause"}}),
             R"({"log_position":"815","last_sequence":"0","errors":[)"
-            R"({"index":0,"message":"invalid"},{"index":4,"message":"cause"}]})");
+            R"({"index":0,"message":"invalid","kind":"CHANGE_ERROR_KIND_INVALID"},)"
+            R"({"index":4,"message":"cause","kind":"CHANGE_ERROR_KIND_INVALID"}],)"
+            R"("skipped":false})");
 }
 
 }  // namespace

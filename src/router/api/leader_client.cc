@@ -45,6 +45,17 @@ absl::StatusOr<v1::WriteResponse> CallLeader(const std::shared_ptr<grpc::Channel
   return response;
 }
 
+// `may_be_applied` is about the earlier attempts. RESOURCE_EXHAUSTED would advise a new write.
+absl::StatusOr<v1::WriteResponse> DescribeOutcome(absl::StatusOr<v1::WriteResponse> response,
+                                                  bool may_be_applied) {
+  const absl::Status& status = response.status();
+  if (status.ok() || !(may_be_applied || absl::IsDeadlineExceeded(status))) return response;
+  return absl::Status(
+      absl::IsResourceExhausted(status) ? absl::StatusCode::kUnavailable : status.code(),
+      fmt::format("the write may have been applied; last attempt: {}",
+                  std::string(status.message())));
+}
+
 }  // namespace
 
 absl::StatusOr<v1::WriteResponse> LeaderClient::AppendWrite(
@@ -71,7 +82,7 @@ absl::StatusOr<v1::WriteResponse> LeaderClient::AppendWrite(
       const bool is_refused = absl::IsUnimplemented(response.status());
       if (!is_refused && !absl::IsUnavailable(response.status()) &&
           !absl::IsCancelled(response.status())) {
-        return response;
+        return DescribeOutcome(std::move(response), may_be_applied);
       }
       cause = fmt::format("the call to the leader at {} failed: {}", address, response.status());
       may_be_applied |= !is_refused;

@@ -86,6 +86,11 @@ absl::Status PartitionWriter::WriteBatch(std::span<Message> messages) {
   const std::span<Message> batch = messages.first(JoinMessages(messages, request));
   request.set_sequence(batch.back().sequence);
   request.set_if_last_sequence(last_sequence_);
+  for (const Message& message : batch) {
+    v1::WriteMessage& range = *request.add_messages();
+    range.set_sequence(message.sequence);
+    range.set_change_count(message.request.changes_size());
+  }
   const absl::StatusOr<v1::WriteResponse> response = client_.Write(std::move(request));
   if (IsRefusal(response.status())) {
     LOCKSTEP_ASSIGN_OR_RETURN(const bool has_refusal, MarkRefusedMessages(messages));

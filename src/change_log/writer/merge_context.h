@@ -1,0 +1,26 @@
+#pragma once
+
+#include "absl/functional/function_ref.h"
+#include "change_log/storage/log_store.h"
+
+namespace lockstep::change_log {
+
+// The store's log, and a fork of it that a process holds.
+struct MergeContext {
+  TaskScheduler& scheduler;
+  const LogStore& store;
+  const LogReader& log;
+  const LogFold& log_fold;
+  const LogReader& fork;
+  const LogFold& fork_fold;
+  // The last position that both share.
+  uint64_t base_position = 0;
+
+  // Calls `read` with a reader of `history` that starts at an older checkpoint of the store.
+  // Returns false if `read` fails because the store no longer has an intact object.
+  absl::StatusOr<bool> ReadReplacedObjects(
+      internal::LogHistory history, uint64_t checkpoint_position,
+      absl::FunctionRef<absl::Status(const LogReader&)> read) const;
+};
+
+}  // namespace lockstep::change_log

@@ -1,0 +1,36 @@
+// Restores the rollouts of each alias from the tables that the store has lost.
+
+#pragma once
+
+#include <span>
+
+#include "cluster/table.h"
+#include "lockstep/internal/change_log.pb.h"
+#include "lockstep/v1/admin.pb.h"
+#include "store/store.h"
+
+namespace lockstep::controller {
+
+// Records in `table` which aliases it changes, compared with `previous`, at the end of `log`.
+// Returns whether an active or a staged version differs.
+bool RecordRolloutPositions(const internal::RoutingTable& previous, const internal::LogState& log,
+                            internal::RoutingTable& table);
+
+struct AliasMerge {
+  // Ascending by number, and not empty.
+  std::span<const cluster::TablePointer> lost_tables;
+  // All tables continue the log up to this position.
+  uint64_t base_position = 0;
+  // The log before and after this restore.
+  const internal::LogHistory& old_history;
+  const internal::LogHistory& history;
+  store::Store& store;
+};
+
+// Returns `current` with each alias from the table that changed it last. `response` gets the
+// rollouts that are left out. Activations may get new epochs, above those of all tables.
+absl::StatusOr<internal::RoutingTable> MergeAliases(const internal::RoutingTable& current,
+                                                    const AliasMerge& merge,
+                                                    v1::RestoreResponse& response);
+
+}  // namespace lockstep::controller
