@@ -205,8 +205,13 @@ run_tsan_tests() {
   build/tsan/index_test --gtest_filter='*ReadersRun*/exact_cosine:*ReadersRun*/ivf_l2'
 }
 
-run_load_tests() {
-  run_pytest 2 -m slow "${load_test_files[@]}"
+run_fault_scenarios() {
+  run_pytest 2 -m slow tests/faults/test_scenarios.py
+}
+
+# Their rollouts have a deadline, and nodes stage with the CPU time that others leave.
+run_timed_scenarios() {
+  run_pytest 4 -m slow tests/test_bench.py
 }
 
 (($# > 0)) || set -- unit cluster
@@ -255,7 +260,9 @@ wait_for_jobs
 # With the other cluster tests, these can exceed the kernel's default limit of 32,768 threads.
 if has_stage cluster; then
   measure_available_cores
-  start_job run_load_tests
+  start_job run_fault_scenarios
+  wait_for_jobs
+  start_job run_timed_scenarios
 fi
 wait_for_jobs
 exit_if_jobs_failed
