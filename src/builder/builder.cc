@@ -9,6 +9,7 @@
 #include "builder/input/probe_files.h"
 #include "builder/input/shard_list.h"
 #include "builder/input/vector_file.h"
+#include "builder/pending_items.h"
 #include "builder/refresh_check.h"
 #include "builder/segment/outlier_ids.h"
 #include "builder/segment/shard_builder.h"
@@ -122,6 +123,8 @@ absl::StatusOr<version::StoredManifest> BuildVersion(store::Store& store,
     LOCKSTEP_RETURN_IF_ERROR(CheckCollidingIdsShareShard(store, builder.manifest));
   LOCKSTEP_RETURN_IF_ERROR(
       version::SetIdOverrides(store, !options.files.shard_assignment.empty(), builder.manifest));
+  LOCKSTEP_RETURN_IF_ERROR(
+      SetPendingItems(store, options.version.cluster_name, nullptr, builder.manifest));
   return PublishVersion(store, builder);
 }
 
@@ -183,6 +186,8 @@ absl::StatusOr<version::StoredManifest> BuildRefresh(store::Store& store,
   LOCKSTEP_RETURN_IF_ERROR(CheckCollidingIdsShareShard(store, builder.manifest));
   LOCKSTEP_RETURN_IF_ERROR(version::UpdateIdOverrides(
       store, base.manifest, shards, !options.files.shard_assignment.empty(), builder.manifest));
+  LOCKSTEP_RETURN_IF_ERROR(
+      SetPendingItems(store, options.version.cluster_name, &base.manifest, builder.manifest));
   return PublishVersion(store, builder);
 }
 

@@ -31,6 +31,8 @@ void CopyExportPositions(const internal::Manifest& source, internal::Manifest& t
     segment.set_absent_log_position(source_segment.absent_log_position());
     if (source_segment.has_id_overrides())
       *segment.mutable_id_overrides() = source_segment.id_overrides();
+    if (source_segment.has_pending_items())
+      *segment.mutable_pending_items() = source_segment.pending_items();
   }
 }
 

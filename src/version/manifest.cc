@@ -31,6 +31,7 @@ std::vector<std::pair<std::string_view, const internal::BlobReference*>> ListNam
       {"blob", &segment.blob()}, {"ids", &segment.ids()}, {"fingerprint", &segment.fingerprint()}};
   if (segment.has_id_checks()) blobs.emplace_back("id_checks", &segment.id_checks());
   if (segment.has_id_overrides()) blobs.emplace_back("id_overrides", &segment.id_overrides());
+  if (segment.has_pending_items()) blobs.emplace_back("pending_items", &segment.pending_items());
   return blobs;
 }
 
@@ -69,6 +70,8 @@ std::string SerializeWithoutCalibration(internal::Manifest manifest) {
   const double target_recall = manifest.recall().target();
   manifest.clear_calibration();
   manifest.clear_recall();
+  // Their records depend on the checkpoints that the log had during the build.
+  for (auto& segment : *manifest.mutable_segments()) segment.clear_pending_items();
   manifest.mutable_recall()->set_target(target_recall);
   return SerializeManifest(manifest);
 }

@@ -8,6 +8,7 @@
 #include "absl/random/random.h"
 #include "builder/export_position.h"
 #include "builder/input/shard_list.h"
+#include "builder/pending_items.h"
 #include "builder/segment/shard_builder.h"
 #include "builder/segment/string_id_resolver.h"
 #include "builder/split/split_inputs.h"
@@ -159,7 +160,8 @@ absl::Status AddParts(store::Store& store, const VersionOptions& options, Loaded
     LOCKSTEP_RETURN_IF_ERROR(
         RecordExportLog(store, options.cluster_name, newest.log_position(), manifest));
   }
-  return version::SetIdOverrides(store, has_assigned_shards, manifest);
+  LOCKSTEP_RETURN_IF_ERROR(version::SetIdOverrides(store, has_assigned_shards, manifest));
+  return SetPendingItems(store, options.cluster_name, nullptr, manifest);
 }
 
 // A column without values gets the type string, which the rest of the catalog may not have.

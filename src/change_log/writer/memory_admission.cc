@@ -39,15 +39,6 @@ bool HasTagChanges(const v1::UpdateItem& update) {
          !update.remove_tags().empty() || !update.add_tags().empty();
 }
 
-bool HasVectors(const v1::Change& change) {
-  return change.has_put() || change.has_add_vector() || !change.update().vectors().empty();
-}
-
-// A new vector takes over the tags of its item.
-bool ReadsTags(const v1::Change& change) {
-  return !change.has_put() && (HasVectors(change) || HasTagChanges(change.update()));
-}
-
 absl::Status CheckHeadroom(const NodeCost& cost, const ClusterMemory& memory) {
   const auto headroom = memory.headroom_bytes.find(cost.node_name);
   const uint64_t size_bytes = cost.entry_bytes + cost.size_bytes + cost.setup_bytes;
@@ -63,6 +54,15 @@ absl::Status CheckHeadroom(const NodeCost& cost, const ClusterMemory& memory) {
 }
 
 }  // namespace
+
+bool HasVectors(const v1::Change& change) {
+  return change.has_put() || change.has_add_vector() || !change.update().vectors().empty();
+}
+
+// A new vector takes over the tags of its item.
+bool ReadsTags(const v1::Change& change) {
+  return !change.has_put() && (HasVectors(change) || HasTagChanges(change.update()));
+}
 
 // Of one write, in one shard of one version.
 struct CostEstimator::ShardCost {

@@ -18,6 +18,10 @@ namespace lockstep::change_log {
 // An upper bound on the memory that a node needs for one written vector.
 uint64_t EstimateRowBytes(uint32_t dimension, v1::IdType id_type);
 
+// Return whether a node may append a row for the change, and whether it reads its item's tags.
+bool HasVectors(const v1::Change& change);
+bool ReadsTags(const v1::Change& change);
+
 // The memory that writes leave free on a node, for compaction and for the replay after a restart.
 inline uint64_t GetLiveMarginBytes(uint64_t live_bytes) { return live_bytes / 4; }
 

@@ -100,24 +100,31 @@ uint64_t MutableSegment::CountGrowthBytes(uint64_t appended_row_count) const {
   if (buffer_->ids.size() + appended_row_count <= capacity || capacity >= kMaxAppendedRowCount) {
     return 0;
   }
-  const size_t row_bytes =
-      sizeof(uint64_t) + newest_state_.GetSchema().dimension * sizeof(float) +
-      (context_->options.has_string_ids ? sizeof(uint32_t) + kMaxValueBytes : 0);
   // A buffer that a snapshot keeps for some seconds stays counted.
   const size_t freed_count = buffer_.use_count() == 1 ? capacity : 0;
-  return (GetNextCapacity(capacity) - freed_count) * row_bytes;
+  return (GetNextCapacity(capacity) - freed_count) * GetBufferRowBytes();
+}
+
+uint64_t MutableSegment::GetBufferRowBytes() const {
+  return sizeof(uint64_t) + (newest_state_.GetSchema().dimension * sizeof(float)) +
+         (context_->options.has_string_ids ? sizeof(uint32_t) + kMaxValueBytes : 0);
 }
 
 void MutableSegment::GrowBuffer() {
   const size_t row_count = GetNextCapacity(buffer_->ids.capacity());
   const size_t dimension = newest_state_.GetSchema().dimension;
   const size_t string_id_count = context_->options.has_string_ids ? row_count : 0;
-  AddOwnedBytes(static_cast<int64_t>(CountGrowthBytes(1)));
-  buffer_ = std::make_shared<RowBuffer>(
+  const auto size_bytes = static_cast<int64_t>(row_count * GetBufferRowBytes());
+  auto grown = std::make_unique<RowBuffer>(
       RowBuffer{CopyWithCapacity(buffer_->ids, row_count),
                 CopyWithCapacity(buffer_->values, row_count * dimension),
                 CopyWithCapacity(buffer_->string_id_offsets, string_id_count + 1),
                 CopyWithCapacity(buffer_->string_id_bytes, string_id_count * kMaxValueBytes)});
+  buffer_ = {grown.release(), [context = context_, size_bytes](RowBuffer* buffer) {
+               std::default_delete<RowBuffer>()(buffer);
+               context->memory.AddBytes(-size_bytes);
+             }};
+  context_->memory.AddBytes(size_bytes);
 }
 
 uint32_t MutableSegment::AppendRow(uint64_t id, std::string_view string_id,
@@ -164,7 +171,15 @@ uint64_t MutableSegment::EstimateCopyBytes(bool has_vectors) const {
   constexpr uint64_t kColumnBytes = 24;
   const uint64_t row_count = newest_state_.GetRowCount();
   if (has_vectors) {
-    const uint64_t row_bytes = owned_bytes_ / std::max<uint64_t>(row_count, 1);
+    // A copy of a buffer has none of its unused capacity. With a quantizer, it has each row's codes
+    // in the segment and in the lists.
+    const uint64_t dimension = newest_state_.GetSchema().dimension;
+    const uint64_t code_bytes = context_->options.quantizer != nullptr ? 2 * dimension : 0;
+    const uint64_t size_bytes =
+        IsBuffer() ? buffer_->string_id_bytes.size() +
+                         (row_count * (kColumnBytes + (dimension * sizeof(float)) + code_bytes))
+                   : owned_bytes_;
+    const uint64_t row_bytes = size_bytes / std::max<uint64_t>(row_count, 1);
     return newest_state_.GetLiveRowCount() * (row_bytes + (columns_.size() * kColumnBytes));
   }
   const uint64_t column_count =

@@ -90,7 +90,9 @@ class MutableSegment {
   static constexpr size_t kFirstAttributeColumn = 2;
 
   void CreateColumns(size_t max_row_count);
-  // Replaces `buffer_` by a copy with twice its capacity.
+  // Of each row of a buffer's capacity.
+  uint64_t GetBufferRowBytes() const;
+  // Replaces `buffer_` by a copy with twice its capacity. Each counts until no state refers to it.
   void GrowBuffer();
   void SetValue(size_t column, uint32_t row, std::string_view value);
   void AddOwnedBytes(int64_t size_bytes);

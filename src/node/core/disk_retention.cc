@@ -10,6 +10,7 @@ void DiskRetention::RecordManifest(const std::string& manifest_digest,
       manifest.quantizer().digest(), manifest.samples().digest()};
   for (const internal::SegmentReference& segment : manifest.segments()) {
     if (segment.has_id_overrides()) digests.push_back(segment.id_overrides().digest());
+    if (segment.has_pending_items()) digests.push_back(segment.pending_items().digest());
   }
 }
 

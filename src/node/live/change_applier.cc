@@ -13,41 +13,53 @@ absl::Status CatchUp::ReplayChanges(const ReplayFunction& replay) {
   for (const auto& [key, replica] : GetReplicas()) {
     export_position = std::min(export_position, replica->GetExportPositions().GetLowestPosition());
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      const change_log::ReplayResult result,
-      replay(export_position, [this](uint64_t position, int64_t time_ms, const v1::Change& change) {
-        replicas_.ApplyChange(position, time_ms, change);
-        return absl::OkStatus();
-      }));
-  for (const auto& [key, replica] : GetReplicas()) {
-    replica->CommitReplay(result.first_exact_position);
-  }
-  replay_end_ = result.end;
+  const auto apply_change = [this](uint64_t position, int64_t time_ms, const v1::Change& change) {
+    grown_bytes_ += replicas_.ApplyChange(position, time_ms, change);
+    return absl::OkStatus();
+  };
+  LOCKSTEP_ASSIGN_OR_RETURN(const change_log::ReplayResult result,
+                            replay(std::max(export_position, end_.position()), apply_change));
+  first_exact_position_ = result.first_exact_position;
+  end_ = replay_ends_.emplace_back(result.end);
   return absl::OkStatus();
 }
 
 void CatchUp::ApplyEntries(const std::vector<change_log::EntryPointer>& entries) {
+  if (const std::optional<uint64_t> position = std::exchange(first_exact_position_, std::nullopt)) {
+    for (const auto& [key, replica] : GetReplicas()) replica->CommitReplay(*position);
+  }
   for (const change_log::EntryPointer& entry : entries) {
-    if (entry->GetPosition() > replay_end_.position()) replicas_.ApplyEntry(*entry);
+    if (entry->GetPosition() <= end_.position()) continue;
+    replicas_.ApplyEntry(*entry);
+    end_ = entry->header.point();
   }
 }
 
-void ChangeApplier::ApplyEntry(const change_log::EntryPointer& entry, TimePoint now) {
+void ChangeApplier::FinishEntry(const change_log::EntryPointer& entry, TimePoint now) {
   const internal::LogPoint& point = entry->header.point();
   LOCKSTEP_CHECK(point.position() > GetEnd().position());
-  replicas_.ApplyEntry(*entry);
   recent_ends_.push_back({GetEnd().position(), now});
   if (window_.history.term_starts().empty() || point.term() != GetEnd().term()) {
     *window_.history.add_term_starts() = point;
   }
   *window_.history.mutable_end() = point;
-  if (buffered_entries_) buffered_entries_->push_back(entry);
+  BufferEntry(entry);
+}
+
+void ChangeApplier::BufferEntry(const change_log::EntryPointer& entry) {
+  if (!buffer_) return;
+  buffer_->entries.push_back(entry);
+  buffer_->size_bytes += entry->bytes.size();
+  for (; buffer_->size_bytes > kMaxBufferedBytes; buffer_->entries.pop_front()) {
+    buffer_->size_bytes -= buffer_->entries.front()->bytes.size();
+    buffer_->dropped_position = buffer_->entries.front()->GetPosition();
+  }
 }
 
 std::optional<LiveReplicaSet> ChangeApplier::BeginSkip(const internal::LogHistory& history) {
   CancelCatchUp();
   if (GetReplicas().empty() || !change_log::ContainsPoint(history, GetEnd())) return std::nullopt;
-  return replicas_;
+  return *replicas_;
 }
 
 void ChangeApplier::FinishSkip(const internal::LogHistory& history, TimePoint now) {
@@ -74,7 +86,7 @@ void ChangeApplier::RetainReplicas(const std::set<std::string>& keys) {
   if (std::ranges::none_of(GetReplicas(), is_dropped)) return;
   LiveReplicaSet::ReplicasByKey replicas = GetReplicas();
   std::erase_if(replicas, is_dropped);
-  replicas_ = LiveReplicaSet(std::move(replicas));
+  replicas_ = std::make_shared<LiveReplicaSet>(std::move(replicas));
 }
 
 void ChangeApplier::ExpirePositions(TimePoint now, uint64_t pinned_position) {
@@ -88,24 +100,33 @@ void ChangeApplier::ExpirePositions(TimePoint now, uint64_t pinned_position) {
   std::erase_if(window_.gaps, [&](const auto& gap) { return gap.end_position <= oldest_position; });
 }
 
+bool ChangeApplier::NeedsReplay(const CatchUp& catch_up) const {
+  return buffer_ && buffer_->dropped_position > catch_up.GetEnd().position();
+}
+
 std::vector<change_log::EntryPointer> ChangeApplier::TakeBufferedEntries() {
-  if (!buffered_entries_) return {};
-  return std::exchange(*buffered_entries_, {});
+  if (!buffer_) return {};
+  buffer_->size_bytes = 0;
+  const std::deque<change_log::EntryPointer> entries = std::exchange(buffer_->entries, {});
+  return {entries.begin(), entries.end()};
 }
 
 bool ChangeApplier::CanFinishCatchUp(const CatchUp& catch_up) const {
-  return !buffered_entries_ || catch_up.GetReplayEnd().position() <= GetEnd().position();
+  return !buffer_ || catch_up.GetEnd().position() <= GetEnd().position();
 }
 
 absl::Status ChangeApplier::FinishCatchUp(CatchUp& catch_up) {
-  if (!buffered_entries_ || !change_log::ContainsPoint(window_.history, catch_up.GetReplayEnd())) {
+  const auto is_in_log = [this](const internal::LogPoint& end) {
+    return change_log::ContainsPoint(window_.history, end);
+  };
+  if (!buffer_ || !std::ranges::all_of(catch_up.GetReplayEnds(), is_in_log))
     return absl::AbortedError("the change log was reset during the replay");
-  }
+  LOCKSTEP_CHECK(!NeedsReplay(catch_up));
   catch_up.ApplyEntries(TakeBufferedEntries());
   CancelCatchUp();
   LiveReplicaSet::ReplicasByKey replicas = GetReplicas();
   replicas.insert(catch_up.GetReplicas().begin(), catch_up.GetReplicas().end());
-  replicas_ = LiveReplicaSet(std::move(replicas));
+  replicas_ = std::make_shared<LiveReplicaSet>(std::move(replicas));
   return absl::OkStatus();
 }
 

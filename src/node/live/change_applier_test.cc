@@ -37,8 +37,13 @@ class ChangeApplierTest : public testing::Test {
     ASSERT_OK(applier_.FinishCatchUp(catch_up));
   }
 
+  void ApplyEntry(const change_log::EntryPointer& entry) {
+    applier_.GetReplicaSet()->ApplyEntry(*entry);
+    applier_.FinishEntry(entry, now_);
+  }
+
   void ApplyChanges(const std::vector<std::string>& changes) {
-    applier_.ApplyEntry(log_.AppendEntry(changes), now_);
+    ApplyEntry(log_.AppendEntry(changes));
   }
 
   // Returns the first value of each of the item's vectors, over all shards.
@@ -140,7 +145,7 @@ TEST_F(ChangeApplierTest, EntriesDuringACatchUpApplyOnce) {
   const change_log::EntryPointer undelivered = log_.AppendEntry({FormatPut(1, "a", 2)});
   ASSERT_OK(ReplayLog(catch_up));
   EXPECT_FALSE(applier_.CanFinishCatchUp(catch_up));
-  applier_.ApplyEntry(undelivered, now_);
+  ApplyEntry(undelivered);
   ApplyChanges({FormatDelete(2)});
   catch_up.ApplyEntries(applier_.TakeBufferedEntries());
   ApplyChanges({FormatDelete(1)});
@@ -149,6 +154,25 @@ TEST_F(ChangeApplierTest, EntriesDuringACatchUpApplyOnce) {
   EXPECT_THAT(FindValues(1, 3), ElementsAre(2));
   EXPECT_THAT(FindValues(2, 3), IsEmpty());
   EXPECT_THAT(FindValues(1, 4), IsEmpty());
+}
+
+TEST_F(ChangeApplierTest, CatchUpReadsAgainWhatExceedsItsBuffer) {
+  CatchUp catch_up = CreateCatchUp();
+  applier_.BeginCatchUp();
+  ASSERT_OK(ReplayLog(catch_up));
+  const std::string padding =
+      fmt::format("delete {{ id: '{}' }}", std::string(ChangeApplier::kMaxBufferedBytes / 2, 'x'));
+  ApplyChanges({FormatPut(1, "a", 1), padding});
+  EXPECT_FALSE(applier_.NeedsReplay(catch_up));
+  ApplyChanges({FormatPut(2, "a", 2), padding});
+  ASSERT_TRUE(applier_.NeedsReplay(catch_up));
+  ASSERT_OK(ReplayLog(catch_up));
+  ApplyChanges({FormatDelete(2)});
+  ASSERT_FALSE(applier_.NeedsReplay(catch_up));
+  ASSERT_OK(applier_.FinishCatchUp(catch_up));
+  EXPECT_THAT(FindValues(1, 3), ElementsAre(1));
+  EXPECT_THAT(FindValues(2, 2), ElementsAre(2));
+  EXPECT_THAT(FindValues(2, 3), IsEmpty());
 }
 
 TEST_F(ChangeApplierTest, ResetToAnotherForkDropsTheReplicasAndTheCatchUp) {

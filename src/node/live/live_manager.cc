@@ -92,8 +92,14 @@ bool LiveManager::ReplaySkippedChanges(LiveReplicaSet& replicas, uint64_t positi
 }
 
 void LiveManager::ApplyEntry(const change_log::EntryPointer& entry) {
+  const absl::MutexLock apply_lock(&apply_mutex_);
+  absl::ReleasableMutexLock begin_lock(&mutex_);
+  const std::shared_ptr<const LiveReplicaSet> replicas = applier_.GetReplicaSet();
+  begin_lock.Release();
+  // Queries see none of the changes until the published window includes the entry.
+  replicas->ApplyEntry(*entry);
   const absl::MutexLock lock(&mutex_);
-  applier_.ApplyEntry(entry, Clock::now());
+  applier_.FinishEntry(entry, Clock::now());
   PublishSnapshot();
   if (!replaying_replicas_.empty()) changed_condition_.NotifyAll();
 }
@@ -228,6 +234,7 @@ LiveUsage LiveManager::TakeLiveUsage() {
 void LiveManager::Stop() {
   catch_up_thread_ = {};
   compaction_thread_ = {};
+  const absl::MutexLock apply_lock(&apply_mutex_);
   const absl::MutexLock lock(&mutex_);
   applier_.RetainReplicas({});
   pending_replicas_.clear();

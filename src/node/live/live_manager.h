@@ -4,6 +4,7 @@
 #include <map>
 #include <thread>
 
+#include "absl/functional/function_ref.h"
 #include "change_log/follower/log_follower.h"
 #include "cluster/blobs/blob_cache.h"
 #include "common/stoppable_condition.h"
@@ -88,23 +89,27 @@ class LiveManager {
   absl::StatusOr<LiveReplicaPointer> CreateReplica(const PendingReplica& pending) const;
   absl::Status CatchUpBatch(const std::vector<PendingReplica>& batch,
                             const std::stop_token& stop_token);
-  // A written vector adds at most `change_bytes` to the replicas, amortized over buffer growth.
-  absl::Status RunCatchUp(CatchUp& catch_up, uint64_t change_bytes,
-                          const std::stop_token& stop_token);
-  // Returns how many more changes the catch-up has memory for. Fails if that is none, or if it is
-  // no longer needed.
-  absl::StatusOr<uint64_t> AdmitChanges(const CatchUp& catch_up, uint64_t change_bytes,
-                                        const std::stop_token& stop_token);
+  absl::Status ReplayWithinLimit(CatchUp& catch_up, const std::stop_token& stop_token);
+  absl::Status RunCatchUp(CatchUp& catch_up, const std::stop_token& stop_token);
+  // Returns by how much the catch-up may grow until the next call, after compactions if the memory
+  // is short. Fails if the next change does not fit, or if the catch-up is no longer needed.
+  absl::StatusOr<uint64_t> AdmitReplayBytes(const CatchUp& catch_up,
+                                            absl::FunctionRef<uint64_t()> estimate_change_bytes,
+                                            const std::stop_token& stop_token);
   LiveUsage MeasureLiveUsage() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   uint64_t CountCompactionBytes() const ABSL_LOCKS_EXCLUDED(mutex_);
   // Returns the memory for compactions and replays, which leaves some to writes on their way.
   uint64_t CountFreeBytes() const ABSL_LOCKS_EXCLUDED(mutex_);
-  void CompactReplicas(std::span<const LiveReplicaPointer> replicas) const
+  // Returns whether anything was compacted.
+  bool CompactReplicas(std::span<const LiveReplicaPointer> replicas, uint64_t max_bytes) const
       ABSL_LOCKS_EXCLUDED(mutex_);
   void RecordFailure(const PendingReplica& pending, const absl::Status& status);
   void RunCompactionThread(const std::stop_token& stop_token);
 
   const Environment environment_;
+  // Held while an entry is applied, which can take seconds, so that no replica is adopted without
+  // it.
+  absl::Mutex apply_mutex_ ABSL_ACQUIRED_BEFORE(mutex_);
   mutable absl::Mutex mutex_;
   StoppableCondition changed_condition_;
   ChangeApplier applier_ ABSL_GUARDED_BY(mutex_);

@@ -20,10 +20,15 @@ using namespace std::chrono_literals;
 
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kCompactionInterval = 200ms;
-// A replay calls AdmitChanges after at most this many changes.
+// A replay calls AdmitReplayBytes after at most this many changes.
 constexpr uint64_t kCheckIntervalChangeCount = 16'384;
 // Snapshots keep the sources of a compaction for seconds, in which writes need memory too.
 constexpr uint64_t kFreeBytesPerCompactionByte = 4;
+// A replay takes at most this part of the free memory between two compactions, so that a copy of
+// its buffers always fits.
+constexpr uint64_t kFreeBytesPerReplayedByte = 4;
+// It leaves this part of its size to the allocations that it does not predict.
+constexpr uint64_t kReplayedBytesPerSlackByte = 32;
 // The last entries of a catch-up are applied under the lock, so they must be few.
 constexpr size_t kMaxFinalEntryCount = 2;
 
@@ -32,12 +37,15 @@ std::vector<LiveReplicaPointer> ListReplicas(const auto& replicas_by_key) {
   return {replicas.begin(), replicas.end()};
 }
 
-// Any replica may receive all of the next `change_count` changes.
-uint64_t CountBufferGrowthBytes(const CatchUp& catch_up, uint64_t change_count) {
+uint64_t CountReplicaBytes(const CatchUp& catch_up) {
   uint64_t size_bytes = 0;
-  for (const auto& [key, replica] : catch_up.GetReplicas())
-    size_bytes += replica->GetLiveShard().CountBufferGrowthBytes(change_count);
+  for (const auto& [key, replica] : catch_up.GetReplicas()) size_bytes += replica->GetSizeBytes();
   return size_bytes;
+}
+
+uint64_t CountHeadroomBytes(const LiveUsage& usage) {
+  return GetWriteHeadroomBytes(usage.GetServingBytes()) +
+         (usage.replaying_bytes / kReplayedBytesPerSlackByte);
 }
 
 }  // namespace
@@ -53,16 +61,17 @@ uint64_t LiveManager::CountCompactionBytes() const {
 uint64_t LiveManager::CountFreeBytes() const {
   const uint64_t limit_bytes = environment_.get_live_limit();
   const absl::MutexLock lock(&mutex_);
-  const uint64_t live_bytes = MeasureLiveUsage().size_bytes;
-  return limit_bytes - std::min(limit_bytes, live_bytes + GetWriteHeadroomBytes(live_bytes));
+  const LiveUsage usage = MeasureLiveUsage();
+  return limit_bytes - std::min(limit_bytes, usage.size_bytes + CountHeadroomBytes(usage));
 }
 
-void LiveManager::CompactReplicas(std::span<const LiveReplicaPointer> replicas) const {
+bool LiveManager::CompactReplicas(std::span<const LiveReplicaPointer> replicas,
+                                  uint64_t max_bytes) const {
   std::vector<index::LiveShard*> shards;
   for (const LiveReplicaPointer& replica : replicas) shards.push_back(&replica->GetLiveShard());
   absl::StatusOr<bool> has_compacted;
   try {
-    has_compacted = index::LiveShard::CompactShards(shards, CountCompactionBytes());
+    has_compacted = index::LiveShard::CompactShards(shards, max_bytes);
   } catch (const std::bad_alloc&) {
     has_compacted = absl::ResourceExhaustedError("out of memory: an allocation failed");
   }
@@ -70,11 +79,12 @@ void LiveManager::CompactReplicas(std::span<const LiveReplicaPointer> replicas) 
     spdlog::warn("cannot compact the changes of {} replicas: {}", replicas.size(),
                  has_compacted.status());
   } else if (!*has_compacted) {
-    return;
+    return false;
   }
   GetCounter("lockstep_node_compactions_total", "Compactions of replicas' changes, by outcome.",
              {{"outcome", has_compacted.ok() ? "compacted" : "failed"}})
       .Increment();
+  return has_compacted.ok();
 }
 
 std::vector<LiveManager::PendingReplica> LiveManager::ChooseBatch(TimePoint now) const {
@@ -128,18 +138,24 @@ void LiveManager::RunCatchUpThread(const std::stop_token& stop_token) {
 absl::StatusOr<LiveReplicaPointer> LiveManager::CreateReplica(const PendingReplica& pending) const {
   const index::Segment* segment = pending.base->segment;
   const auto& reference = pending.GetSegment();
-  internal::IdOverrides overrides;
-  if (reference.has_id_overrides()) {
+  const auto load_message = [this](const internal::BlobReference& blob_reference,
+                                   google::protobuf::MessageLite& message) -> absl::Status {
+    if (blob_reference.digest().empty()) return absl::OkStatus();
     LOCKSTEP_ASSIGN_OR_RETURN(const cluster::LoadedBlob blob,
-                              environment_.load_blob(reference.id_overrides()));
+                              environment_.load_blob(blob_reference));
     const std::string_view bytes = blob.buffer.GetStringView();
-    if (!overrides.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-      return absl::DataLossError("the blob does not parse");
-    }
-  }
+    return message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))
+               ? absl::OkStatus()
+               : absl::DataLossError("the blob does not parse");
+  };
+  internal::IdOverrides overrides;
+  LOCKSTEP_RETURN_IF_ERROR(load_message(reference.id_overrides(), overrides));
+  internal::ChangeRecords pending_items;
+  LOCKSTEP_RETURN_IF_ERROR(load_message(reference.pending_items(), pending_items));
   auto replica = std::make_unique<LiveReplica>(
       *pending.version, std::shared_ptr<const index::Segment>(pending.base, segment),
       std::move(overrides));
+  replica->AddPendingItems(pending_items);
   return LiveReplicaPointer(replica.release(), [&unmapper = environment_.unmapper](auto* dropped) {
     boost::asio::post(unmapper, [owned = std::unique_ptr<LiveReplica>(dropped)] {});
   });
@@ -153,10 +169,10 @@ absl::Status LiveManager::CatchUpBatch(const std::vector<PendingReplica>& batch,
     if (auto replica = CreateReplica(pending); replica.ok()) {
       replicas.emplace(pending.key, *std::move(replica));
     } else {
-      const absl::Status status =
-          AddContext(replica.status(), fmt::format("the id overrides of shard {} of version {:?}",
-                                                   pending.base->segment->GetShard(),
-                                                   pending.version->manifest.name()));
+      const absl::Status status = AddContext(
+          replica.status(),
+          fmt::format("the id overrides and pending items of shard {} of version {:?}",
+                      pending.base->segment->GetShard(), pending.version->manifest.name()));
       spdlog::warn("cannot load {}", status);
       RecordFailure(pending, status);
     }
@@ -173,76 +189,79 @@ absl::Status LiveManager::CatchUpBatch(const std::vector<PendingReplica>& batch,
     applier_.CancelCatchUp();
   };
   CatchUp catch_up(std::move(replicas));
-  const internal::Manifest& manifest = batch.front().version->manifest;
-  return RunCatchUp(
-      catch_up, change_log::EstimateRowBytes(manifest.dimension(), manifest.columns().id_type()),
-      stop_token);
+  return RunCatchUp(catch_up, stop_token);
 }
 
-absl::Status LiveManager::RunCatchUp(CatchUp& catch_up, uint64_t change_bytes,
-                                     const std::stop_token& stop_token) {
+absl::Status LiveManager::ReplayWithinLimit(CatchUp& catch_up, const std::stop_token& stop_token) {
   uint64_t change_count = 0;
-  uint64_t admitted_count = 0;
+  // The value that CatchUp::GetGrownBytes may reach.
+  uint64_t admitted_bytes = 0;
+  const auto admit_change = [&](uint64_t position, const v1::Change& change) -> absl::Status {
+    const auto estimate_bytes = [&] { return catch_up.EstimateChangeBytes(position, change); };
+    if (change_count++ % kCheckIntervalChangeCount != 0 &&
+        catch_up.GetGrownBytes() + estimate_bytes() <= admitted_bytes) {
+      return absl::OkStatus();
+    }
+    LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t size_bytes,
+                              AdmitReplayBytes(catch_up, estimate_bytes, stop_token));
+    admitted_bytes = catch_up.GetGrownBytes() + size_bytes;
+    return absl::OkStatus();
+  };
   LOCKSTEP_RETURN_IF_ERROR(catch_up.ReplayChanges([&](uint64_t start, const auto& visitor) {
     return environment_.replay_changes(
         start, [&](uint64_t position, int64_t time_ms, const v1::Change& change) -> absl::Status {
-          if (admitted_count == 0) {
-            LOCKSTEP_ASSIGN_OR_RETURN(admitted_count,
-                                      AdmitChanges(catch_up, change_bytes, stop_token));
-          }
-          // Tags and attributes count as further rows, by twice the change's encoded size.
-          admitted_count -=
-              std::min(admitted_count, 1 + (2 * change.ByteSizeLong() / change_bytes));
-          ++change_count;
+          LOCKSTEP_RETURN_IF_ERROR(admit_change(position, change));
           return visitor(position, time_ms, change);
         });
   }));
   GetCounter("lockstep_node_replayed_changes_total", "Changes read for new replicas.")
       .Increment(change_count);
-  if (!stop_token.stop_requested()) CompactReplicas(ListReplicas(catch_up.GetReplicas()));
-  std::vector<change_log::EntryPointer> entries;
-  do {
-    absl::ReleasableMutexLock lock(&mutex_);
-    entries = applier_.TakeBufferedEntries();
-    lock.Release();
-    catch_up.ApplyEntries(entries);
-  } while (entries.size() > kMaxFinalEntryCount && !stop_token.stop_requested());
-  const absl::MutexLock lock(&mutex_);
-  const auto can_finish = [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
-    return applier_.CanFinishCatchUp(catch_up);
-  };
-  if (!changed_condition_.WaitUntil(mutex_, stop_token, TimePoint::max(), can_finish)) {
-    return absl::CancelledError("the node is stopping");
-  }
-  LOCKSTEP_RETURN_IF_ERROR(applier_.FinishCatchUp(catch_up));
-  for (const auto& [key, replica] : catch_up.GetReplicas()) failures_.erase(key);
-  replaying_replicas_.clear();
+  if (!stop_token.stop_requested())
+    CompactReplicas(ListReplicas(catch_up.GetReplicas()), CountFreeBytes() / 2);
   return absl::OkStatus();
 }
 
-absl::StatusOr<uint64_t> LiveManager::AdmitChanges(const CatchUp& catch_up, uint64_t change_bytes,
-                                                   const std::stop_token& stop_token) {
-  LOCKSTEP_RETURN_IF_ERROR(CheckMemoryHeadroom(0));
-  // The first change of a replica may allocate its tag table.
-  uint64_t setup_bytes = 0;
-  uint64_t replayed_bytes = 0;
-  for (const auto& [key, replica] : catch_up.GetReplicas()) {
-    setup_bytes = std::max(setup_bytes, replica->GetLiveShard().CountTagTableBytes());
-    replayed_bytes += replica->GetSizeBytes();
-  }
-  uint64_t free_bytes = CountFreeBytes();
-  // A full buffer of rows doubles, which compaction prevents.
-  if (free_bytes < 2 * replayed_bytes) {
-    CompactReplicas(ListReplicas(catch_up.GetReplicas()));
-    free_bytes = CountFreeBytes();
-  }
-  const auto count_required_bytes = [&](uint64_t count) {
-    return (count * (change_bytes + setup_bytes)) + CountBufferGrowthBytes(catch_up, count);
+absl::Status LiveManager::RunCatchUp(CatchUp& catch_up, const std::stop_token& stop_token) {
+  const auto can_finish = [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+    return applier_.CanFinishCatchUp(catch_up);
   };
-  uint64_t change_count =
-      std::min(free_bytes / (change_bytes + setup_bytes), kCheckIntervalChangeCount);
-  while (change_count > 0 && count_required_bytes(change_count) > free_bytes) change_count /= 2;
-  const uint64_t next_change_bytes = count_required_bytes(1);
+  for (bool needs_replay = true; !stop_token.stop_requested();) {
+    if (needs_replay) LOCKSTEP_RETURN_IF_ERROR(ReplayWithinLimit(catch_up, stop_token));
+    absl::ReleasableMutexLock buffer_lock(&mutex_);
+    if (!changed_condition_.WaitUntil(mutex_, stop_token, TimePoint::max(), can_finish)) break;
+    needs_replay = applier_.NeedsReplay(catch_up);
+    if (needs_replay) continue;
+    const std::vector<change_log::EntryPointer> entries = applier_.TakeBufferedEntries();
+    buffer_lock.Release();
+    catch_up.ApplyEntries(entries);
+    if (entries.size() > kMaxFinalEntryCount) continue;
+
+    const absl::MutexLock apply_lock(&apply_mutex_);
+    const absl::MutexLock lock(&mutex_);
+    needs_replay = applier_.NeedsReplay(catch_up);
+    if (needs_replay) continue;
+    LOCKSTEP_RETURN_IF_ERROR(applier_.FinishCatchUp(catch_up));
+    for (const auto& [key, replica] : catch_up.GetReplicas()) failures_.erase(key);
+    replaying_replicas_.clear();
+    return absl::OkStatus();
+  }
+  return absl::CancelledError("the node is stopping");
+}
+
+absl::StatusOr<uint64_t> LiveManager::AdmitReplayBytes(
+    const CatchUp& catch_up, absl::FunctionRef<uint64_t()> estimate_change_bytes,
+    const std::stop_token& stop_token) {
+  LOCKSTEP_RETURN_IF_ERROR(CheckMemoryHeadroom(0));
+  const std::vector<LiveReplicaPointer> replicas = ListReplicas(catch_up.GetReplicas());
+  // No snapshot keeps the sources. Merges take only half, so that their results can be copied again
+  // once rows of them are deleted.
+  if (CountFreeBytes() < kFreeBytesPerReplayedByte * CountReplicaBytes(catch_up))
+    CompactReplicas(replicas, CountFreeBytes() / 2);
+  while (estimate_change_bytes() > CountFreeBytes() && !stop_token.stop_requested()) {
+    if (!CompactReplicas(replicas, CountFreeBytes())) break;
+  }
+  const uint64_t free_bytes = CountFreeBytes();
+  const uint64_t change_bytes = estimate_change_bytes();
   const absl::MutexLock lock(&mutex_);
   if (stop_token.stop_requested() ||
       std::ranges::none_of(pending_replicas_, [&](const PendingReplica& pending) {
@@ -250,10 +269,10 @@ absl::StatusOr<uint64_t> LiveManager::AdmitChanges(const CatchUp& catch_up, uint
       })) {
     return absl::CancelledError("the replicas are no longer needed");
   }
-  if (change_count > 0) return change_count;
+  if (change_bytes <= free_bytes)
+    return std::max(change_bytes, free_bytes / kFreeBytesPerReplayedByte);
   const LiveUsage usage = MeasureLiveUsage();
-  refused_bytes_ =
-      usage.replaying_bytes + next_change_bytes + GetWriteHeadroomBytes(usage.size_bytes);
+  refused_bytes_ = usage.replaying_bytes + change_bytes + GetWriteHeadroomBytes(usage.size_bytes);
   return absl::ResourceExhaustedError(
       fmt::format("its changes need more than the {} bytes that the index memory limit leaves",
                   usage.replaying_bytes + free_bytes));
@@ -274,7 +293,7 @@ void LiveManager::RunCompactionThread(const std::stop_token& stop_token) {
         environment_.snapshot_holder.GetSnapshot()->log.oldest_position;
     for (const LiveReplicaPointer& replica : replicas)
       replica->GetLiveShard().ReleaseBefore(oldest_position);
-    CompactReplicas(replicas);
+    CompactReplicas(replicas, CountCompactionBytes());
   }
 }
 

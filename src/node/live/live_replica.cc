@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "change_log/change_values.h"
+#include "change_log/writer/memory_admission.h"
 #include "common/metrics.h"
 #include "node/live/change_conversion.h"
 
@@ -31,11 +32,11 @@ index::LiveShardOptions MakeOptions(const cluster::LoadedManifest& version) {
 
 std::string MakeLiveReplicaKey(const internal::Manifest& manifest, uint32_t shard) {
   const internal::SegmentReference& segment = manifest.segments(shard);
-  return fmt::format("{} {} {} {} {} {} {:?} {} {}", segment.blob().digest(),
+  return fmt::format("{} {} {} {} {} {} {} {:?} {} {}", segment.blob().digest(),
                      segment.log_position(), segment.absent_log_position(),
-                     segment.id_overrides().digest(), manifest.segments_size(),
-                     manifest.quantizer().digest(), manifest.space(), manifest.derived_tag_fields(),
-                     manifest.columns().SerializeAsString());
+                     segment.id_overrides().digest(), segment.pending_items().digest(),
+                     manifest.segments_size(), manifest.quantizer().digest(), manifest.space(),
+                     manifest.derived_tag_fields(), manifest.columns().SerializeAsString());
 }
 
 LiveReplica::LiveReplica(const cluster::LoadedManifest& version,
@@ -49,23 +50,47 @@ LiveReplica::LiveReplica(const cluster::LoadedManifest& version,
       export_positions_(version.manifest, *segment_, std::move(overrides)),
       live_shard_(std::make_unique<index::LiveShard>(segment_, options_)) {}
 
+void LiveReplica::AddPendingItems(const internal::ChangeRecords& records) {
+  for (const internal::ChangeRecord& record : records.records()) {
+    if (const auto id = change_log::ConvertId(change_log::GetChangeId(record.change()), id_type_))
+      ApplyToShard(record.time_ms(), *id, record.change());
+  }
+}
+
+uint64_t LiveReplica::CountSetupBytes(uint64_t position, uint64_t id,
+                                      const v1::Change& change) const {
+  const bool has_vectors = change_log::HasVectors(change);
+  const bool reads_tags = change_log::ReadsTags(change);
+  if ((!has_vectors && !reads_tags) ||
+      position <= export_positions_.FindPosition(id).value_or(position)) {
+    return 0;
+  }
+  return (has_vectors ? live_shard_->CountBufferGrowthBytes(1) : 0) +
+         (reads_tags ? live_shard_->CountTagTableBytes(id) : 0);
+}
+
 void LiveReplica::ApplyChange(uint64_t position, int64_t time_ms, uint64_t id,
                               const v1::Change& change) {
   if (position <= export_positions_.FindPosition(id).value_or(position)) return;
+  if (ApplyToShard(time_ms, id, change))
+    uncommitted_position_ = std::max(uncommitted_position_, position);
+}
+
+bool LiveReplica::ApplyToShard(int64_t time_ms, uint64_t id, const v1::Change& change) {
   std::forward_list<std::string> values;
   auto converted = ConvertChange(change, space_, options_.attributes, values);
-  if (!converted) return;
+  if (!converted) return false;
   converted->id = id;
   if (options_.has_string_ids) converted->string_id = change_log::GetChangeId(change);
   converted->time_ms = time_ms;
-  uncommitted_position_ = std::max(uncommitted_position_, position);
-  if (live_shard_->ApplyChange(*converted).ok()) return;
+  if (live_shard_->ApplyChange(*converted).ok()) return true;
   // A vector that this version cannot hold, such as a zero vector with `cosine`, is missing.
   GetCounter("lockstep_node_unusable_changes_total",
              "Changes whose vector or id a resident version could not hold.")
       .Increment();
   converted->vector_action = index::ItemChange::VectorAction::kRemove;
   live_shard_->ApplyChange(*converted).IgnoreError();
+  return true;
 }
 
 void LiveReplica::CommitChanges() {
@@ -73,8 +98,8 @@ void LiveReplica::CommitChanges() {
 }
 
 void LiveReplica::CommitReplay(uint64_t first_exact_position) {
-  first_position_ = std::max(first_exact_position, uncommitted_position_);
-  CommitChanges();
+  first_position_ = std::max({first_position_, first_exact_position, uncommitted_position_});
+  live_shard_->Commit(std::exchange(uncommitted_position_, 0));
 }
 
 }  // namespace lockstep::node

@@ -5,7 +5,7 @@
 
 #include "cluster/blobs/loaded_manifest.h"
 #include "index/live/live_shard.h"
-#include "lockstep/v1/write.pb.h"
+#include "lockstep/internal/change_log.pb.h"
 #include "node/live/export_positions.h"
 
 namespace lockstep::node {
@@ -30,6 +30,11 @@ class LiveReplica {
   index::LiveShard& GetLiveShard() const { return *live_shard_; }
   uint64_t GetSizeBytes() const { return live_shard_->GetSizeBytes(); }
 
+  // Creates the items of SegmentReference.pending_items. Precedes ApplyChange and CommitReplay.
+  void AddPendingItems(const internal::ChangeRecords& records);
+  // Returns the memory of the buffer or the tag table that ApplyChange would allocate. These are
+  // the allocations that are not in proportion to the change.
+  uint64_t CountSetupBytes(uint64_t position, uint64_t id, const v1::Change& change) const;
   // Does nothing unless the id belongs to this shard and the export precedes `position`. `id` is
   // the result of change_log::ConvertId.
   void ApplyChange(uint64_t position, int64_t time_ms, uint64_t id, const v1::Change& change);
@@ -45,6 +50,9 @@ class LiveReplica {
   }
 
  private:
+  // Returns false if the change affects only other spaces.
+  bool ApplyToShard(int64_t time_ms, uint64_t id, const v1::Change& change);
+
   const std::shared_ptr<const index::Segment> segment_;
   const std::string space_;
   const v1::IdType id_type_;

@@ -1,5 +1,7 @@
 #include "node/live/live_replica_set.h"
 
+#include <algorithm>
+
 #include "change_log/change_values.h"
 #include "version/id_hash.h"
 
@@ -16,21 +18,39 @@ LiveReplicaSet::LiveReplicaSet(ReplicasByKey replicas) : replicas_(std::move(rep
   }
 }
 
-void LiveReplicaSet::ApplyChange(uint64_t position, int64_t time_ms, const v1::Change& change) {
+template <typename Visit>
+void LiveReplicaSet::VisitReplicas(const v1::Change& change, Visit visit) const {
   for (const auto& [key, layout] : layouts_) {
     const auto [id_type, shard_count] = key;
     const auto id = change_log::ConvertId(change_log::GetChangeId(change), id_type);
     if (!id) continue;
     auto [hashed, end] =
         layout.by_hash_shard.equal_range(version::GetDefaultShard(*id, shard_count));
-    for (; hashed != end; ++hashed) hashed->second->ApplyChange(position, time_ms, *id, change);
-    for (LiveReplica* replica : layout.assigned) {
-      replica->ApplyChange(position, time_ms, *id, change);
-    }
+    for (; hashed != end; ++hashed) visit(*hashed->second, *id);
+    for (LiveReplica* replica : layout.assigned) visit(*replica, *id);
   }
 }
 
-void LiveReplicaSet::ApplyEntry(const change_log::Entry& entry) {
+uint64_t LiveReplicaSet::CountSetupBytes(uint64_t position, const v1::Change& change) const {
+  uint64_t size_bytes = 0;
+  VisitReplicas(change, [&](const LiveReplica& replica, uint64_t id) {
+    size_bytes += replica.CountSetupBytes(position, id, change);
+  });
+  return size_bytes;
+}
+
+uint64_t LiveReplicaSet::ApplyChange(uint64_t position, int64_t time_ms,
+                                     const v1::Change& change) const {
+  uint64_t grown_bytes = 0;
+  VisitReplicas(change, [&](LiveReplica& replica, uint64_t id) {
+    const uint64_t size_bytes = replica.GetSizeBytes();
+    replica.ApplyChange(position, time_ms, id, change);
+    grown_bytes += std::max(replica.GetSizeBytes(), size_bytes) - size_bytes;
+  });
+  return grown_bytes;
+}
+
+void LiveReplicaSet::ApplyEntry(const change_log::Entry& entry) const {
   entry.ForEachChange([&](const v1::Change& change) {
     ApplyChange(entry.GetPosition(), entry.header.time_ms(), change);
   });

@@ -1,0 +1,70 @@
+"""What a node held before a restart fits in its index memory limit after it."""
+
+from dataclasses import replace
+from functools import partial
+
+import pytest
+from harness import wait_until
+from harness.item_model import WriteError, make_delete, make_item_model, make_put
+from harness.replicas import has_replica_count
+from harness.store import count_segment_bytes, read_segments
+
+BATCH_SIZE = 250
+# Their rows take over half of the memory that the segments leave.
+WRITTEN_COUNT = 10_000
+TAG_COUNT = 100
+
+
+def try_write(model, cluster, changes):
+    """Returns False if the node has no memory for changes."""
+    try:
+        model.write_changes(cluster, *changes)
+    except WriteError as error:
+        assert "RESOURCE_EXHAUSTED" in str(error)
+        return False
+    return True
+
+
+def write_batches(model, cluster, changes):
+    """Repeats a refused batch, since superseded values take memory for some seconds."""
+    for start in range(0, len(changes), BATCH_SIZE):
+        batch = changes[start : start + BATCH_SIZE]
+        wait_until(partial(try_write, model, cluster, batch), f"memory for change {start}")
+
+
+def make_puts(first_row):
+    rows = range(first_row, first_row + WRITTEN_COUNT)
+    return [make_put(f"SKU-{row}", row, tags=[f"new-{row % 8}"]) for row in rows]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("index", ["exact", "ivf"])
+def test_node_restarts_with_all_its_replicas_after_a_turnover_of_items(store, start_cluster, index):
+    model = make_item_model(20_000, has_string_ids=True)
+    export = model.copy()
+    # With over 64 distinct tags, reading a row's tags needs a table, which no change here does.
+    for row, (item_id, item) in enumerate(model.items.items()):
+        tags = {f"region={(row + offset) % TAG_COUNT}" for offset in range(60)}
+        export.items[item_id] = replace(item, tags=item.tags | tags)
+    export.build_export(store, "v1", index=index, shards=2)
+    list_bytes = sum(int(entry.get("merged_size_bytes", 0)) for entry in read_segments(store, "v1"))
+    limit_bytes = count_segment_bytes(store, "v1") + list_bytes + (3 << 20)
+    cluster = start_cluster(nodes=1, replicas=1, index_memory_limit=limit_bytes)
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    old_puts = make_puts(10**6)
+    write_batches(model, cluster, old_puts)
+    write_batches(model, cluster, [make_delete(change["put"]["id"]) for change in old_puts])
+    write_batches(model, cluster, make_puts(2 * 10**6))
+
+    [node] = cluster.nodes
+    node.restart()
+    assert "cannot replay" not in node.read_log()
+    cluster.wait_for_status(lambda status: has_replica_count(status, 1))
+    assert node.get_metric("lockstep_node_peak_index_bytes") <= limit_bytes
+    print(
+        "LIVE",
+        node.get_metric("lockstep_node_live_bytes"),
+        node.get_metric("lockstep_node_index_bytes"),
+        limit_bytes,
+    )
+    model.check_cluster(cluster, "v1")
