@@ -135,6 +135,8 @@ class UpdateItem(google.protobuf.message.Message):
     CLEAR_TAG_FIELDS_FIELD_NUMBER: builtins.int
     REMOVE_TAGS_FIELD_NUMBER: builtins.int
     ADD_TAGS_FIELD_NUMBER: builtins.int
+    KEEP_TAG_FIELDS_FIELD_NUMBER: builtins.int
+    KEEP_DECLARED_TAG_FIELDS_FIELD_NUMBER: builtins.int
     id: typing.Text
     @property
     def vectors(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___ItemVector]:
@@ -160,6 +162,13 @@ class UpdateItem(google.protobuf.message.Message):
     def remove_tags(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]: ...
     @property
     def add_tags(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]: ...
+    @property
+    def keep_tag_fields(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]:
+        """`clear_tags` leaves the tags of these fields unchanged too."""
+        pass
+    keep_declared_tag_fields: builtins.bool
+    """The same for the fields that the build of each version has declared with `--tag-field`."""
+
     def __init__(self,
         *,
         id: typing.Text = ...,
@@ -171,8 +180,10 @@ class UpdateItem(google.protobuf.message.Message):
         clear_tag_fields: typing.Optional[typing.Iterable[typing.Text]] = ...,
         remove_tags: typing.Optional[typing.Iterable[typing.Text]] = ...,
         add_tags: typing.Optional[typing.Iterable[typing.Text]] = ...,
+        keep_tag_fields: typing.Optional[typing.Iterable[typing.Text]] = ...,
+        keep_declared_tag_fields: builtins.bool = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["add_tags",b"add_tags","attributes",b"attributes","clear_attributes",b"clear_attributes","clear_tag_fields",b"clear_tag_fields","clear_tags",b"clear_tags","create_if_absent",b"create_if_absent","id",b"id","remove_tags",b"remove_tags","vectors",b"vectors"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["add_tags",b"add_tags","attributes",b"attributes","clear_attributes",b"clear_attributes","clear_tag_fields",b"clear_tag_fields","clear_tags",b"clear_tags","create_if_absent",b"create_if_absent","id",b"id","keep_declared_tag_fields",b"keep_declared_tag_fields","keep_tag_fields",b"keep_tag_fields","remove_tags",b"remove_tags","vectors",b"vectors"]) -> None: ...
 global___UpdateItem = UpdateItem
 
 class AddVector(google.protobuf.message.Message):
@@ -339,6 +350,8 @@ class WriteRequest(google.protobuf.message.Message):
     RETURN_SCHEMA_FIELD_NUMBER: builtins.int
     IF_LAST_SEQUENCE_FIELD_NUMBER: builtins.int
     MESSAGES_FIELD_NUMBER: builtins.int
+    PRODUCER_STATE_FIELD_NUMBER: builtins.int
+    LEADER_TIMEOUT_MS_FIELD_NUMBER: builtins.int
     @property
     def changes(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___Change]: ...
     @property
@@ -379,6 +392,16 @@ class WriteRequest(google.protobuf.message.Message):
         They cover `changes`, and let `restore` recognize a message that was written twice.
         """
         pass
+    producer_state: typing.Text
+    """With `producer_id`: up to 128 bytes that the log stores with the sequence, such as the identity
+    of the stream's last message. A producer that has one is forgotten only after all others.
+    """
+
+    leader_timeout_ms: builtins.int
+    """If positive, a router that has no connection to a leader for this long fails the request with
+    UNAVAILABLE, so that the client can try another router. Otherwise it waits until the deadline.
+    """
+
     def __init__(self,
         *,
         changes: typing.Optional[typing.Iterable[global___Change]] = ...,
@@ -391,9 +414,11 @@ class WriteRequest(google.protobuf.message.Message):
         return_schema: builtins.bool = ...,
         if_last_sequence: typing.Optional[builtins.int] = ...,
         messages: typing.Optional[typing.Iterable[global___WriteMessage]] = ...,
+        producer_state: typing.Text = ...,
+        leader_timeout_ms: builtins.int = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["_if_last_sequence",b"_if_last_sequence","if_last_sequence",b"if_last_sequence","part",b"part"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["_if_last_sequence",b"_if_last_sequence","all_or_nothing",b"all_or_nothing","changes",b"changes","if_last_sequence",b"if_last_sequence","messages",b"messages","part",b"part","probes",b"probes","producer_id",b"producer_id","return_schema",b"return_schema","sequence",b"sequence","wait_until_visible",b"wait_until_visible"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["_if_last_sequence",b"_if_last_sequence","all_or_nothing",b"all_or_nothing","changes",b"changes","if_last_sequence",b"if_last_sequence","leader_timeout_ms",b"leader_timeout_ms","messages",b"messages","part",b"part","probes",b"probes","producer_id",b"producer_id","producer_state",b"producer_state","return_schema",b"return_schema","sequence",b"sequence","wait_until_visible",b"wait_until_visible"]) -> None: ...
     def WhichOneof(self, oneof_group: typing_extensions.Literal["_if_last_sequence",b"_if_last_sequence"]) -> typing.Optional[typing_extensions.Literal["if_last_sequence"]]: ...
 global___WriteRequest = WriteRequest
 
@@ -459,7 +484,7 @@ class CatalogSchema(google.protobuf.message.Message):
         pass
     @property
     def declared_tag_fields(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]:
-        """Those of the active version's `build --tag-field`."""
+        """Those of `build --tag-field`, for all active and staged versions."""
         pass
     @property
     def default_type_attributes(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]:
@@ -491,6 +516,7 @@ class WriteResponse(google.protobuf.message.Message):
     ERRORS_FIELD_NUMBER: builtins.int
     SCHEMA_FIELD_NUMBER: builtins.int
     SKIPPED_FIELD_NUMBER: builtins.int
+    PRODUCER_STATE_FIELD_NUMBER: builtins.int
     log_position: builtins.int
     """A search at this position or a later one includes the changes."""
 
@@ -508,6 +534,9 @@ class WriteResponse(google.protobuf.message.Message):
     not known to repeat an applied one.
     """
 
+    producer_state: typing.Text
+    """That of the write with `last_sequence`."""
+
     def __init__(self,
         *,
         log_position: builtins.int = ...,
@@ -515,7 +544,8 @@ class WriteResponse(google.protobuf.message.Message):
         errors: typing.Optional[typing.Iterable[global___ChangeError]] = ...,
         schema: typing.Optional[global___CatalogSchema] = ...,
         skipped: builtins.bool = ...,
+        producer_state: typing.Text = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["schema",b"schema"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["errors",b"errors","last_sequence",b"last_sequence","log_position",b"log_position","schema",b"schema","skipped",b"skipped"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["errors",b"errors","last_sequence",b"last_sequence","log_position",b"log_position","producer_state",b"producer_state","schema",b"schema","skipped",b"skipped"]) -> None: ...
 global___WriteResponse = WriteResponse
