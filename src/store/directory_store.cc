@@ -22,7 +22,11 @@ class DirectoryStore final : public Store {
 
   absl::Status ReadObject(const std::string& key, ByteRange range,
                           const ChunkConsumer& consumer) override {
-    const absl::StatusOr<File> file = File::Open(root_ / key, O_RDONLY);
+    absl::StatusOr<File> file = File::Open(root_ / key, O_RDONLY);
+    if (absl::IsNotFound(file.status())) {
+      RevalidateDirectories(key);
+      file = File::Open(root_ / key, O_RDONLY);
+    }
     if (!file.ok()) return ClassifyError(file.status());
     LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t file_size, file->GetSize());
     if (range.offset >= file_size) return absl::OkStatus();
@@ -52,7 +56,12 @@ class DirectoryStore final : public Store {
   absl::StatusOr<ObjectInfo> GetObjectInfo(const std::string& key) override {
     const std::filesystem::path path = root_ / key;
     struct stat attributes{};
-    if (stat(path.c_str(), &attributes) != 0) {
+    int result = stat(path.c_str(), &attributes);
+    if (result != 0 && errno == ENOENT) {
+      RevalidateDirectories(key);
+      result = stat(path.c_str(), &attributes);
+    }
+    if (result != 0) {
       return ClassifyError(MakeErrnoStatus("cannot stat " + path.string()));
     }
     const std::chrono::system_clock::time_point modification_time(
@@ -91,6 +100,16 @@ class DirectoryStore final : public Store {
   }
 
  private:
+  // An NFS client remembers for up to a minute that a name is absent. Opening a directory makes it
+  // ask the server whether that has changed.
+  void RevalidateDirectories(const std::filesystem::path& key) const {
+    std::filesystem::path directory = root_;
+    for (const std::filesystem::path& name : key) {
+      if (!File::Open(directory, O_RDONLY | O_DIRECTORY).ok()) return;
+      directory /= name;
+    }
+  }
+
   // Syncs each directory from that of `key` up to the root.
   absl::Status SyncDirectories(std::filesystem::path key) const {
     while (key.has_relative_path()) {

@@ -49,7 +49,7 @@ absl::Status FollowedLog::ResetLog(const LogReader& reader,
                  end.position(), reader.GetHistory().end().position());
     next_status_ = {};
   }
-  tail_.ResetHistory(reader.GetHistory());
+  tail_.ResetHistory(reader.GetHistory(), reader.GetCheckpointPosition());
   subscriber_.ResetLog(reader.GetHistory());
   PublishStatus();
   return absl::OkStatus();

@@ -9,6 +9,7 @@
 #include "change_log/follower/log_mirror.h"
 #include "change_log/follower/log_tree.h"
 #include "change_log/history.h"
+#include "change_log/storage/stored_checkpoints.h"
 #include "common/backoff.h"
 #include "common/metrics.h"
 
@@ -73,7 +74,19 @@ class TreeLogFollower final : public LogFollower {
 
   absl::StatusOr<ReplayResult> ReplayChanges(uint64_t position,
                                              const ChangeVisitor& visitor) override {
-    return tail_.MakeReader(position, ListRemoteSources()).ReplayChanges(position, visitor);
+    bool has_visited = false;
+    absl::Status visitor_status;
+    const auto visit = [&](auto&&... arguments) {
+      has_visited = true;
+      return visitor_status = visitor(arguments...);
+    };
+    const LogReader reader = tail_.MakeReader(position, ListRemoteSources());
+    absl::StatusOr<ReplayResult> result = reader.ReplayChanges(position, visit);
+    if (!absl::IsUnavailable(result.status()) || !visitor_status.ok()) return result;
+    const uint64_t checkpoint_position = ChooseOtherCheckpoint(reader);
+    tail_.SetRemoteCheckpointPosition(checkpoint_position);
+    if (has_visited || checkpoint_position == reader.GetCheckpointPosition()) return result;
+    return reader.ReplaceCheckpoint(checkpoint_position).ReplayChanges(position, visitor);
   }
 
   absl::StatusOr<internal::ReadLogResponse> ReadLog(const internal::ReadLogRequest& request,
@@ -114,21 +127,45 @@ class TreeLogFollower final : public LogFollower {
 
   // The store, and then nodes.
   std::vector<ObjectSource> ListRemoteSources() {
-    std::vector<ObjectSource> sources = {store_.MakeSource()};
-    sources.emplace_back([this](const std::string& key, uint64_t max_size_bytes) {
-      absl::StatusOr<std::string> bytes = absl::NotFoundError("no node has it");
-      for (const std::string& address : GetSources().nodes) {
-        bytes = MakeObjectSource(Connect(address), stop_source_.get_token())(key, max_size_bytes);
-        if (bytes.ok() || absl::IsOutOfRange(bytes.status())) break;
-      }
-      return bytes;
-    });
-    return sources;
+    const auto read_store = [this](const std::string& key, uint64_t max_size_bytes) {
+      absl::StatusOr<std::string> bytes = store_.MakeSource()(key, max_size_bytes);
+      const std::string leader = absl::IsDataLoss(bytes.status()) ? GetSources().leader : "";
+      if (leader.empty()) return bytes;
+      // The leader repairs the store once it has read the corrupt object itself.
+      return MakeObjectSource(Connect(leader), stop_source_.get_token())(key, max_size_bytes);
+    };
+    const auto list_nodes = [this] {
+      std::vector<std::shared_ptr<LogSource>> nodes;
+      for (const std::string& address : GetSources().nodes) nodes.push_back(Connect(address));
+      return nodes;
+    };
+    return {read_store, MakeAnyObjectSource(list_nodes, stop_source_.get_token())};
+  }
+
+  // Returns the checkpoint to try after `reader` has failed: the store's choice, and if that has
+  // failed, the announced one, which nodes may hold.
+  uint64_t ChooseOtherCheckpoint(const LogReader& reader) const {
+    const auto choice = ChooseCheckpoint(store_, {.history = &reader.GetHistory()});
+    return choice.ok() && choice->GetPosition() != reader.GetCheckpointPosition()
+               ? choice->GetPosition()
+               : reader.GetHistory().checkpoint_position();
+  }
+
+  // Calls `read`, and after an error that another checkpoint may avoid, calls it again with that.
+  absl::Status ReadWithFallback(const LogReader& reader,
+                                absl::FunctionRef<absl::Status(const LogReader&)> read) const {
+    absl::Status status = read(reader);
+    if (!absl::IsUnavailable(status) || stop_source_.stop_requested()) return status;
+    const uint64_t position = ChooseOtherCheckpoint(reader);
+    if (position == reader.GetCheckpointPosition()) return status;
+    return read(reader.ReplaceCheckpoint(position));
   }
 
   void RunMirror(const std::stop_token& stop_token) {
-    const LogReader copy = mirror_.LoadCopy();
-    if (const absl::Status status = log_.ResetLog(copy, {}); !status.ok()) {
+    absl::Status status = log_.ResetLog(mirror_.LoadCopy(store_), {});
+    // The second load knows which part is corrupt.
+    if (!status.ok()) status = log_.ResetLog(mirror_.LoadCopy(store_), {});
+    if (!status.ok()) {
       spdlog::warn("discarding the copy of the change log: {}", status);
       mirror_.DiscardCopy();
       LOCKSTEP_CHECK(log_.ResetLog({scheduler_, {}, {}, 0}, {}).ok());
@@ -140,35 +177,43 @@ class TreeLogFollower final : public LogFollower {
       is_loaded_ = true;
       changed_->NotifyAll();
     }
-    Backoff backoff(100ms, 5s);
-    for (bool is_last = false; !is_last;) {
-      // The last pass saves what is in memory.
-      is_last = stop_token.stop_requested();
-      std::vector<ObjectSource> sources = {mirror_.GetStore().MakeSource()};
-      if (!is_last) std::ranges::move(ListRemoteSources(), std::back_inserter(sources));
-      const internal::LogHistory history = tail_.GetHistory();
-      const absl::Status status = mirror_.SaveEntries(history, sources, tail_.MakeCache(),
-                                                      is_last ? std::stop_token() : stop_token);
-      if (ContainsPoint(tail_.GetHistory(), history.end())) {
+    for (Backoff backoff(100ms, 5s); !stop_token.stop_requested();) {
+      const LogReader reader = tail_.MakeRemoteReader(ListRemoteSources());
+      status = ReadWithFallback(
+          reader, [&](const LogReader& source) { return mirror_.SaveEntries(source, stop_token); });
+      if (ContainsPoint(tail_.GetHistory(), reader.GetHistory().end())) {
         tail_.SetBackedRange(mirror_.GetCheckpointPosition(), mirror_.GetEnd().position());
       }
       if (status.ok()) {
         backoff.Reset();
-        tail_.WaitForChange(history.end(), scheduler_.GetTime() + 1s, stop_token);
-      } else if (!is_last) {
+        tail_.WaitForChange(reader.GetHistory().end(), scheduler_.GetTime() + 1s, stop_token);
+      } else if (!stop_token.stop_requested()) {
         ReportFailedCopy(status);
+        if (absl::IsResourceExhausted(status) && IsCopyObsolete(reader.GetHistory())) {
+          mirror_.DiscardCopy();
+        }
         scheduler_.SleepFor(backoff.TakeDelay(), stop_token);
       }
     }
+    // Saves what is in memory.
+    mirror_.SaveEntries(tail_.MakeRemoteReader({}), {}).IgnoreError();
+  }
+
+  // Returns whether an intact checkpoint in the store replaces all that the disk has.
+  bool IsCopyObsolete(const internal::LogHistory& history) const {
+    const uint64_t position = mirror_.GetEnd().position();
+    if (position == 0 || position >= history.checkpoint_position()) return false;
+    const auto choice =
+        ChooseCheckpoint(store_, {.check = PartCheck::kDigest, .history = &history});
+    return choice.ok() && choice->GetPosition() > position;
   }
 
   void CopyCheckpoints(const std::stop_token& stop_token) {
     for (uint64_t position = 0; scheduler_.SleepFor(kCheckpointDelay, stop_token);) {
-      const internal::LogHistory history = tail_.GetHistory();
-      const absl::Status status =
-          mirror_.ReplaceEntries({scheduler_, ListRemoteSources(), history, position});
+      const LogReader reader = tail_.MakeRemoteReader(ListRemoteSources());
+      const absl::Status status = mirror_.ReplaceEntries(reader.ReplaceCheckpoint(position));
       if (!status.ok() && !stop_token.stop_requested()) ReportFailedCopy(status);
-      position = history.checkpoint_position();
+      position = reader.GetCheckpointPosition();
     }
   }
 
@@ -244,7 +289,8 @@ class TreeLogFollower final : public LogFollower {
       return absl::DataLossError("the source has another log");
     }
     if (!ContainsPoint(other, own.end()) || own.end().position() < reader.GetCheckpointPosition()) {
-      return log_.ResetLog(reader, own.end());
+      return ReadWithFallback(
+          reader, [&](const LogReader& source) { return log_.ResetLog(source, own.end()); });
     }
     return reader.ReadEntries(own.end().position(), [&](const EntryPointer& entry) {
       return log_.AppendEntries({&entry, 1});
@@ -274,21 +320,21 @@ class TreeLogFollower final : public LogFollower {
   absl::Status PollStore(const std::stop_token& stop_token) {
     const internal::LogHistory own = tail_.GetHistory();
     const TimePoint start_time = scheduler_.GetTime();
-    absl::Status next = store_.ReadObject(GetEntryKey(GetNextPosition(own))).status();
-    if (!next.ok() && !absl::IsNotFound(next)) return next;
+    absl::Status next =
+        store_.ReadObject(GetEntryKey(GetNextPosition(own)), kEntryDigestBytes).status();
+    bool has_later_entry = next.ok() || absl::IsOutOfRange(next);
+    if (!has_later_entry && !absl::IsNotFound(next)) return next;
     LOCKSTEP_ASSIGN_OR_RETURN(const bool holds_end, store_.HoldsEnd(own));
     uint64_t end_position = own.end().position();
-    bool has_later_entry = next.ok();
     if (!has_later_entry && !HasReachedEnd()) {
-      // Only a listing shows the entries beyond a gap, which may hold takedowns.
-      LOCKSTEP_ASSIGN_OR_RETURN(const auto positions, store_.ListPositions(kEntryPrefix));
-      has_later_entry = !positions.empty() && positions.back() > end_position;
+      // Only a listing shows the objects beyond a gap, which may hold takedowns.
+      for (const std::string_view prefix : {kEntryPrefix, kCheckpointPrefix}) {
+        LOCKSTEP_ASSIGN_OR_RETURN(const auto positions, store_.ListPositions(prefix, end_position));
+        has_later_entry |= !positions.empty();
+      }
     }
     if (has_later_entry || !holds_end) {
-      LOCKSTEP_ASSIGN_OR_RETURN(const StoredLog log, store_.LoadLog());
-      LOCKSTEP_RETURN_IF_ERROR(JoinLog(store_.MakeReader(log), /*is_authority=*/true));
-      LOCKSTEP_RETURN_IF_ERROR(log.damage);
-      end_position = log.fold.GetPosition();
+      LOCKSTEP_ASSIGN_OR_RETURN(end_position, JoinStore(own, holds_end));
     }
     // The store and this disk may both be from a backup.
     if (!HasReachedEnd()) SurveyNodes(stop_token);
@@ -297,6 +343,21 @@ class TreeLogFollower final : public LogFollower {
                       /*is_authority=*/true);
     }
     return absl::OkStatus();
+  }
+
+  // Follows the store from `history` on, and returns the end of its log.
+  absl::StatusOr<uint64_t> JoinStore(internal::LogHistory history, bool holds_end) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto later_checkpoints,
+                              store_.ListPositions(kCheckpointPrefix, history.end().position()));
+    if (holds_end && later_checkpoints.empty() && history.end().position() > 0) {
+      LOCKSTEP_RETURN_IF_ERROR(store_.ReadLaterEntries(
+          history, [&](const EntryPointer& entry) { return log_.AppendEntries({&entry, 1}); }));
+      return history.end().position();
+    }
+    LOCKSTEP_ASSIGN_OR_RETURN(const StoredHistory log, store_.LoadHistory());
+    LOCKSTEP_RETURN_IF_ERROR(JoinLog(store_.MakeReader(log), /*is_authority=*/true));
+    LOCKSTEP_RETURN_IF_ERROR(log.damage);
+    return log.history.end().position();
   }
 
   // Takes the entries with which other nodes continue this log.

@@ -5,61 +5,73 @@
 #include <ranges>
 
 #include "change_log/history.h"
+#include "change_log/storage/stored_checkpoints.h"
 
 namespace lockstep::change_log {
 
-LogReader LogMirror::LoadCopy() {
-  absl::StatusOr<StoredLog> log = store_.LoadLog();
-  if (!log.ok())
-    log = StoredLog();
-  else if (!log->damage.ok())
-    spdlog::warn("the copy of the change log ends early: {}", log->damage);
-  // Entries beyond a gap would later pass for the continuation of other entries.
-  is_valid_ = log->fold.GetPosition() > 0 && log->damage.ok();
-  checkpoint_position_ = log->GetCheckpointPosition();
-  SetEnd(log->fold.GetHistory().end());
+LogReader LogMirror::LoadCopy(const LogStore& remote_store) {
+  StoredHistory log = store_.LoadHistory().value_or(StoredHistory());
+  for (std::set<std::string> tried_keys;
+       !log.damage.ok() && tried_keys.insert(log.damaged_key).second;) {
+    spdlog::warn("the copy of the change log is damaged: {}", log.damage);
+    if (RepairObject(log, remote_store).ok()) log = store_.LoadHistory().value_or(log);
+  }
+  // Entries beyond a gap stay until they are overwritten. Their digests link them to one log only.
+  is_valid_ = log.history.end().position() > 0;
+  checkpoint_position_ = log.checkpoint_position;
+  SetEnd(log.history.end());
   MeasureCopy().IgnoreError();
-  return store_.MakeReader(*log);
+  return store_.MakeReader(log);
 }
 
-absl::Status LogMirror::SaveEntries(const internal::LogHistory& history,
-                                    const std::vector<ObjectSource>& sources,
-                                    const EntryCache& cache, const std::stop_token& stop_token) {
+absl::Status LogMirror::RepairObject(const StoredHistory& log, const LogStore& remote_store) const {
+  const std::string& key = log.damaged_key;
+  if (key.starts_with(kPartPrefix)) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes,
+                              remote_store.MakeSource()(key, kMaxObjectBytes));
+    return store_.PutObject(key, bytes);
+  }
+  const std::optional<uint64_t> position = ParsePosition(key, kEntryPrefix);
+  if (!position) return log.damage;
+  // A restored store may have another entry at this position.
+  LOCKSTEP_ASSIGN_OR_RETURN(const EntryPointer successor, store_.ReadEntry(*position + 1));
+  LOCKSTEP_ASSIGN_OR_RETURN(const EntryPointer entry, remote_store.ReadEntry(*position));
+  if (successor->header.previous_digest() != entry->GetDigest()) return log.damage;
+  return store_.PutObject(key, entry->bytes);
+}
+
+absl::Status LogMirror::SaveEntries(const LogReader& reader, const std::stop_token& stop_token) {
+  const internal::LogHistory& history = reader.GetHistory();
   if (history.end().position() == 0) return absl::OkStatus();
   if (!is_valid_ || !ContainsPoint(history, GetEnd())) LOCKSTEP_RETURN_IF_ERROR(DeleteCopy());
-  const LogReader reader(scheduler_, sources, history, history.checkpoint_position(), cache);
-  while (GetEnd().position() < history.end().position() && !stop_token.stop_requested()) {
-    const uint64_t position = GetNextPosition(history, GetEnd().position());
-    const bool is_in_checkpoint = position <= history.checkpoint_position();
-    // An empty copy starts at the checkpoint, unless a restore has lost that.
-    if (position == 1 && is_in_checkpoint) {
-      const TaskMutexLock lock(&deletion_mutex_);
-      if (MoveToCheckpoint(reader).ok()) continue;
-    }
-    const absl::StatusOr<EntryPointer> entry = reader.ReadEntry(position);
-    if (!entry.ok()) {
-      if (!is_in_checkpoint) return entry.status();
-      const TaskMutexLock lock(&deletion_mutex_);
-      LOCKSTEP_RETURN_IF_ERROR(MoveToCheckpoint(reader));
-      continue;
-    }
-    LOCKSTEP_RETURN_IF_ERROR(store_.PutObject(GetEntryKey(position), (*entry)->bytes));
-    SetEnd((*entry)->header.point());
-    size_bytes_ += (*entry)->bytes.size();
+  const uint64_t position = GetNextPosition(history, GetEnd().position());
+  if (position <= reader.GetCheckpointPosition() && reader.FindCachedEntry(position) == nullptr) {
+    const TaskMutexLock lock(&deletion_mutex_);
+    LOCKSTEP_RETURN_IF_ERROR(MoveToCheckpoint(reader));
   }
-  return absl::OkStatus();
+  return reader.ReadEntries(GetEnd().position(), [&](const EntryPointer& entry) {
+    if (stop_token.stop_requested()) return absl::CancelledError("the follower is stopping");
+    LOCKSTEP_RETURN_IF_ERROR(store_.PutObject(GetEntryKey(entry->GetPosition()), entry->bytes));
+    SetEnd(entry->header.point());
+    size_bytes_ += entry->bytes.size();
+    return absl::OkStatus();
+  });
 }
 
 absl::Status LogMirror::ReplaceEntries(const LogReader& reader) {
   const TaskMutexLock lock(&deletion_mutex_);
   const internal::LogPoint end = GetEnd();
-  const uint64_t position = reader.GetCheckpointPosition();
-  if (position <= checkpoint_position_ || position > end.position() ||
-      (end.position() <= reader.GetHistory().end().position() &&
-       !ContainsPoint(reader.GetHistory(), end))) {
+  if (end.position() <= reader.GetHistory().end().position() &&
+      !ContainsPoint(reader.GetHistory(), end)) {
     return absl::OkStatus();
   }
-  return MoveToCheckpoint(reader);
+  const uint64_t position = reader.GetCheckpointPosition();
+  if (position > checkpoint_position_ && position <= end.position())
+    return MoveToCheckpoint(reader);
+  if (store_.TakeDamageSignal()) is_damaged_ = !CheckCheckpoint(store_, checkpoint_position_).ok();
+  return is_damaged_ && checkpoint_position_ > 0
+             ? MoveToCheckpoint(reader.ReplaceCheckpoint(checkpoint_position_))
+             : absl::OkStatus();
 }
 
 internal::LogPoint LogMirror::GetEnd() const {
@@ -91,7 +103,9 @@ absl::Status LogMirror::DeleteCopy() {
 }
 
 absl::Status LogMirror::MoveToCheckpoint(const LogReader& reader) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto checkpoint, store_.CopyCheckpoint(reader));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto checkpoint, reader.ReadCheckpoint());
+  LOCKSTEP_RETURN_IF_ERROR(CopyCheckpoint(checkpoint, reader, store_, PartCheck::kSize));
+  is_damaged_ = false;
   checkpoint_position_ = reader.GetCheckpointPosition();
   if (GetEnd().position() < checkpoint_position_) SetEnd(checkpoint.state().history().end());
   LOCKSTEP_ASSIGN_OR_RETURN(const auto replaced, store_.ListReplacedObjects(checkpoint));

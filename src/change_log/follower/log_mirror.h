@@ -13,20 +13,19 @@ namespace lockstep::change_log {
 class LogMirror {
  public:
   LogMirror(TaskScheduler& scheduler, store::Store& local_store, const std::string& cluster_name)
-      : scheduler_(scheduler),
-        local_store_(local_store),
-        store_(scheduler, local_store, cluster_name) {}
+      : local_store_(local_store), store_(scheduler, local_store, cluster_name) {}
 
-  // Returns a reader of the intact part of the copy. Call it first.
-  LogReader LoadCopy();
+  // Returns a reader of the intact start of the copy, after replacing its damaged objects by those
+  // of `remote_store`. Call it first.
+  LogReader LoadCopy(const LogStore& remote_store);
   // The next SaveEntries starts from nothing.
   void DiscardCopy() { is_valid_ = false; }
-  // Makes the copy that of `history`, whose objects `cache` or `sources` have.
-  absl::Status SaveEntries(const internal::LogHistory& history,
-                           const std::vector<ObjectSource>& sources, const EntryCache& cache,
-                           const std::stop_token& stop_token);
+  // Makes the copy that of `reader`. It skips to the reader's checkpoint, unless the entries before
+  // that are in memory.
+  absl::Status SaveEntries(const LogReader& reader, const std::stop_token& stop_token);
   // Replaces saved entries by the reader's checkpoint, if that is newer and they reach it. That can
-  // take long, and SaveEntries continues meanwhile.
+  // take long, and SaveEntries continues meanwhile. Also repairs the current checkpoint, if a read
+  // has found it damaged.
   absl::Status ReplaceEntries(const LogReader& reader);
 
   const LogStore& GetStore() const { return store_; }
@@ -36,17 +35,19 @@ class LogMirror {
 
  private:
   void SetEnd(const internal::LogPoint& end);
+  absl::Status RepairObject(const StoredHistory& log, const LogStore& remote_store) const;
   absl::Status DeleteCopy();
   absl::Status MoveToCheckpoint(const LogReader& reader)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(deletion_mutex_);
   absl::Status MeasureCopy();
 
-  TaskScheduler& scheduler_;
   store::Store& local_store_;
   const LogStore store_;
   bool is_valid_ = false;
   // Held by each step that deletes objects.
-  TaskMutex deletion_mutex_{scheduler_};
+  TaskMutex deletion_mutex_{store_.GetScheduler()};
+  // The checkpoint needs a repair.
+  bool is_damaged_ ABSL_GUARDED_BY(deletion_mutex_) = false;
   std::atomic<uint64_t> checkpoint_position_ = 0;
   std::atomic<uint64_t> size_bytes_ = 0;
   mutable absl::Mutex end_mutex_;

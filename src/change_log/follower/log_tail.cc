@@ -1,6 +1,5 @@
 #include "change_log/follower/log_tail.h"
 
-#include "absl/strings/numbers.h"
 #include "change_log/history.h"
 
 namespace lockstep::change_log {
@@ -28,10 +27,11 @@ bool IsLogKey(std::string_view key) {
 
 }  // namespace
 
-void LogTail::ResetHistory(internal::LogHistory history) {
+void LogTail::ResetHistory(internal::LogHistory history, uint64_t checkpoint_position) {
   const absl::MutexLock lock(&mutex_);
   if (!ContainsPoint(history, history_.end())) checkpoint_position_ = saved_position_ = 0;
   history_ = std::move(history);
+  remote_checkpoint_position_ = std::max(checkpoint_position, history_.checkpoint_position());
   entries_.clear();
   entry_bytes_ = 0;
   confirmation_.reset();
@@ -41,6 +41,8 @@ void LogTail::ResetHistory(internal::LogHistory history) {
 absl::Status LogTail::AppendEntry(const EntryPointer& entry) {
   const absl::MutexLock lock(&mutex_);
   LOCKSTEP_RETURN_IF_ERROR(AdvanceHistory(*entry, history_));
+  remote_checkpoint_position_ =
+      std::max(remote_checkpoint_position_, entry->header.commands().checkpoint_position());
   entry_bytes_ += entry->bytes.size();
   entries_.emplace(entry->GetPosition(), entry);
   DropOldEntries();
@@ -53,6 +55,11 @@ void LogTail::SetBackedRange(uint64_t checkpoint_position, uint64_t saved_positi
   checkpoint_position_ = checkpoint_position;
   saved_position_ = saved_position;
   DropOldEntries();
+}
+
+void LogTail::SetRemoteCheckpointPosition(uint64_t position) {
+  const absl::MutexLock lock(&mutex_);
+  remote_checkpoint_position_ = position;
 }
 
 void LogTail::SetConfirmation(std::optional<Confirmation> confirmation) {
@@ -79,7 +86,7 @@ bool LogTail::HasEntriesAfter(uint64_t position) const {
 }
 
 uint64_t LogTail::GetCheckpointPosition() const {
-  return HasEntriesAfter(saved_position_) ? checkpoint_position_ : history_.checkpoint_position();
+  return HasEntriesAfter(saved_position_) ? checkpoint_position_ : remote_checkpoint_position_;
 }
 
 internal::LogHistory LogTail::GetHistory() const {
@@ -102,6 +109,11 @@ LogReader LogTail::MakeReader(uint64_t position, std::vector<ObjectSource> fallb
           HasEntriesAfter(position) && position > 0 ? 0 : GetCheckpointPosition(), MakeCache()};
 }
 
+LogReader LogTail::MakeRemoteReader(std::vector<ObjectSource> sources) const {
+  const absl::MutexLock lock(&mutex_);
+  return {scheduler_, std::move(sources), history_, remote_checkpoint_position_, MakeCache()};
+}
+
 EntryPointer LogTail::FindEntry(uint64_t position) const {
   const absl::MutexLock lock(&mutex_);
   const auto entry = entries_.find(position);
@@ -117,10 +129,7 @@ absl::StatusOr<internal::ReadLogResponse> LogTail::ReadObject(
                                                                ? request.max_object_bytes()
                                                                : kMaxObjectBytes};
   internal::ReadLogResponse response;
-  uint64_t position = 0;
-  const bool is_entry =
-      key.starts_with(kEntryPrefix) && absl::SimpleAtoi(key.substr(kEntryPrefix.size()), &position);
-  if (const EntryPointer entry = is_entry ? FindEntry(position) : nullptr) {
+  if (const EntryPointer entry = FindEntry(ParsePosition(key, kEntryPrefix).value_or(0))) {
     response.set_object(
         entry->bytes.substr(std::min(range.offset, entry->bytes.size()), range.size_bytes));
     response.set_object_size_bytes(entry->bytes.size());

@@ -21,12 +21,15 @@ class LogTail {
   LogTail(TaskScheduler& scheduler, LogStore backing, std::function<bool()> is_leader = nullptr)
       : scheduler_(scheduler), backing_(std::move(backing)), is_leader_(std::move(is_leader)) {}
 
-  // Drops the entries and the confirmation.
-  void ResetHistory(internal::LogHistory history);
+  // Drops the entries and the confirmation. The log was read from `checkpoint_position` on.
+  void ResetHistory(internal::LogHistory history, uint64_t checkpoint_position = 0);
   // Fails like AdvanceHistory.
   absl::Status AppendEntry(const EntryPointer& entry);
   // `backing` has this checkpoint and the entries from there to `saved_position`.
   void SetBackedRange(uint64_t checkpoint_position, uint64_t saved_position);
+  // Sets the checkpoint to read from other sources while `backing` lags. A reset, and an entry that
+  // announces a checkpoint, replace it.
+  void SetRemoteCheckpointPosition(uint64_t position);
   // Unset while the process has not caught up.
   void SetConfirmation(std::optional<Confirmation> confirmation);
 
@@ -37,6 +40,9 @@ class LogTail {
   // Returns a reader of the current history that tries memory, `backing` and then `fallbacks`. It
   // needs no checkpoint for the changes after `position` if those are in memory.
   LogReader MakeReader(uint64_t position, std::vector<ObjectSource> fallbacks = {}) const;
+  // Returns a reader of the current history that starts at the remote checkpoint, and tries memory
+  // and then `sources`.
+  LogReader MakeRemoteReader(std::vector<ObjectSource> sources) const;
   // Returns the entries in memory. The tail must outlive the result.
   EntryCache MakeCache() const { return std::bind_front(&LogTail::FindEntry, this); }
 
@@ -63,6 +69,7 @@ class LogTail {
   std::map<uint64_t, EntryPointer> entries_ ABSL_GUARDED_BY(mutex_);
   uint64_t entry_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t checkpoint_position_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t remote_checkpoint_position_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t saved_position_ ABSL_GUARDED_BY(mutex_) = 0;
   std::optional<Confirmation> confirmation_ ABSL_GUARDED_BY(mutex_);
 };

@@ -23,14 +23,13 @@ class CheckpointedLog {
   virtual void AnnounceCheckpoint(uint64_t position, const std::stop_token& stop_token) = 0;
 };
 
-// The leader's task that writes checkpoints. The references must outlive it.
+// The leader's task that writes checkpoints. It repairs a damaged one from the copies of other
+// processes, or replaces it by one from an older checkpoint. The references must outlive it.
 class CheckpointLoop {
  public:
-  using CopyLister = std::function<std::vector<std::shared_ptr<LogSource>>()>;
-
   // `list_copies` may be null.
   CheckpointLoop(TaskScheduler& scheduler, const LogStore& store, CheckpointedLog& log,
-                 EntryCache cache, CopyLister list_copies)
+                 EntryCache cache, SourceLister list_copies)
       : scheduler_(scheduler),
         store_(store),
         log_(log),
@@ -46,6 +45,10 @@ class CheckpointLoop {
 
  private:
   void RunLoop(const std::stop_token& stop_token);
+  // Records whether `previous_` is damaged, and fails if it is.
+  absl::Status CheckPrevious();
+  // Returns `previous_` if it can be repaired, and otherwise the newest intact checkpoint.
+  absl::StatusOr<internal::LogCheckpoint> RepairPrevious(const LogReader& reader) const;
   absl::Status WriteNextCheckpoint(internal::LogCheckpoint started,
                                    const std::stop_token& stop_token);
 
@@ -53,10 +56,10 @@ class CheckpointLoop {
   const LogStore& store_;
   CheckpointedLog& log_;
   const EntryCache cache_;
-  const CopyLister list_copies_;
+  const SourceLister list_copies_;
   // The base of the next checkpoint.
   internal::LogCheckpoint previous_;
-  // The log has announced a checkpoint that the store lacks.
+  // The log has announced a checkpoint that is not intact in the store.
   bool is_required_ = false;
 
   mutable absl::Mutex mutex_;

@@ -1,10 +1,11 @@
 #include "change_log/storage/log_garbage.h"
 
-#include <ranges>
+#include <spdlog/spdlog.h>
+
 #include <set>
 
 #include "absl/strings/escaping.h"
-#include "change_log/storage/log_store.h"
+#include "change_log/storage/stored_checkpoints.h"
 
 namespace lockstep::change_log {
 namespace {
@@ -61,19 +62,29 @@ absl::StatusOr<std::vector<ReplacedObject>> ListLogGarbage(
     store::Store& store, const std::string& cluster_name,
     std::chrono::system_clock::time_point time) {
   const LogStore log_store(GetThreadScheduler(), store, cluster_name);
-  LOCKSTEP_ASSIGN_OR_RETURN(const internal::LogState state, ReadLogState(store, cluster_name));
-  // Followers know only the checkpoints that an entry has announced.
-  const std::string announced_key = GetCheckpointKey(state.history().checkpoint_position());
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto checkpoints, log_store.ListObjects(kCheckpointPrefix));
-  for (const store::ObjectInfo& object : std::views::reverse(checkpoints)) {
-    if (object.key > announced_key || object.modification_time >= time) continue;
-    LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes, log_store.ReadObject(object.key));
-    LOCKSTEP_ASSIGN_OR_RETURN(const internal::LogCheckpoint checkpoint, DecodeCheckpoint(bytes));
-    LOCKSTEP_ASSIGN_OR_RETURN(auto garbage, log_store.ListReplacedObjects(checkpoint));
-    for (store::ObjectInfo& replaced : garbage) replaced.key.insert(0, log_store.GetPrefix());
-    return garbage;
+  LOCKSTEP_ASSIGN_OR_RETURN(const StoredLog log, log_store.LoadLog());
+  LOCKSTEP_RETURN_IF_ERROR(log.damage);
+  const internal::LogHistory& history = log.fold.GetHistory();
+  // Followers prefer the checkpoints that an entry has announced.
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const CheckpointChoice choice,
+      ChooseCheckpoint(log_store, {.check = PartCheck::kDigest,
+                                   .history = &history,
+                                   .max_position = history.checkpoint_position(),
+                                   .end_time = time}));
+  for (const DamagedCheckpoint& damaged : choice.damaged_checkpoints) {
+    spdlog::warn("keeping what checkpoint {} replaces, because {}; `lockstep restore` repairs that",
+                 damaged.position, damaged.damage);
   }
-  return std::vector<ReplacedObject>();
+  if (choice.GetPosition() == 0) return std::vector<ReplacedObject>();
+  LOCKSTEP_ASSIGN_OR_RETURN(auto garbage, log_store.ListReplacedObjects(choice.checkpoint));
+  // The newest checkpoint may derive from an earlier one, if the chosen one was incomplete then.
+  std::set<std::string> used_keys;
+  for (const PartReference& part : ListParts(log.checkpoint)) used_keys.insert(part.GetKey());
+  std::erase_if(garbage,
+                [&](const ReplacedObject& object) { return used_keys.contains(object.key); });
+  for (ReplacedObject& object : garbage) object.key.insert(0, log_store.GetPrefix());
+  return garbage;
 }
 
 }  // namespace lockstep::change_log

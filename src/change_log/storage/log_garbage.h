@@ -25,9 +25,9 @@ absl::StatusOr<ReplayResult> ReplayStoredChanges(store::Store& store,
                                                  const std::string& cluster_name, uint64_t position,
                                                  const ChangeVisitor& visitor);
 
-// Returns the objects of a cluster's log that were written before `time` and that newer checkpoints
-// have replaced. Pass them to RemoveLogObject in this order. That needs no lock, and stops no
-// write.
+// Returns the objects of a cluster's log that a checkpoint from before `time` replaces, whose
+// digests this call has verified. Pass them to RemoveLogObject in this order. That needs no lock,
+// and stops no write.
 absl::StatusOr<std::vector<ReplacedObject>> ListLogGarbage(
     store::Store& store, const std::string& cluster_name,
     std::chrono::system_clock::time_point time);

@@ -9,6 +9,7 @@ namespace lockstep::change_log {
 namespace {
 
 constexpr size_t kHexDigestBytes = 64;
+constexpr const char* kLostPayloadName = "lockstep/lost-everywhere";
 
 }  // namespace
 
@@ -17,14 +18,22 @@ std::string EncodeCheckpoint(const internal::LogCheckpoint& checkpoint) {
   return ComputeDigest(body) + body;
 }
 
+bool HasCheckpointDigest(std::string_view bytes) {
+  return bytes.starts_with(ComputeDigest(bytes.substr(std::min(bytes.size(), kHexDigestBytes))));
+}
+
 absl::StatusOr<internal::LogCheckpoint> DecodeCheckpoint(std::string_view bytes) {
-  const std::string_view body = bytes.substr(std::min(bytes.size(), kHexDigestBytes));
   internal::LogCheckpoint checkpoint;
-  if (!bytes.starts_with(ComputeDigest(body)) ||
-      !checkpoint.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
+  if (!HasCheckpointDigest(bytes) ||
+      !checkpoint.ParseFromArray(bytes.data() + kHexDigestBytes,
+                                 static_cast<int>(bytes.size() - kHexDigestBytes))) {
     return absl::DataLossError("the checkpoint does not match its digest");
   }
   return checkpoint;
+}
+
+bool IsLostEverywhere(const absl::Status& status) {
+  return status.GetPayload(kLostPayloadName).has_value();
 }
 
 bool LogReader::IsEntryOfLog(const Entry& entry, uint64_t position) const {
@@ -54,14 +63,18 @@ absl::Status LogReader::ReadObject(const std::string& key,
                                    const std::function<absl::Status(std::string)>& accept,
                                    uint64_t max_size_bytes) const {
   absl::Status error = absl::NotFoundError("it is missing");
+  bool has_source_failed = false;
   for (const ObjectSource& source : sources_) {
     absl::StatusOr<std::string> bytes = source(key, max_size_bytes);
     absl::Status status = bytes.ok() ? accept(*std::move(bytes)) : bytes.status();
     if (status.ok() || absl::IsOutOfRange(status)) return status;
+    has_source_failed |= !absl::IsNotFound(status) && !absl::IsDataLoss(status);
     if (!absl::IsNotFound(status)) error = std::move(status);
   }
   // Another process may still have it, or a newer checkpoint may have replaced it.
-  return absl::UnavailableError(fmt::format("cannot read {} of the change log: {}", key, error));
+  error = absl::UnavailableError(fmt::format("cannot read {} of the change log: {}", key, error));
+  if (!has_source_failed) error.SetPayload(kLostPayloadName, {});
+  return error;
 }
 
 absl::StatusOr<EntryPointer> LogReader::ReadEntry(uint64_t position,

@@ -16,7 +16,11 @@ using EntryVisitor = std::function<absl::Status(const EntryPointer&)>;
 
 // A checkpoint is stored as its SHA-256 digest in hexadecimal, and then the message.
 std::string EncodeCheckpoint(const internal::LogCheckpoint& checkpoint);
+bool HasCheckpointDigest(std::string_view bytes);
 absl::StatusOr<internal::LogCheckpoint> DecodeCheckpoint(std::string_view bytes);
+
+// Returns whether a LogReader has failed although every source answered: none has an intact copy.
+bool IsLostEverywhere(const absl::Status& status);
 
 // Reads the log that a history describes. It takes each object from the first source that has an
 // intact copy which belongs to that log. Thread-safe.
@@ -42,6 +46,8 @@ class LogReader {
 
   absl::StatusOr<EntryPointer> ReadEntry(uint64_t position,
                                          uint64_t max_size_bytes = kMaxObjectBytes) const;
+  // Returns null unless the entry is in the cache.
+  EntryPointer FindCachedEntry(uint64_t position) const;
   // Visits the entries after `position` in order, and reads several at once.
   absl::Status ReadEntries(uint64_t position, const EntryVisitor& visitor) const;
   // Empty if the checkpoint's position is 0.
@@ -59,7 +65,6 @@ class LogReader {
 
  private:
   bool IsEntryOfLog(const Entry& entry, uint64_t position) const;
-  EntryPointer FindCachedEntry(uint64_t position) const;
   absl::Status ReadEntryRange(uint64_t position, uint64_t last_position,
                               const EntryVisitor& visitor) const;
   absl::Status ReadObject(const std::string& key,

@@ -6,75 +6,128 @@
 #include <map>
 
 #include "change_log/history.h"
+#include "change_log/storage/concurrent_calls.h"
+#include "change_log/storage/stored_checkpoints.h"
 
 namespace lockstep::change_log {
 namespace {
 
-constexpr uint64_t kConcurrentCopyCount = 16;
+constexpr size_t kMaxBatchEntryCount = 64;
+constexpr uint64_t kMaxBatchBytes = 32 << 20;
 
-// Stores the reader's entries after `position`, several at once.
-absl::Status CopyEntries(TaskScheduler& scheduler, const LogStore& store, uint64_t position,
-                         const LogReader& reader) {
-  const std::vector<uint64_t> positions = ListEntryPositions(reader.GetHistory(), position);
-  std::vector<absl::Status> statuses(kConcurrentCopyCount);
-  const auto copy_entries = [&](size_t first_index) {
-    for (size_t i = first_index; i < positions.size(); i += kConcurrentCopyCount) {
-      LOCKSTEP_ASSIGN_OR_RETURN(const EntryPointer entry, reader.ReadEntry(positions[i]));
-      LOCKSTEP_RETURN_IF_ERROR(store.PutObject(GetEntryKey(positions[i]), entry->bytes));
-    }
-    return absl::OkStatus();
-  };
-  std::vector<std::unique_ptr<Task>> tasks;
-  tasks.reserve(kConcurrentCopyCount);
-  for (uint64_t i = 0; i < kConcurrentCopyCount; ++i) {
-    tasks.push_back(scheduler.StartTask(
-        "log-restore", [&, i](const std::stop_token&) { statuses[i] = copy_entries(i); }));
+absl::Status SaveOrphan(const LogStore& store, const std::string& key) {
+  const absl::StatusOr<std::string> bytes = store.ReadObject(key);
+  // A fence has no content.
+  if (absl::IsNotFound(bytes.status())) return absl::OkStatus();
+  LOCKSTEP_RETURN_IF_ERROR(bytes.status());
+  const std::string orphan_key = fmt::format("{}{}", kOrphanPrefix, key);
+  spdlog::warn("{} does not continue the log; moving it to {}", key, orphan_key);
+  return store.PutObject(orphan_key, *bytes);
+}
+
+absl::Status CopyEntry(const LogStore& store, const Entry& entry) {
+  const std::string key = GetEntryKey(entry.GetPosition());
+  absl::Status status = store.PutObject(key, entry.bytes, store::PutMode::kIfAbsent);
+  if (!absl::IsAlreadyExists(status)) return status;
+  const absl::StatusOr<EntryPointer> stored = store.ReadEntry(entry.GetPosition());
+  if (stored.ok()) {
+    if ((*stored)->GetDigest() == entry.GetDigest()) return absl::OkStatus();
+    LOCKSTEP_RETURN_IF_ERROR(SaveOrphan(store, key));
+  } else if (!IsDamage(stored.status())) {
+    return stored.status();
   }
-  tasks.clear();
-  for (const absl::Status& status : statuses) LOCKSTEP_RETURN_IF_ERROR(status);
-  return absl::OkStatus();
+  return store.PutObject(key, entry.bytes);
+}
+
+// Stores the reader's entries after `position`, several small ones at once.
+absl::Status CopyEntries(const LogStore& store, uint64_t position, const LogReader& reader) {
+  std::vector<EntryPointer> batch;
+  uint64_t batch_bytes = 0;
+  return reader.ReadEntries(position, [&](const EntryPointer& entry) {
+    batch.push_back(entry);
+    batch_bytes += entry->bytes.size();
+    if (batch.size() < kMaxBatchEntryCount && batch_bytes < kMaxBatchBytes &&
+        entry->GetPosition() < reader.GetHistory().end().position()) {
+      return absl::OkStatus();
+    }
+    absl::Status status = CallConcurrently(store.GetScheduler(), batch.size(), [&](size_t index) {
+      return CopyEntry(store, *batch[index]);
+    });
+    batch.clear();
+    batch_bytes = 0;
+    return status;
+  });
 }
 
 // Makes the store's log, which ends at `position`, the longer one of `reader`.
-absl::Status ExtendLog(TaskScheduler& scheduler, const LogStore& store, uint64_t position,
-                       const LogReader& reader) {
-  absl::Status status = CopyEntries(scheduler, store, position, reader);
+absl::Status ExtendLog(const LogStore& store, uint64_t position, const LogReader& reader) {
+  absl::Status status = CopyEntries(store, position, reader);
   if (status.ok() || reader.GetCheckpointPosition() <= position) return status;
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto checkpoint, store.CopyCheckpoint(reader));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto checkpoint, reader.ReadCheckpoint());
+  LOCKSTEP_RETURN_IF_ERROR(CopyCheckpoint(checkpoint, reader, store, PartCheck::kDigest));
   // A deposed leader could otherwise append to the entries before the checkpoint.
   LOCKSTEP_ASSIGN_OR_RETURN(const auto replaced, store.ListReplacedObjects(checkpoint));
   for (const ReplacedObject& object : replaced)
     LOCKSTEP_RETURN_IF_ERROR(store.RemoveObject(object));
-  return CopyEntries(scheduler, store, reader.GetCheckpointPosition(), reader);
+  return CopyEntries(store, reader.GetCheckpointPosition(), reader);
 }
 
-// Returns whether the store has every part of its checkpoint, as a backup beside gc may not.
-absl::StatusOr<bool> HasAllParts(const LogStore& store, const StoredLog& log) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto objects, store.ListObjects(kPartPrefix));
-  std::map<std::string, uint64_t> sizes;
-  for (const store::ObjectInfo& object : objects) sizes[object.key] = object.size_bytes;
-  return std::ranges::all_of(ListParts(log.checkpoint), [&](const PartReference& part) {
-    return sizes[part.GetKey()] == part.blob.size_bytes();
-  });
+absl::Status CheckClusterId(const std::string& cluster_id, std::span<const LogReader> readers) {
+  for (const LogReader& reader : readers) {
+    if (cluster_id.empty() || cluster_id == reader.GetHistory().cluster_id()) continue;
+    return absl::FailedPreconditionError(
+        fmt::format("a process holds the log of cluster {}, and the store that of cluster {}; "
+                    "check --store and --cluster-name, or empty that process's data directory",
+                    reader.GetHistory().cluster_id(), cluster_id));
+  }
+  return absl::OkStatus();
 }
 
-absl::Status MoveOrphans(const LogStore& store, uint64_t end_position,
-                         uint64_t checkpoint_position) {
-  for (const auto& [prefix, last_key] :
-       {std::pair(kCheckpointPrefix, GetCheckpointKey(checkpoint_position)),
-        std::pair(kEntryPrefix, GetEntryKey(end_position))}) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto objects, store.ListObjects(prefix));
-    for (const store::ObjectInfo& object : objects) {
-      if (object.key <= last_key) continue;
-      const std::string orphan_key = fmt::format("{}{}", kOrphanPrefix, object.key);
-      spdlog::warn("{} does not continue the log; moving it to {}", object.key, orphan_key);
-      // A fence has no content.
-      if (const auto bytes = store.ReadObject(object.key); !absl::IsNotFound(bytes.status())) {
-        LOCKSTEP_RETURN_IF_ERROR(bytes.status());
-        LOCKSTEP_RETURN_IF_ERROR(store.PutObject(orphan_key, *bytes));
-      }
-      LOCKSTEP_RETURN_IF_ERROR(store.DeleteObject(object.key));
+// Completes the newest of the store's damaged checkpoints of which `readers` have the rest.
+// Verifies every digest, so that later checks of `store` by size are exact.
+absl::Status RepairCheckpoints(const LogStore& store, std::span<const LogReader> readers) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const CheckpointChoice choice,
+                            ChooseCheckpoint(store, {.check = PartCheck::kDigest}));
+  for (const DamagedCheckpoint& damaged : choice.damaged_checkpoints) {
+    spdlog::warn("checkpoint {} is damaged: {}", damaged.position, damaged.damage);
+    LOCKSTEP_RETURN_IF_ERROR(CheckClusterId(damaged.history.cluster_id(), readers));
+    // The log of a process restores a damaged record, if that is needed.
+    if (readers.empty() || !damaged.history.has_end()) continue;
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::string record,
+                              store.ReadObject(GetCheckpointKey(damaged.position)));
+    LOCKSTEP_ASSIGN_OR_RETURN(const internal::LogCheckpoint checkpoint, DecodeCheckpoint(record));
+    bool has_all_parts = true;
+    for (const PartReference& part : ListParts(checkpoint)) {
+      absl::Status status = store.CheckPart(part, PartCheck::kSize);
+      if (status.ok()) continue;
+      if (!IsDamage(status)) return status;
+      const absl::StatusOr<std::string> bytes = readers.front().ReadPart(part);
+      // A source that fails for now must not make the log shorter.
+      if (!bytes.ok() && !IsLostEverywhere(bytes.status())) return bytes.status();
+      has_all_parts &= bytes.ok();
+      if (bytes.ok()) LOCKSTEP_RETURN_IF_ERROR(store.PutObject(part.GetKey(), *bytes));
     }
+    if (has_all_parts) break;
+  }
+  return absl::OkStatus();
+}
+
+// The writer of the previous term may still add an entry or a checkpoint, which is no orphan.
+absl::Status MoveOrphans(const LogStore& store, const StoredLog& log) {
+  std::vector<std::string> keys;
+  LOCKSTEP_ASSIGN_OR_RETURN(const CheckpointChoice choice, ChooseCheckpoint(store, {}));
+  keys.reserve(choice.damaged_checkpoints.size());
+  for (const DamagedCheckpoint& damaged : choice.damaged_checkpoints) {
+    keys.push_back(GetCheckpointKey(damaged.position));
+  }
+  if (!log.damage.ok()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto positions,
+                              store.ListPositions(kEntryPrefix, log.fold.GetPosition()));
+    for (const uint64_t position : positions) keys.push_back(GetEntryKey(position));
+  }
+  for (const std::string& key : keys) {
+    LOCKSTEP_RETURN_IF_ERROR(SaveOrphan(store, key));
+    LOCKSTEP_RETURN_IF_ERROR(store.DeleteObject(key));
   }
   return absl::OkStatus();
 }
@@ -110,35 +163,32 @@ std::vector<uint64_t> ListEntryPositions(const internal::LogHistory& history, ui
   return positions;
 }
 
-absl::StatusOr<StoredLog> RepairLog(TaskScheduler& scheduler, const LogStore& store,
+absl::StatusOr<StoredLog> RepairLog(TaskScheduler& /*scheduler*/, const LogStore& store,
                                     std::span<const LogReader> readers,
                                     uint64_t& recovered_entry_count) {
+  LOCKSTEP_RETURN_IF_ERROR(RepairCheckpoints(store, readers));
   LOCKSTEP_ASSIGN_OR_RETURN(StoredLog log, store.LoadLog());
   for (const LogReader& reader : readers) {
+    LOCKSTEP_RETURN_IF_ERROR(CheckClusterId(log.fold.GetHistory().cluster_id(), {&reader, 1}));
     const internal::LogHistory& history = reader.GetHistory();
-    const std::string& cluster_id = log.fold.GetHistory().cluster_id();
-    if (!cluster_id.empty() && cluster_id != history.cluster_id()) {
-      return absl::FailedPreconditionError(
-          fmt::format("a process holds the log of cluster {}, and the store that of cluster {}; "
-                      "check --store and --cluster-name, or empty that process's data directory",
-                      history.cluster_id(), cluster_id));
-    }
     const uint64_t position = log.fold.GetPosition();
-    if (!ContainsPoint(history, log.fold.GetHistory().end())) continue;
-    LOCKSTEP_ASSIGN_OR_RETURN(const bool has_all_parts, HasAllParts(store, log));
-    if (!has_all_parts && reader.GetCheckpointPosition() >= log.GetCheckpointPosition()) {
-      LOCKSTEP_RETURN_IF_ERROR(store.CopyCheckpoint(reader).status());
-    } else if (history.end().position() == position) {
+    if (history.end().position() == position ||
+        !ContainsPoint(history, log.fold.GetHistory().end())) {
       continue;
     }
-    LOCKSTEP_RETURN_IF_ERROR(ExtendLog(scheduler, store, position, reader));
+    LOCKSTEP_RETURN_IF_ERROR(ExtendLog(store, position, reader));
     recovered_entry_count += ListEntryPositions(history, position).size();
     LOCKSTEP_ASSIGN_OR_RETURN(log, store.LoadLog());
   }
-  if (!log.damage.ok()) {
-    LOCKSTEP_RETURN_IF_ERROR(
-        MoveOrphans(store, log.fold.GetPosition(), log.GetCheckpointPosition()));
+  // gc has deleted what the checkpoint replaces, so nothing at all would remain.
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto checkpoints, store.ListPositions(kCheckpointPrefix));
+  if (log.fold.GetPosition() == 0 && !checkpoints.empty()) {
+    return absl::FailedPreconditionError(
+        fmt::format("{}, no process has a copy, and no older checkpoint or first entry remains; "
+                    "copy that object from a backup, and repeat the command",
+                    log.damage));
   }
+  LOCKSTEP_RETURN_IF_ERROR(MoveOrphans(store, log));
   return log;
 }
 

@@ -18,8 +18,9 @@ absl::StatusOr<std::vector<LogReader>> OpenSources(
 // Returns the positions of the entries after `position`.
 std::vector<uint64_t> ListEntryPositions(const internal::LogHistory& history, uint64_t position);
 
-// Extends the store's log by each of `readers` in turn that continues it, and moves the objects
-// beyond a remaining gap below kOrphanPrefix. Adds the new entries to `recovered_entry_count`.
+// Verifies and repairs the store's checkpoint, and extends its log by each of `readers` in turn
+// that continues it. Checkpoints that stay damaged, and entries beyond a gap, move below
+// kOrphanPrefix. Adds the new entries to `recovered_entry_count`.
 absl::StatusOr<StoredLog> RepairLog(TaskScheduler& scheduler, const LogStore& store,
                                     std::span<const LogReader> readers,
                                     uint64_t& recovered_entry_count);

@@ -1,13 +1,10 @@
 #include "change_log/storage/log_store.h"
 
 #include <algorithm>
-#include <map>
-#include <ranges>
-#include <set>
 
 #include "absl/strings/numbers.h"
 #include "change_log/history.h"
-#include "change_log/storage/entry_prefetcher.h"
+#include "common/digest.h"
 
 namespace lockstep::change_log {
 namespace {
@@ -17,6 +14,15 @@ constexpr std::string_view kFence = "a leader's term started here...\n";
 static_assert(kFence.size() == kEntryDigestBytes);
 
 }  // namespace
+
+std::optional<uint64_t> ParsePosition(std::string_view key, std::string_view prefix) {
+  uint64_t position = 0;
+  if (key.starts_with(prefix) &&
+      absl::SimpleAtoi(std::string(key.substr(prefix.size())), &position)) {
+    return position;
+  }
+  return std::nullopt;
+}
 
 absl::Status RemoveLogObject(store::Store& store, const std::string& key, bool starts_term) {
   return starts_term ? store.PutObject(key, kFence, store::PutMode::kReplace)
@@ -48,7 +54,7 @@ absl::StatusOr<std::string> LogStore::ReadObject(const std::string& key,
 absl::StatusOr<std::pair<std::string, uint64_t>> LogStore::ReadObjectRange(
     const std::string& key, store::ByteRange range) const {
   if (range.offset == 0) {
-    absl::StatusOr<std::string> whole = ReadObject(key, range.size_bytes);
+    absl::StatusOr<std::string> whole = ReadVerifiedObject(key, range.size_bytes);
     if (!absl::IsOutOfRange(whole.status())) {
       LOCKSTEP_RETURN_IF_ERROR(whole.status());
       const uint64_t size_bytes = whole->size();
@@ -80,54 +86,58 @@ absl::StatusOr<std::vector<store::ObjectInfo>> LogStore::ListObjects(
   return objects;
 }
 
-absl::StatusOr<std::vector<uint64_t>> LogStore::ListPositions(std::string_view prefix) const {
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto objects, ListObjects(prefix));
+absl::StatusOr<std::vector<uint64_t>> LogStore::ListPositions(std::string_view prefix,
+                                                              uint64_t position) const {
+  const std::string full_prefix = prefix_ + std::string(prefix);
+  const std::string start_key =
+      prefix_ + (prefix == kEntryPrefix ? GetEntryKey(position) : GetCheckpointKey(position));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto objects, store_.ListObjectsAfter(full_prefix, start_key));
   std::vector<uint64_t> positions;
   for (const store::ObjectInfo& object : objects) {
-    if (uint64_t position = 0; absl::SimpleAtoi(object.key.substr(prefix.size()), &position)) {
-      positions.push_back(position);
-    }
+    // A server that ignores the start key lists everything.
+    const uint64_t listed_position = ParsePosition(object.key, full_prefix).value_or(0);
+    if (listed_position > position) positions.push_back(listed_position);
   }
   return positions;
 }
 
-absl::StatusOr<StoredLog> LogStore::LoadLog() const {
-  StoredLog log;
-  const auto record_damage = [&](const std::string& key, const absl::Status& status) {
-    if (!absl::IsNotFound(status) && !absl::IsDataLoss(status)) return status;
-    log.damage = absl::DataLossError(
-        fmt::format("{}{} in store {} is {}", prefix_, key, store_.GetUri(),
-                    absl::IsNotFound(status) ? "missing" : fmt::format("corrupt: {}", status)));
-    return absl::OkStatus();
-  };
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto checkpoint_positions, ListPositions(kCheckpointPrefix));
-  for (const uint64_t position : std::views::reverse(checkpoint_positions)) {
-    const absl::StatusOr<std::string> bytes = ReadObject(GetCheckpointKey(position));
-    auto checkpoint = bytes.ok() ? DecodeCheckpoint(*bytes) : bytes.status();
-    if (checkpoint.ok()) {
-      log.checkpoint = *std::move(checkpoint);
-      break;
+absl::StatusOr<std::string> LogStore::ReadVerifiedObject(const std::string& key,
+                                                         uint64_t max_size_bytes) const {
+  absl::StatusOr<std::string> bytes = ReadObject(key, max_size_bytes);
+  if (key.starts_with(kEntryPrefix)) return bytes;
+  if (bytes.ok()) {
+    const bool is_intact = key.starts_with(kPartPrefix) ? key.ends_with(ComputeDigest(*bytes))
+                                                        : HasCheckpointDigest(*bytes);
+    const absl::MutexLock lock(&findings_->mutex);
+    if (is_intact) {
+      findings_->corrupt_keys.erase(key);
+    } else {
+      findings_->corrupt_keys.insert(key);
+      bytes = absl::DataLossError("it does not match its digest");
     }
-    LOCKSTEP_RETURN_IF_ERROR(record_damage(GetCheckpointKey(position), checkpoint.status()));
   }
-  log.fold = LogFold(log.checkpoint);
-  // A listing can cover days of entries, but only it shows those beyond a gap.
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto positions, ListPositions(kEntryPrefix));
-  const uint64_t last_position = positions.empty() ? 0 : positions.back();
-  const auto read_entry = [this](uint64_t position,
-                                 uint64_t max_size_bytes) -> absl::StatusOr<EntryPointer> {
-    LOCKSTEP_ASSIGN_OR_RETURN(std::string bytes, ReadObject(GetEntryKey(position), max_size_bytes));
-    return DecodeEntry(std::move(bytes));
-  };
-  EntryPrefetcher prefetcher(scheduler_, read_entry, last_position);
-  absl::Status status;
-  while (status.ok() && GetNextPosition(log.fold.GetHistory()) <= last_position) {
-    const auto entry = prefetcher.ReadEntry(GetNextPosition(log.fold.GetHistory()));
-    status = entry.ok() ? log.fold.ApplyEntry(**entry) : entry.status();
+  if (IsDamage(bytes.status())) findings_->has_new_damage = true;
+  return bytes;
+}
+
+absl::Status LogStore::CheckPart(const PartReference& part, PartCheck check) const {
+  const std::string key = part.GetKey();
+  {
+    // Another process may have repaired it.
+    const absl::MutexLock lock(&findings_->mutex);
+    if (findings_->corrupt_keys.contains(key)) check = PartCheck::kDigest;
   }
-  LOCKSTEP_RETURN_IF_ERROR(
-      record_damage(GetEntryKey(GetNextPosition(log.fold.GetHistory())), status));
-  return log;
+  if (check == PartCheck::kDigest) return ReadVerifiedObject(key, kMaxObjectBytes).status();
+  LOCKSTEP_ASSIGN_OR_RETURN(const store::ObjectInfo object, store_.GetObjectInfo(prefix_ + key));
+  if (object.size_bytes == part.blob.size_bytes()) return absl::OkStatus();
+  return absl::DataLossError(
+      fmt::format("it has {} bytes instead of {}", object.size_bytes, part.blob.size_bytes()));
+}
+
+absl::Status LogStore::DescribeDamage(const std::string& key, const absl::Status& status) const {
+  return absl::DataLossError(
+      fmt::format("{}{} in store {} is {}", prefix_, key, store_.GetUri(),
+                  absl::IsNotFound(status) ? "missing" : fmt::format("corrupt: {}", status)));
 }
 
 absl::StatusOr<std::string> LogStore::ReadEntryDigest(uint64_t position) const {
@@ -205,31 +215,15 @@ absl::Status LogStore::CheckEnd(const internal::LogHistory& history) const {
   const absl::StatusOr<bool> holds_end = HoldsEnd(history);
   if (!holds_end.ok()) return absl::UnavailableError(holds_end.status().message());
   if (*holds_end) return absl::OkStatus();
-  const auto checkpoints = ListPositions(kCheckpointPrefix);
-  if (!checkpoints.ok()) return absl::UnavailableError(checkpoints.status().message());
   const uint64_t position = history.end().position();
-  if (!checkpoints->empty() && checkpoints->back() > position) {
+  const auto later_checkpoints = ListPositions(kCheckpointPrefix, position);
+  if (!later_checkpoints.ok()) return absl::UnavailableError(later_checkpoints.status().message());
+  if (!later_checkpoints->empty()) {
     return absl::AbortedError(
         fmt::format("another leader has appended after log entry {}", position));
   }
   return absl::DataLossError(fmt::format("store {} has lost log entry {}; run `lockstep restore`",
                                          store_.GetUri(), position));
-}
-
-absl::StatusOr<internal::LogCheckpoint> LogStore::CopyCheckpoint(const LogReader& reader) const {
-  LOCKSTEP_ASSIGN_OR_RETURN(internal::LogCheckpoint checkpoint, reader.ReadCheckpoint());
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto objects, ListObjects(kPartPrefix));
-  std::map<std::string, uint64_t> sizes;
-  for (const store::ObjectInfo& object : objects) sizes[object.key] = object.size_bytes;
-  for (const PartReference& part : ListParts(checkpoint)) {
-    const auto stored = sizes.find(part.GetKey());
-    if (stored != sizes.end() && stored->second == part.blob.size_bytes()) continue;
-    LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes, reader.ReadPart(part));
-    LOCKSTEP_RETURN_IF_ERROR(PutObject(part.GetKey(), bytes));
-  }
-  LOCKSTEP_RETURN_IF_ERROR(
-      PutObject(GetCheckpointKey(reader.GetCheckpointPosition()), EncodeCheckpoint(checkpoint)));
-  return checkpoint;
 }
 
 absl::StatusOr<std::vector<ReplacedObject>> LogStore::ListReplacedObjects(

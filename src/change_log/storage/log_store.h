@@ -1,5 +1,9 @@
 #pragma once
 
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -8,9 +12,30 @@
 
 namespace lockstep::change_log {
 
-// The longest intact log in a store.
+// How the parts of a checkpoint are verified. kSize also rejects a part in which an earlier read of
+// the same LogStore has found a wrong digest.
+enum class PartCheck : uint8_t { kSize, kDigest };
+
+// Returns whether `status` says that an object is missing or corrupt, and not that a store failed.
+inline bool IsDamage(const absl::Status& status) {
+  return absl::IsNotFound(status) || absl::IsDataLoss(status);
+}
+
+// Returns the position in `key`, if that is an entry's or a checkpoint's below `prefix`.
+std::optional<uint64_t> ParsePosition(std::string_view key, std::string_view prefix);
+
+// A StoredLog without the state, for which no change is parsed.
+struct StoredHistory {
+  internal::LogHistory history;
+  uint64_t checkpoint_position = 0;
+  absl::Status damage;
+  // Of the missing or corrupt object that `damage` names.
+  std::string damaged_key;
+};
+
+// The longest intact log in a store: the result of ChooseCheckpoint, and the entries after it.
 struct StoredLog {
-  // The newest intact one, or empty.
+  // Empty if the log starts at its first entry.
   internal::LogCheckpoint checkpoint;
   LogFold fold;
   // DATA_LOSS if the store has later objects that do not continue this log.
@@ -36,14 +61,15 @@ class LogStore {
   LogStore(TaskScheduler& scheduler, store::Store& store, const std::string& cluster_name)
       : scheduler_(scheduler), store_(store), prefix_(GetClusterPrefix(cluster_name)) {}
 
+  TaskScheduler& GetScheduler() const { return scheduler_; }
   const std::string& GetPrefix() const { return prefix_; }
   absl::StatusOr<std::string> ReadObject(const std::string& key,
                                          uint64_t max_size_bytes = kMaxObjectBytes) const;
   // Returns the bytes of `range`, and the size of the whole object.
   absl::StatusOr<std::pair<std::string, uint64_t>> ReadObjectRange(const std::string& key,
                                                                    store::ByteRange range) const;
-  // The store must outlive the result.
-  ObjectSource MakeSource() const { return std::bind_front(&LogStore::ReadObject, *this); }
+  // The result also verifies the digests of parts and checkpoints. The store must outlive it.
+  ObjectSource MakeSource() const { return std::bind_front(&LogStore::ReadVerifiedObject, *this); }
   absl::Status PutObject(const std::string& key, std::string_view bytes,
                          store::PutMode mode = store::PutMode::kReplace) const;
   absl::Status DeleteObject(const std::string& key) const;
@@ -52,13 +78,31 @@ class LogStore {
   }
   // The keys of the result are relative to the cluster's prefix too.
   absl::StatusOr<std::vector<store::ObjectInfo>> ListObjects(std::string_view prefix) const;
-  // Returns the positions below kEntryPrefix or kCheckpointPrefix, ascending.
-  absl::StatusOr<std::vector<uint64_t>> ListPositions(std::string_view prefix) const;
+  // Returns the positions above `position` below kEntryPrefix or kCheckpointPrefix, ascending.
+  absl::StatusOr<std::vector<uint64_t>> ListPositions(std::string_view prefix,
+                                                      uint64_t position = 0) const;
+
+  // Fails with NOT_FOUND or DATA_LOSS if the part is damaged.
+  absl::Status CheckPart(const PartReference& part, PartCheck check) const;
+  // Returns whether, since the last call, a source of this store has been asked for a part or a
+  // checkpoint that was missing or corrupt.
+  bool TakeDamageSignal() const { return findings_->has_new_damage.exchange(false); }
+  // Returns the DATA_LOSS for `key`, whose read has failed with `status`.
+  absl::Status DescribeDamage(const std::string& key, const absl::Status& status) const;
 
   absl::StatusOr<StoredLog> LoadLog() const;
+  absl::StatusOr<StoredHistory> LoadHistory() const;
   LogReader MakeReader(const StoredLog& log) const {
     return {scheduler_, {MakeSource()}, log.fold.GetHistory(), log.GetCheckpointPosition()};
   }
+  LogReader MakeReader(const StoredHistory& log) const {
+    return {scheduler_, {MakeSource()}, log.history, log.checkpoint_position};
+  }
+  absl::StatusOr<EntryPointer> ReadEntry(uint64_t position,
+                                         uint64_t max_size_bytes = kMaxObjectBytes) const;
+  // Visits the entries after `history`, and advances that. Fails with DATA_LOSS at a
+  // gap or a corrupt entry.
+  absl::Status ReadLaterEntries(internal::LogHistory& history, const EntryVisitor& visitor) const;
 
   // Returns whether the store still has the last entry of `history`. gc deletes in ascending order,
   // so it had then freed no later key before this call.
@@ -77,13 +121,20 @@ class LogStore {
   // HoldsEnd, with the two final errors of AppendEntry in place of false.
   absl::Status CheckEnd(const internal::LogHistory& history) const;
 
-  // Stores the reader's checkpoint with those of its parts that are missing, and returns it.
-  absl::StatusOr<internal::LogCheckpoint> CopyCheckpoint(const LogReader& reader) const;
   // Returns the objects that `checkpoint` replaces, in the order in which to remove them.
   absl::StatusOr<std::vector<ReplacedObject>> ListReplacedObjects(
       const internal::LogCheckpoint& checkpoint) const;
 
  private:
+  // What reads have shown. Copies of a LogStore share it.
+  struct Findings {
+    std::atomic<bool> has_new_damage = false;
+    absl::Mutex mutex;
+    std::set<std::string> corrupt_keys ABSL_GUARDED_BY(mutex);
+  };
+
+  absl::StatusOr<std::string> ReadVerifiedObject(const std::string& key,
+                                                 uint64_t max_size_bytes) const;
   // Returns the first bytes of the entry or the fence at `position`.
   absl::StatusOr<std::string> ReadEntryDigest(uint64_t position) const;
   absl::Status PutEntry(const Entry& entry) const;
@@ -91,6 +142,7 @@ class LogStore {
   TaskScheduler& scheduler_;
   store::Store& store_;
   const std::string prefix_;
+  const std::shared_ptr<Findings> findings_ = std::make_shared<Findings>();
 };
 
 }  // namespace lockstep::change_log

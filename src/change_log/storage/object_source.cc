@@ -33,4 +33,17 @@ ObjectSource MakeObjectSource(std::shared_ptr<LogSource> source, std::stop_token
   };
 }
 
+ObjectSource MakeAnyObjectSource(SourceLister list_sources, std::stop_token stop_token) {
+  return [list_sources = std::move(list_sources), stop_token = std::move(stop_token)](
+             const std::string& key, uint64_t max_size_bytes) {
+    absl::StatusOr<std::string> bytes = absl::NotFoundError("no node has it");
+    if (list_sources == nullptr) return bytes;
+    for (const std::shared_ptr<LogSource>& source : list_sources()) {
+      bytes = MakeObjectSource(source, stop_token)(key, max_size_bytes);
+      if (bytes.ok() || absl::IsOutOfRange(bytes.status())) break;
+    }
+    return bytes;
+  };
+}
+
 }  // namespace lockstep::change_log

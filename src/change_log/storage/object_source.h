@@ -5,6 +5,7 @@
 #include <memory>
 #include <stop_token>
 #include <string>
+#include <vector>
 
 #include "change_log/log_source.h"
 
@@ -23,5 +24,9 @@ using ObjectSource =
 absl::Status MakeObjectSizeError(const std::string& key, uint64_t max_size_bytes);
 
 ObjectSource MakeObjectSource(std::shared_ptr<LogSource> source, std::stop_token stop_token = {});
+
+using SourceLister = std::function<std::vector<std::shared_ptr<LogSource>>()>;
+// Asks each of the current sources until one has the object. `list_sources` may be null.
+ObjectSource MakeAnyObjectSource(SourceLister list_sources, std::stop_token stop_token = {});
 
 }  // namespace lockstep::change_log

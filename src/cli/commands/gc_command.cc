@@ -24,8 +24,8 @@ constexpr std::string_view kClusterErrorContext =
     "cannot ask the cluster which versions are in use";
 
 // The log has every table with a command, so it shows what a cluster uses even if that is stopped.
-absl::Status AddStoredReferences(store::Store& store, const std::string& cluster_name,
-                                 builder::ClusterReferences& references) {
+absl::StatusOr<v1::ListReferencesResponse> ReadStoredReferences(store::Store& store,
+                                                                const std::string& cluster_name) {
   const absl::StatusOr<internal::LogState> state = change_log::ReadLogState(store, cluster_name);
   LOCKSTEP_RETURN_IF_ERROR(
       AddContext(state.status(), fmt::format("the log of cluster \"{}\"", cluster_name)));
@@ -34,11 +34,7 @@ absl::Status AddStoredReferences(store::Store& store, const std::string& cluster
     return absl::DataLossError(
         fmt::format("the routing table of cluster \"{}\" does not parse", cluster_name));
   }
-  const v1::ListReferencesResponse stored = controller::ListStoreReferences(table);
-  references.blob_digests.insert(stored.blob_digests().begin(), stored.blob_digests().end());
-  for (const auto* names : {&stored.versions(), &stored.validating_versions()})
-    references.validating_versions.insert(names->begin(), names->end());
-  return absl::OkStatus();
+  return controller::ListStoreReferences(table);
 }
 
 absl::StatusOr<std::vector<std::string>> ListOtherClusters(store::Store& store,
@@ -50,20 +46,21 @@ absl::StatusOr<std::vector<std::string>> ListOtherClusters(store::Store& store,
   return names;
 }
 
-absl::StatusOr<builder::ClusterReferences> GetReferences(client::AdminClient& admin,
-                                                         store::Store& store, const GcFlags& flags,
-                                                         const std::string& cluster_name,
-                                                         const std::string& lock_key) {
-  const absl::StatusOr<v1::ListReferencesResponse> response = admin.ListReferences(lock_key);
-  LOCKSTEP_RETURN_IF_ERROR(AddContext(response.status(), kClusterErrorContext));
+absl::StatusOr<builder::ClusterReferences> AddOtherClusters(const v1::ListReferencesResponse& own,
+                                                            store::Store& store,
+                                                            const GcFlags& flags,
+                                                            const std::string& cluster_name) {
   builder::ClusterReferences references{
-      .versions = {response->versions().begin(), response->versions().end()},
-      .blob_digests = {response->blob_digests().begin(), response->blob_digests().end()},
-      .validating_versions = {response->validating_versions().begin(),
-                              response->validating_versions().end()}};
+      .versions = {own.versions().begin(), own.versions().end()},
+      .blob_digests = {own.blob_digests().begin(), own.blob_digests().end()},
+      .validating_versions = {own.validating_versions().begin(), own.validating_versions().end()}};
   LOCKSTEP_ASSIGN_OR_RETURN(const auto names, ListOtherClusters(store, flags, cluster_name));
-  for (const std::string& name : names)
-    LOCKSTEP_RETURN_IF_ERROR(AddStoredReferences(store, name, references));
+  for (const std::string& name : names) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto other, ReadStoredReferences(store, name));
+    references.blob_digests.insert(other.blob_digests().begin(), other.blob_digests().end());
+    for (const auto* versions : {&other.versions(), &other.validating_versions()})
+      references.validating_versions.insert(versions->begin(), versions->end());
+  }
   return references;
 }
 
@@ -73,16 +70,51 @@ std::string FormatTotalSize(std::span<const store::ObjectInfo> objects) {
   return FormatSize(size_bytes);
 }
 
+// Deletes replaced objects of the log, which needs neither the lock nor an entry of the log.
+absl::Status FreeLogSpace(store::Store& store, const GcFlags& flags,
+                          const std::string& cluster_name,
+                          std::chrono::system_clock::time_point now) {
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const auto objects,
+      builder::CollectLogGarbage(store, cluster_name, now - flags.options.min_age,
+                                 flags.options.dry_run, GetShutdownToken()));
+  if (!flags.options.dry_run) {
+    fmt::print("the store may be full; deleted {} objects of the log ({}) first\n", objects.size(),
+               FormatTotalSize(objects));
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<builder::CollectionResult> CollectVersions(client::AdminClient& admin,
                                                           store::Store& unlocked_store,
                                                           const GcFlags& flags,
                                                           const std::string& cluster_name) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto store,
-                            store::LockStore(unlocked_store, store::LockRole::kCollector,
-                                             store::kDefaultLockTimeout, GetShutdownToken()));
+  const auto lock_store = [&] {
+    return store::LockStore(unlocked_store, store::LockRole::kCollector, store::kDefaultLockTimeout,
+                            GetShutdownToken());
+  };
+  auto locked = lock_store();
+  if (absl::IsResourceExhausted(locked.status())) {
+    LOCKSTEP_RETURN_IF_ERROR(
+        FreeLogSpace(unlocked_store, flags, cluster_name, std::chrono::system_clock::now()));
+    locked = lock_store();
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto store, std::move(locked));
+  // The leader answers after an append, which fails with ABORTED while the store is full. The plan
+  // may then come from the log: no version loses a blob unless the leader answers the second call,
+  // after the version's name has been deleted.
+  bool is_first_call = true;
   // The unlocked store still answers after a signal.
-  const auto get_references = [&] {
-    return GetReferences(admin, unlocked_store, flags, cluster_name, store->GetLockKey());
+  const auto get_references = [&]() -> absl::StatusOr<builder::ClusterReferences> {
+    absl::StatusOr<v1::ListReferencesResponse> own = admin.ListReferences(store->GetLockKey());
+    if (std::exchange(is_first_call, false) && absl::IsAborted(own.status())) {
+      LOCKSTEP_RETURN_IF_ERROR(
+          FreeLogSpace(unlocked_store, flags, cluster_name, store->GetLockTime()));
+      own = admin.ListReferences(store->GetLockKey());
+      if (absl::IsAborted(own.status())) own = ReadStoredReferences(unlocked_store, cluster_name);
+    }
+    LOCKSTEP_RETURN_IF_ERROR(AddContext(own.status(), kClusterErrorContext));
+    return AddOtherClusters(*own, unlocked_store, flags, cluster_name);
   };
   LOCKSTEP_ASSIGN_OR_RETURN(builder::CollectionResult result,
                             builder::CollectGarbage(*store, get_references, flags.options));

@@ -53,6 +53,8 @@ struct Snapshot {
   absl::Status log_health;
   // As LogWriter::GetMemoryRefusal. Only status reports have it.
   absl::Status memory_refusal;
+  // As LogWriter::GetCheckpointDamage. Only status reports have it.
+  absl::Status checkpoint_damage;
 };
 
 // Returns `reports` with those of another cluster's processes set aside, and without the node

@@ -54,6 +54,16 @@ void CopyPlacement(const internal::RoutingTable& source, internal::RoutingTable&
   *table.mutable_nodes() = std::move(nodes);
 }
 
+void SetTableNumber(uint64_t number, internal::RoutingTable& table) {
+  // Routers confirm by number, and other tables may have had the number of this one.
+  internal::ControllerState& state = *table.mutable_controller();
+  if (state.abort_table_number() == table.number()) state.set_abort_table_number(number);
+  for (internal::RetiredVersion& version : *table.mutable_retired_versions()) {
+    if (version.table_number() == table.number()) version.set_table_number(number);
+  }
+  table.set_number(number);
+}
+
 }  // namespace
 
 absl::StatusOr<LoggedTable> ParseLoggedTable(const internal::LogState& log) {
@@ -74,6 +84,17 @@ absl::StatusOr<LoggedTable> ParseLoggedTable(const internal::LogState& log) {
 bool IncludesLoggedTable(const internal::RoutingTable& table, const LoggedTable& logged) {
   return table.cluster_id() == logged.table.cluster_id() &&
          HasLogPoint(table, logged.table.log_point());
+}
+
+std::optional<internal::RoutingTable> MakeDelayedTable(const LoggedTable& logged,
+                                                       const internal::RoutingTable& current) {
+  if (!HasLogPoint(current, logged.base_point) || current.number() < logged.table.base_number()) {
+    return std::nullopt;
+  }
+  internal::RoutingTable table = logged.table;
+  if (MayHaveLaterPlacement(current, logged)) CopyPlacement(current, table);
+  SetTableNumber(std::max(table.number(), current.number() + 1), table);
+  return table;
 }
 
 internal::RoutingTable MakeRefillTable(const LoggedTable& logged,
@@ -106,14 +127,8 @@ void RenumberTable(uint64_t highest_number, internal::RoutingTable& table) {
   const uint64_t number =
       std::max({highest_number, table.number(), table.epoch() * kTableNumbersPerEpoch}) +
       kRefillNumberGap;
-  // Routers confirm by number, and other tables may have had the number of this one.
-  internal::ControllerState& state = *table.mutable_controller();
-  if (state.abort_table_number() == table.number()) state.set_abort_table_number(number);
-  for (internal::RetiredVersion& version : *table.mutable_retired_versions()) {
-    if (version.table_number() == table.number()) version.set_table_number(number);
-  }
-  state.set_adoption_table_number(number);
-  table.set_number(number);
+  SetTableNumber(number, table);
+  table.mutable_controller()->set_adoption_table_number(number);
   table.clear_conflicting_cluster_id();
   // Such a node may have started again since, and takedowns must then wait for it.
   for (internal::NodeEntry& node : *table.mutable_nodes()) node.set_has_stopped(false);

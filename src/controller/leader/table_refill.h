@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 
 #include "cluster/table.h"
@@ -26,6 +27,12 @@ absl::StatusOr<LoggedTable> ParseLoggedTable(const internal::LogState& log);
 
 // Returns whether `table` is `logged`, or differs from it only by later placement changes.
 bool IncludesLoggedTable(const internal::RoutingTable& table, const LoggedTable& logged);
+
+// Returns the successor of `current`, which is in an intact etcd, after the leader's own append of
+// `logged` has ended late. Returns nothing if `logged` was not computed from `current` or from one
+// of its predecessors.
+std::optional<internal::RoutingTable> MakeDelayedTable(const LoggedTable& logged,
+                                                       const internal::RoutingTable& current);
 
 // Returns the table that has the commands of `logged` and the newest placement among `copies`, with
 // a number above `highest_number` and those of `copies`.

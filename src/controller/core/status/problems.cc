@@ -174,6 +174,13 @@ void AddLogProblems(const Snapshot& snapshot, const Progress& progress, v1::Clus
     AddProblem(status, "restore_needed", Severity::kCritical,
                std::string(snapshot.log_health.message()));
   }
+  if (!snapshot.checkpoint_damage.ok()) {
+    AddProblem(
+        status, "log_damaged", Severity::kCritical,
+        fmt::format("the store's checkpoint of the change log is damaged: {}; if this lasts, "
+                    "run `lockstep restore`",
+                    snapshot.checkpoint_damage));
+  }
   std::set<std::string> diverged_names;
   const auto add_diverged_names = [&](const auto& reports) {
     for (const auto& [name, report] : reports) {

@@ -1,0 +1,79 @@
+// The methods of LogStore that read a whole log.
+
+#include "change_log/history.h"
+#include "change_log/storage/entry_prefetcher.h"
+#include "change_log/storage/log_store.h"
+#include "change_log/storage/stored_checkpoints.h"
+
+namespace lockstep::change_log {
+namespace {
+
+// Visits the entries after the chosen checkpoint.
+absl::StatusOr<StoredHistory> ReadAfterCheckpoint(const LogStore& store,
+                                                  const CheckpointChoice& choice,
+                                                  const EntryVisitor& visitor) {
+  StoredHistory log = {.history = choice.checkpoint.state().history(),
+                       .checkpoint_position = choice.GetPosition()};
+  internal::LogHistory& history = log.history;
+  log.damage = store.ReadLaterEntries(history, visitor);
+  if (absl::IsDataLoss(log.damage)) {
+    log.damaged_key = GetEntryKey(GetNextPosition(history));
+  } else {
+    LOCKSTEP_RETURN_IF_ERROR(log.damage);
+  }
+  // A damaged checkpoint is harmless if the log has the entries that it replaces.
+  for (const DamagedCheckpoint& damaged : choice.damaged_checkpoints) {
+    if (damaged.position > history.end().position() ||
+        !ContainsPoint(history, damaged.history.end())) {
+      log.damage = damaged.damage;
+      log.damaged_key = damaged.damaged_key;
+      break;
+    }
+  }
+  return log;
+}
+
+}  // namespace
+
+absl::StatusOr<StoredLog> LogStore::LoadLog() const {
+  LOCKSTEP_ASSIGN_OR_RETURN(CheckpointChoice choice, ChooseCheckpoint(*this, {}));
+  StoredLog log;
+  log.fold = LogFold(choice.checkpoint);
+  const auto apply_entry = [&](const EntryPointer& entry) { return log.fold.ApplyEntry(*entry); };
+  LOCKSTEP_ASSIGN_OR_RETURN(const StoredHistory read,
+                            ReadAfterCheckpoint(*this, choice, apply_entry));
+  log.damage = read.damage;
+  log.checkpoint = std::move(choice.checkpoint);
+  return log;
+}
+
+absl::StatusOr<StoredHistory> LogStore::LoadHistory() const {
+  LOCKSTEP_ASSIGN_OR_RETURN(const CheckpointChoice choice, ChooseCheckpoint(*this, {}));
+  return ReadAfterCheckpoint(*this, choice, [](const EntryPointer&) { return absl::OkStatus(); });
+}
+
+absl::StatusOr<EntryPointer> LogStore::ReadEntry(uint64_t position, uint64_t max_size_bytes) const {
+  LOCKSTEP_ASSIGN_OR_RETURN(std::string bytes, ReadObject(GetEntryKey(position), max_size_bytes));
+  return DecodeEntry(std::move(bytes));
+}
+
+absl::Status LogStore::ReadLaterEntries(internal::LogHistory& history,
+                                        const EntryVisitor& visitor) const {
+  // Only a listing shows the entries beyond a gap.
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto positions,
+                            ListPositions(kEntryPrefix, history.end().position()));
+  const uint64_t last_position = positions.empty() ? 0 : positions.back();
+  EntryPrefetcher prefetcher(scheduler_, std::bind_front(&LogStore::ReadEntry, this),
+                             last_position);
+  while (GetNextPosition(history) <= last_position) {
+    const uint64_t position = GetNextPosition(history);
+    const absl::StatusOr<EntryPointer> entry = prefetcher.ReadEntry(position);
+    const absl::Status status = entry.ok() ? AdvanceHistory(**entry, history) : entry.status();
+    if (IsDamage(status)) return DescribeDamage(GetEntryKey(position), status);
+    LOCKSTEP_RETURN_IF_ERROR(status);
+    LOCKSTEP_RETURN_IF_ERROR(visitor(*entry));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace lockstep::change_log
