@@ -61,6 +61,12 @@ struct LogModel {
   }
 };
 
+absl::Status RunRestore(TestLog& log, const std::vector<std::shared_ptr<LogSource>>& sources) {
+  RestoreResult result;
+  const auto find_export = [](const internal::LogState&) { return 0; };
+  return RestoreLog(log.MakeOptions(), sources, find_export, result);
+}
+
 void CollectAnyGarbage(TestLog& log) {
   const auto garbage =
       ListLogGarbage(log.store, "shop/1", std::chrono::system_clock::time_point::max());
@@ -100,7 +106,7 @@ TEST_P(BackupPropertyTest, ObjectsCopiedInAnyOrderRestoreToAPrefix) {
   }
   // Without a gap, a cluster starts without a restore.
   if (!LogWriter::Open(backup.MakeOptions()).ok() || random() % 2 == 0) {
-    ASSERT_OK(RestoreLog(backup.MakeOptions(), {}));
+    ASSERT_OK(RunRestore(backup, {}));
   }
   const uint64_t end_position = ReadLogState(backup.store, "shop/1")->history().end().position();
   ASSERT_GE(end_position, acknowledged_position);
@@ -230,7 +236,7 @@ TEST_F(DamagedLogTest, RestoreRepairsAPartOrARecordFromANode) {
   const std::vector<std::shared_ptr<LogSource>> sources = {StartNodeWithCopy().follower};
   for (const std::string& key : {part_key_, GetCheckpointKey(checkpoint_position_)}) {
     CorruptObject(log_.store, key);
-    ASSERT_OK(RestoreLog(log_.MakeOptions(), sources));
+    ASSERT_OK(RunRestore(log_, sources));
     EXPECT_TRUE(IsNewestCheckpointIntact()) << key;
   }
 }
@@ -244,7 +250,7 @@ TEST_F(DamagedLogTest, PartWithoutACopyIsReportedAndNothingIsRemoved) {
     ASSERT_TRUE(WaitUntil([&] { return !writer->GetCheckpointDamage().ok(); }));
     EXPECT_THAT(writer->GetCheckpointDamage(), HasError(StatusCode::kDataLoss, part_key_));
   }
-  EXPECT_THAT(RestoreLog(log_.MakeOptions(), {}),
+  EXPECT_THAT(RunRestore(log_, {}),
               HasError(StatusCode::kFailedPrecondition, part_key_));
   // A second inversion undoes the first.
   CorruptObject(log_.store, part_key_);
