@@ -1,6 +1,9 @@
 """The chart renders, and passes only what the program reads. See also tests/kubernetes."""
 
+import json
+import os
 import re
+import resource
 import subprocess
 
 import pytest
@@ -77,3 +80,29 @@ def test_incomplete_values_are_refused(value, message):
     result = run_helm(*REQUIRED_VALUES, value)
     assert result.returncode != 0
     assert message in result.stderr
+
+
+def test_each_workload_has_a_disruption_budget():
+    for values in [[], INGEST_VALUES]:
+        objects = render_objects(*values)
+        workload_names = {name for kind, name in objects if kind in ("Deployment", "StatefulSet")}
+        assert {name for kind, name in objects if kind == "PodDisruptionBudget"} == workload_names
+
+
+def test_hook_reads_a_large_status_without_writing_a_file(tmp_path):
+    """The hook's file system is read-only, which a file size limit of 0 stands for."""
+    nodes = [{"name": f"server-{index}", "replicas": [0] * 10_000} for index in range(4)]
+    (tmp_path / "status.json").write_text(json.dumps({"nodes": nodes}))
+    (tmp_path / "lockstep").write_text(
+        '#!/bin/sh\nif [ "$1" = status ]; then cat status.json; else echo "$@"; fi\n'
+    )
+    (tmp_path / "lockstep").chmod(0o755)
+    variables = {"SERVER_PREFIX": "server-", "SERVER_COUNT": "3"}
+    output = subprocess.check_output(
+        ["bash", CHART / "files/scale-down.sh", "remove"],
+        cwd=tmp_path,
+        env=variables | {"PATH": f"{tmp_path}:{os.environ['PATH']}"},
+        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0)),
+        text=True,
+    )
+    assert output == "remove-node server-3\n"

@@ -128,7 +128,13 @@ def test_keys_and_token_come_from_one_file(mock_s3, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("source", "code"), [("web identity", "InvalidIdentityToken"), ("container", "NotReady")]
+    ("source", "code"),
+    [
+        ("web identity", "InvalidIdentityToken"),
+        ("web identity", "ThrottlingException"),
+        ("web identity", "RequestLimitExceeded"),
+        ("container", "NotReady"),
+    ],
 )
 def test_build_outlasts_a_temporary_error_of_the_issuer(mock_s3, issuer, source, code):
     body = f"<ErrorResponse><Error><Code>{code}</Code></Error></ErrorResponse>"

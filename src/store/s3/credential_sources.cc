@@ -43,7 +43,8 @@ absl::Status MakeHttpError(long http_status, const std::string& body) {
   const pugi::xml_node error = document.first_element_by_path("ErrorResponse/Error");
   const std::string_view code = error.child_value("Code");
   // STS answers InvalidIdentityToken while it cannot fetch the provider's keys.
-  const bool is_transient = http_status >= 500 || http_status == 429 || code == "Throttling" ||
+  const bool is_transient = http_status >= 500 || http_status == 429 ||
+                            code.starts_with("Throttling") || code == "RequestLimitExceeded" ||
                             code == "IDPCommunicationError" || code == "InvalidIdentityToken";
   return {is_transient ? absl::StatusCode::kUnavailable : absl::StatusCode::kPermissionDenied,
           fmt::format("HTTP {} {}: {}", http_status, code, error.child_value("Message"))};

@@ -1,4 +1,6 @@
-{{- range list "server" "controller" "etcd" }}
+{{- $components := list "server" "controller" "etcd" }}
+{{- if .Values.ingest.count }}{{ $components = append $components "ingest" }}{{ end }}
+{{- range $components }}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
