@@ -52,6 +52,11 @@ absl::StatusOr<v1::WriteResponse> AppendWrite(Leader& leader, DiagnosticClient& 
   // For writes, ABORTED means that parts are lost.
   if (absl::IsAborted(writer.status())) return absl::UnavailableError(writer.status().message());
   LOCKSTEP_RETURN_IF_ERROR(writer.status());
+  // Until then, a running process may hold the write's position, and the previous leader may still
+  // store a write of the producer.
+  if (const auto state = leader.GetState(); !state.ok() || !(*state)->has_all_commands) {
+    return absl::UnimplementedError("the leader is comparing the change log with the processes");
+  }
   absl::StatusOr<v1::WriteResponse> response = (*writer)->AppendWrite(request);
   if (!response.ok()) {
     const bool has_term_ended = response.status().code() == (*writer)->GetHealth().code();

@@ -29,9 +29,33 @@ constexpr Duration kMaxOpenStall = 8s;
 constexpr Duration kCommandTimeout = 10s;
 // Longer than the interval at which the leader retries the store.
 constexpr Duration kStoreReturnTimeout = 3s;
+// How long a term waits for a process that keeps its lease, and neither answers nor reports.
+constexpr Duration kSilentProcessTimeout = 10s;
 constexpr Duration kTermPollInterval = 20ms;
 // Between the tables that are appended only because nodes have joined.
 constexpr Duration kNodeLogInterval = 5s;
+
+// Returns whether the processes have had the chance to show a loss in the store: one of them at
+// least, and each that holds a lease. A backup of etcd has reports too, so only a new one counts.
+bool HasHeardFromProcesses(const LogTerm& log_term, const decltype(Reports::nodes)& first_reports,
+                           const Snapshot& snapshot, TimePoint start_time) {
+  const auto has_report = [](const auto& reports, const auto& entry) {
+    const auto found = reports.find(entry.first);
+    return found != reports.end() && found->second == entry.second;
+  };
+  const auto has_any_report = [&](const auto& reports, const auto& entries) {
+    return std::ranges::any_of(entries,
+                               [&](const auto& entry) { return has_report(reports, entry); });
+  };
+  if (snapshot.now < start_time + kSilentProcessTimeout &&
+      (has_any_report(snapshot.reports.nodes, log_term.unconfirmed_reports.nodes) ||
+       has_any_report(snapshot.reports.routers, log_term.unconfirmed_reports.routers))) {
+    return false;
+  }
+  return log_term.has_reached_process ||
+         std::ranges::any_of(snapshot.reports.nodes,
+                             [&](const auto& entry) { return !has_report(first_reports, entry); });
+}
 
 // etcd serves its watchers in no particular order, and an activation waits only for the routers. In
 // a large cluster the nodes therefore get it with the next table, which follows the confirmation.
@@ -439,15 +463,10 @@ bool Leader::AppendTable(const Step& step, internal::LogCommands commands,
 bool Leader::ShouldLogPlacement(const Step& step) const {
   const internal::RoutingTable& logged_table = term_->logged->table;
   if (logged_table.number() == 0) return false;
-  // The first entry of a term excludes earlier writers. It would fork a restored log, so it waits
-  // for a process that could have shown the loss. A backup of etcd has reports too.
+  // The first entry of a term excludes earlier writers. It would fork a restored log.
   if (!log_.HasAppended()) {
-    const auto& first_reports = term_->first_reports;
-    return step.log_term->has_reached_process ||
-           std::ranges::any_of(step.snapshot.reports.nodes, [&](const auto& entry) {
-             const auto first = first_reports.find(entry.first);
-             return first == first_reports.end() || first->second != entry.second;
-           });
+    return HasHeardFromProcesses(*step.log_term, term_->first_reports, step.snapshot,
+                                 term_->start_time);
   }
   // After a loss of etcd, the log's table tells the leader whom to ask, and takedowns whom to
   // await.
@@ -476,9 +495,12 @@ absl::Status Leader::FinishStep(Step step, Decision decision) {
     UpdateWriteSchema(step);
     step.snapshot.log = step.log_term->writer->GetState();
   }
+  const bool has_all_commands =
+      has_writer && log_.HasAppended() &&
+      HasHeardFromProcesses(*step.log_term, term_->first_reports, step.snapshot, term_->start_time);
   PublishState(std::make_shared<LeaderState>(term_->id, std::move(step.snapshot),
                                              std::move(decision.progress), has_writer,
-                                             has_writer && log_.HasAppended()));
+                                             has_all_commands));
   for (const std::string& router : decision.expired_routers) {
     spdlog::warn("router {} has not confirmed the epoch; revoking its lease", router);
     GetCounter("lockstep_controller_revoked_leases_total", "Router leases revoked.").Increment();

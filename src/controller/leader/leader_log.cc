@@ -69,6 +69,17 @@ void ReportOmissions(std::span<const std::string> omissions,
   response.add_omissions(fmt::format("{} more; {}", omissions.size() - listed.size(), location));
 }
 
+Reports SelectUnansweredReports(const Reports& reports, const Survey& survey) {
+  Reports selected;
+  for (const auto& [address, process] : survey.processes) {
+    if (!process.has_timed_out) continue;
+    const std::string& name = process.name;
+    if (reports.nodes.contains(name)) selected.nodes[name] = reports.nodes.at(name);
+    if (reports.routers.contains(name)) selected.routers[name] = reports.routers.at(name);
+  }
+  return selected;
+}
+
 // The processes hold the placement that etcd has lost.
 bool AwaitsProcessTables(const Survey& survey, const LoggedTable& logged) {
   const auto is_current = [&](const cluster::TablePointer& table) {
@@ -234,6 +245,7 @@ absl::Status LeaderLog::OpenLog(TimePoint start_time, LogTerm& term) {
   term.tables = survey.tables;
   term.has_reached_process = std::ranges::any_of(
       survey.processes, [](const auto& entry) { return entry.second.source != nullptr; });
+  term.unconfirmed_reports = SelectUnansweredReports(view.reports, survey);
   // A deposed leader may have appended what the processes hold since the first reading.
   const auto proves_loss = [&](const Holding& holding) {
     return ProvesLoss(holding, *term.opened_state, logged.table.number());

@@ -35,6 +35,8 @@ struct LogTerm {
   std::vector<cluster::TablePointer> tables;
   uint64_t highest_table_number = 0;
   bool has_reached_process = false;
+  // Those of the processes that held a lease, and did not answer the survey in time.
+  Reports unconfirmed_reports;
 };
 using LogTermPointer = std::shared_ptr<const LogTerm>;
 

@@ -68,6 +68,7 @@ void QueryProcesses(const Addresses& addresses, const std::set<std::string>& tab
     }
     const absl::MutexLock lock(&mutex);
     SurveyedProcess& process = survey.processes[address] = {.name = name};
+    process.has_timed_out = !response.ok() && timeout.stop_requested();
     if (response.ok()) {
       process.source = source;
       process.is_leader = response->is_leader();

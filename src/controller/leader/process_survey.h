@@ -46,6 +46,8 @@ struct SurveyedProcess {
   std::shared_ptr<change_log::LogSource> source;
   Holding holding;
   bool is_leader = false;
+  // It neither answered nor refused the connection, so it may be running.
+  bool has_timed_out = false;
 };
 
 struct Survey {
