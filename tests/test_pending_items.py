@@ -113,3 +113,32 @@ def test_first_export_of_a_space_keeps_items_whose_changes_a_checkpoint_has_merg
     check_version(model, cluster, "b1")
     model.write_changes(cluster, make_add_vector(5000, 10**6, SPACE))
     check_version(model, cluster, "b1")
+
+
+@pytest.mark.parametrize("has_string_ids", [False, True])
+def test_update_of_an_absent_item_does_not_change_the_row_of_a_later_export(
+    store, start_cluster, has_string_ids
+):
+    model = make_item_model(has_string_ids=has_string_ids)
+    prefix = "SKU-" if has_string_ids else ""
+    new, relisted, existing, unwritten = (f"{prefix}{n}" for n in (5000, 7, 8, 5001))
+    model.build_export(store, "v1", SPACE)
+    cluster = start_cluster(nodes=1, replicas=1)
+    roll_out(cluster, "v1")
+    model.write_changes(cluster, make_delete(relisted))
+    export = model.copy()
+    # Only the export has this item, so its update applies there.
+    exported_items = {unwritten: model.items[existing]}
+    updates = [make_update(name, add_tags=["sale"]) for name in (new, relisted, existing)]
+    creations = [
+        make_update(name, 10**6 + n, [SPACE], price=2.5, create_if_absent=True)
+        for n, name in enumerate([new, relisted, existing])
+    ]
+    model.write_changes(cluster, *updates, creations[0])
+    model.items |= exported_items
+    model.write_changes(cluster, *creations[1:], make_update(unwritten, add_tags=["sale"]))
+    export.items |= exported_items | {name: model.items[name] for name in (new, relisted)}
+    model.write_changes(cluster, make_update(new, price=3.5))
+    export.build_export(store, "v2", SPACE)
+    roll_out(cluster, "v2")
+    model.check_cluster(cluster, "v2", SPACE)

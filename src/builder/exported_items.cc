@@ -114,4 +114,19 @@ absl::StatusOr<std::map<std::string, v1::PutItem>> ReadExportedFields(
   return puts;
 }
 
+absl::StatusOr<internal::PendingItems> ReadPendingItems(store::Store& store,
+                                                        const internal::Manifest& manifest) {
+  internal::PendingItems items;
+  for (const internal::SegmentReference& segment : manifest.segments()) {
+    if (!segment.has_pending_items()) continue;
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes,
+                              store::ReadBlob(store, segment.pending_items()));
+    if (!items.MergeFromString(bytes)) {
+      return absl::DataLossError(
+          fmt::format("blob {} is not a list of pending items", segment.pending_items().digest()));
+    }
+  }
+  return items;
+}
+
 }  // namespace lockstep::builder

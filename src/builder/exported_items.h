@@ -9,6 +9,7 @@
 
 #include "common/status.h"
 #include "lockstep/internal/manifest.pb.h"
+#include "lockstep/internal/pending_items.pb.h"
 #include "lockstep/v1/write.pb.h"
 #include "store/store.h"
 
@@ -33,5 +34,9 @@ absl::StatusOr<std::map<std::string, ExportedItem>> FindExportedItems(
 absl::StatusOr<std::map<std::string, v1::PutItem>> ReadExportedFields(
     store::Store& store, const internal::Manifest& manifest,
     const std::map<std::string, ExportedItem>& items);
+
+// Returns those of all shards. Fails with DATA_LOSS.
+absl::StatusOr<internal::PendingItems> ReadPendingItems(store::Store& store,
+                                                        const internal::Manifest& manifest);
 
 }  // namespace lockstep::builder

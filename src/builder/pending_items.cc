@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "builder/exported_items.h"
+#include "builder/uncreated_items.h"
 #include "change_log/change_values.h"
 #include "change_log/compaction.h"
 #include "change_log/storage/log_garbage.h"
@@ -48,12 +49,9 @@ bool HasSameItems(const internal::SegmentReference& left, const internal::Segmen
 // Returns the version, among the active and previous ones with an export up to `position`, that
 // knows most about the vectors of `space`: one of that space, and then the one with the newest
 // export.
-absl::StatusOr<std::optional<internal::Manifest>> ReadEarlierVersion(store::Store& store,
-                                                                     const internal::LogState& log,
-                                                                     const std::string& space,
-                                                                     uint64_t position) {
-  internal::RoutingTable table;
-  if (!table.ParseFromString(log.table())) return absl::DataLossError("the log's table is corrupt");
+absl::StatusOr<std::optional<internal::Manifest>> ReadEarlierVersion(
+    store::Store& store, const internal::LogState& log, const internal::RoutingTable& table,
+    const std::string& space, uint64_t position) {
   std::vector<const internal::VersionEntry*> versions;
   for (const auto* list : {&table.active_versions(), &table.previous_versions()}) {
     for (const internal::VersionEntry& version : *list) versions.push_back(&version);
@@ -69,21 +67,14 @@ absl::StatusOr<std::optional<internal::Manifest>> ReadEarlierVersion(store::Stor
   return version::ReadManifestBlob(store, std::ranges::max(versions, {}, get_rank)->manifest());
 }
 
-absl::StatusOr<EarlierItems> ReadPendingItems(store::Store& store,
-                                              const internal::Manifest& manifest) {
+absl::StatusOr<EarlierItems> ReadEarlierPendingItems(store::Store& store,
+                                                     const internal::Manifest& earlier) {
+  LOCKSTEP_ASSIGN_OR_RETURN(internal::PendingItems pending, ReadPendingItems(store, earlier));
   EarlierItems items;
-  for (const internal::SegmentReference& segment : manifest.segments()) {
-    if (!segment.has_pending_items()) continue;
-    LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes,
-                              store::ReadBlob(store, segment.pending_items()));
-    internal::ChangeRecords records;
-    if (!records.ParseFromString(bytes))
-      return absl::DataLossError("a list of pending items does not parse");
-    for (internal::ChangeRecord& record : *records.mutable_records()) {
-      EarlierItem& item = items[change_log::GetChangeId(record.change())];
-      item.is_pending = true;
-      item.records.push_back(std::move(record));
-    }
+  for (internal::ChangeRecord& record : *pending.mutable_records()) {
+    EarlierItem& item = items[change_log::GetChangeId(record.change())];
+    item.is_pending = true;
+    item.records.push_back(std::move(record));
   }
   return items;
 }
@@ -115,16 +106,16 @@ class PendingItemFinder {
                                  has_same_space_ ? version::GetExportPosition(*earlier) : 0)) {}
 
   // Returns the records by shard.
-  absl::StatusOr<std::vector<internal::ChangeRecords>> FindItems() {
+  absl::StatusOr<std::vector<internal::PendingItems>> FindItems() {
     EarlierItems earlier_items;
     if (earlier_ != nullptr) {
-      LOCKSTEP_ASSIGN_OR_RETURN(earlier_items, ReadPendingItems(store_, *earlier_));
+      LOCKSTEP_ASSIGN_OR_RETURN(earlier_items, ReadEarlierPendingItems(store_, *earlier_));
     }
     LOCKSTEP_ASSIGN_OR_RETURN(std::vector<std::string> ids, ListCandidates(earlier_items));
     LOCKSTEP_ASSIGN_OR_RETURN(auto omitted, FindExportedItems(store_, manifest_, ids));
     std::erase_if(omitted, [](const auto& entry) { return entry.second.row_id.has_value(); });
     std::erase_if(ids, [&](const std::string& id) { return !omitted.contains(id); });
-    std::vector<internal::ChangeRecords> shards(manifest_.segments_size());
+    std::vector<internal::PendingItems> shards(manifest_.segments_size());
     if (ids.empty()) return shards;
     if (earlier_ != nullptr)
       LOCKSTEP_RETURN_IF_ERROR(ReadEarlierRows(store_, *earlier_, ids, earlier_items));
@@ -227,9 +218,12 @@ class PendingItemFinder {
   uint64_t first_exact_position_ = 0;
 };
 
-absl::StatusOr<std::vector<internal::ChangeRecords>> FindPendingItems(
+absl::StatusOr<std::vector<internal::PendingItems>> FindPendingItems(
     store::Store& store, const std::string& cluster_name, const internal::LogState& log,
-    const internal::Manifest* base, const internal::Manifest& manifest) {
+    const internal::RoutingTable& table, const internal::Manifest* base,
+    const internal::Manifest& manifest) {
+  if (log.spaces().size() == log.spaces().count(manifest.space()))
+    return std::vector<internal::PendingItems>(manifest.segments_size());
   const uint64_t truncated_position = log.history().truncated_position();
   const auto find_items = [&](const internal::Manifest* earlier) {
     return PendingItemFinder(store, cluster_name, manifest, earlier, truncated_position)
@@ -238,13 +232,29 @@ absl::StatusOr<std::vector<internal::ChangeRecords>> FindPendingItems(
   if (base != nullptr && version::GetExportPosition(*base) >= truncated_position)
     return find_items(base);
   const auto earlier =
-      ReadEarlierVersion(store, log, manifest.space(), version::GetExportPosition(manifest));
+      ReadEarlierVersion(store, log, table, manifest.space(), version::GetExportPosition(manifest));
   auto shards = earlier.ok() ? find_items(*earlier ? &**earlier : nullptr) : earlier.status();
   if (!absl::IsDataLoss(shards.status())) return shards;
   // This build may be what replaces a version that the store has lost.
   spdlog::warn("items without a vector in space {:?} are taken from the log alone: {}",
                manifest.space(), shards.status());
   return find_items(nullptr);
+}
+
+absl::Status AddUncreatedIds(store::Store& store, const std::string& cluster_name,
+                             const internal::RoutingTable& table,
+                             const internal::Manifest& manifest,
+                             std::vector<internal::PendingItems>& shards) {
+  const auto ids = FindUncreatedIds(store, cluster_name, table, manifest);
+  if (absl::IsDataLoss(ids.status())) {
+    spdlog::warn("all updates after the export position apply to its rows: {}", ids.status());
+    return absl::OkStatus();
+  }
+  LOCKSTEP_RETURN_IF_ERROR(
+      AddContext(ids.status(), "cannot find the items that were created during the export"));
+  for (size_t shard = 0; shard < shards.size(); ++shard)
+    shards[shard].mutable_uncreated_ids()->Add((*ids)[shard].begin(), (*ids)[shard].end());
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -254,13 +264,18 @@ absl::Status SetPendingItems(store::Store& store, const std::string& cluster_nam
   if (manifest.log_cluster_id().empty()) return absl::OkStatus();
   LOCKSTEP_ASSIGN_OR_RETURN(const internal::LogState log,
                             change_log::ReadLogState(store, cluster_name));
-  const bool has_other_space = log.spaces().size() > log.spaces().count(manifest.space());
-  if (!has_other_space || log.history().cluster_id() != manifest.log_cluster_id())
+  // Rollouts refuse a version whose position the log does not reach back to.
+  if (log.history().cluster_id() != manifest.log_cluster_id() ||
+      version::GetExportPosition(manifest) < log.history().truncated_position()) {
     return absl::OkStatus();
-  const auto found = FindPendingItems(store, cluster_name, log, base, manifest);
+  }
+  internal::RoutingTable table;
+  if (!table.ParseFromString(log.table())) return absl::DataLossError("the log's table is corrupt");
+  auto found = FindPendingItems(store, cluster_name, log, table, base, manifest);
   LOCKSTEP_RETURN_IF_ERROR(
       AddContext(found.status(), "cannot find the items whose vectors are missing"));
-  const std::vector<internal::ChangeRecords>& shards = *found;
+  std::vector<internal::PendingItems>& shards = *found;
+  LOCKSTEP_RETURN_IF_ERROR(AddUncreatedIds(store, cluster_name, table, manifest, shards));
   for (int shard = 0; shard < manifest.segments_size(); ++shard) {
     internal::SegmentReference& segment = *manifest.mutable_segments(shard);
     // Nodes then share the shard's changes between the refresh and its base.
@@ -270,7 +285,7 @@ absl::Status SetPendingItems(store::Store& store, const std::string& cluster_nam
       continue;
     }
     segment.clear_pending_items();
-    if (shards[shard].records().empty()) continue;
+    if (shards[shard].ByteSizeLong() == 0) continue;
     LOCKSTEP_ASSIGN_OR_RETURN(*segment.mutable_pending_items(),
                               store::PutBlob(store, shards[shard].SerializeAsString()));
   }

@@ -15,7 +15,7 @@ namespace lockstep::builder {
 // overrides. The items are those that `manifest` omits, that existed at its export position, and
 // that a write had left without a vector in its space. Their fields come from the log of
 // `cluster_name` and from an earlier version: `base` for a refresh, which is otherwise null, or
-// else one that the cluster has activated.
+// else one that the cluster has activated. It also adds the result of FindUncreatedIds.
 absl::Status SetPendingItems(store::Store& store, const std::string& cluster_name,
                              const internal::Manifest* base, internal::Manifest& manifest);
 

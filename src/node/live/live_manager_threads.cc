@@ -150,7 +150,7 @@ absl::StatusOr<LiveReplicaPointer> LiveManager::CreateReplica(const PendingRepli
   };
   internal::IdOverrides overrides;
   LOCKSTEP_RETURN_IF_ERROR(load_message(reference.id_overrides(), overrides));
-  internal::ChangeRecords pending_items;
+  internal::PendingItems pending_items;
   LOCKSTEP_RETURN_IF_ERROR(load_message(reference.pending_items(), pending_items));
   auto replica = std::make_unique<LiveReplica>(
       *pending.version, std::shared_ptr<const index::Segment>(pending.base, segment),

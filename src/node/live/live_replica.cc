@@ -50,8 +50,9 @@ LiveReplica::LiveReplica(const cluster::LoadedManifest& version,
       export_positions_(version.manifest, *segment_, std::move(overrides)),
       live_shard_(std::make_unique<index::LiveShard>(segment_, options_)) {}
 
-void LiveReplica::AddPendingItems(const internal::ChangeRecords& records) {
-  for (const internal::ChangeRecord& record : records.records()) {
+void LiveReplica::AddPendingItems(const internal::PendingItems& items) {
+  uncreated_ids_.insert(items.uncreated_ids().begin(), items.uncreated_ids().end());
+  for (const internal::ChangeRecord& record : items.records()) {
     if (const auto id = change_log::ConvertId(change_log::GetChangeId(record.change()), id_type_))
       ApplyToShard(record.time_ms(), *id, record.change());
   }
@@ -72,6 +73,11 @@ uint64_t LiveReplica::CountSetupBytes(uint64_t position, uint64_t id,
 void LiveReplica::ApplyChange(uint64_t position, int64_t time_ms, uint64_t id,
                               const v1::Change& change) {
   if (position <= export_positions_.FindPosition(id).value_or(position)) return;
+  if (!uncreated_ids_.empty() && uncreated_ids_.contains(change_log::GetChangeId(change))) {
+    // A checkpoint drops the creation if a delete follows it.
+    if (!change.has_put() && !change.has_delete_() && !change.update().create_if_absent()) return;
+    uncreated_ids_.erase(change_log::GetChangeId(change));
+  }
   if (ApplyToShard(time_ms, id, change))
     uncommitted_position_ = std::max(uncommitted_position_, position);
 }

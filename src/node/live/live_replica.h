@@ -3,9 +3,10 @@
 #include <memory>
 #include <string>
 
+#include "absl/container/flat_hash_set.h"
 #include "cluster/blobs/loaded_manifest.h"
 #include "index/live/live_shard.h"
-#include "lockstep/internal/change_log.pb.h"
+#include "lockstep/internal/pending_items.pb.h"
 #include "node/live/export_positions.h"
 
 namespace lockstep::node {
@@ -30,8 +31,8 @@ class LiveReplica {
   index::LiveShard& GetLiveShard() const { return *live_shard_; }
   uint64_t GetSizeBytes() const { return live_shard_->GetSizeBytes(); }
 
-  // Creates the items of SegmentReference.pending_items. Precedes ApplyChange and CommitReplay.
-  void AddPendingItems(const internal::ChangeRecords& records);
+  // Precedes ApplyChange and CommitReplay.
+  void AddPendingItems(const internal::PendingItems& items);
   // Returns the memory of the buffer or the tag table that ApplyChange would allocate. These are
   // the allocations that are not in proportion to the change.
   uint64_t CountSetupBytes(uint64_t position, uint64_t id, const v1::Change& change) const;
@@ -60,6 +61,8 @@ class LiveReplica {
   const index::LiveShardOptions options_;
   const ExportPositions export_positions_;
   const std::unique_ptr<index::LiveShard> live_shard_;
+  // Those of PendingItems that no change has created or deleted yet.
+  absl::flat_hash_set<std::string> uncreated_ids_;
   uint64_t uncommitted_position_ = 0;
   uint64_t first_position_ = 0;
 };
