@@ -44,3 +44,15 @@ sample was half of this catalog.
 | Refresh, `--memory-limit 256MiB` | 89 | 34 | 1.2, of which 0.5 is the cached temporary file | 0.956; 2.92% |
 
 A build reaches its peak before it calibrates. The sample's cost was constant above 3 GiB, and this one grows with the catalog. 45 million items were not measured.
+
+## Served recall
+
+The streamed build, which printed a mean of 0.956 at k = 300, with 600 other queries. Mean and first percentile:
+
+| Nodes | k = 10 | 30 | 100 | 300 | 1,000 |
+|---|---|---|---|---|---|
+| 1 | 0.974; 0.80 | 0.968; 0.87 | 0.960; 0.89 | 0.958; 0.91 | 0.955; 0.91 |
+| 4 | 0.988; 0.80 | 0.966; 0.87 | 0.957; 0.88 | 0.957; 0.90 | 0.955; 0.91 |
+| 16 | 0.990; 0.90 | 0.968; 0.87 | 0.960; 0.89 | 0.959; 0.90 | 0.958; 0.92 |
+
+No catalog of a real model above 3 GiB was measured.

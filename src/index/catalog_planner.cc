@@ -47,7 +47,7 @@ bool VectorPlanner::PlanVector(const PlannedCatalog& catalog, const SearchQuery&
     return false;
   }
   std::optional<NearestCells> nearest_cells;
-  if (catalog.has_written_rows && model.metric != Metric::kL2)
+  if (catalog.has_written_rows)
     nearest_cells = FindNearestCells(GetInstructionSet(), quantizer, vector);
   EncodePlan(quantizer, planner.GetPass(), nearest_cells, bytes);
   return true;

@@ -12,7 +12,9 @@
 #include <vector>
 
 #include "index/ivf/codes/block_encoder.h"
+#include "index/ivf/format/second_cells.h"
 #include "index/quantizer.h"
+#include "index/segment/segment_builder.h"
 
 namespace lockstep::index {
 namespace {
@@ -60,9 +62,11 @@ class MergedLists::Writer {
         dimension_(model_.centroids.dimension),
         merged_(merged) {}
 
-  absl::Status WriteLists(const ZeroedAllocator& allocate, const VectorLoader& load_vectors) {
+  absl::Status WriteLists(const ZeroedAllocator& allocate, const VectorLoader& load_vectors,
+                          CellsPerRow cells_per_row) {
     LOCKSTEP_RETURN_IF_ERROR(CountRows());
     if (merged_.lists_.back().row_count == merged_.row_count_) MoveOutliersToExtraList();
+    if (cells_per_row == CellsPerRow::kTwo) AddSecondSlots();
     LOCKSTEP_RETURN_IF_ERROR(AllocateSlots(allocate));
     merged_.cell_centers_ = quantizer_.GetCenters();
     merged_.outlier_center_.resize(dimension_);
@@ -83,6 +87,13 @@ class MergedLists::Writer {
   }
 
  private:
+  struct SecondSlot {
+    auto operator<=>(const SecondSlot&) const = default;
+
+    uint32_t list_key;
+    uint32_t source;
+  };
+
   // Calls `visit(band, first_source, row_count)` for the rows of `cell`, by band and then segment.
   template <typename Visit>
   void VisitRanges(uint32_t cell, Visit visit) const {
@@ -94,6 +105,9 @@ class MergedLists::Writer {
         visit(band, (i << merged_.source_shift_) + offsets[band],
               offsets[band + 1] - offsets[band]);
       }
+      for (const SecondSlot& slot : std::ranges::equal_range(second_slots_, GetListKey(cell, band),
+                                                             {}, &SecondSlot::list_key))
+        visit(band, slot.source, 1);
     }
   }
 
@@ -114,6 +128,23 @@ class MergedLists::Writer {
     if (merged_.row_count_ == row_count) return absl::OkStatus();
     return MakeDataLoss("{} rows of the segments are in none of the quantizer's {} cells",
                         row_count - merged_.row_count_, model_.GetCellCount());
+  }
+
+  void AddSecondSlots() {
+    for (uint32_t i = 0; i < segments_.size(); ++i) {
+      const std::vector<uint32_t> cells =
+          FindSecondCells(quantizer_, *segments_[i], merged_.row_count_);
+      for (uint32_t row = 0; row < cells.size(); ++row) {
+        if (cells[row] == kUnknownCell) continue;
+        const uint32_t band = segments_[i]->GetLists().FindListKey(row) % kBandCount;
+        second_slots_.push_back({GetListKey(cells[row], band), (i << merged_.source_shift_) + row});
+        List& list = merged_.lists_[cells[row]];
+        for (uint32_t& end : std::span(list.band_ends).subspan(band)) ++end;
+        ++list.row_count;
+      }
+    }
+    std::sort(second_slots_.begin(), second_slots_.end());
+    merged_.second_slot_count_ = second_slots_.size();
   }
 
   void MoveOutliersToExtraList() {
@@ -229,17 +260,20 @@ class MergedLists::Writer {
   }
 
   absl::Status WriteFilterIndex() {
-    // By segment and row.
+    // By segment and row, and after all segments the same for the second slots.
     std::vector<std::vector<uint32_t>> slots;
     std::vector<MergeSource> sources;
-    for (const Segment* segment : segments_) {
-      sources.push_back({&segment->GetFilterIndex(), slots.emplace_back(segment->GetRowCount())});
+    for (size_t i = 0; i < (second_slots_.empty() ? 1 : 2) * segments_.size(); ++i) {
+      const Segment& segment = *segments_[i % segments_.size()];
+      sources.push_back(
+          {&segment.GetFilterIndex(), slots.emplace_back(segment.GetRowCount(), kOmittedRow)});
     }
     for (const List& list : merged_.lists_) {
       uint32_t slot = list.GetFirstSlot();
       for (const uint32_t source : GetSources(list)) {
         const auto [segment, row] = merged_.SplitSource(source);
-        slots[segment][row] = slot++;
+        const bool is_second = slots[segment][row] != kOmittedRow;
+        slots[segment + (is_second ? segments_.size() : 0)][row] = slot++;
       }
     }
     const auto slot_count = static_cast<uint32_t>(merged_.row_sources_.size());
@@ -258,8 +292,14 @@ class MergedLists::Writer {
   const IvfModel& model_;
   size_t dimension_;
   MergedLists& merged_;
+  // Ascending.
+  std::vector<SecondSlot> second_slots_;
   mutable tbb::enumerable_thread_specific<TransformedRows> scratch_;
 };
+
+uint64_t MergedLists::GetSlotSizeBytes(const Quantizer& quantizer) {
+  return GetSlotBlockSizeBytes(quantizer.GetModel().codebook.layout) / kBlockSlotCount + 1;
+}
 
 uint64_t MergedLists::GetMaxUnusedBytes(const Quantizer& quantizer) {
   const IvfModel& model = quantizer.GetModel();
@@ -294,7 +334,7 @@ size_t MergedLists::GetMaxSegmentCount(uint32_t row_count) {
 
 absl::StatusOr<std::unique_ptr<MergedLists>> MergedLists::Merge(
     std::span<const Segment* const> segments, const Quantizer* quantizer,
-    const ZeroedAllocator& allocate, const VectorLoader& load_vectors) {
+    const ZeroedAllocator& allocate, const VectorLoader& load_vectors, CellsPerRow cells_per_row) {
   LOCKSTEP_CHECK(!segments.empty());
   const uint32_t max_row_count = FindMaxRowCount(segments);
   if (segments.size() > GetMaxSegmentCount(max_row_count)) {
@@ -316,7 +356,7 @@ absl::StatusOr<std::unique_ptr<MergedLists>> MergedLists::Merge(
     LOCKSTEP_CHECK(merged->segment_indexes_.emplace(serial_number, index).second);
   }
   LOCKSTEP_RETURN_IF_ERROR(
-      Writer(segments, *quantizer, *merged).WriteLists(allocate, load_vectors));
+      Writer(segments, *quantizer, *merged).WriteLists(allocate, load_vectors, cells_per_row));
   return merged;
 }
 
@@ -354,7 +394,7 @@ std::optional<uint32_t> MergedLists::FindSegment(const Segment& segment) const {
 
 absl::StatusOr<std::vector<std::shared_ptr<const MergedLists>>> MergedLists::MergeAll(
     std::span<const Segment* const> segments, const Quantizer* quantizer,
-    const ZeroedAllocator& allocate, const VectorLoader& load_vectors) {
+    const ZeroedAllocator& allocate, const VectorLoader& load_vectors, CellsPerRow cells_per_row) {
   std::vector<const Segment*> accepted;
   std::ranges::copy_if(segments, std::back_inserter(accepted),
                        [&](const Segment* segment) { return CanMerge(*segment, quantizer); });
@@ -364,7 +404,7 @@ absl::StatusOr<std::vector<std::shared_ptr<const MergedLists>>> MergedLists::Mer
     LOCKSTEP_ASSIGN_OR_RETURN(
         merged.emplace_back(),
         Merge({&accepted[first], std::min(accepted.size() - first, max_count)}, quantizer, allocate,
-              load_vectors));
+              load_vectors, cells_per_row));
   }
   return merged;
 }

@@ -55,6 +55,11 @@ class MergedLists {
   using VectorLoader = std::function<absl::Status(std::span<const Segment* const> segments,
                                                   const CellEncoder& encode_cells)>;
 
+  // With kTwo, a row may also have a slot in the list of its second cell; see FindSecondCells.
+  enum class CellsPerRow : uint8_t { kOne, kTwo };
+
+  // Of the codes and the row source.
+  static uint64_t GetSlotSizeBytes(const Quantizer& quantizer);
   // Of the slots at the end of all lists of one merge.
   static uint64_t GetMaxUnusedBytes(const Quantizer& quantizer);
   // The slots that a segment adds, or a few more. A merge leaves up to a block of each list unused.
@@ -71,17 +76,22 @@ class MergedLists {
   static absl::StatusOr<std::unique_ptr<MergedLists>> Merge(
       std::span<const Segment* const> segments, const Quantizer* quantizer,
       const ZeroedAllocator& allocate = PageBuffer::Allocate,
-      const VectorLoader& load_vectors = nullptr);
+      const VectorLoader& load_vectors = nullptr, CellsPerRow cells_per_row = CellsPerRow::kOne);
   // Destroys `lists`, and returns the memory that Merge allocated.
   static PageBuffer TakeBuffer(std::unique_ptr<MergedLists> lists) {
     return std::move(lists->buffer_);
   }
 
+  // MergeAll with CellsPerRow::kTwo.
+  static absl::StatusOr<std::vector<std::shared_ptr<const MergedLists>>> MergeWrittenRows(
+      std::span<const Segment* const> segments, const Quantizer* quantizer) {
+    return MergeAll(segments, quantizer, PageBuffer::Allocate, nullptr, CellsPerRow::kTwo);
+  }
   // Merges those of any number of segments that can be merged.
   static absl::StatusOr<std::vector<std::shared_ptr<const MergedLists>>> MergeAll(
       std::span<const Segment* const> segments, const Quantizer* quantizer,
       const ZeroedAllocator& allocate = PageBuffer::Allocate,
-      const VectorLoader& load_vectors = nullptr);
+      const VectorLoader& load_vectors = nullptr, CellsPerRow cells_per_row = CellsPerRow::kOne);
 
   size_t GetSizeBytes() const {
     return buffer_.GetBytes().size() + filter_buffer_.GetBytes().size();
@@ -91,13 +101,15 @@ class MergedLists {
   size_t GetSegmentCount() const { return segment_indexes_.size(); }
   // Returns the index of the `ivf` segment among the merged ones.
   std::optional<uint32_t> FindSegment(const Segment& segment) const;
-  // Without the unused slots at the end of each list.
+  // Without the unused slots at the end of each list, and without the second slots of rows.
   size_t GetRowCount() const { return row_count_; }
+  size_t GetSecondSlotCount() const { return second_slot_count_; }
 
   // At least one per cell. A cell's list may be empty.
   std::span<const List> GetLists() const { return lists_; }
   CodeList GetCodes(size_t list) const;
-  // By cell, with the outlier cell: the rows of each band. Empty if there is an extra list.
+  // By cell, with the outlier cell: the rows of each band, without second slots. Empty if there is
+  // an extra list.
   std::span<const BandValues> GetListSizes() const { return list_sizes_; }
   // Returns how many blocks of an extra list may have a row whose score reaches `threshold`, which
   // is a result of QueryTerms::ScaleScore.
@@ -130,6 +142,7 @@ class MergedLists {
   PageBuffer filter_buffer_;
   uint64_t serial_number_ = 0;
   size_t row_count_ = 0;
+  size_t second_slot_count_ = 0;
   std::vector<List> lists_;
   std::vector<BandValues> list_sizes_;
   std::shared_ptr<const std::vector<float>> cell_centers_;

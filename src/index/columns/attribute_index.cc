@@ -99,6 +99,7 @@ void MergeAttribute(std::span<const AttributeSource> sources, size_t position, s
       values.emplace_back(attribute->GetCodeValue(code), first_index + code);
     }
     for (size_t row = 0; row < merged_rows.size(); ++row) {
+      if (merged_rows[row] == kOmittedRow) continue;
       codes[merged_rows[row]] = first_index + attribute->GetCodes()[row];
     }
   }

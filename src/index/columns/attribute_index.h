@@ -65,6 +65,9 @@ class AttributeIndex {
   std::span<const char> value_bytes_;
 };
 
+// As a merged row: the merge omits the row.
+inline constexpr uint32_t kOmittedRow = UINT32_MAX;
+
 struct AttributeSource {
   const AttributeIndex* attribute;
   // The merged row of each of its rows.

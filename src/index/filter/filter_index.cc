@@ -35,7 +35,9 @@ std::vector<Section> MergeFilterIndexes(std::span<const MergeSource> sources, si
     const TagIndex& tags = source.index->tags;
     for (size_t tag = 0; tag < tags.GetTagCount(); ++tag) {
       std::vector<uint32_t>& rows = rows_by_tag[tags.GetName(tag)];
-      tags.GetRows(tag).VisitRows([&](uint32_t row) { rows.push_back(source.merged_rows[row]); });
+      tags.GetRows(tag).VisitRows([&](uint32_t row) {
+        if (source.merged_rows[row] != kOmittedRow) rows.push_back(source.merged_rows[row]);
+      });
     }
   }
   std::vector<Section> sections = EncodeRowsByTag(std::move(rows_by_tag), row_count);

@@ -23,8 +23,6 @@ constexpr size_t kListSizeRatio = 16;
 // Every query scans up to this many rows of one compaction, which costs it 3 microseconds. More are
 // divided into cells.
 constexpr size_t kMaxUnpartitionedRowCount = 8192;
-// Every query scans a sample of those. Its hits show a large topic that the plan would miss.
-constexpr size_t kSampledRowCount = 2048;
 
 // A column is indexed again when this part of its rows has changed.
 constexpr size_t kReindexingDivisor = 16;
@@ -49,9 +47,9 @@ class TagCollector {
 // The input of BuildSegment.
 class RowCollector {
  public:
-  // One in `outlier_period` rows goes to the outlier cell.
-  RowCollector(const LiveShardOptions& options, size_t outlier_period)
-      : options_(options), outlier_period_(outlier_period) {
+  // Without `has_cells`, all rows go to the outlier cell.
+  RowCollector(const LiveShardOptions& options, bool has_cells)
+      : options_(options), has_cells_(has_cells) {
     if (options.has_string_ids) columns_.string_ids.emplace();
     for (const auto& [name, type] : options.attributes) columns_.attributes.push_back({name, type});
   }
@@ -67,7 +65,7 @@ class RowCollector {
         const uint32_t outlier_cell = quantizer->GetModel().GetOutlierCell();
         const bool is_known = !cells.empty() && cells[row] != outlier_cell;
         cells_.push_back(is_known ? cells[row] : kUnknownCell);
-        if (ids_.size() % outlier_period_ == 0) cells_.back() = outlier_cell;
+        if (!has_cells_) cells_.back() = outlier_cell;
       }
       ids_.push_back(segment.GetIds()[row]);
       values_.resize(values_.size() + dimension);
@@ -98,7 +96,7 @@ class RowCollector {
 
  private:
   const LiveShardOptions& options_;
-  size_t outlier_period_;
+  bool has_cells_;
   std::vector<uint32_t> cells_;
   std::vector<uint64_t> ids_;
   std::vector<float> values_;
@@ -179,9 +177,9 @@ std::vector<Tier> ListTiers(std::span<const std::vector<WrittenSegment>> shards,
 }
 
 // Sets `result`, and returns its segment, or null if every row was deleted.
-absl::StatusOr<Segment*> CompactShard(const CompactionSource& source, size_t outlier_period,
+absl::StatusOr<Segment*> CompactShard(const CompactionSource& source, bool has_cells,
                                       CompactedSegment& result) {
-  RowCollector rows(*source.options, outlier_period);
+  RowCollector rows(*source.options, has_cells);
   for (const Segment* segment : source.segments) rows.AddLiveRows(*segment);
   const SegmentInput input =
       rows.GetInput(source.segments[0]->GetSchema(), source.segments[0]->GetShard());
@@ -209,18 +207,18 @@ absl::StatusOr<std::vector<CompactedSegment>> CompactShards(
   for (const CompactionSource& source : sources) {
     for (const Segment* segment : source.segments) row_count += segment->GetLiveRowCount();
   }
-  const size_t outlier_period =
-      row_count > kMaxUnpartitionedRowCount ? row_count / kSampledRowCount : 1;
+  const bool has_cells = row_count > kMaxUnpartitionedRowCount;
   std::vector<CompactedSegment> results(sources.size());
   // Without the null ones.
   std::vector<Segment*> segments;
   for (size_t i = 0; i < sources.size(); ++i) {
     LOCKSTEP_ASSIGN_OR_RETURN(Segment* const segment,
-                              CompactShard(sources[i], outlier_period, results[i]));
+                              CompactShard(sources[i], has_cells, results[i]));
     if (segment != nullptr) segments.push_back(segment);
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto merged_lists,
-                            MergedLists::MergeAll(segments, sources[0].options->quantizer.get()));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const auto merged_lists,
+      MergedLists::MergeWrittenRows(segments, sources[0].options->quantizer.get()));
   for (const std::shared_ptr<const MergedLists>& lists : merged_lists) {
     for (Segment* segment : segments) {
       if (lists->FindSegment(*segment).has_value()) segment->SetOwnLists(lists);
@@ -239,7 +237,8 @@ absl::StatusOr<std::vector<CompactedSegment>> CompactShards(
 
 uint64_t CountUnusedListBytes(const Quantizer* quantizer, size_t row_count) {
   return quantizer != nullptr && row_count > kMaxUnpartitionedRowCount
-             ? MergedLists::GetMaxUnusedBytes(*quantizer)
+             ? MergedLists::GetMaxUnusedBytes(*quantizer) +
+                   row_count * MergedLists::GetSlotSizeBytes(*quantizer)
              : 0;
 }
 

@@ -169,6 +169,36 @@ TEST_F(LiveIvfSearchTest, SmallTopicsAmongManyWrittenRowsAreFound) {
   EXPECT_GE(MeasureQueries(MakeTopicItems(60, 6, 60, 30)).recall, 0.98);
 }
 
+TEST_F(LiveIvfSearchTest, RowsOfTwoTopicsAreReturnedOnceAndFiltered) {
+  std::vector<TestItem> items = MakeTopicItems(kItemCount / 2, 4);
+  for (size_t i = 0; i < 60 * 10; ++i) {
+    const std::vector<float>& query = queries_[i % 60].vector;
+    std::ranges::transform(items[i / 60 * 61 + 1 + i].vector, query, items[i].vector.begin(),
+                           [](float other, float value) { return 0.8F * (other + value); });
+  }
+  AddItems(items);
+  const auto get_id = [](size_t index) {
+    return kItemCount + index * (kItemCount / kShardCount + 1);
+  };
+  const auto change_rows = [&](size_t first, size_t end) {
+    for (size_t i = first; i < end; i += 7)
+      ApplyChange({.id = get_id(i), .attributes = {{"seller", "a"}}, .add_tags = {"sale"}});
+  };
+  // The first changes are compacted with the rows, and the later ones stay beside them.
+  for (const size_t first : {0, 3}) {
+    change_rows(first, first == 0 ? items.size() : 600);
+    for (const TagFilter& filter : {TagFilter(), TagFilter{.none_of = {"sale"}},
+                                    TagFilter{.value_sets = {{"seller", {"a"}, true}}}}) {
+      for (const TestItem& query : queries_) {
+        const std::vector<Hit> hits = Search(PrepareQuery(query.vector, &filter)).value().hits;
+        EXPECT_EQ(std::ranges::adjacent_find(hits), hits.end());
+      }
+      EXPECT_GE(MeasureQueries(queries_, &filter).recall, 0.95);
+    }
+  }
+  EXPECT_GT(segments_.back()->GetOwnLists()->GetSecondSlotCount(), 500);
+}
+
 // The plan has only the first band of one cell, as if it expected no hit elsewhere.
 TEST_F(LiveIvfSearchTest, PassHasEachWrittenRowOfTheNearestCellsOnce) {
   const std::vector<TestItem> items = MakeTopicItems(kItemCount, 4);
@@ -185,6 +215,7 @@ TEST_F(LiveIvfSearchTest, PassHasEachWrittenRowOfTheNearestCellsOnce) {
   uint32_t assigned_cell = 0;
   quantizer.GetAssigner().AssignCells(point, {&assigned_cell, 1});
   ASSERT_EQ(std::ranges::count(cells, assigned_cell), 1);
+  std::ranges::sort(cells);
 
   RowSet rows;
   rows.StartQuery(query, model);
@@ -205,7 +236,7 @@ TEST_F(LiveIvfSearchTest, PassHasEachWrittenRowOfTheNearestCellsOnce) {
   pass.SelectRanges({{{assigned_cell, 2, 1}}}, 0, cells);
   EXPECT_EQ(count_written_rows(), 0);
   pass.SelectWrittenRanges(0);
-  EXPECT_EQ(count_written_rows(), kItemCount - expected_count);
+  EXPECT_EQ(count_written_rows(), kItemCount + written.GetSecondSlotCount() - expected_count);
   // The sample is in the outlier cell, which every plan has.
   EXPECT_GE(written.GetLists()[model.GetOutlierCell()].row_count, 2048);
 }

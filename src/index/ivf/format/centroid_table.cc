@@ -186,11 +186,17 @@ void CentroidTable::FindNearestCells(InstructionSet instruction_set, std::span<c
                                      std::span<uint32_t> cells) const {
   thread_local std::vector<uint32_t> candidates;
   thread_local std::vector<float> products;
+  // For l2, the vector of a query is twice its point.
+  thread_local std::vector<float> vector;
+  const bool is_l2 = model_.metric == Metric::kL2;
+  vector.assign(point.begin(), point.end());
+  for (float& value : vector) value *= is_l2 ? 2 : 1;
   candidates.clear();
-  AddBestCells(instruction_set, point, kNearestCandidateCount, candidates);
-  const Columns& columns = MultiplyCentroids(instruction_set, point, candidates, products);
+  AddBestCells(instruction_set, vector, kNearestCandidateCount, candidates);
+  const Columns& columns = MultiplyCentroids(instruction_set, vector, candidates, products);
   CallVectorized(instruction_set, [&] {
     const std::span<float> values = products;
+    for (size_t i = 0; is_l2 && i < values.size(); ++i) values[i] -= columns.squared_norms[i];
     for (uint32_t& cell : cells) {
       Floats maxima = LoadFloats(values.data());
       for (size_t i = kLaneCount; i < values.size(); i += kLaneCount)
@@ -206,7 +212,6 @@ void CentroidTable::FindNearestCells(InstructionSet instruction_set, std::span<c
       values[lane] = -std::numeric_limits<float>::infinity();
     }
   });
-  std::ranges::sort(cells);
 }
 
 const CentroidTable::Columns& CentroidTable::MultiplyCentroids(InstructionSet instruction_set,

@@ -53,8 +53,8 @@ class CentroidTable {
   // of those cells can have. Any other row is an outlier.
   void FindUpperBounds(InstructionSet instruction_set, const QueryTerms& query,
                        std::span<const uint32_t> cells, std::vector<float>& bounds) const;
-  // Fills `cells` with those whose centroids are nearest to the direction `point`, in ascending
-  // order. A cell may repeat.
+  // Fills `cells` with those whose centroids are nearest to the `point` of a row, nearest
+  // first. A cell may repeat.
   void FindNearestCells(InstructionSet instruction_set, std::span<const float> point,
                         std::span<uint32_t> cells) const;
 

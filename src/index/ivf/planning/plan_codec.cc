@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "index/binary_format.h"
+#include "index/ivf/format/second_cells.h"
 
 namespace lockstep::index {
 namespace {
@@ -66,7 +67,13 @@ NearestCells FindNearestCells(InstructionSet instruction_set, const Quantizer& q
   RowTerms terms;
   quantizer.GetTransform().TransformRows(values, point, {&terms, 1});
   NearestCells cells;
-  quantizer.GetCentroidTable().FindNearestCells(instruction_set, point, cells);
+  const CentroidTable& centroids = quantizer.GetCentroidTable();
+  centroids.FindNearestCells(instruction_set, point, cells);
+  DoubleResidual(quantizer.GetModel(), cells.front(), point);
+  uint32_t second_cell = 0;
+  centroids.FindNearestCells(instruction_set, point, {&second_cell, 1});
+  if (std::ranges::count(cells, second_cell) == 0) cells.back() = second_cell;
+  std::ranges::sort(cells);
   return cells;
 }
 

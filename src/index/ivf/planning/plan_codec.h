@@ -14,8 +14,8 @@
 
 namespace lockstep::index {
 
-// The cells that a query's vector would have as a row, in ascending order. The written rows of a
-// new topic are there, however unlikely the model finds them.
+// The cells that a query's vector would have as a row, its second cell included, in ascending
+// order. The written rows of a new topic are there, however unlikely the model finds them.
 using NearestCells = std::array<uint32_t, 3>;
 
 NearestCells FindNearestCells(InstructionSet instruction_set, const Quantizer& quantizer,

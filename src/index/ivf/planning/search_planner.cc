@@ -224,7 +224,8 @@ bool SearchPlanner::IsPredicted(float score, float row_count) {
   const float predicted_count = model_.PredictHits(score, {}).scanned_hit_count;
   const float max_error = calibrated_.max_count_error;
   return predicted_count <= max_error * AddCountMargin(row_count) &&
-         row_count <= AddCountMargin(AddCountMargin(max_error * predicted_count));
+         row_count <= AddCountMargin(AddCountMargin(max_error * predicted_count *
+                                                    (1 + input_.unplanned_share)));
 }
 
 // Scores above the prediction may come from rows that the model does not describe, and must not end

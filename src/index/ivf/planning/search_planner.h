@@ -42,6 +42,9 @@ struct PlannerInput {
   // fraction that passes its filter and is neither deleted nor blocked.
   float named_fraction = 1;
   float passing_fraction = 1;
+  // The written rows that are searched but not in `list_sizes`, per row that can be a hit. They may
+  // add that share of hits, or none.
+  float unplanned_share = 0;
   bool has_filter = false;
   // From GetExcludedShare.
   float excluded_share = 0;

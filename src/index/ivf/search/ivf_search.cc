@@ -90,16 +90,19 @@ float IvfSearch::EstimateAnswerHitCount() const {
 }
 
 PlannerInput IvfSearch::MakePlannerInput() const {
+  const RowSet::PlannedRows rows = rows_.GetPlannedRows();
   return {.quantizer = quantizer_,
           .calibration = query_->calibration,
           .query = &terms_,
-          .list_sizes = rows_.GetListSizes(),
-          .row_count = static_cast<float>(rows_.GetListedRowCount()),
-          .named_fraction = rows_.GetNamedFraction(),
-          .passing_fraction = rows_.EstimatePassingFraction(),
+          .list_sizes = rows.list_sizes,
+          .row_count = rows.row_count,
+          .named_fraction = rows.named_fraction,
+          .passing_fraction = rows.passing_fraction,
+          .unplanned_share = rows.unplanned_share,
           .has_filter = rows_.HasFilter(),
           .excluded_share = GetExcludedShare(*query_),
-          .rejects_best_rows = query_->max_group_count > 0 || query_->plan == kFailedPlan,
+          .rejects_best_rows =
+              query_->max_group_count > 0 || query_->plan == kFailedPlan || rows_.IsMostlyWritten(),
           .k = std::max(query_->k, query_->limit),
           // One more hit shows that the result is truncated.
           .limit = query_->limit + 1,
@@ -112,6 +115,7 @@ void IvfSearch::RestartPasses(InstructionSet instruction_set) {
   const IvfModel& model = quantizer_->GetModel();
   candidates_.estimates.clear();
   rescored_estimates_.clear();
+  rescored_written_rows_.clear();
   removed_row_count_ = 0;
   rescorer_.StartQuery(*query_, model.metric, instruction_set,
                        is_plan_given_ ? 0 : planner_.GetObservedRowCount());
@@ -227,8 +231,7 @@ bool IvfSearch::ReplanForRejectedRows(IvfScratch& scratch) {
 }
 
 std::span<const uint32_t> IvfSearch::FindNearestCells(InstructionSet instruction_set) {
-  // For l2, those are the cells that the plan has first.
-  if (!pass_.HasWrittenCells() || quantizer_->GetModel().metric == Metric::kL2) return {};
+  if (!pass_.HasWrittenCells()) return {};
   if (!nearest_cells_.has_value())
     nearest_cells_ = index::FindNearestCells(instruction_set, *quantizer_, query_->vector);
   return *nearest_cells_;
@@ -294,12 +297,11 @@ bool IvfSearch::RescoreCandidates(IvfScratch& scratch) {
     removed_row_count_ += rows.size() - kept_count;
     rows = rows.first(kept_count);
     rows_.ResolveRows(rows, scratch.references);
+    RemoveRepeatedRows(rows, scratch.references);
     query_->recorded_scores == nullptr ? rescorer_.RescoreRows(scratch.references)
                                        : AddRecordedRows(scratch.references);
     rescorer_.SelectBestHits();
-    work_.rescored_row_count += rows.size();
-    rescored_written_count_ += std::ranges::count_if(
-        rows, [written = rows_.GetWrittenRows()](uint32_t row) { return written.Contains(row); });
+    work_.rescored_row_count += scratch.references.size();
     rescoring_budget_ -= std::min(rescoring_budget_, rows.size());
   }
   size_t kept_count = 0;
@@ -309,6 +311,30 @@ bool IvfSearch::RescoreCandidates(IvfScratch& scratch) {
   }
   estimates.resize(kept_count);
   return estimates.empty();
+}
+
+void IvfSearch::RemoveRepeatedRows(std::span<const uint32_t> rows,
+                                   std::vector<RowReference>& references) {
+  const RowSet::RowInterval written_rows = rows_.GetWrittenRows();
+  if (written_rows.count == 0) return;
+  // The codes of a second slot are less precise, so the first decides if it was scanned too.
+  const auto has_better_slot = [&](uint32_t slot, const RowReference& row) {
+    if (row.segment->GetOwnLists()->GetSecondSlotCount() == 0) return false;
+    const uint32_t first_key = row.segment->GetLists().FindListKey(row.row);
+    return pass_.HasScannedWrittenList(first_key) &&
+           rows_.FindListKey(slot) / kBandCount != first_key / kBandCount;
+  };
+  size_t kept_count = 0;
+  for (size_t i = 0; i < rows.size(); ++i) {
+    if (written_rows.Contains(rows[i])) {
+      if (has_better_slot(rows[i], references[i])) continue;
+      if (!rescored_written_rows_.emplace(references[i].segment, references[i].row).second)
+        continue;
+      ++rescored_written_count_;
+    }
+    references[kept_count++] = references[i];
+  }
+  references.resize(kept_count);
 }
 
 void IvfSearch::AddRecordedRows(std::span<const RowReference> rows) {
@@ -350,7 +376,8 @@ bool IvfSearch::PlanNextPass(IvfScratch& scratch) {
     }
     return std::span<const uint32_t>(scratch.rows);
   };
-  return planner_.PlanNextPass(scratch.observed_scores, find_list_keys, rescored_estimates_.size());
+  return planner_.PlanNextPass(scratch.observed_scores, find_list_keys,
+                               rescored_estimates_.size() - rescored_written_rows_.size());
 }
 
 SearchResult IvfSearch::TakeResult() {
@@ -359,6 +386,7 @@ SearchResult IvfSearch::TakeResult() {
   if (candidates_.estimates.capacity() > kMaxRetainedCandidateCount) {
     candidates_.estimates = std::vector<FineEstimate>();
     rescored_estimates_ = std::vector<FineEstimate>();
+    rescored_written_rows_ = {};
   }
   if (!is_declined_) MergeResults(*query_, rescorer_.FinishQuery(), result);
   return result;

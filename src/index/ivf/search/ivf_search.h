@@ -3,8 +3,10 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
+#include "absl/container/flat_hash_set.h"
 #include "index/catalog_planner.h"
 #include "index/ivf/planning/plan_codec.h"
 #include "index/ivf/planning/search_planner.h"
@@ -90,7 +92,9 @@ class IvfSearch {
   // Rescores candidates, best first, until none can be a hit. Returns false if it uses up
   // `rescoring_budget_` before.
   bool RescoreCandidates(IvfScratch& scratch);
-  // `rows` are those of the last `rescored_estimates_`, since calibration has no blocklist.
+  // A written row may have two slots, and is rescored once. `references` are those of `rows`.
+  void RemoveRepeatedRows(std::span<const uint32_t> rows, std::vector<RowReference>& references);
+  // `rows` are those of the last `rescored_estimates_`, since calibration removes none.
   void AddRecordedRows(std::span<const RowReference> rows);
   // Fills the observed scores of `scratch` with the hits and the best candidates that are
   // left.
@@ -131,6 +135,8 @@ class IvfSearch {
   bool scans_written_rows_ = false;
   // The part of `work_.rescored_row_count` that is written rows.
   size_t rescored_written_count_ = 0;
+  // Since the last restart.
+  absl::flat_hash_set<std::pair<const Segment*, uint32_t>> rescored_written_rows_;
   // The part of `rescored_estimates_` that was known to be blocked.
   size_t removed_row_count_ = 0;
   // Set by ReplanForRejectedRows.

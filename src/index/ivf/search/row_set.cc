@@ -36,7 +36,8 @@ void RowSet::StartQuery(const SearchQuery& query, const IvfModel& model) {
   cached_ids_ = blocked_fraction_ >= kMinCachedFraction ? query.blocked_id_set : nullptr;
   masked_ids_ = blocked_fraction_ >= kMinMaskedFraction ? query.blocked_id_set : nullptr;
   table_count_ = slot_count_ = row_count_ = named_row_count_ = live_row_count_ = 0;
-  max_passing_count_ = listed_row_count_ = 0;
+  max_passing_count_ = listed_row_count_ = written_list_size_count_ = second_slot_count_ = 0;
+  written_cell_rows_ = {};
   scans_unnamed_rows_ = false;
   list_sizes_.clear();
   segment_list_sizes_.clear();
@@ -56,12 +57,20 @@ void RowSet::StartQuery(const SearchQuery& query, const IvfModel& model) {
     AddMergedLists(*lists, model.GetOutlierCell());
     tables_[table_count_ - 1].is_written = true;
     tables_[table_count_ - 1].first_outlier_slot = 0;
+    if (lists->GetListSizes().empty()) continue;
+    ++written_list_size_count_;
+    second_slot_count_ += lists->GetSecondSlotCount();
+    written_cell_rows_.stored_count += lists->GetRowCount();
+    for (const Segment* named : std::span(segments_).last(lists->GetSegmentCount())) {
+      written_cell_rows_.named_count += named != nullptr ? named->GetRowCount() : 0;
+      written_cell_rows_.live_count += named != nullptr ? named->GetLiveRowCount() : 0;
+    }
   }
   written_rows_.count = slot_count_ - written_rows_.first;
   for (const Segment* segment : unassigned_segments_) {
     if (segment->GetRowCount() > 0) AddSegment(*segment, model.GetOutlierCell() + 1);
   }
-  if (!segment_list_sizes_.empty()) list_sizes_.emplace_back(segment_list_sizes_);
+  if (!segment_list_sizes_.empty()) list_sizes_.emplace(list_sizes_.begin(), segment_list_sizes_);
 }
 
 void RowSet::AddMergedLists(const MergedLists& merged, uint32_t outlier_cell) {
@@ -118,6 +127,7 @@ RowSet::Table& RowSet::AddTable(const FilterIndex& filter_index, const RowChange
   table.merged = nullptr;
   table.masks_unnamed_rows = table.has_changes = table.is_written = false;
   table.has_masks = true;
+  table.passing_sources.clear();
   table.first_row = slot_count_;
   table.first_segment = segments_.size();
   table.matcher.StartFilter(filter_index, filter_, changes);
@@ -140,6 +150,38 @@ void RowSet::StartSegmentMatchers(Table& table) {
     matcher.StartFilter(segments_[i]->GetFilterIndex(), filter_, segments_[i]->GetChanges());
     max_passing_count_ += std::min(matcher.GetMaxPassingCount(), segments_[i]->GetLiveRowCount());
   }
+  // The second slots of a list are from anywhere in their segments.
+  if (table.merged->GetSecondSlotCount() == 0) return;
+  const size_t word_count = (size_t{1} << table.merged->GetSourceShift()) / 64;
+  table.passing_sources.resize(segments.size() * word_count);
+  for (size_t i = 0; i < segments.size(); ++i) {
+    if (segments[i] == nullptr) continue;
+    FillSegmentMasks(table.first_segment + i, 0,
+                     std::span(table.passing_sources)
+                         .subspan(i * word_count, GetWordCount(segments[i]->GetRowCount())));
+  }
+}
+
+void RowSet::FillSegmentMasks(size_t segment, size_t first_word, std::span<uint64_t> masks) const {
+  segment_matchers_[segment].FillMasks(first_word, masks);
+  if (masks_deleted_rows_) ClearDeletedRows(*segments_[segment], first_word, masks);
+}
+
+RowSet::PlannedRows RowSet::GetPlannedRows() const {
+  const bool omits_written_rows =
+      written_list_size_count_ > 0 && !HasFilter() && !IsMostlyWritten();
+  const RowCounts omitted = omits_written_rows ? written_cell_rows_ : RowCounts();
+  const auto named_count = static_cast<float>(named_row_count_ - omitted.named_count);
+  const auto live_count = static_cast<float>(live_row_count_ - omitted.live_count);
+  return {.list_sizes =
+              std::span(list_sizes_)
+                  .first(list_sizes_.size() - (omits_written_rows ? written_list_size_count_ : 0)),
+          .row_count = static_cast<float>(listed_row_count_ - omitted.stored_count),
+          .named_fraction = named_count / static_cast<float>(row_count_ - omitted.stored_count),
+          .passing_fraction = omits_written_rows
+                                  ? (1 - blocked_fraction_) * live_count / named_count
+                                  : EstimatePassingFraction(),
+          .unplanned_share = static_cast<float>(omitted.live_count) / live_count};
 }
 
 float RowSet::EstimatePassingFraction() const {
@@ -182,6 +224,12 @@ void RowSet::FillPassingMasks(const Table& table, size_t first_word,
 void RowSet::GatherMasks(const Table& table, size_t first_word, std::span<uint64_t> masks) const {
   const size_t segment_count = table.merged->GetSegmentCount();
   const uint32_t* const sources = &table.merged->GetRowSources()[64 * first_word];
+  if (!table.passing_sources.empty()) {
+    std::ranges::fill(masks, 0);
+    for (size_t slot = 0; slot < 64 * masks.size(); ++slot)
+      masks[slot / 64] |= uint64_t{HasBit(table.passing_sources, sources[slot])} << slot % 64;
+    return;
+  }
   const uint32_t shift = table.merged->GetSourceShift();
   // By segment: its lowest and highest source, and what turns a source into a bit of `words`.
   std::array<uint32_t, MergedLists::kMaxSegmentCount> lowest;
@@ -200,12 +248,9 @@ void RowSet::GatherMasks(const Table& table, size_t first_word, std::span<uint64
     const size_t begin = words.size();
     offsets[i] = 64 * (begin - lowest[i] / 64);
     words.resize(begin + highest[i] / 64 - lowest[i] / 64 + 1);
-    const Segment* const segment = segments_[table.first_segment + i];
-    if (segment == nullptr) continue;
-    const std::span<uint64_t> segment_words = std::span(words).subspan(begin);
-    const size_t first_row_word = table.merged->SplitSource(lowest[i]).second / 64;
-    segment_matchers_[table.first_segment + i].FillMasks(first_row_word, segment_words);
-    if (masks_deleted_rows_) ClearDeletedRows(*segment, first_row_word, segment_words);
+    if (segments_[table.first_segment + i] == nullptr) continue;
+    FillSegmentMasks(table.first_segment + i, table.merged->SplitSource(lowest[i]).second / 64,
+                     std::span(words).subspan(begin));
   }
   const uint64_t* const bits = words.data();
   CallVectorized(GetInstructionSet(), [&] {

@@ -47,27 +47,37 @@ class RowSet {
     bool has_masks = false;
     // Applies changes only to a segment's own rows.
     FilterMatcher matcher;
+    // With `has_changes` and second slots: a bit for each passing row source. Otherwise empty.
+    std::vector<uint64_t> passing_sources;
+  };
+
+  // The rows whose hits a plan predicts. See PlannerInput.
+  struct PlannedRows {
+    std::span<const std::span<const BandValues>> list_sizes;
+    float row_count = 0;
+    float named_fraction = 1;
+    float passing_fraction = 1;
+    float unplanned_share = 0;
   };
 
   // The segments of `query` have lists. What it refers to outlives the following calls.
   void StartQuery(const SearchQuery& query, const IvfModel& model);
 
   std::span<const Table> GetTables() const { return std::span(tables_).first(table_count_); }
-  // For PlannerInput.
-  std::span<const std::span<const BandValues>> GetListSizes() const { return list_sizes_; }
+  // Written rows may supply none of a query's hits, so a plan counts them only if the search
+  // observes its scores: with a filter, or if IsMostlyWritten.
+  PlannedRows GetPlannedRows() const;
+  bool IsMostlyWritten() const { return 2 * written_cell_rows_.live_count > live_row_count_; }
   size_t GetListedRowCount() const { return listed_row_count_; }
   // A blocklist of much of the catalog counts as a filter, and so do as many deleted rows.
   bool HasFilter() const {
     return has_conditions_ || masked_ids_ != nullptr || masks_deleted_rows_;
   }
-  // The part of the tables' rows that is in the query's segments.
-  float GetNamedFraction() const {
-    return static_cast<float>(named_row_count_) / static_cast<float>(row_count_);
-  }
   // Those of the tables of written rows, and their share of all rows.
   RowInterval GetWrittenRows() const { return written_rows_; }
   float GetWrittenFraction() const {
-    return static_cast<float>(written_rows_.count) / static_cast<float>(slot_count_);
+    return static_cast<float>(written_rows_.count - second_slot_count_) /
+           static_cast<float>(slot_count_ - second_slot_count_);
   }
   // No more rows than this pass the filter and are not deleted.
   size_t GetMaxPassingCount() const { return std::min(max_passing_count_, live_row_count_); }
@@ -93,10 +103,18 @@ class RowSet {
   uint32_t FindListKey(uint32_t row) const;
 
  private:
+  struct RowCounts {
+    size_t stored_count = 0;
+    size_t named_count = 0;
+    size_t live_count = 0;
+  };
+
   void AddMergedLists(const MergedLists& merged, uint32_t outlier_cell);
   void AddSegment(const Segment& segment, uint32_t list_count);
   Table& AddTable(const FilterIndex& filter_index, const RowChanges* changes);
   void StartSegmentMatchers(Table& table);
+  // Writes the masks of the rows of the element `segment` of `segments_`, with its changes.
+  void FillSegmentMasks(size_t segment, size_t first_word, std::span<uint64_t> masks) const;
   // Each takes the arguments of FillMasks, and a table of merged lists. The first applies the
   // matchers of its segments, which know their changes, in place of the table's.
   void GatherMasks(const Table& table, size_t first_word, std::span<uint64_t> masks) const;
@@ -111,7 +129,12 @@ class RowSet {
   // Later elements only keep their memory.
   std::vector<Table> tables_;
   size_t table_count_ = 0;
+  // Those of written rows are last.
   std::vector<std::span<const BandValues>> list_sizes_;
+  size_t written_list_size_count_ = 0;
+  // Of the tables of written rows that are divided into cells.
+  RowCounts written_cell_rows_;
+  size_t second_slot_count_ = 0;
   // The sum over the tables without merged lists.
   std::vector<BandValues> segment_list_sizes_;
   // Null unless the query names it.

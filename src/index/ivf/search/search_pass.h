@@ -34,6 +34,10 @@ class SearchPass {
   void SelectWrittenRanges(float extra_threshold);
 
   bool HasWrittenCells() const { return !scanned_bands_.empty(); }
+  // Returns whether a pass has had the written rows of a list. Requires HasWrittenCells.
+  bool HasScannedWrittenList(uint32_t list_key) const {
+    return (scanned_bands_[list_key / kBandCount] >> list_key % kBandCount & 1) != 0;
+  }
   uint64_t GetPartitionMask() const { return partition_mask_; }
   uint64_t GetSlotCount() const { return slot_count_; }
   std::span<const Range> GetRanges() const { return ranges_; }

@@ -8,7 +8,8 @@ namespace lockstep::node {
 namespace {
 
 constexpr Duration kUseTimeResolution = std::chrono::milliseconds(10);
-// The items that can be hits over those of the manifest, for which a router's plan is valid.
+// The items that can be hits over those of the manifest, for which a router's plan is valid. The
+// minimum omits written items, which may supply no hit.
 constexpr double kMinPlannedItemRatio = 0.9;
 constexpr double kMaxPlannedItemRatio = 1.25;
 
@@ -25,16 +26,19 @@ bool HasPlannedItemCount(const SearchTarget& target) {
   const LoadedVersion& version = *target.version->loaded;
   if (version.quantizer == nullptr) return false;
   double item_count = 0;
+  double kept_count = 0;
   double built_count = 0;
   for (const uint32_t shard : target.shards) {
     item_count += static_cast<double>(target.snapshot->shards[shard]->item_count);
+    kept_count +=
+        static_cast<double>(target.snapshot->shards[shard]->segments.front()->GetLiveRowCount());
     built_count += static_cast<double>(version.manifest.segments(shard).row_count());
   }
   // The blocklist may name items that the catalog lacks.
   const double blocked_fraction =
       static_cast<double>(target.replica_snapshot->blocklist->CountEntries()) /
       version.quantizer->GetModel().row_count;
-  return (1 - blocked_fraction) * item_count >= kMinPlannedItemRatio * built_count &&
+  return (1 - blocked_fraction) * kept_count >= kMinPlannedItemRatio * built_count &&
          item_count <= kMaxPlannedItemRatio * built_count;
 }
 
