@@ -107,6 +107,7 @@ absl::Status AddParts(store::Store& store, const VersionOptions& options, Loaded
   std::vector<uint32_t> missing_shards;
   std::vector<uint32_t> untagged_shards;
   std::map<uint32_t, internal::StepInput> inputs;
+  ExportPoints export_points;
   for (const uint32_t shard : ListAllShards(manifest.segments_size())) {
     const auto part = ReadRecord<internal::BuildPart>(store, GetPartKey(name, shard));
     if (absl::IsNotFound(part.status()) || (part.ok() && part->plan_digest() != plan.digest)) {
@@ -117,6 +118,7 @@ absl::Status AddParts(store::Store& store, const VersionOptions& options, Loaded
     *manifest.mutable_segments(shard) = part->segment();
     *plan.builder.samples.mutable_segment_answers(shard) = part->answers();
     inputs[shard] = part->input();
+    export_points.emplace(part->log_point().position(), part->log_point().term());
     has_assigned_shards |= part->input().has_shard_assignment();
     shard_positions.emplace_back();
     if (part->has_log_position()) shard_positions.back() = part->segment().log_position();
@@ -154,12 +156,8 @@ absl::Status AddParts(store::Store& store, const VersionOptions& options, Loaded
   if (has_assigned_shards) LOCKSTEP_RETURN_IF_ERROR(CheckCollidingIdsShareShard(store, manifest));
   LOCKSTEP_RETURN_IF_ERROR(AddStoredTagFields(store, manifest));
   LOCKSTEP_RETURN_IF_ERROR(SetShardPositions(options.log_position, shard_positions, manifest));
-  if (manifest.log_cluster_id().empty()) {
-    const auto newest =
-        std::ranges::max(manifest.segments(), {}, &internal::SegmentReference::log_position);
-    LOCKSTEP_RETURN_IF_ERROR(
-        RecordExportLog(store, options.cluster_name, newest.log_position(), manifest));
-  }
+  LOCKSTEP_RETURN_IF_ERROR(
+      RecordShardExports(store, options.cluster_name, export_points, manifest));
   LOCKSTEP_RETURN_IF_ERROR(version::SetIdOverrides(store, has_assigned_shards, manifest));
   return SetPendingItems(store, options.cluster_name, nullptr, manifest);
 }
@@ -286,6 +284,7 @@ absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
     *part.mutable_segment() = manifest.segments(shards[index]);
     *part.mutable_answers() = plan.builder.samples.segment_answers(shards[index]);
     part.set_has_log_position(manifest.has_log_position() || options.version.log_position);
+    if (manifest.has_log_point()) *part.mutable_log_point() = manifest.log_point();
     part.set_has_tags(input.tags.has_value());
     *part.mutable_input() = description;
     return store.PutObject(GetPartKey(options.version.name, shards[index]), FormatJson(part),
