@@ -74,6 +74,11 @@ class ChangeMerger {
     if (export_position > context.base_position) {
       export_origin_ = GetOrigin(history_, export_position, context.log_fold.GetState().time_ms());
     }
+    const auto& spaces = context.log_fold.GetState().spaces();
+    for (const auto& [name, space] : context.fork_fold.GetState().spaces()) {
+      if (spaces.contains(name) && HaveOtherModels(spaces.at(name), space))
+        reused_spaces_.insert(name);
+    }
   }
 
   absl::StatusOr<MergedChanges> MergeChanges() && {
@@ -98,6 +103,23 @@ class ChangeMerger {
     if (record.message_sequence() > 0) message_hashes_.insert(record.write_hash());
   }
 
+  void AddOmission(const ChangeRecord& record, const std::string& cause) {
+    result_.omissions.push_back(
+        fmt::format("the {} of item {} at lost position {}, {}", GetOperationName(record.change()),
+                    QuoteText(GetChangeId(record.change())), record.origin().position(), cause));
+  }
+
+  // Returns null unless `change` has a vector in one of `reused_spaces_`.
+  const std::string* FindReusedSpace(const v1::Change& change) const {
+    for (const auto* vectors : {&change.put().vectors(), &change.update().vectors()}) {
+      for (const v1::ItemVector& vector : *vectors) {
+        if (reused_spaces_.contains(vector.space())) return &vector.space();
+      }
+    }
+    const std::string& space = change.add_vector().vector().space();
+    return reused_spaces_.contains(space) ? &space : nullptr;
+  }
+
   absl::Status ReadFork() {
     const internal::LogHistory& fork = context_.fork.GetHistory();
     // The versions that replace truncated changes are lost. Only a checkpoint drops those changes.
@@ -111,6 +133,12 @@ class ChangeMerger {
                       context_.base_position + 1, position));
     }
     return ReplayRecords(context_.fork, position, [&](ChangeRecord& record) {
+      if (const std::string* space = FindReusedSpace(record.change())) {
+        is_complete_ = false;
+        if (KnowsOrigin(history_, record.origin())) return;
+        AddOmission(record, fmt::format("whose space {:?} now has another model", *space));
+        return;
+      }
       IndexRecord(record, fork_writes_);
       fork_items_[GetChangeId(record.change())].push_back(std::move(record));
     });
@@ -203,10 +231,8 @@ class ChangeMerger {
         has_lost_change = true;
       } else if (log_writes_.FindOrigin(record.write_hash(), record.message_sequence()) ==
                  nullptr) {
-        result_.omissions.push_back(fmt::format(
-            "the {} of item {} at lost position {}, which precedes the export at position {}",
-            GetOperationName(record.change()), QuoteText(id), record.origin().position(),
-            export_position_));
+        AddOmission(record,
+                    fmt::format("which precedes the export at position {}", export_position_));
       }
     }
     if (!has_lost_change) return;
@@ -271,6 +297,8 @@ class ChangeMerger {
   const uint64_t export_position_;
   // Unset if no export follows the base.
   std::optional<internal::Origin> export_origin_;
+  // The names that the two logs have given to different models.
+  absl::flat_hash_set<std::string> reused_spaces_;
   ItemRecords fork_items_;
   // Only of the items in `fork_items_`.
   ItemRecords log_items_;

@@ -24,7 +24,7 @@ struct MergedChanges {
 };
 
 // A write that both logs have counts once, at its earlier origin. Changes that precede the log's
-// entry at `export_position` are left out.
+// entry at `export_position` are left out, as are those with a vector of another model.
 absl::StatusOr<MergedChanges> MergeChanges(const MergeContext& context, uint64_t export_position);
 
 }  // namespace lockstep::change_log

@@ -340,6 +340,36 @@ TEST_F(LogRestoreTest, ChangeBeforeAnExportIsNamedAndItsSequenceIsNotPassed) {
   EXPECT_THAT(ReplayPrices(*writer_), ElementsAre(Pair("x", 1)));
 }
 
+TEST_F(LogRestoreTest, VectorOfASpaceThatNowHasOtherProbesIsNamedAndLeftOut) {
+  const auto create_space = [&](float slope) {
+    internal::LogCommands commands;
+    internal::Space& space = *commands.add_spaces();
+    space.set_name("b");
+    space.set_dimension(2);
+    for (int i = 1; i <= 16; ++i)
+      space.add_probe_values(i % 2 == 0 ? 1 : slope * static_cast<float>(i));
+    EXPECT_OK(writer_->AppendCommands(commands));
+    return space;
+  };
+  log_.SaveBackup();
+  v1::WriteRequest request = ParseWrite(R"(probes { space: "b" }
+      changes { add_vector { id: "y" vector { space: "b" values: [1, 2] } } })");
+  *request.mutable_probes(0)->mutable_values() = create_space(1).probe_values();
+  ASSERT_THAT(writer_->AppendWrite(request).value().errors(), testing::IsEmpty());
+  WritePrice("x", 1);
+  CopyLogToNode("a");
+  LoseEntriesSinceBackup();
+  log_.ReplaceLeader(writer_);
+  create_space(-1);
+  RestoreFrom(log_.StartNode("a"));
+  EXPECT_THAT(omissions_, testing::Contains(testing::HasSubstr(R"(add_vector of item "y")")));
+  EXPECT_OK(writer_->ReplayChanges(0, [](uint64_t, int64_t, const v1::Change& change) {
+    EXPECT_FALSE(change.has_add_vector());
+    return absl::OkStatus();
+  }));
+  EXPECT_THAT(ReplayPrices(*writer_), ElementsAre(Pair("x", 1)));
+}
+
 TEST_F(LogRestoreTest, CorruptEntryIsRepairedFromANode) {
   WritePrice("x", 1);
   WritePrice("y", 2);

@@ -1,6 +1,9 @@
 #include "change_log/writer/merge_context.h"
 
 #include <atomic>
+#include <span>
+
+#include "version/probes.h"
 
 namespace lockstep::change_log {
 
@@ -17,6 +20,15 @@ absl::StatusOr<bool> MergeContext::ReadReplacedObjects(
       read(LogReader(scheduler, {source}, std::move(history), checkpoint_position));
   if (!status.ok() && has_store_failed) return status;
   return status.ok();
+}
+
+bool HaveOtherModels(const internal::Space& left, const internal::Space& right) {
+  if (left.dimension() != right.dimension()) return true;
+  if (left.probe_values().empty() || right.probe_values().empty()) return false;
+  const auto get_probes = [](const internal::Space& space) {
+    return std::span(space.probe_values().data(), space.probe_values_size());
+  };
+  return !version::CheckProbes(get_probes(left), get_probes(right), left.dimension()).ok();
 }
 
 }  // namespace lockstep::change_log

@@ -23,4 +23,8 @@ struct MergeContext {
       absl::FunctionRef<absl::Status(const LogReader&)> read) const;
 };
 
+// Returns whether two definitions of a space have other dimensions, or both have probes that
+// differ.
+bool HaveOtherModels(const internal::Space& left, const internal::Space& right);
+
 }  // namespace lockstep::change_log

@@ -6,8 +6,10 @@
 
 #include "change_log/history.h"
 #include "change_log/origin.h"
+#include "change_log/writer/merge_context.h"
 #include "controller/core/rollouts/versions.h"
 #include "version/manifest.h"
+#include "version/probes.h"
 
 namespace lockstep::controller {
 namespace {
@@ -68,12 +70,21 @@ absl::StatusOr<bool> AreVersionsOfLog(const Alias& lost, const AliasMerge& merge
                                         DescribeChange(lost), version->name()));
       return false;
     }
+    internal::Space space;
+    space.set_dimension(manifest->dimension());
+    for (const float value : version::GetProbeValues(*manifest)) space.add_probe_values(value);
+    if (const auto own = merge.log.spaces().find(manifest->space());
+        own != merge.log.spaces().end() && change_log::HaveOtherModels(own->second, space)) {
+      response.add_omissions(fmt::format("{}: space {:?} now has another model",
+                                         DescribeChange(lost), manifest->space()));
+      return false;
+    }
     for (const uint64_t position : ListExportPositions(*manifest)) {
       const bool is_lost = position > merge.base_position ||
-                           !change_log::ContainsPoint(merge.history, manifest->log_point()) ||
-                           change_log::IsReusedPosition(merge.history, position) ||
-                           change_log::PrecedesMergedChanges(merge.history, position);
-      if (!is_lost && position >= merge.history.truncated_position()) continue;
+                           !change_log::ContainsPoint(merge.log.history(), manifest->log_point()) ||
+                           change_log::IsReusedPosition(merge.log.history(), position) ||
+                           change_log::PrecedesMergedChanges(merge.log.history(), position);
+      if (!is_lost && position >= merge.log.history().truncated_position()) continue;
       response.add_omissions(
           fmt::format("{}: version {:?} has the --log-position of {}", DescribeChange(lost),
                       version->name(), is_lost ? "a lost entry" : "an entry that gc has dropped"));

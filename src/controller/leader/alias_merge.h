@@ -23,7 +23,7 @@ struct AliasMerge {
   uint64_t base_position = 0;
   // The log before and after this restore.
   const internal::LogHistory& old_history;
-  const internal::LogHistory& history;
+  const internal::LogState& log;
   store::Store& store;
 };
 

@@ -117,8 +117,7 @@ absl::StatusOr<internal::RoutingTable> MakeRestoredTable(const Survey& survey,
     const internal::RoutingTable current = std::move(table);
     LOCKSTEP_ASSIGN_OR_RETURN(
         table,
-        MergeAliases(current, {lost_tables, base_position, old_history, log.history(), store},
-                     response));
+        MergeAliases(current, {lost_tables, base_position, old_history, log, store}, response));
     MergeNodes(current, *lost_tables.back(), base_position, table);
   }
   for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
