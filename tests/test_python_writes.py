@@ -15,7 +15,7 @@ import grpc
 import lockstep
 import numpy as np
 import pytest
-from harness import REPOSITORY
+from harness import REPOSITORY, run_lockstep
 from harness.binary import BINARY
 from harness.item_model import DIMENSION, QUERY, SPACES, encode_content
 from lockstep import AddVector, Delete, Put, Update
@@ -180,7 +180,11 @@ def test_restarted_producer_applies_no_sequence_twice(cluster, connect, request)
     second, _, _ = connect(cluster, producer_id=request.node.name)
     assert second.get_last_sequence() == 9
     result = second.write([Update("SKU-3", attributes={"price": 2})], sequence=5)
-    assert result.last_sequence == 9 and list_items(client, result)["SKU-3"][1] == 3
+    assert result.last_sequence == 9 and not result.skipped
+    with pytest.raises(lockstep.FailedPreconditionError, match=r"get_last_sequence\(\)"):
+        second.write([Update("SKU-3", attributes={"price": 4})], sequence=5)
+    result = second.write([Update("SKU-3", attributes={"price": 4})], sequence=6)
+    assert result.skipped and list_items(client, result)["SKU-3"][1] == 3
 
 
 def test_write_of_many_parts_is_one_entry(cluster, connect):
@@ -352,6 +356,32 @@ def test_retry_keeps_its_sequence_and_a_failed_write_uses_it(router, create_clie
     assert len(attempts) > 1 and all(attempt == attempts[0] for attempt in attempts)
     assert (attempts[0].sequence, last.sequence) == (1, 2)
     assert last.producer_id == attempts[0].producer_id != ""
+
+
+@pytest.mark.parametrize("code", ["RESOURCE_EXHAUSTED", "ABORTED", "INVALID_ARGUMENT"])
+def test_error_after_an_unknown_outcome_says_so(router, code):
+    def refuse_call(context):
+        context.abort(grpc.StatusCode["UNAVAILABLE" if len(router.requests) == 1 else code], "no")
+
+    router.before_response = refuse_call
+    with lockstep.WriteClient(router.address, timeout_s=1) as writer:
+        with pytest.raises(lockstep.LockstepError, match="may have been applied") as error:
+            writer.write([Delete(1)])
+        assert not isinstance(error.value, lockstep.OverloadedError | lockstep.BusyError)
+
+
+@pytest.mark.parametrize("code", ["RESOURCE_EXHAUSTED", "ABORTED"])
+def test_write_command_retries_a_refusal_after_an_unknown_outcome(router, tmp_path, code):
+    codes = ["UNAVAILABLE", *[code] * 4]
+
+    def refuse_write(context):
+        if router.requests[-1].sequence > 0 and codes:
+            context.abort(grpc.StatusCode[codes.pop(0)], "no")
+
+    router.before_response = refuse_write
+    np.save(tmp_path / "ids.npy", np.arange(10**9, 10**9 + 100_000))
+    flags = [f"--router-addresses={router.address}", f"--delete-ids={tmp_path / 'ids.npy'}"]
+    assert "wrote 100000 changes" in run_lockstep("write", *flags).stdout and not codes
 
 
 def test_upload_starts_again_if_the_leader_lost_its_parts(router):

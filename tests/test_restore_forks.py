@@ -12,7 +12,9 @@ from harness.recovery import (
     delete_item,
     is_item_returned,
     list_blocked_ids,
+    merge_processes,
     restart_processes,
+    restore_with_empty_disks,
     start_cluster_with_takedown,
     wait_for_answer,
     wait_for_live_nodes,
@@ -31,26 +33,6 @@ def cluster(store, start_cluster):
 @pytest.fixture
 def routed_cluster(store, start_cluster):
     return start_cluster_with_takedown(store, start_cluster, nodes=3, routers=2)
-
-
-def restore_with_empty_disks(cluster, backup, processes, **options):
-    """Starts only processes, none of which knows of the loss."""
-    backup.restore_both(**options)
-    for process in processes:
-        process.erase_data()
-    restart_processes([*cluster.etcd_members, *cluster.controllers, *processes])
-    wait_for_live_nodes(cluster, len(set(processes) & set(cluster.nodes)))
-
-
-def merge_processes(cluster, processes, expected_status=0):
-    """Starts processes, and runs the restore that the leader then demands."""
-    restart_processes(processes)
-    for process in processes:
-        wait_until(lambda process=process: process.read_log().count("serves HTTP") > 1, "the start")
-    wait_for_problem(cluster, "restore_needed")
-    stopped_names = [node.name for node in cluster.nodes if not node.is_running()]
-    flags = [f"--without={name}" for name in stopped_names]
-    return cluster.run_command("restore", *flags, expected_status=expected_status)
 
 
 def check_item_is_never_returned(cluster, router, item_id):

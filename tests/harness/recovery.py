@@ -76,3 +76,23 @@ def check_items_are_absent(cluster, item_ids):
         for item_id in item_ids:
             answer = wait_for_answer(cluster, router, item_id, min_log_position=position)
             assert item_id not in answer.ids, f"{router} returns item {item_id}"
+
+
+def restore_with_empty_disks(cluster, backup, processes, **options):
+    """Starts only processes, none of which knows of the loss."""
+    backup.restore_both(**options)
+    for process in processes:
+        process.erase_data()
+    restart_processes([*cluster.etcd_members, *cluster.controllers, *processes])
+    wait_for_live_nodes(cluster, len(set(processes) & set(cluster.nodes)))
+
+
+def merge_processes(cluster, processes, expected_status=0):
+    """Starts processes, and runs the restore that the leader then demands."""
+    restart_processes(processes)
+    for process in processes:
+        wait_until(lambda process=process: process.read_log().count("serves HTTP") > 1, "the start")
+    wait_for_problem(cluster, "restore_needed")
+    stopped_names = [node.name for node in cluster.nodes if not node.is_running()]
+    flags = [f"--without={name}" for name in stopped_names]
+    return cluster.run_command("restore", *flags, expected_status=expected_status)
