@@ -1,4 +1,4 @@
-"""The space check and the content gate skip what the log changed between two exports."""
+"""The space check and the content gate judge an export against the catalog at its position."""
 
 import numpy as np
 import pytest
@@ -27,6 +27,7 @@ class Shop:
         self.shards = np.minimum(ALL_ROWS % 25, 7) if layout == "assigned shards" else None
 
     def build_version(self, name, rows, marked_rows=MARKED_ROWS, vectors=VECTORS, **options):
+        space = options.pop("space", "model-a")
         is_marked = np.isin(rows, marked_rows)
         regions = options.pop("regions", ALL_ROWS % 5)
         tags = [
@@ -34,13 +35,14 @@ class Shop:
             for row, flag in zip(rows, is_marked, strict=True)
         ]
         shards = None if self.shards is None else self.shards[rows]
-        options |= {"log_position": get_log_position(self.cluster), "probes": PROBES, "shards": 8}
+        options.setdefault("log_position", get_log_position(self.cluster))
+        options |= {"probes": PROBES, "shards": 8}
         options["attribute"] = [
             self.save_attribute("discount", np.where(is_marked, 0.5, np.nan)),
-            self.save_attribute("price", np.ones(len(rows))),
+            self.save_attribute("price", np.full(len(rows), options.pop("price", 1.0))),
         ]
         options["string_ids" if self.has_string_ids else "ids"] = self.list_ids(rows)
-        catalog = Catalog(vectors[rows], None, shards=shards, tags=tags)
+        catalog = Catalog(vectors[rows], None, shards=shards, tags=tags, space=space)
         self.store.run_build(name, catalog, **options)
         return name
 
@@ -104,7 +106,8 @@ def test_catalog_may_shrink_through_writes(shop):
         shop.build_version("refresh", ROWS[:10_000], base="base", refresh_shards="0-7")
     )
     error = shop.get_refusal(shop.build_version("truncated", ROWS[:5000]))
-    assert "it has 5000 items, and active version base has 10000, apart from written" in error
+    assert "it has 5000 items, and active version base has 10000 at the export's" in error
+    assert "revived_items is 66.7%" in shop.get_refusal(shop.build_version("stale", ROWS))
 
 
 @in_each_layout
@@ -113,8 +116,10 @@ def test_catalog_may_grow_through_writes(shop):
     # The new items have no tag "adult" and no discount, and fill every answer.
     vectors = VECTORS * np.where(ALL_ROWS < ITEM_COUNT, 1, 3).astype(np.float32)[:, None]
     shop.write_rows(ALL_ROWS[ITEM_COUNT:], vectors)
-    error = shop.get_refusal(shop.build_version("truncated", ALL_ROWS[15_000:], vectors=vectors))
-    assert "lost_items is 50%" in error
+    for name, rows in [("truncated", ALL_ROWS[::2]), ("stale", ROWS), ("new", ALL_ROWS[30_000:])]:
+        assert "lost_items is 50%" in shop.get_refusal(
+            shop.build_version(name, rows, vectors=vectors)
+        )
     shop.cluster.run_command("rollout", shop.build_version("nightly", ALL_ROWS, vectors=vectors))
     shop.check_accepted("older")
 
@@ -131,6 +136,64 @@ def test_most_vectors_may_be_replaced_through_writes(shop):
     shop.check_accepted(shop.build_version("refresh", ROWS, vectors=vectors, **refresh))
     shop.build_version("other-model", ROWS, vectors=EDITED_VECTORS)
     assert "another space" in shop.get_refusal("other-model")
+    assert "changed_vectors is " in shop.get_refusal(shop.build_version("stale", ROWS))
+
+
+@in_each_layout
+def test_written_items_are_checked(shop):
+    tags = [[f"region={row % 5}", *["adult"] * int(row % 25 == 0)] for row in ROWS]
+    shop.write_rows(ROWS, VECTORS, tags=tags)
+    shop.write_attribute(ROWS, "price", 2.0)
+    refresh = {"base": "base", "refresh_shards": "0-7"}
+    shop.check_accepted(shop.build_version("nightly", ROWS))
+    shop.check_accepted(shop.build_version("refresh", ROWS, **refresh))
+    scaled_vectors = VECTORS * np.where(ALL_ROWS % 10 == 0, 1000, 1).astype(np.float32)[:, None]
+    regions = np.random.default_rng(0).permutation(ALL_ROWS) % 5
+    for message, name, rows, options in [
+        ("lost_items is 96.7%", "truncated", ROWS[:1000], {}),
+        ("lost_items is 96.7%", "truncated-refresh", ROWS[:1000], refresh),
+        ("scaled_vectors is ", "scaled", ROWS, {"vectors": scaled_vectors}),
+        ("another space", "other-model", ROWS, {"vectors": EDITED_VECTORS}),
+        ("lost_attribute is 100%", "without-prices", ROWS, {"price": np.nan}),
+        ("lost_tag is 100%", "without-tag", ROWS, {"marked_rows": []}),
+        ("reassigned_tags is ", "shuffled", ROWS, {"regions": regions}),
+    ]:
+        assert message in shop.get_refusal(shop.build_version(name, rows, **options))
+
+
+def test_export_must_have_the_tags_and_values_that_writes_added(empty_shop):
+    empty_shop.cluster.run_command("rollout", empty_shop.build_version("base", ROWS, [0]))
+    empty_shop.write_rows(MARKED_ROWS, tags=[["region=0", "adult"]] * len(MARKED_ROWS))
+    empty_shop.write_attribute(MARKED_ROWS, "discount", 0.5)
+    error = empty_shop.get_refusal(empty_shop.build_version("stale", ROWS, [0]))
+    assert "lost_tag is 99.9%" in error and "lost_attribute is 99.9%" in error
+    empty_shop.check_accepted(empty_shop.build_version("nightly", ROWS))
+
+
+@in_each_layout
+def test_export_may_include_writes_after_its_position(shop):
+    position = get_log_position(shop.cluster)
+    shop.delete_rows(ROWS[15_000:])
+    shop.write_rows(ROWS[:10_000], EDITED_VECTORS)
+    shop.write_attribute(ROWS[:15_000], "price", np.nan, clear_missing=True)
+    shop.write_rows(ROWS[:10_000], VECTORS)
+    shop.write_attribute(ROWS[:15_000], "price", 2.0)
+    vectors = np.where((ALL_ROWS < 10_000)[:, None], EDITED_VECTORS, VECTORS)
+    options = {"log_position": position, "vectors": vectors, "price": np.nan}
+    shop.check_accepted(shop.build_version("during", ROWS[:15_000], **options))
+    shop.check_accepted(shop.build_version("before", ROWS, log_position=position))
+    shop.build_version("truncated", ROWS[:10_000], **options)
+    assert "lost_items is 33.3%" in shop.get_refusal("truncated")
+
+
+def test_export_may_lack_items_that_had_no_vector_in_its_space(shop, tmp_path):
+    np.save(tmp_path / "probes.npy", PROBES)
+    flags = ["--dimension", PROBES.shape[1], "--probes", tmp_path / "probes.npy"]
+    shop.cluster.run_command("space", "create", "model-b", *flags)
+    shop.write_rows(ROWS[15_000:], VECTORS)
+    shop.check_accepted(shop.build_version("encoded", ROWS[:15_000], space="model-b"))
+    shop.build_version("truncated", ROWS[:3000], space="model-b")
+    assert "lost_items is 40%" in shop.get_refusal("truncated")
 
 
 @in_each_layout
@@ -181,7 +244,7 @@ def test_tag_may_lose_five_sixths_of_a_small_share(empty_shop):
 
 
 @pytest.mark.parametrize("repair", ["delete", "replace"])
-def test_repaired_rows_do_not_excuse_extreme_norms(empty_shop, repair):
+def test_dead_rows_do_not_excuse_extreme_norms(empty_shop, repair):
     def build_version(name, rows, scaled_rows):
         factors = np.where(np.isin(ALL_ROWS, scaled_rows), 1000, 1).astype(np.float32)
         return empty_shop.build_version(name, rows, vectors=VECTORS * factors[:, None])
@@ -191,5 +254,5 @@ def test_repaired_rows_do_not_excuse_extreme_norms(empty_shop, repair):
         empty_shop.delete_rows(ROWS[:10])
     else:
         empty_shop.write_rows(ROWS[:10_000], VECTORS)
-    error = empty_shop.get_refusal(build_version("nightly", ROWS[10:], ROWS[-10:]))
+    error = empty_shop.get_refusal(build_version("nightly", ROWS[10:], ROWS[10:20]))
     assert "extreme_norms" in error

@@ -147,8 +147,8 @@ absl::Status CheckRefreshSpace(store::Store& store, const internal::Manifest& ba
   for (const auto& location : base_locations) {
     if (location) position = std::min(position, base.segments(location->shard).log_position());
   }
-  return validation::CheckUnwrittenPairs(store, base, refresh, std::move(shard_pairs),
-                                         min_pair_count, replay_log, position);
+  return validation::CheckPairsWithLog(store, base, refresh, std::move(shard_pairs), min_pair_count,
+                                       replay_log, position);
 }
 
 }  // namespace

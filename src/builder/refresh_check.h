@@ -8,7 +8,7 @@
 #include "builder/input/build_input.h"
 #include "common/status.h"
 #include "store/store.h"
-#include "validation/written_ids.h"
+#include "validation/written_items.h"
 #include "version/id_list.h"
 
 namespace lockstep::builder {

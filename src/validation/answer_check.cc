@@ -24,9 +24,14 @@ constexpr double kNinetiethPercentile = 1.28;
 
 using ScoresById = absl::flat_hash_map<uint64_t, float>;
 
+// An id that `scores` already has keeps the higher score.
 void AddScores(const VectorsById& rows, index::Metric metric, std::span<const float> query,
                ScoresById& scores) {
-  for (const auto& [id, vector] : rows) scores[id] = index::ComputeScore(metric, query, vector);
+  for (const auto& [id, vector] : rows) {
+    const float score = index::ComputeScore(metric, query, vector);
+    float& known_score = scores.try_emplace(id, score).first->second;
+    known_score = std::max(known_score, score);
+  }
 }
 
 std::vector<index::Hit> RankHits(const ScoresById& scores) {
@@ -38,12 +43,10 @@ std::vector<index::Hit> RankHits(const ScoresById& scores) {
 }
 
 // Returns those that are not 0, ascending.
-std::vector<double> ListNorms(const VectorsById& rows,
-                              const absl::flat_hash_set<uint64_t>& omitted_ids = {}) {
+std::vector<double> ListNorms(const VectorsById& rows) {
   std::vector<double> norms;
-  for (const auto& [id, vector] : rows) {
-    if (!omitted_ids.contains(id)) norms.push_back(index::ComputeNorm(vector));
-  }
+  norms.reserve(rows.size());
+  for (const auto& [id, vector] : rows) norms.push_back(index::ComputeNorm(vector));
   std::erase(norms, 0.0);
   std::ranges::sort(norms);
   return norms;
@@ -54,7 +57,7 @@ double PredictNormTail(const ContentProfile& profile, const ContentProfile& refe
                        bool has_same_space) {
   const std::vector<double> norms = ListNorms(profile.sampled_vectors);
   const std::vector<double> sampled_norms = ListNorms(reference.sampled_vectors);
-  const std::vector<double> known_norms = ListNorms(reference.known_vectors, reference.written_ids);
+  const std::vector<double> known_norms = ListNorms(reference.known_vectors);
   if (norms.empty() || sampled_norms.empty()) return std::numeric_limits<double>::infinity();
   const double tail = known_norms.rbegin()[std::min(kMaxJudgedHitCount, known_norms.size() / 100)];
   if (has_same_space) return tail;
@@ -82,15 +85,20 @@ ImplausibleHits FindImplausibleHits(const ContentProfile& active, const ContentP
     std::vector<index::Hit> hits = RankHits(scores);
     hits.resize(std::min(hits.size(), result.k));
     if (has_same_space) {
+      ScoresById current_scores;
+      AddScores(active.known_vectors, active.metric, answer.query, current_scores);
       scores = answer.scores;
       AddScores(active.known_vectors, active.metric, answer.query, scores);
+      AddScores(active.replaced_vectors, active.metric, answer.query, scores);
       const std::vector<index::Hit> old_hits = RankHits(scores);
       if (old_hits.size() < 4 * kKnownHitCount) continue;
       const double last_score = old_hits[kKnownHitCount - 1].score;
       const double max_score =
           last_score + (kScoreMargin * (last_score - old_hits[old_hits.size() / 2].score));
       std::erase_if(hits, [&](const index::Hit& hit) {
-        return hit.score <= max_score || active.hit_ids.contains(hit.id);
+        const auto current = current_scores.find(hit.id);
+        return hit.score <= max_score || active.hit_ids.contains(hit.id) ||
+               (current != current_scores.end() && current->second >= last_score);
       });
     } else {
       std::erase_if(hits, [&](const index::Hit& hit) {
@@ -106,7 +114,7 @@ ImplausibleHits FindImplausibleHits(const ContentProfile& active, const ContentP
 size_t CountExtremeNorms(const ContentProfile& profile, const ContentProfile& reference,
                          bool has_same_space) {
   const double max_norm = kExtremeNormFactor * PredictNormTail(profile, reference, has_same_space);
-  return std::ranges::count_if(ListNorms(profile.known_vectors, profile.written_ids),
+  return std::ranges::count_if(ListNorms(profile.known_vectors),
                                [&](double norm) { return norm > max_norm; });
 }
 

@@ -18,10 +18,9 @@ inline constexpr double kMaxLostItemShare = 0.25;
 struct ContentComparison {
   const internal::Manifest& active_manifest;
   const internal::Manifest& candidate_manifest;
+  // With the log up to the candidate's export.
   const ContentProfile& active;
   const ContentProfile& candidate;
-  // Covers at least the sampled ids.
-  const WrittenIds& written;
   std::vector<v1::ContentCheck> checks;
 
   void AddCheck(std::string name, double value, double limit, std::string description) {
@@ -34,7 +33,7 @@ struct ContentComparison {
   }
 
   bool IsSufficientSample(size_t sampled_count) const {
-    return sampled_count >= std::min<uint64_t>(kMinSampleCount, active.item_count);
+    return sampled_count >= std::min<double>(kMinSampleCount, active.item_count);
   }
 
   bool IsSampledInBoth(uint64_t id) const {

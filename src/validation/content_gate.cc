@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "validation/content_checks.h"
+#include "validation/log_overlay.h"
 #include "version/manifest.h"
 
 namespace lockstep::validation {
@@ -32,39 +33,22 @@ std::optional<uint32_t> FindEmptiedShard(const internal::Manifest& active,
 absl::StatusOr<std::vector<v1::ContentCheck>> CompareContent(store::Store& store,
                                                              const internal::Manifest& active,
                                                              const internal::Manifest& candidate,
-                                                             const LogReplayer& replay_log) {
+                                                             const LogReplayer& replay_log,
+                                                             size_t max_written_bytes) {
   LOCKSTEP_ASSIGN_OR_RETURN(ContentProfile active_profile,
                             ReadContentProfile(store, active, FindEmptiedShard(active, candidate)));
   LOCKSTEP_ASSIGN_OR_RETURN(ContentProfile candidate_profile, ReadContentProfile(store, candidate));
-  const auto read_written_ids = [&](absl::FunctionRef<bool(uint64_t)> select) {
-    return WrittenIds::Read(replay_log, FindOldestPosition(active, candidate), active, candidate,
-                            select);
-  };
-  const auto run_checks = [&](const WrittenIds& written) {
-    ContentComparison comparison{active, candidate, active_profile, candidate_profile, written};
-    AddItemChecks(comparison);
-    AddVectorChecks(comparison);
-    AddFieldChecks(comparison);
-    return std::move(comparison.checks);
-  };
-
-  LOCKSTEP_ASSIGN_OR_RETURN(WrittenIds written, read_written_ids([&](uint64_t id) {
-                              return active_profile.known_vectors.contains(id) ||
-                                     candidate_profile.known_vectors.contains(id);
-                            }));
-  OmitWrittenSamples(written, active_profile);
-  OmitWrittenSamples(written, candidate_profile);
-  for (const uint64_t id : candidate_profile.written_ids) candidate_profile.known_vectors.erase(id);
-  std::vector<v1::ContentCheck> checks = run_checks(written);
-  if (std::ranges::none_of(checks, &v1::ContentCheck::exceeded)) return checks;
-
-  // The counts still include written items. Correcting them takes all written ids and the metadata
-  // of every segment, so that is done only before a refusal.
-  LOCKSTEP_ASSIGN_OR_RETURN(written, read_written_ids([](uint64_t) { return true; }));
-  if (written.IsEmpty()) return checks;
-  LOCKSTEP_RETURN_IF_ERROR(SubtractWrittenCounts(store, active, written, active_profile));
-  LOCKSTEP_RETURN_IF_ERROR(SubtractWrittenCounts(store, candidate, written, candidate_profile));
-  return run_checks(written);
+  for (const uint32_t shard : version::ListUnsharedShards(active, candidate))
+    active_profile.shards[shard].is_changed = true;
+  for (const uint32_t shard : version::ListUnsharedShards(candidate, active))
+    candidate_profile.shards[shard].is_changed = true;
+  LOCKSTEP_RETURN_IF_ERROR(ApplyLogToProfiles(
+      store, active, candidate, replay_log, max_written_bytes, active_profile, candidate_profile));
+  ContentComparison comparison{active, candidate, active_profile, candidate_profile};
+  AddItemChecks(comparison);
+  AddVectorChecks(comparison);
+  AddFieldChecks(comparison);
+  return std::move(comparison.checks);
 }
 
 absl::Status CheckContentLimits(std::span<const v1::ContentCheck> checks) {

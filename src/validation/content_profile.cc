@@ -1,32 +1,25 @@
 #include "validation/content_profile.h"
 
 #include <algorithm>
-#include <mutex>
 #include <numeric>
 
-#include "change_log/change_values.h"
 #include "common/parallel.h"
 #include "common/text.h"
 #include "version/id_hash.h"
 #include "version/manifest.h"
-#include "version/stored_shard.h"
 #include "version/vector_sample.h"
 
 namespace lockstep::validation {
 namespace {
 
-constexpr size_t kMaxConcurrentReadCount = 8;
-
-// Adds the counts of `summary` times `factor`.
-void AddSummary(const internal::ContentSummary& summary, double factor, ContentProfile& profile) {
+void AddSummary(const internal::ContentSummary& summary, ContentProfile& profile) {
   for (const auto& tag : summary.tag_counts()) {
-    // Only a version with SampleQueries.tags_keep_selectors stores the selectors of its tags.
-    ContentProfile::Tag& entry = profile.tags[NormalizeText(tag.name(), /*strips_selectors=*/true)];
-    entry.item_count += factor * tag.row_count();
+    ContentProfile::Tag& entry = profile.GetTag(tag.name());
+    entry.item_count += tag.row_count();
     entry.sampled_ids.insert(tag.sampled_ids().begin(), tag.sampled_ids().end());
   }
   for (const auto& attribute : summary.attribute_counts())
-    profile.attribute_counts[attribute.name()] += factor * attribute.row_count();
+    profile.attribute_counts[attribute.name()] += attribute.row_count();
 }
 
 void AddShard(const internal::SegmentReference& segment,
@@ -34,7 +27,8 @@ void AddShard(const internal::SegmentReference& segment,
               ContentProfile& profile) {
   const uint64_t item_count = segment.row_count();
   profile.item_count += item_count;
-  AddSummary(vector_sample.summary(), 1, profile);
+  AddSummary(vector_sample.summary(), profile);
+  profile.sampled_ids.insert(vector_sample.ids().begin(), vector_sample.ids().end());
   AddVectors(vector_sample, dimension, profile.sampled_vectors);
   for (const uint64_t id : vector_sample.ids())
     profile.sample_weights[id] = GetSampleWeight(segment, vector_sample);
@@ -68,40 +62,27 @@ void AddAnswers(const internal::SampleQueries& samples, uint32_t dimension,
   }
 }
 
-// Counts the tags and attribute values of `segment` that `written` covers, under the names that its
-// vector sample uses.
-internal::ContentSummary SummarizeWrittenRows(const index::Segment& segment,
-                                              const WrittenIds& written) {
-  internal::ContentSummary summary;
-  const std::span<const uint64_t> ids = segment.GetIds();
-  for (const index::AttributeIndex& attribute : segment.GetAttributes()) {
-    uint64_t row_count = 0;
-    for (size_t row = 0; row < ids.size(); ++row) {
-      if (attribute.GetCodes()[row] != index::AttributeIndex::kMissingCode &&
-          written.HasAttribute(ids[row], attribute.GetName())) {
-        ++row_count;
-      }
-    }
-    auto& entry = *summary.add_attribute_counts();
-    entry.set_name(std::string(attribute.GetName()));
-    entry.set_row_count(row_count);
-  }
-  const index::TagIndex& tags = segment.GetTags();
-  auto& infrequent_entry = *summary.add_tag_counts();
-  for (size_t tag = 0; tag < tags.GetTagCount(); ++tag) {
-    const index::TaggedRows rows = tags.GetRows(tag);
-    const bool is_counted = version::IsCountedTag(rows.row_count, ids.size());
-    auto& entry = is_counted ? *summary.add_tag_counts() : infrequent_entry;
-    if (is_counted) entry.set_name(std::string(tags.GetName(tag)));
-    const std::string_view field = change_log::GetTagField(tags.GetName(tag));
-    rows.VisitRows([&](size_t row) {
-      if (written.HasTagField(ids[row], field)) entry.set_row_count(entry.row_count() + 1);
-    });
-  }
-  return summary;
+}  // namespace
+
+ContentProfile::Tag& ContentProfile::GetTag(std::string_view tag_name) {
+  // Only a version with SampleQueries.tags_keep_selectors stores the selectors of its tags.
+  return tags[NormalizeText(tag_name, /*strips_selectors=*/true)];
 }
 
-}  // namespace
+void ContentProfile::AddItem(const ItemFields& item, uint32_t shard, double weight) {
+  if (!item.exists) return;
+  shards[shard].item_count += weight;
+  if (shard == omitted_shard) return;
+  item_count += weight;
+  for (const std::string& tag : item.tags) GetTag(tag).item_count += weight;
+  for (const std::string& attribute : item.attributes) attribute_counts[attribute] += weight;
+}
+
+void ContentProfile::AddSampledItem(uint64_t id, const ItemFields& item) {
+  if (!item.exists) return;
+  sampled_ids.insert(id);
+  for (const std::string& tag : item.tags) GetTag(tag).sampled_ids.insert(id);
+}
 
 absl::StatusOr<ContentProfile> ReadContentProfile(store::Store& store,
                                                   const internal::Manifest& manifest,
@@ -124,39 +105,11 @@ absl::StatusOr<ContentProfile> ReadContentProfile(store::Store& store,
   for (uint32_t shard = 0; shard < vector_samples.size(); ++shard) {
     const internal::SegmentReference& segment = manifest.segments(static_cast<int>(shard));
     const auto& ids = vector_samples[shard].ids();
-    profile.shards.push_back({segment.row_count(), {ids.begin(), ids.end()}});
+    profile.shards.push_back({static_cast<double>(segment.row_count()), {ids.begin(), ids.end()}});
     if (shard != omitted_shard)
       AddShard(segment, vector_samples[shard], manifest.dimension(), profile);
   }
   return profile;
-}
-
-void OmitWrittenSamples(const WrittenIds& written, ContentProfile& profile) {
-  for (const auto& [id, vector] : profile.known_vectors) {
-    if (!written.HasItem(id)) continue;
-    profile.written_ids.insert(id);
-    profile.sampled_vectors.erase(id);
-  }
-}
-
-absl::Status SubtractWrittenCounts(store::Store& store, const internal::Manifest& manifest,
-                                   const WrittenIds& written, ContentProfile& profile) {
-  std::mutex mutex;
-  const auto subtract_shard = [&](size_t shard) -> absl::Status {
-    version::StoredShard stored(store, manifest.segments(static_cast<int>(shard)));
-    LOCKSTEP_ASSIGN_OR_RETURN(const index::Segment* const segment, stored.LoadMetadata());
-    const uint64_t item_count =
-        std::ranges::count_if(segment->GetIds(), [&](uint64_t id) { return written.HasItem(id); });
-    const internal::ContentSummary summary = SummarizeWrittenRows(*segment, written);
-    const std::scoped_lock lock(mutex);
-    profile.shards[shard].item_count -= item_count;
-    if (shard == profile.omitted_shard) return absl::OkStatus();
-    profile.item_count -= item_count;
-    AddSummary(summary, -1, profile);
-    return absl::OkStatus();
-  };
-  return AddContext(RunInParallel(profile.shards.size(), subtract_shard, kMaxConcurrentReadCount),
-                    fmt::format("cannot compare the content of version \"{}\"", manifest.name()));
 }
 
 double ComputeDegenerateShare(const ContentProfile& profile) {

@@ -79,11 +79,13 @@ std::map<std::string_view, std::vector<std::string>> GroupComparedTags(
 MovedTags CountMovedTags(const ContentComparison& comparison, std::string_view field,
                          std::span<const std::string> tag_names) {
   const auto is_compared = [&](uint64_t id) {
-    return comparison.IsSampledInBoth(id) && !comparison.written.HasTagField(id, field);
+    const auto later = comparison.candidate.later_tag_fields.find(id);
+    return comparison.active.sampled_ids.contains(id) &&
+           comparison.candidate.sampled_ids.contains(id) &&
+           (later == comparison.candidate.later_tag_fields.end() ||
+            !ContainsTagField(later->second, field));
   };
-  const double id_count =
-      std::ranges::count_if(comparison.active.sampled_vectors,
-                            [&](const auto& entry) { return is_compared(entry.first); });
+  const double id_count = std::ranges::count_if(comparison.active.sampled_ids, is_compared);
   MovedTags moved;
   for (const std::string& name : tag_names) {
     const auto& active_ids = comparison.active.tags.at(name).sampled_ids;
@@ -140,14 +142,17 @@ void CompareShares(ContentComparison& comparison) {
   std::vector<ShareChange> changes;
   for (const auto& [name, tag] : active.tags) {
     const double share = GetTagShare(active, name);
-    if (name.empty() || share < kMinCheckedTagShare || tag.item_count < kMinSampleCount) continue;
+    if (name.empty() || share < kMinCheckedTagShare ||
+        tag.item_count < kMinSampleCount * active.count_weight)
+      continue;
     if (!IsDerivedTag(comparison, name))
       changes.push_back({name, share, GetTagShare(candidate, name)});
   }
   AddLargestLoss(comparison, "tag", changes, kMaxLostShareOfOneTag);
   changes.clear();
   for (const auto& [name, item_count] : active.attribute_counts) {
-    if (!comparison.IsSufficientSample(static_cast<size_t>(item_count))) continue;
+    if (!comparison.IsSufficientSample(static_cast<size_t>(item_count / active.count_weight)))
+      continue;
     const auto entry = candidate.attribute_counts.find(name);
     const double candidate_count = entry == candidate.attribute_counts.end() ? 0 : entry->second;
     changes.push_back({name, ComputeShare(item_count, active.item_count),

@@ -9,13 +9,13 @@ namespace lockstep::validation {
 namespace {
 
 constexpr double kMaxLostShareOfChangedShards = 0.5;
+constexpr double kMaxRevivedItemShare = 0.25;
 
-// Of the shards of `manifest` that `other` does not share.
-uint64_t CountChangedItems(const internal::Manifest& manifest, const ContentProfile& profile,
-                           const internal::Manifest& other) {
-  uint64_t item_count = 0;
-  for (const uint32_t shard : version::ListUnsharedShards(manifest, other)) {
-    if (shard != profile.omitted_shard) item_count += profile.shards[shard].item_count;
+double CountChangedItems(const ContentProfile& profile) {
+  double item_count = 0;
+  for (uint32_t shard = 0; shard < profile.shards.size(); ++shard) {
+    if (profile.shards[shard].is_changed && shard != profile.omitted_shard)
+      item_count += profile.shards[shard].item_count;
   }
   return item_count;
 }
@@ -23,25 +23,34 @@ uint64_t CountChangedItems(const internal::Manifest& manifest, const ContentProf
 void CompareItemCounts(ContentComparison& comparison) {
   const ContentProfile& active = comparison.active;
   const ContentProfile& candidate = comparison.candidate;
-  const uint64_t active_count =
+  const double active_count =
       active.item_count +
       (active.omitted_shard ? active.shards[*active.omitted_shard].item_count : 0);
-  const bool omits_written_items =
-      active_count != version::GetRowCount(comparison.active_manifest) ||
-      candidate.item_count != version::GetRowCount(comparison.candidate_manifest);
-  const std::string_view remark = omits_written_items ? ", apart from written items" : "";
+  std::string remark;
+  if (active_count != version::GetRowCount(comparison.active_manifest) ||
+      candidate.item_count != version::GetRowCount(comparison.candidate_manifest)) {
+    remark = " at the export's log position, apart from items written later";
+  }
+  if (active.count_weight > 1)
+    remark += fmt::format(", estimated from one id in {:.0f}", active.count_weight);
   comparison.AddCheck("lost_items", ComputeLostShare(active_count, candidate.item_count),
                       kMaxLostItemShare,
-                      fmt::format("it has {} items, and active version {} has {}{}",
+                      fmt::format("it has {:.0f} items, and active version {} has {:.0f}{}",
                                   candidate.item_count, active.name, active_count, remark));
-  const uint64_t before =
-      CountChangedItems(comparison.active_manifest, active, comparison.candidate_manifest);
+  if (candidate.revived_count > 0) {
+    comparison.AddCheck("revived_items",
+                        ComputeShare(candidate.revived_count, candidate.item_count),
+                        kMaxRevivedItemShare,
+                        fmt::format("writes deleted {:.0f} of its items before its log position",
+                                    candidate.revived_count));
+  }
+  const double before = CountChangedItems(active);
   if (before == active.item_count) return;
-  const uint64_t after =
-      CountChangedItems(comparison.candidate_manifest, candidate, comparison.active_manifest);
-  comparison.AddCheck(
-      "lost_items_of_changed_shards", ComputeLostShare(before, after), kMaxLostShareOfChangedShards,
-      fmt::format("the changed shards have {} items instead of {}{}", after, before, remark));
+  const double after = CountChangedItems(candidate);
+  comparison.AddCheck("lost_items_of_changed_shards", ComputeLostShare(before, after),
+                      kMaxLostShareOfChangedShards,
+                      fmt::format("the changed shards have {:.0f} items instead of {:.0f}{}", after,
+                                  before, remark));
 }
 
 // Below both hash limits, an id that the candidate's sample lacks is not in the candidate.
@@ -51,10 +60,10 @@ void CompareIds(ContentComparison& comparison) {
   const uint64_t hash_limit = std::min(active.complete_hash_limit, candidate.complete_hash_limit);
   size_t sampled_count = 0;
   size_t lost_count = 0;
-  for (const auto& [id, vector] : active.sampled_vectors) {
+  for (const uint64_t id : active.sampled_ids) {
     if (version::GetSamplingHash(id) > hash_limit) continue;
     ++sampled_count;
-    if (!candidate.sampled_vectors.contains(id)) ++lost_count;
+    if (!candidate.sampled_ids.contains(id)) ++lost_count;
   }
   if (!comparison.IsSufficientSample(sampled_count)) return;
   comparison.AddCheck("lost_ids", ComputeShare(lost_count, sampled_count), kMaxLostItemShare,

@@ -1,15 +1,42 @@
 #include "validation/space_check.h"
 
 #include <algorithm>
+#include <limits>
 #include <ranges>
 
+#include "index/kernels/score.h"
 #include "version/manifest.h"
 #include "version/vector_sample.h"
 
 namespace lockstep::validation {
 namespace {
 
+using ShardPairs = std::vector<std::vector<VectorPair>>;
 using PairsById = absl::flat_hash_map<uint64_t, VectorPair>;
+
+// Returns the lowest export position of the segments that only one of the versions has.
+uint64_t FindOldestPosition(const internal::Manifest& left, const internal::Manifest& right) {
+  uint64_t position = std::numeric_limits<uint64_t>::max();
+  for (const auto& [version, other] : {std::pair(&left, &right), std::pair(&right, &left)}) {
+    for (const uint32_t shard : version::ListUnsharedShards(*version, *other))
+      position = std::min(position, version->segments(static_cast<int>(shard)).log_position());
+  }
+  return position;
+}
+
+// Returns null unless the log has replaced or removed the vector of `id`.
+const WrittenItem* FindWrittenVector(const WrittenItems& written, uint64_t id) {
+  const auto entry = written.GetItems().find(id);
+  const bool is_written = entry != written.GetItems().end() && entry->second.vector_position > 0;
+  return is_written ? &entry->second : nullptr;
+}
+
+void KeepCloserReference(const std::vector<float>& reference, VectorPair& pair) {
+  if (index::ComputeScore(index::Metric::kL2, pair.candidate, reference) >
+      index::ComputeScore(index::Metric::kL2, pair.candidate, pair.reference)) {
+    pair.reference = reference;
+  }
+}
 
 void AddReferenceRows(const internal::Manifest& reference, uint32_t shard,
                       const internal::VectorSample& vector_sample, PairsById& rows) {
@@ -42,29 +69,44 @@ absl::Status CompareRows(store::Store& store, const internal::Manifest& referenc
           std::max(pair.weight, GetSampleWeight(candidate.segments(shard), vector_sample));
     }
   }
-  return CheckUnwrittenPairs(store, reference, candidate, std::move(shard_pairs),
-                             sampled_all_rows && !has_loss ? 1 : kMinPairCount, replay_log,
-                             FindOldestPosition(reference, candidate));
+  return CheckPairsWithLog(store, reference, candidate, std::move(shard_pairs),
+                           sampled_all_rows && !has_loss ? 1 : kMinPairCount, replay_log,
+                           FindOldestPosition(reference, candidate));
 }
 
 }  // namespace
 
-absl::Status CheckUnwrittenPairs(store::Store& store, const internal::Manifest& reference,
-                                 const internal::Manifest& candidate,
-                                 std::vector<std::vector<VectorPair>> shard_pairs,
-                                 size_t min_pooled_count, const LogReplayer& replay_log,
-                                 uint64_t position) {
+absl::Status CheckPairsWithLog(store::Store& store, const internal::Manifest& reference,
+                               const internal::Manifest& candidate,
+                               std::vector<std::vector<VectorPair>> shard_pairs,
+                               size_t min_pooled_count, const LogReplayer& replay_log,
+                               uint64_t position) {
   absl::Status status =
       CheckVectorPairs(store, reference, candidate, shard_pairs, min_pooled_count);
   if (!absl::IsFailedPrecondition(status)) return status;
   absl::flat_hash_set<uint64_t> ids;
   for (const VectorPair& pair : shard_pairs | std::views::join) ids.insert(pair.id);
-  LOCKSTEP_ASSIGN_OR_RETURN(const WrittenIds written,
-                            WrittenIds::Read(replay_log, position, reference, candidate,
-                                             [&](uint64_t id) { return ids.contains(id); }));
-  for (std::vector<VectorPair>& pairs : shard_pairs)
-    std::erase_if(pairs, [&](const VectorPair& pair) { return written.HasItem(pair.id); });
-  return CheckVectorPairs(store, reference, candidate, std::move(shard_pairs), min_pooled_count);
+  WrittenItems written(reference, candidate, std::move(ids), /*max_size_bytes=*/0);
+  LOCKSTEP_RETURN_IF_ERROR(written.ReadLog(replay_log, position));
+  ShardPairs unwritten_pairs(shard_pairs.size());
+  ShardPairs comparable_pairs(shard_pairs.size());
+  for (size_t shard = 0; shard < shard_pairs.size(); ++shard) {
+    for (VectorPair& pair : shard_pairs[shard]) {
+      if (const WrittenItem* const item = FindWrittenVector(written, pair.id)) {
+        if (item->vector.empty() || item->vector_position > candidate.log_point().position())
+          continue;
+        KeepCloserReference(item->vector, pair);
+      } else {
+        unwritten_pairs[shard].push_back(pair);
+      }
+      comparable_pairs[shard].push_back(std::move(pair));
+    }
+  }
+  // The writes may themselves come from another model, so they must not outvote the other pairs.
+  LOCKSTEP_RETURN_IF_ERROR(
+      CheckVectorPairs(store, reference, candidate, std::move(unwritten_pairs), min_pooled_count));
+  return CheckVectorPairs(store, reference, candidate, std::move(comparable_pairs),
+                          min_pooled_count);
 }
 
 absl::Status CheckSameSpace(store::Store& store, const internal::Manifest& reference,

@@ -9,7 +9,6 @@
 #include "validation/neighbour_check.h"
 #include "version/id_hash.h"
 #include "version/id_list.h"
-#include "version/manifest.h"
 #include "version/vector_sample.h"
 
 namespace lockstep::validation {
@@ -73,9 +72,9 @@ void CompareVectors(ContentComparison& comparison) {
   const ContentProfile& active = comparison.active;
   const ContentProfile& candidate = comparison.candidate;
   std::vector<VectorPair> pairs;
-  for (const uint32_t shard :
-       version::ListUnsharedShards(comparison.candidate_manifest, comparison.active_manifest)) {
-    for (const uint64_t id : candidate.shards[shard].sampled_ids) {
+  for (const ContentProfile::Shard& shard : candidate.shards) {
+    if (!shard.is_changed) continue;
+    for (const uint64_t id : shard.sampled_ids) {
       if (comparison.IsSampledInBoth(id)) pairs.push_back(MakePair(comparison, id));
     }
   }

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "validation/written_ids.h"
+#include "validation/written_items.h"
 
 namespace lockstep::validation {
 

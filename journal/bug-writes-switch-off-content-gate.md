@@ -1,0 +1,16 @@
+# Writes switched the content gate off
+
+Found by testers of versions and of the log. After a job had put every item with its unchanged content, an export with 100 of 3,000 items activated without a flag. So
+did one whose written vectors were multiplied by 1,000, one without prices, and an old file with a new position.
+
+**Cause.** The gate exempted whatever the log had changed since the older of the two exports. The busier the writers, the less it checked.
+
+**Fix.** The gate applies the log up to each item's export position to the active version's profile, and compares the export with that.
+[content-gate-and-writes.md](content-gate-and-writes.md) has the design. The space check also compares an export's vector with the written one. The new check
+`revived_items` refuses an export in which over a quarter of the items were deleted before its position.
+
+**Cost.** If the log has changes, every validation reads the ids, tags and attributes of the changed segments of both versions. Before, only a refusal did. An export
+that lacks much of what writes have set now needs `--accept-content-change`.
+
+**Tests.** `test_written_items_are_checked`, `test_export_must_have_the_tags_and_values_that_writes_added`, `test_dead_rows_do_not_excuse_extreme_norms` and the others
+of tests/test_gates_after_writes.py; `ContentGateTest.ExportMustHaveTheItemsOfItsPosition`, `CountsAreEstimatedBeyondTheMemoryLimit`.
