@@ -72,7 +72,7 @@ def test_write_does_not_change_a_value(store, start_cluster, tmp_path):
         ("float64", "n/a", '"n/a" is not a number'),
         ("float64", "1,250.0", '"1,250.0" is not a number'),
         ("string:float64", "9.50", "9.5 is a number"),
-        ("float32", "20000001", "type float32 would round the integer 20000001"),
+        ("float32:float64", "20000001", "type float32 would round the integer 20000001"),
         ("int64:int64", "007", None),
         ("int64:string", "7", None),
         ("float64", "12E4", None),
@@ -84,6 +84,17 @@ def test_write_does_not_change_a_value(store, start_cluster, tmp_path):
         flags = {"ids": np.array([1, 2]), "attribute": f"{attribute}={path}"}
         error = run_write(cluster, 1 if message else 0, **flags).stderr
         assert message is None or f"row 1: {message}" in error
+    path = write_lines(tmp_path / "values.txt", ["5", "20000001"])
+    error = run_write(cluster, 1, ids=np.array([1, 2]), attribute=f"float32={path}").stderr
+    assert 'change 1: attribute "float32" has type float32, which cannot hold 20000001' in error
+
+
+@pytest.mark.parametrize(("value_type", "value"), [("float16", 2049), ("float32", 2**24 + 1)])
+def test_declared_float_type_does_not_round_an_integer(store, tmp_path, value_type, value):
+    lines = write_lines(tmp_path / "values.txt", [0.5] + [value] * (ITEM_COUNT - 1))
+    for values in [lines, np.full(ITEM_COUNT, value)]:
+        with pytest.raises(lockstep.BuildError, match=f"would round the integer {value}"):
+            build_version(store, "v1", VECTORS, attributes={f"seller:{value_type}": values})
 
 
 def test_refresh_does_not_store_numbers_as_strings_in_an_attribute_without_values(store):

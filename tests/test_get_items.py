@@ -57,6 +57,9 @@ def cluster(request, start_module_cluster, tmp_path_factory):
     for space in (SPACE, OTHER_SPACE):
         cluster.run_command("space", "create", space, "--dimension=16", "--unverified")
     cluster.run_command("rollout", "v1")
+    # A write may then give an item only a vector of that space.
+    lockstep.build_version(store.uri, "b1", OTHER_SPACE, SHOP.vectors[:1], ids=["x"], binary=BINARY)
+    cluster.run_command("rollout", "b1", "--alias=trial")
     return cluster
 
 
@@ -76,7 +79,7 @@ def test_items_are_in_the_order_of_the_request(cluster, create_client):  # noqa:
         *map(describe_row, rows),
         ("unknown", ItemState.ABSENT, None, [], {}),
     ]
-    assert (answer.version, answer.space, answer.epoch) == ("v1", SPACE, 1)
+    assert (answer.version, answer.space, answer.epoch) == ("v1", SPACE, 2)
     [item] = client.get_items(np.array([7]), omit_vectors=True).items
     assert describe_item(item) == (7, ItemState.LIVE, None, *describe_row(2)[3:])
     assert client.get_items([]).items == []

@@ -77,8 +77,8 @@ def test_truncation_keeps_the_changes_of_versions_in_use(cluster, store):
 
 
 def test_written_value_must_fit_the_version(cluster, store, tmp_path):
-    cluster.run_command("attribute", "create", "price:float64")
-    update = {"update": {"id": "5", "attributes": {"price": 9.5}}}
+    cluster.run_command("attribute", "create", "price:string")
+    update = {"update": {"id": "5", "attributes": {"price": "on request"}}}
     position = send_write(cluster.servers[0], {"changes": [update]}).log_position
     prices_path = save_array(tmp_path / "prices.npy", np.arange(len(CATALOG.ids)))
     for name, log_position in [("early", position - 1), ("late", position)]:

@@ -128,9 +128,14 @@ class AdminSession(Connection):
         return header
 
     def _send_version_command(
-        self, method: str, version: str, max_missing_vectors: int | None = None
+        self,
+        method: str,
+        version: str,
+        max_missing_vectors: int | None = None,
+        drop_unfit_changes: bool = False,
     ) -> Operation[CommandResponse]:
         request = admin_pb2.VersionRequest(header=_make_header(), version=version)
+        request.drop_unfit_changes = drop_unfit_changes
         if max_missing_vectors is not None:
             request.max_missing_vectors = convert_uint64(max_missing_vectors, "max_missing_vectors")
         return (yield from self._call_leader(method, request, CommandResponse))
@@ -300,7 +305,11 @@ def abort_rollout(session: AdminSession, version: str) -> Operation[None]:
 
 @refuse_removed_parameters
 def roll_back(
-    session: AdminSession, *, from_version: str | None = None, to_version: str | None = None
+    session: AdminSession,
+    *,
+    from_version: str | None = None,
+    to_version: str | None = None,
+    drop_unfit_changes: bool = False,
 ) -> Operation[Rollout | None]:
     """Acts like `lockstep rollback`, and returns the rollout of the version that it activated.
 
@@ -308,11 +317,14 @@ def roll_back(
     "lockstep" what happened.
     """
     if from_version is not None and to_version is None:
-        response = yield from session._send_version_command("RollbackFromVersion", from_version)
+        method, version = "RollbackFromVersion", from_version
     elif to_version is not None and from_version is None:
-        response = yield from session._send_version_command("RollbackToVersion", to_version)
+        method, version = "RollbackToVersion", to_version
     else:
         raise TypeError("roll_back takes either from_version or to_version")
+    response = yield from session._send_version_command(
+        method, version, drop_unfit_changes=drop_unfit_changes
+    )
     if response.message:
         logging.getLogger("lockstep").warning("%s", response.message)
     if response.rollout_id == 0:

@@ -112,6 +112,13 @@ def set_exclusions(request: Any, exclude_ids: Ids) -> None:
     request.exclude_ids = encode_varints(ids.view(np.uint64))
 
 
+def _widen_number(number: Any) -> float:
+    """A float32 means its shortest decimal, such as 19.99, unless it is a whole number."""
+    if isinstance(number, np.float32) and not float(number).is_integer():
+        return float(np.format_float_scientific(number, unique=True))
+    return float(number)
+
+
 def _set_bound(message: Any, name: str, bound: Any) -> None:
     number = convert_scalar(bound)
     if number is None:
@@ -130,7 +137,7 @@ def _set_bound(message: Any, name: str, bound: Any) -> None:
         if -(2**63) <= integer < 2**63:
             setattr(message, f"integer_{name}", integer)
             return
-    setattr(message, name, float(number))
+    setattr(message, name, _widen_number(number))
 
 
 def set_attribute_value(message: Any, name: str, value: Any) -> None:
@@ -141,7 +148,7 @@ def set_attribute_value(message: Any, name: str, value: Any) -> None:
         # A build also stores larger integers as strings.
         message.string_value = str(value)
     elif isinstance(value, numbers.Number):
-        message.float_value = float(value)  # type: ignore[arg-type]
+        message.float_value = _widen_number(value)
     else:
         raise TypeError(
             f"attribute {name!r} is {value!r}; expected a string, a number or a timestamp"

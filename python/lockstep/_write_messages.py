@@ -57,6 +57,12 @@ def convert_change(change: Change, encoded_vectors: VectorsBySpace) -> Any:
     if not isinstance(change, Put | Update | AddVector | Delete):
         raise TypeError(f"expected a Put, an Update, an AddVector or a Delete, got {change!r:.60}")
     item_id = change.id if isinstance(change.id, str) else str(convert_id(change.id, "id"))
+    message = _convert_operation(change, item_id, encoded_vectors)
+    message.has_integer_id = not isinstance(change.id, str) and int(item_id) >= 2**63
+    return message
+
+
+def _convert_operation(change: Change, item_id: str, encoded_vectors: VectorsBySpace) -> Any:
     if isinstance(change, Delete):
         return ChangeMessage(delete={"id": item_id})
     vectors = _list_vectors(change, encoded_vectors)

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "common/text.h"
+#include "index/columns/numbers.h"
 #include "index/columns/string_ids.h"
 
 namespace lockstep::change_log {
@@ -30,6 +31,17 @@ std::optional<uint64_t> ParseCanonicalId(std::string_view id) {
   return static_cast<uint64_t>(number);
 }
 
+// Holds every double and every int64 exactly.
+using Number = long double;
+
+// A string counts if it is an int64 in its only spelling.
+std::optional<Number> GetNumber(const v1::AttributeValue& value) {
+  if (value.has_integer_value()) return value.integer_value();
+  if (value.has_float_value() && std::isfinite(value.float_value())) return value.float_value();
+  const std::optional<uint64_t> bits = ParseCanonicalId<int64_t>(value.string_value());
+  return bits ? std::optional<Number>(static_cast<int64_t>(*bits)) : std::nullopt;
+}
+
 }  // namespace
 
 const std::string& GetChangeId(const v1::Change& change) {
@@ -43,6 +55,45 @@ std::optional<uint64_t> ConvertId(std::string_view id, v1::IdType id_type) {
   if (id_type == v1::ID_TYPE_STRING) return index::HashStringId(id);
   return id_type == v1::ID_TYPE_SIGNED ? ParseCanonicalId<int64_t>(id)
                                        : ParseCanonicalId<uint64_t>(id);
+}
+
+bool FitsIdType(std::string_view id, v1::IdType id_type) {
+  return id_type == v1::ID_TYPE_STRING || ConvertId(id, id_type).has_value();
+}
+
+bool MayCreateItem(const v1::Change& change) {
+  return change.has_put() || change.update().create_if_absent();
+}
+
+bool HasValueType(const v1::AttributeValue& value, index::ValueType type) {
+  if (type == index::ValueType::kString) return value.has_string_value();
+  const std::optional<std::string> bytes = ConvertValue(value, type);
+  return bytes && (type == index::ValueType::kInt64 || !value.has_integer_value() ||
+                   Number{index::DecodeFloat(*bytes)} == value.integer_value());
+}
+
+bool CanHoldValue(const v1::AttributeValue& value, index::ValueType type) {
+  if (type == index::ValueType::kString) {
+    return value.has_string_value() || value.has_integer_value();
+  }
+  const std::optional<Number> number = GetNumber(value);
+  if (!number) return false;
+  return type == index::ValueType::kInt64 ? *number >= -0x1p63 && *number < 0x1p63
+                                          : *number == static_cast<double>(*number);
+}
+
+std::string EncodeWrittenValue(const v1::AttributeValue& value, index::ValueType type) {
+  if (!CanHoldValue(value, type)) return ConvertValue(value, type).value_or("");
+  if (type == index::ValueType::kString) return FormatValue(value);
+  const Number number = *GetNumber(value);
+  if (type == index::ValueType::kInt64) {
+    return value.has_float_value() ? index::EncodeIntegerOrFraction(value.float_value())
+                                   : index::EncodeInteger(static_cast<int64_t>(number));
+  }
+  const bool is_rounded =
+      value.has_float_value() && std::isfinite(index::RoundFloat(value.float_value(), type));
+  return index::EncodeFloat(static_cast<double>(number),
+                            is_rounded ? type : index::ValueType::kFloat64);
 }
 
 std::optional<std::string> ConvertValue(const v1::AttributeValue& value, index::ValueType type) {
@@ -64,10 +115,16 @@ v1::AttributeValue DecodeValue(std::string_view bytes, index::ValueType type) {
   v1::AttributeValue value;
   if (type == index::ValueType::kString) {
     value.set_string_value(std::string(bytes));
+  } else if (bytes.size() == index::kFractionBytes) {
+    value.set_float_value(index::DecodeFraction(bytes));
   } else if (type == index::ValueType::kInt64) {
     value.set_integer_value(index::DecodeInteger(bytes));
   } else {
-    value.set_float_value(index::DecodeFloat(bytes));
+    const double number = index::DecodeFloat(bytes);
+    // A written integer may be stored with more precision than the type has.
+    const auto narrow = static_cast<float>(number);
+    const bool is_float32 = type != index::ValueType::kFloat64 && narrow == number;
+    value.set_float_value(is_float32 ? index::WidenFloat(narrow) : number);
   }
   return value;
 }
@@ -83,27 +140,6 @@ std::string DescribeUnfitValue(std::string_view attribute, std::string_view type
   return fmt::format(
       "attribute {} has type {}, which cannot hold {}", QuoteText(attribute), type_name,
       value.has_string_value() ? QuoteText(value.string_value()) : FormatValue(value));
-}
-
-absl::Status CheckChangeFits(const v1::Change& change, const internal::ColumnSchema& columns) {
-  const std::string& id = GetChangeId(change);
-  if (!ConvertId(id, columns.id_type())) {
-    if (!change.has_put() && !change.update().create_if_absent()) return absl::OkStatus();
-    return absl::FailedPreconditionError(
-        fmt::format("id {} is not an {} id", QuoteText(id),
-                    columns.id_type() == v1::ID_TYPE_SIGNED ? "int64" : "unsigned integer"));
-  }
-  const auto& values = change.has_put() ? change.put().attributes() : change.update().attributes();
-  for (const internal::AttributeSchema& attribute : columns.attributes()) {
-    const auto value = values.find(attribute.name());
-    const std::optional<index::ValueType> type = index::ParseValueType(attribute.type());
-    if (value != values.end() && type && !ConvertValue(value->second, *type)) {
-      return absl::FailedPreconditionError(
-          fmt::format("the value of attribute {} of item {} does not fit type {}",
-                      QuoteText(attribute.name()), QuoteText(id), attribute.type()));
-    }
-  }
-  return absl::OkStatus();
 }
 
 }  // namespace lockstep::change_log

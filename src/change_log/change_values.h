@@ -25,17 +25,27 @@ const std::string& GetChangeId(const v1::Change& change);
 // version with `id_type` cannot have the item.
 std::optional<uint64_t> ConvertId(std::string_view id, v1::IdType id_type);
 
-// Returns the encoding of index/columns/value.h, or nothing if `type` cannot hold the value.
+// Whether `id` is a value of `id_type`, in its only spelling.
+bool FitsIdType(std::string_view id, v1::IdType id_type);
+bool MayCreateItem(const v1::Change& change);
+
+// Whether a build would accept `value` for an attribute of `type`. A float type rounds a fraction,
+// and no integer.
+bool HasValueType(const v1::AttributeValue& value, index::ValueType type);
+// Whether a version whose attribute has `type` can serve `value`, which may be of another type: a
+// numeric column also holds other numbers, and an integer equals its decimal string.
+bool CanHoldValue(const v1::AttributeValue& value, index::ValueType type);
+// Returns what such a version stores for a written value. If it cannot hold the value, that is the
+// nearest number, or else a missing value.
+std::string EncodeWrittenValue(const v1::AttributeValue& value, index::ValueType type);
+
+// Returns the encoding of index/columns/value.h, or nothing if `type` has no such value.
 std::optional<std::string> ConvertValue(const v1::AttributeValue& value, index::ValueType type);
-// The inverse of ConvertValue, for `bytes` that are not empty.
+// The inverse of both, for `bytes` that are not empty. A float32 gives its shortest decimal.
 v1::AttributeValue DecodeValue(std::string_view bytes, index::ValueType type);
 std::string FormatValue(const v1::AttributeValue& value);
 // Returns the message of the error for a value that ConvertValue refuses.
 std::string DescribeUnfitValue(std::string_view attribute, std::string_view type_name,
                                const v1::AttributeValue& value);
-
-// Fails with FAILED_PRECONDITION if a version with `columns` cannot hold an item that `change`
-// creates, or the value of one of the version's attributes.
-absl::Status CheckChangeFits(const v1::Change& change, const internal::ColumnSchema& columns);
 
 }  // namespace lockstep::change_log

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 #include <string>
+#include <utility>
 
 #include "absl/container/flat_hash_set.h"
 #include "change_log/change_values.h"
@@ -21,6 +23,21 @@ void EraseNames(google::protobuf::RepeatedPtrField<std::string>& names, Predicat
 // an update changes exists for all later ones, so those replace it.
 class LaterChanges {
  public:
+  // Call it first for each change. A vector and `clear_tags` replace earlier ones only if they have
+  // the same derived tag fields.
+  void RecordDerivedTagFields(const v1::Change& change) {
+    const v1::UpdateItem& update = change.update();
+    if (!change.has_add_vector() && update.vectors().empty() && !update.clear_tags()) return;
+    std::set<std::pair<std::string, std::string>> fields;
+    for (const v1::DerivedTagFields& derived : change.derived_tag_fields()) {
+      fields.emplace(derived.space(), "");
+      for (const std::string& field : derived.fields()) fields.emplace(derived.space(), field);
+    }
+    if (std::exchange(derived_fields_, fields) == fields) return;
+    clears_tags_ = has_vectors_ = false;
+    spaces_.clear();
+  }
+
   // Each removes the replaced parts of the next older change, and returns whether any remains.
   bool CompactUpdate(v1::UpdateItem& update) {
     if (has_vectors_) update.clear_vectors();
@@ -33,13 +50,13 @@ class LaterChanges {
     EraseNames(*update.mutable_clear_attributes(),
                [&](const std::string& name) { return !attributes_.insert(name).second; });
     const auto is_tag_replaced = [&](const std::string& tag) {
-      return clears_tags_ || tag_fields_.contains(std::string(GetTagField(tag))) ||
+      return IsCleared(GetTagField(tag)) || tag_fields_.contains(std::string(GetTagField(tag))) ||
              !tags_.insert(tag).second;
     };
     EraseNames(*update.mutable_add_tags(), is_tag_replaced);
     EraseNames(*update.mutable_remove_tags(), is_tag_replaced);
     EraseNames(*update.mutable_clear_tag_fields(), [&](const std::string& field) {
-      return clears_tags_ || !tag_fields_.insert(field).second;
+      return IsCleared(field) || !tag_fields_.insert(field).second;
     });
     if (clears_tags_) update.set_clear_tags(false);
     clears_tags_ |= update.clear_tags();
@@ -60,6 +77,12 @@ class LaterChanges {
   }
 
  private:
+  bool IsCleared(std::string_view field) const {
+    return clears_tags_ && std::ranges::count(derived_fields_ | std::views::values, field) == 0;
+  }
+
+  // Each is a space and a field, or an empty field for the space itself.
+  std::set<std::pair<std::string, std::string>> derived_fields_;
   NameSet attributes_;
   NameSet tags_;
   NameSet tag_fields_;
@@ -82,6 +105,7 @@ void CompactRecords(std::vector<internal::ChangeRecord>& records) {
       kept.push_back(std::move(record));
       break;
     }
+    later.RecordDerivedTagFields(change);
     if (change.has_update() ? later.CompactUpdate(*change.mutable_update())
                             : later.CompactAddedVector(change.add_vector())) {
       kept.push_back(std::move(record));

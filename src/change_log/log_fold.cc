@@ -5,6 +5,7 @@
 #include "change_log/change_values.h"
 #include "change_log/history.h"
 #include "change_log/origin.h"
+#include "change_log/schema/cluster_schema.h"
 #include "lockstep/internal/table.pb.h"
 
 namespace lockstep::change_log {
@@ -47,6 +48,7 @@ LogFold::LogFold(const internal::LogCheckpoint& checkpoint)
     : state_(checkpoint.state()),
       merged_writes_(checkpoint.merged_writes().begin(), checkpoint.merged_writes().end()) {
   for (const auto& producer : checkpoint.producers()) RecordProducer(producer);
+  DeriveMissingSchema(state_);
   for (const auto& receipt : checkpoint.receipts()) RecordReceipt(receipt);
 }
 
@@ -55,7 +57,9 @@ absl::Status LogFold::ApplyEntry(const Entry& entry) {
   const internal::LogEntry& message = entry.header;
   state_.set_time_ms(message.time_ms());
   if (entry.change_count > 0) state_.set_change_position(entry.GetPosition());
-  entry.ForEachChange([this](const v1::Change& change) {
+  SchemaRecorder recorder(state_);
+  entry.ForEachChange([&](const v1::Change& change) {
+    recorder.RecordChange(entry.GetPosition(), change);
     RecordTagFields(change.has_put() ? change.put().tags() : change.update().add_tags());
   });
   for (const auto& producer : message.producers()) RecordProducer(producer);
@@ -75,6 +79,7 @@ absl::Status LogFold::ApplyEntry(const Entry& entry) {
   for (const internal::AttributeSchema& attribute : commands.attributes()) {
     (*state_.mutable_attributes())[attribute.name()] = attribute.type();
   }
+  RecordSchemaCommands(commands, state_);
   for (const std::string& digest : commands.accepted_manifest_digests()) {
     if (std::ranges::count(state_.accepted_manifest_digests(), digest) == 0) {
       state_.add_accepted_manifest_digests(digest);

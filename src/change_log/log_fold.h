@@ -17,7 +17,6 @@ namespace lockstep::change_log {
 
 inline constexpr size_t kMaxReceiptCount = 100'000;
 inline constexpr size_t kMaxMergedWriteCount = 50'000;
-inline constexpr int kMaxTagFieldCount = 4096;
 
 // Fails with DATA_LOSS, and changes nothing, unless `entry` directly follows `history`.
 absl::Status AdvanceHistory(const Entry& entry, internal::LogHistory& history);

@@ -28,6 +28,28 @@ std::string FormatId(const std::optional<index::ValueList>& string_ids,
              : version::FormatIntegerId(ids[row], id_type);
 }
 
+// The log gets a number as the file has it, because each version rounds it to its own type.
+absl::StatusOr<std::string> ChooseValueType(const builder::InputFiles& files,
+                                            const std::string& name,
+                                            const std::string& catalog_type) {
+  const auto file = std::ranges::find_if(files.attributes, [&](const auto& candidate) {
+    return candidate.name == name && !candidate.is_string_alternative;
+  });
+  const index::ValueType type =
+      index::ParseValueType(catalog_type).value_or(index::ValueType::kString);
+  if (file == files.attributes.end() || type == index::ValueType::kString) return catalog_type;
+  const absl::StatusOr<index::Attribute> attribute = builder::ReadAttributeFile(*file);
+  if (attribute.ok() && attribute->type != index::ValueType::kString) {
+    // The leader cannot tell the integers of a file of floats, which a narrow type must not round.
+    if (attribute->type == index::ValueType::kFloat64 && type != index::ValueType::kInt64 &&
+        type != attribute->type) {
+      LOCKSTEP_RETURN_IF_ERROR(builder::ReadAttributeFile(*file, type).status());
+    }
+    return std::string(index::GetValueTypeName(attribute->type));
+  }
+  return type == index::ValueType::kInt64 ? catalog_type : "float64";
+}
+
 // Reads the files in the types of the catalog.
 absl::StatusOr<builder::BuildInput> LoadRows(const WriteInput& input,
                                              const v1::CatalogSchema& schema) {
@@ -38,7 +60,7 @@ absl::StatusOr<builder::BuildInput> LoadRows(const WriteInput& input,
        std::map(schema.attributes().begin(), schema.attributes().end())) {
     internal::AttributeSchema& attribute = *catalog.mutable_columns()->add_attributes();
     attribute.set_name(name);
-    attribute.set_type(type);
+    LOCKSTEP_ASSIGN_OR_RETURN(*attribute.mutable_type(), ChooseValueType(input.files, name, type));
     attribute.set_has_default_type(std::ranges::count(schema.default_type_attributes(), name) > 0);
   }
   if (!input.files.vectors.empty()) {
@@ -197,6 +219,15 @@ absl::Status AddRows(const WriteInput& input, const v1::CatalogSchema& schema,
   return absl::OkStatus();
 }
 
+// With vectors, the fields that their space derives follow them, whatever other versions do.
+v1::CatalogSchema AddDerivedFieldsOfSpace(const WriteInput& input, v1::CatalogSchema schema) {
+  for (const v1::DerivedTagFields& derived : schema.space_tag_fields()) {
+    if (input.files.vectors.empty() || derived.space() != input.space) continue;
+    *schema.mutable_derived_tag_fields() = derived.fields();
+  }
+  return schema;
+}
+
 absl::Status AddDeletions(const WriteInput& input, v1::IdType id_type, v1::WriteRequest& request) {
   const std::string& path = input.deleted_id_file;
   const bool is_text = id_type == v1::ID_TYPE_STRING && !path.ends_with(".npy");
@@ -226,7 +257,9 @@ absl::Status AddDeletions(const WriteInput& input, v1::IdType id_type, v1::Write
 absl::StatusOr<v1::WriteRequest> ReadWriteInput(const WriteInput& input,
                                                 const v1::CatalogSchema& schema) {
   v1::WriteRequest request;
-  if (!input.files.ids.empty()) LOCKSTEP_RETURN_IF_ERROR(AddRows(input, schema, request));
+  if (!input.files.ids.empty()) {
+    LOCKSTEP_RETURN_IF_ERROR(AddRows(input, AddDerivedFieldsOfSpace(input, schema), request));
+  }
   if (!input.deleted_id_file.empty()) {
     LOCKSTEP_RETURN_IF_ERROR(AddDeletions(input, schema.id_type(), request));
   }

@@ -201,12 +201,18 @@ absl::Status AdminClient::DeleteAlias(const std::string& alias) {
   return SendCommand(&Stub::DeleteAlias, request).status();
 }
 
-absl::StatusOr<v1::CommandResponse> AdminClient::StartRollbackFrom(const std::string& version) {
-  return SendCommand(&Stub::RollbackFromVersion, MakeVersionRequest(version));
+absl::StatusOr<v1::CommandResponse> AdminClient::StartRollbackFrom(const std::string& version,
+                                                                   bool drops_unfit_changes) {
+  v1::VersionRequest request = MakeVersionRequest(version);
+  request.set_drop_unfit_changes(drops_unfit_changes);
+  return SendCommand(&Stub::RollbackFromVersion, request);
 }
 
-absl::StatusOr<v1::CommandResponse> AdminClient::StartRollbackTo(const std::string& version) {
-  return SendCommand(&Stub::RollbackToVersion, MakeVersionRequest(version));
+absl::StatusOr<v1::CommandResponse> AdminClient::StartRollbackTo(const std::string& version,
+                                                                 bool drops_unfit_changes) {
+  v1::VersionRequest request = MakeVersionRequest(version);
+  request.set_drop_unfit_changes(drops_unfit_changes);
+  return SendCommand(&Stub::RollbackToVersion, request);
 }
 
 absl::StatusOr<v1::Rollout> AdminClient::WaitForRollout(uint64_t rollout_id, v1::RolloutPhase phase,

@@ -50,8 +50,10 @@ class AdminClient {
   absl::Status DeleteAlias(const std::string& alias);
 
   // If the response has no rollout id, the command activates nothing, and its message says why.
-  absl::StatusOr<v1::CommandResponse> StartRollbackFrom(const std::string& version);
-  absl::StatusOr<v1::CommandResponse> StartRollbackTo(const std::string& version);
+  absl::StatusOr<v1::CommandResponse> StartRollbackFrom(const std::string& version,
+                                                        bool drops_unfit_changes = false);
+  absl::StatusOr<v1::CommandResponse> StartRollbackTo(const std::string& version,
+                                                      bool drops_unfit_changes = false);
 
   // Returns the rollout once it has reached `phase`, or as it is at `deadline`. Fails with
   // FAILED_PRECONDITION and the reason if it is rejected or aborted, and with ABORTED if missing

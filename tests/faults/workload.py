@@ -160,16 +160,19 @@ class Operator:
 
     def _write_files(self, name):
         """Between the two commands for vectors, a version of the other space omits the items."""
-        if name in FIELD_WRITES and name != "vectors":
-            self._pending_writes.append(name)
-        else:
-            self._pending_writes.append(f"{name}-{self._active_version[0]}")
-            self._pending_writes.append(f"add-{name}-{self._get_other_space_version()[0]}")
+        has_vectors = name not in FIELD_WRITES or name == "vectors"
+        self._pending_writes.append(f"{name}-" if has_vectors else name)
         self._send_pending_writes()
 
     def _send_pending_writes(self):
-        while self._pending_writes and self._writer.run_write_command(self._pending_writes[0]):
-            del self._pending_writes[0]
+        """A name that ends in "-" lacks its space, which must be active when the write is sent."""
+        while self._pending_writes:
+            name = self._pending_writes[0]
+            space = self._active_version[0] if name.endswith("-") else ""
+            if not self._writer.run_write_command(name + space):
+                return
+            other_space = self._get_other_space_version()[0]
+            self._pending_writes[:1] = [f"add-{name}{other_space}"] if space else []
 
     def _finish_pending_writes(self):
         """With one resident version, the nodes must have memory for them."""

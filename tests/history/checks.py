@@ -26,6 +26,16 @@ def list_answers(call):
     return list(zip(call.query_kinds, call.request.requests, call.response.responses, strict=True))
 
 
+def is_refused_for_its_space(call):
+    """The only vector of a change was in an active space when the change was drawn."""
+    vector_lists = [change.put.vectors or change.update.vectors for change in call.request.changes]
+    return call.code == "INVALID_ARGUMENT" and any(
+        f'no active version is in space "{vectors[0].space}"' in call.message
+        for vectors in vector_lists
+        if len(vectors) == 1
+    )
+
+
 def get_alias(request):
     spaces = tuple(dict.fromkeys(vector.space for vector in getattr(request, "vectors", [])))
     return request.alias or ("trial" if spaces == SPACES_BY_ALIAS["trial"] else "default")
@@ -195,6 +205,7 @@ class HistoryChecker:
             )
             self.report.notes["vectors refused by if_unchanged_since"] += len(error_indexes)
             is_retryable = call.code in RETRYABLE_CODES or "lockstep restore" in call.message
+            is_valid = is_valid or is_refused_for_its_space(call)
             self.check_promise("API valid writes", is_valid or is_retryable, call, description)
             if call.response and call.response.last_sequence == call.request.sequence:
                 position = call.response.log_position

@@ -6,6 +6,7 @@ import lockstep
 import numpy as np
 from lockstep.v1 import admin_pb2, search_pb2, write_pb2
 
+from history.checks import is_refused_for_its_space
 from history.cluster import get_alias_status
 from history.model import (
     LOT_SIZE,
@@ -94,7 +95,8 @@ class Clients:
                 self.producer_positions[request.producer_id] = event.response.log_position
                 return event.response
             # Only a newer export may free the memory, and an export waits for this write.
-            if not is_duplicate and is_memory_refusal(event) and self.cancel_write(random, request):
+            is_refused = is_memory_refusal(event) or is_refused_for_its_space(event)
+            if not is_duplicate and is_refused and self.cancel_write(random, request):
                 return None
             time.sleep(0.05)
         raise TimeoutError(f"no write was acknowledged in {WRITE_TIMEOUT_S} s: {event.message}")
@@ -125,6 +127,8 @@ class Clients:
             producer_id=f"producer-{producer}",
             sequence=sequence,
             wait_until_visible=random.random() < 0.1,
+            # An activation may invalidate a change with a single vector.
+            all_or_nothing=True,
         )
         self.last_requests[producer] = [*self.last_requests.get(producer, [])[-3:], request]
         fields = {"keys": keys, "before": before, "after": cluster.rows[keys]}
@@ -140,7 +144,13 @@ class Clients:
         cluster, catalog = self.cluster, self.catalog
 
         def draw_change(index, sequence):
-            return catalog.draw_change(random, keys[index], cluster.rows[keys[index]], sequence)
+            while True:
+                key = keys[index]
+                change, row = catalog.draw_change(random, key, cluster.rows[key], sequence)
+                vectors = change.put.vectors or change.update.vectors
+                active_spaces = [alias.active.space for alias in cluster.status.aliases]
+                if len(vectors) != 1 or vectors[0].space in active_spaces:
+                    return change, row
 
         with cluster.producer_locks[producer]:
             if producer in self.last_requests and not cluster.is_forked and random.random() < 0.1:

@@ -9,6 +9,7 @@
 #include "builder/input/text_type.h"
 #include "builder/input/vector_file.h"
 #include "common/text.h"
+#include "index/columns/numbers.h"
 #include "version/names.h"
 
 namespace lockstep::builder {
@@ -17,7 +18,8 @@ namespace {
 using index::ValueType;
 
 // `is_integer` is false for a fraction, and for a float that may be a rounded integer.
-absl::StatusOr<std::string> EncodeNumber(long double number, bool is_integer, ValueType file_type,
+// `has_integer_form` is true for digits alone, and in an array of integers.
+absl::StatusOr<std::string> EncodeNumber(long double number, bool is_integer, bool has_integer_form,
                                          ValueType type) {
   if (std::isnan(number)) return "";
   const auto rounded = static_cast<double>(number);
@@ -34,8 +36,7 @@ absl::StatusOr<std::string> EncodeNumber(long double number, bool is_integer, Va
           "the float {} may be a rounded integer; type int64 needs all of its digits", rounded));
     }
   } else if (is_integer &&
-             (file_type == ValueType::kInt64 ? index::DecodeFloat(index::EncodeFloat(rounded, type))
-                                             : rounded) != number) {
+             (has_integer_form ? index::RoundFloat(rounded, type) : rounded) != number) {
     return absl::InvalidArgumentError(
         fmt::format("type {} would round the integer {:.0f}; use type int64 or string",
                     index::GetValueTypeName(type), number));
@@ -47,11 +48,12 @@ absl::StatusOr<std::string> EncodeNumber(long double number, bool is_integer, Va
       fmt::format("{} is not a finite value of type {}", rounded, index::GetValueTypeName(type)));
 }
 
-absl::StatusOr<std::string> EncodeNumberText(std::string_view text, size_t row, ValueType file_type,
-                                             ValueType type) {
+absl::StatusOr<std::string> EncodeNumberText(std::string_view text, size_t row, ValueType type) {
   if (text.empty()) return "";
-  if (const auto number = ParseNumber(text))
-    return EncodeNumber(*number, IsExactInteger(*number, text), file_type, type);
+  if (const auto number = ParseNumber(text)) {
+    const bool has_integer_form = text.find_first_of(".eE") == std::string_view::npos;
+    return EncodeNumber(*number, IsExactInteger(*number, text), has_integer_form, type);
+  }
   return absl::InvalidArgumentError(
       fmt::format("{} is not a number, but the attribute has type {}; in line {}, write a number "
                   "as 1250.5, or nothing for a missing value",
@@ -103,7 +105,7 @@ absl::StatusOr<ConvertedAttribute> ReadTextAttribute(const AttributeFile& file,
       file_type == ValueType::kString && (file.type || type == ValueType::kInt64);
   const auto encode_row = [&](size_t row) -> absl::StatusOr<std::string> {
     const std::string_view text = lines.GetValue(row);
-    LOCKSTEP_ASSIGN_OR_RETURN(std::string value, EncodeNumberText(text, row, file_type, type));
+    LOCKSTEP_ASSIGN_OR_RETURN(std::string value, EncodeNumberText(text, row, type));
     if (!may_have_codes || value.empty() || !IsCode(text)) return value;
     return absl::InvalidArgumentError(fmt::format(
         "{0} is a string, but the attribute has type {1}; only a full build changes the type, and "
@@ -132,12 +134,17 @@ absl::StatusOr<ConvertedAttribute> ReadArrayAttribute(const AttributeFile& file,
   LOCKSTEP_ASSIGN_OR_RETURN(const NumberArray array, ReadNumberFile(file.path));
   const ValueType file_type = file.type.value_or(GetArrayType(array));
   index::Attribute attribute = {file.name, stored_type.value_or(file_type)};
+  const bool widens_fractions =
+      GetArrayType(array) == ValueType::kFloat32 && attribute.type == ValueType::kFloat64;
   const auto encode_values = [&]<typename Number>(const std::vector<Number>& values) {
     const auto encode_row = [&](size_t row) {
-      const long double number = values[row];
+      long double number = values[row];
+      if (widens_fractions && number != std::rint(number)) {
+        number = index::WidenFloat(static_cast<float>(number));
+      }
       const bool is_integer = std::is_integral_v<Number> ||
                               (std::abs(number) < kExactDoubleLimit && number == std::rint(number));
-      return EncodeNumber(number, is_integer, file_type, attribute.type);
+      return EncodeNumber(number, is_integer, std::is_integral_v<Number>, attribute.type);
     };
     return EncodeRows(file.path, values.size(), encode_row, attribute.values);
   };

@@ -7,6 +7,7 @@
 #include "change_log/history.h"
 #include "change_log/storage/log_garbage.h"
 #include "common/testing/assertions.h"
+#include "lockstep/internal/table.pb.h"
 
 namespace lockstep::change_log {
 
@@ -108,14 +109,14 @@ LogWriterOptions TestLog::MakeOptions(uint64_t checkpoint_entry_count) {
 
 std::shared_ptr<LogWriter> TestLog::StartLeader(uint64_t checkpoint_entry_count) {
   std::shared_ptr<LogWriter> writer = LogWriter::Open(MakeOptions(checkpoint_entry_count)).value();
-  internal::VersionEntry version;
+  internal::RoutingTable table;
   LOCKSTEP_CHECK(google::protobuf::TextFormat::ParseFromString(
       R"(space: "a" dimension: 2 activation_epoch: 1 tag_fields: ["color", "topic"]
          derived_tag_fields: "topic"
          columns { id_type: ID_TYPE_STRING attributes { name: "price" type: "int64" } })",
-      &version));
-  writer->SetWriteSchema({.versions = {version}});
+      table.add_active_versions()));
   internal::LogCommands commands;
+  if (writer->GetState()->table().empty()) commands.set_table(table.SerializeAsString());
   internal::Space& space = *commands.add_spaces();
   space.set_name("a");
   space.set_dimension(2);

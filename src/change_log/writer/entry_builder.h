@@ -21,6 +21,8 @@ struct PendingAppend {
   // Why the write is still in the queue, if it waits for memory.
   absl::Status admission;
 
+  // Why the entry lacks the append, if the versions have changed while it was in the queue.
+  absl::Status refusal;
   // Set once the entry is durable.
   std::optional<internal::LogPoint> result;
 };

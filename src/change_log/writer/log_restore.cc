@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "change_log/history.h"
+#include "change_log/schema/cluster_schema.h"
 #include "change_log/storage/log_repair.h"
 #include "change_log/takedown_merge.h"
 #include "change_log/writer/change_merge.h"
@@ -27,6 +28,8 @@ void MergeState(const internal::LogState& log, const internal::LogState& fork,
   for (const auto& [name, space] : fork.spaces()) {
     const auto own = log.spaces().find(name);
     const bool is_missing = own == log.spaces().end();
+    // The restored table decides whether such a space remains.
+    if (!is_missing && space.is_provisional()) continue;
     // `space create` can give a space its probes, or make it unverified, and cannot undo that.
     if (is_missing ||
         (own->second.dimension() == space.dimension() && own->second.probe_values().empty() &&
@@ -37,14 +40,13 @@ void MergeState(const internal::LogState& log, const internal::LogState& fork,
       omissions.push_back(fmt::format("the lost space {:?}, which now has another model", name));
     }
   }
-  for (const auto& [name, type] : fork.attributes()) {
-    if (const auto own = log.attributes().find(name); own == log.attributes().end()) {
+  // An attribute can have several types, so the two logs cannot contradict each other.
+  for (const auto& [name, types] : fork.schema().attribute_types()) {
+    for (const std::string& type : types.names()) {
+      if (ContainsName(FindNames(log.schema().attribute_types(), name), type)) continue;
       internal::AttributeSchema& attribute = *commands.add_attributes();
       attribute.set_name(name);
       attribute.set_type(type);
-    } else if (own->second != type) {
-      omissions.push_back(fmt::format("the lost attribute {:?} of type {}, which now has type {}",
-                                      name, type, own->second));
     }
   }
   *commands.mutable_accepted_manifest_digests() = fork.accepted_manifest_digests();

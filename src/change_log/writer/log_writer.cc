@@ -9,6 +9,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "change_log/follower/log_tail.h"
 #include "change_log/history.h"
+#include "change_log/schema/version_fit.h"
 #include "change_log/storage/checkpoint_loop.h"
 #include "change_log/writer/entry_builder.h"
 #include "change_log/writer/write_assembler.h"
@@ -48,6 +49,11 @@ std::optional<uint64_t> FindOldestCondition(const ValidatedWrite& write) {
     oldest = std::min(oldest.value_or(position), position);
   }
   return oldest;
+}
+
+bool ChangesSchema(const std::shared_ptr<PendingAppend>& append) {
+  return append->commands &&
+         (append->commands->changes_versions() || !append->commands->spaces().empty());
 }
 
 class StoreLogWriter final : public LogWriter, public CheckpointedLog {
@@ -106,10 +112,9 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
     return fold_.FindReceipt(request_hash);
   }
 
-  void SetWriteSchema(WriteSchema schema) override {
-    auto shared_schema = std::make_shared<const WriteSchema>(std::move(schema));
+  void SetWriteRefusal(absl::Status refusal) override {
     const absl::MutexLock lock(&mutex_);
-    schema_ = std::move(shared_schema);
+    write_refusal_ = std::move(refusal);
   }
 
   void SetClusterMemory(ClusterMemory memory) override {
@@ -215,14 +220,14 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
       if (!request.return_schema()) return absl::OkStatus();
     }
     const StatePointer state = state_;
-    const std::shared_ptr<const WriteSchema> schema = schema_;
+    const absl::Status refusal = write_refusal_;
     const std::shared_ptr<const ClusterMemory> memory = memory_;
     lock.Release();
 
-    absl::StatusOr<ValidatedWrite> write = ValidateWrite(request, *schema, *state);
+    absl::StatusOr<ValidatedWrite> write = ValidateWrite(request, *state, memory->tag_limit_ids);
     if (request.return_schema()) {
       LOCKSTEP_RETURN_IF_ERROR(write.status());
-      *response.mutable_schema() = DescribeSchema(*schema, *state);
+      *response.mutable_schema() = DescribeSchema(*state);
     }
     if (decision == WriteDecision::kRepeatResponse) return absl::OkStatus();
     if (decision == WriteDecision::kSkip) {
@@ -232,7 +237,7 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
       return absl::OkStatus();
     }
     LOCKSTEP_ASSIGN_OR_RETURN(append->write, std::move(write));
-    if (!append->write.changes.empty()) LOCKSTEP_RETURN_IF_ERROR(schema->refusal);
+    if (!append->write.changes.empty()) LOCKSTEP_RETURN_IF_ERROR(refusal);
     if (const std::optional<uint64_t> position = FindOldestCondition(append->write)) {
       LOCKSTEP_RETURN_IF_ERROR(LoadVectorPositions(*position));
     }
@@ -292,6 +297,7 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
                                  (!append->admission.ok() && !FitsAlone(*append));
                         });
     if (size_bytes > 0) RecordAdmission(*append).IgnoreError();
+    LOCKSTEP_RETURN_IF_ERROR(append->refusal);
     if (append->result) return *append->result;
     if (std::erase(queue_, append) > 0) queued_bytes_ -= size_bytes;
     changed_->NotifyAll();
@@ -381,19 +387,24 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
     if (queue_.empty() && scheduler_.GetTime() > vector_position_expiry_) vector_positions_.reset();
     assembler_.DropExpiredWrites(scheduler_.GetTime());
     EntryBuilder builder(fold_, vector_positions_ ? &*vector_positions_ : nullptr);
+    // Writes then wait for the next entry, so that each is validated against one set of versions.
+    const bool changes_schema = std::ranges::any_of(queue_, ChangesSchema);
     std::deque<AppendPointer> remaining;
     for (AppendPointer& append : queue_) {
       const uint64_t size_bytes = append->write.size_bytes;
       // Writes keep their order, so that small ones do not starve one that waits for memory.
       if (!append->commands && !remaining.empty()) append->admission = remaining.front()->admission;
       if (!append->commands &&
-          (!remaining.empty() || !AdmitAppend(*append) ||
+          (changes_schema || !remaining.empty() || !AdmitAppend(*append) ||
            (committing_bytes_ > 0 && committing_bytes_ + size_bytes > kMaxGroupBytes))) {
         remaining.push_back(std::move(append));
         continue;
       }
       queued_bytes_ -= size_bytes;
-      builder.AddAppend(*append);
+      append->refusal = append->commands
+                            ? CheckActivations(fold_.GetState().schema(), *append->commands)
+                            : RevalidateWrite(append->write, fold_.GetState());
+      if (append->refusal.ok()) builder.AddAppend(*append);
       if (!builder.IsEmpty()) ledger_.AddCosts(append->costs, GetNextPosition(fold_.GetHistory()));
       committing_bytes_ += size_bytes;
       if (append->record) committing_producers_.insert(append->record->producer_id());
@@ -524,8 +535,7 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
   StatePointer state_ ABSL_GUARDED_BY(mutex_);
   HistoryPointer unchecked_end_ ABSL_GUARDED_BY(mutex_);
   absl::Status health_ ABSL_GUARDED_BY(mutex_);
-  std::shared_ptr<const WriteSchema> schema_ ABSL_GUARDED_BY(mutex_) =
-      std::make_shared<const WriteSchema>();
+  absl::Status write_refusal_ ABSL_GUARDED_BY(mutex_);
   std::shared_ptr<const ClusterMemory> memory_ ABSL_GUARDED_BY(mutex_) =
       std::make_shared<const ClusterMemory>();
   MemoryLedger ledger_ ABSL_GUARDED_BY(mutex_);

@@ -33,17 +33,6 @@ struct LogWriterOptions {
   std::function<std::vector<std::shared_ptr<LogSource>>()> list_copies;
 };
 
-// What the leader validates writes against, besides the log's spaces and attributes.
-struct WriteSchema {
-  // The active, previous and staged versions of all aliases, in that order. Empty while no version
-  // is active.
-  std::vector<internal::VersionEntry> versions;
-  // Unless OK, writes fail with this, as while a node's memory is full. Commands are unaffected.
-  absl::Status refusal;
-  // The number of active versions.
-  int active_count = 1;
-};
-
 // The only writer of a cluster's log, for one term. It commits what arrived during the previous
 // commit as one entry, serves followers, and writes checkpoints in the background. Thread-safe.
 //
@@ -65,7 +54,8 @@ class LogWriter : public LogSource {
   // DATA_LOSS while the store's checkpoint is known to be damaged, and nothing has replaced it.
   virtual absl::Status GetCheckpointDamage() const = 0;
 
-  // Returns the entry once it is durable. A full queue never refuses commands.
+  // Returns the entry once it is durable. A full queue never refuses commands; see also
+  // LogCommands.changes_versions.
   virtual absl::StatusOr<internal::LogPoint> AppendCommands(internal::LogCommands commands) = 0;
   // The same with `changes`, which are unconditional and are not validated.
   virtual absl::StatusOr<internal::LogPoint> AppendChanges(std::vector<v1::Change> changes,
@@ -73,8 +63,8 @@ class LogWriter : public LogSource {
   // Returns the rollout id of a durable receipt among the last 100,000.
   virtual std::optional<uint64_t> FindReceipt(uint64_t request_hash) const = 0;
 
-  // Applies to the writes that arrive from now on.
-  virtual void SetWriteSchema(WriteSchema schema) = 0;
+  // Unless `refusal` is OK, writes fail with it from now on. Commands are unaffected.
+  virtual void SetWriteRefusal(absl::Status refusal) = 0;
   // A write that a node has no memory for fails with RESOURCE_EXHAUSTED. One that fits without the
   // writes after the node's report waits for a later report.
   virtual void SetClusterMemory(ClusterMemory memory) = 0;

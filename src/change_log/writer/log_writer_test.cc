@@ -350,7 +350,7 @@ TEST_F(LogWriterTest, VectorsNeedTheProbesOfTheirSpace) {
   space.set_dimension(2);
   ASSERT_OK(writer_->AppendCommands(commands));
   v1::WriteRequest request =
-      ParseWrite(R"(changes { put { id: "x" vectors { space: "b" values: [1, 2] } } })");
+      ParseWrite(R"(changes { add_vector { id: "x" vector { space: "b" values: [1, 2] } } })");
   EXPECT_THAT(writer_->AppendWrite(request),
               HasError(StatusCode::kFailedPrecondition, "--unverified"));
   for (int value = 1; value <= 16; ++value) space.add_probe_values(static_cast<float>(value));
@@ -401,10 +401,10 @@ TEST_F(LogWriterTest, PartsFormOneEntry) {
 }
 
 TEST_F(LogWriterTest, RefusalStopsWritesAndNotCommands) {
-  writer_->SetWriteSchema({});
-  EXPECT_THAT(writer_->AppendWrite(MakePriceWrite("x", 1)),
+  TestLog empty_log;
+  EXPECT_THAT((*LogWriter::Open(empty_log.MakeOptions()))->AppendWrite(MakePriceWrite("x", 1)),
               HasError(StatusCode::kFailedPrecondition, "no version is active"));
-  writer_->SetWriteSchema({{internal::VersionEntry()}, absl::ResourceExhaustedError("full")});
+  writer_->SetWriteRefusal(absl::ResourceExhaustedError("full"));
   EXPECT_THAT(writer_->AppendWrite(ParseWrite(R"(changes { delete { id: "1" } })")),
               HasError(StatusCode::kResourceExhausted, "full"));
   EXPECT_OK(writer_->AppendCommands(MakeTakedown(1)));

@@ -16,17 +16,26 @@ struct ValidatedWrite {
   std::vector<uint32_t> indexes;
   std::vector<v1::ChangeError> errors;
   uint64_t size_bytes = 0;
+  // ClusterSchema.version_position at the validation, and what another one needs of the request.
+  uint64_t version_position = 0;
+  google::protobuf::RepeatedPtrField<v1::Probes> probes;
+  bool is_all_or_nothing = false;
 };
 
 // Checks `producer_id` and `sequence`.
 absl::Status ValidateProducer(const v1::WriteRequest& request);
 
 // Requires an active version.
-v1::CatalogSchema DescribeSchema(const WriteSchema& schema, const internal::LogState& state);
+v1::CatalogSchema DescribeSchema(const internal::LogState& state);
 
 // Moves the valid changes out of `request`. Fails if the whole request must: before the first
-// activation, and for missing or wrong probes. No I/O.
-absl::StatusOr<ValidatedWrite> ValidateWrite(v1::WriteRequest& request, const WriteSchema& schema,
-                                             const internal::LogState& state);
+// activation, and for missing or wrong probes. `tag_limit_ids` is as in NodeReport. No I/O.
+absl::StatusOr<ValidatedWrite> ValidateWrite(v1::WriteRequest& request,
+                                             const internal::LogState& state,
+                                             std::span<const uint64_t> tag_limit_ids = {});
+
+// Validates `write` again if the versions or the spaces have changed since its validation, so that
+// it is valid at the position that follows `state`. Keeps `size_bytes`.
+absl::Status RevalidateWrite(ValidatedWrite& write, const internal::LogState& state);
 
 }  // namespace lockstep::change_log

@@ -226,15 +226,19 @@ CommandRunner ConfigureRollback(CLI::App& command) {
       command.add_option("--to", "The version to return to, which has been active before")
           ->type_name("VERSION")
           ->excludes(from_version);
+  auto drops_changes = std::make_shared<bool>();
+  command.add_flag("--drop-unfit-changes", *drops_changes,
+                   "Roll back although the version's types cannot hold some written ids or values");
   AddRemovedUpsertFlag(command, "--past-upserts");
   AddRemovedUpsertFlag(command, "--discard-upserts");
-  return MakeAdminRunner(command, [from_version, to_version](AdminClient& admin) -> absl::Status {
+  return MakeAdminRunner(command, [=](AdminClient& admin) -> absl::Status {
     if (from_version->empty() && to_version->empty())
       ThrowUnnamedCommandError("rollback --from", GetActiveVersionName(admin));
-    LOCKSTEP_ASSIGN_OR_RETURN(const v1::CommandResponse response,
-                              to_version->empty()
-                                  ? admin.StartRollbackFrom(from_version->as<std::string>())
-                                  : admin.StartRollbackTo(to_version->as<std::string>()));
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        const v1::CommandResponse response,
+        to_version->empty()
+            ? admin.StartRollbackFrom(from_version->as<std::string>(), *drops_changes)
+            : admin.StartRollbackTo(to_version->as<std::string>(), *drops_changes));
     if (!response.message().empty()) fmt::print("{}\n", response.message());
     if (response.rollout_id() == 0) return absl::OkStatus();
     return FollowRollout(admin, response.rollout_id(), v1::ROLLOUT_PHASE_ACTIVE);

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "absl/cleanup/cleanup.h"
+#include "change_log/schema/version_fit.h"
 #include "common/memory_headroom.h"
 #include "controller/admin/log_checks.h"
 #include "controller/admin/version_names.h"
@@ -181,7 +182,7 @@ absl::Status AdminService::ActivateVersion(const rpc::BlockingCall&,
                                            v1::CommandResponse& response) {
   const auto command = [&](TableUpdate& update) { return ReleaseHold(update, request); };
   return RecordOutcome("activate", request.version(),
-                       RunCommand(request.header(), command, response));
+                       RunActivation(request.header(), command, response));
 }
 
 absl::Status AdminService::RollbackFromVersion(const rpc::BlockingCall&,
@@ -231,7 +232,7 @@ absl::Status AdminService::RetirePreviousVersion(const rpc::BlockingCall&,
 absl::Status AdminService::DeleteAlias(const rpc::BlockingCall&, const v1::AliasRequest& request,
                                        v1::CommandResponse& response) {
   const auto command = [&](TableUpdate& update) {
-    return controller::DeleteAlias(update, request.alias());
+    return controller::DeleteAlias(update, request.alias(), ListValidations());
   };
   LOCKSTEP_RETURN_IF_ERROR(RunCommand(request.header(), command, response));
   return WaitForAbort();
@@ -311,6 +312,33 @@ absl::Status AdminService::RunCommand(const v1::CommandHeader& header,
   return absl::OkStatus();
 }
 
+absl::Status AdminService::RunActivation(const v1::CommandHeader& header,
+                                         const CommandFunction& command,
+                                         v1::CommandResponse& response) {
+  const auto writer = leader_.GetWriter();
+  absl::Status replay_check;
+  if (writer.ok() && (*writer)->GetState()->schema().unfit_start_position() > 0) {
+    internal::VersionEntry version;
+    v1::Rollout rollout;
+    LOCKSTEP_RETURN_IF_ERROR(leader_.InspectUpdate([&](TableUpdate& update) {
+      const CommandResult result = command(update);
+      const v1::Rollout* pending = FindPendingRollout(update);
+      if (result.ok() && pending != nullptr && pending->id() == result->rollout_id()) {
+        version = GetPendingVersion(update);
+        rollout = *pending;
+      }
+      return absl::OkStatus();
+    }));
+    if (rollout.id() != 0) replay_check = CheckChangesFit(**writer, version, rollout);
+  }
+  // A repeated request gets its first response.
+  const auto checked_command = [&](TableUpdate& update) -> CommandResult {
+    LOCKSTEP_RETURN_IF_ERROR(replay_check);
+    return command(update);
+  };
+  return RunCommand(header, checked_command, response);
+}
+
 absl::Status AdminService::RecordOutcome(const std::string& command, const std::string& version,
                                          absl::Status status, std::string_view alias) {
   const absl::StatusOr<LeaderStatePointer> state = leader_.GetState();
@@ -339,11 +367,19 @@ absl::Status AdminService::RunRollback(const v1::VersionRequest& request,
   // A repeated request gets its first response, even if the target cannot be read.
   const auto command = [&](TableUpdate& update) -> absl::StatusOr<v1::CommandResponse> {
     LOCKSTEP_RETURN_IF_ERROR(stored.status());
-    return direction == RollbackDirection::kTo
-               ? StartRollbackTo(update, request.version(), *stored)
-               : StartRollbackFrom(update, ListValidations(), request.version(), *stored);
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        v1::CommandResponse result,
+        direction == RollbackDirection::kTo
+            ? StartRollbackTo(update, request.version(), *stored)
+            : StartRollbackFrom(update, ListValidations(), request.version(), *stored));
+    if (v1::Rollout* rollout = FindPendingRollout(update);
+        rollout != nullptr && rollout->id() == result.rollout_id()) {
+      if (request.drop_unfit_changes()) rollout->mutable_options()->set_drop_unfit_changes(true);
+      LOCKSTEP_RETURN_IF_ERROR(CheckPendingVersionFits(update));
+    }
+    return result;
   };
-  LOCKSTEP_RETURN_IF_ERROR(RunCommand(request.header(), command, response));
+  LOCKSTEP_RETURN_IF_ERROR(RunActivation(request.header(), command, response));
   return response.rollout_id() == 0 ? WaitForAbort() : absl::OkStatus();
 }
 
@@ -375,8 +411,6 @@ absl::Status AdminService::AdmitRollout(const rpc::BlockingCall& call,
   LOCKSTEP_ASSIGN_OR_RETURN(const ValidatedVersion version, ReadCandidate(request));
   const Candidate& candidate = version.candidate;
   LOCKSTEP_RETURN_IF_ERROR(WaitForIdle(call, request, candidate));
-  LOCKSTEP_RETURN_IF_ERROR(
-      CheckChangesFit(*writer, version.stored.manifest, version.checked_position).status());
   // From here on StartRollout compares the epoch.
   v1::CommandHeader header = request.header();
   LOCKSTEP_RETURN_IF_ERROR(leader_.InspectUpdate([&](TableUpdate& update) {
@@ -392,6 +426,7 @@ absl::Status AdminService::AdmitRollout(const rpc::BlockingCall& call,
   const auto command = [&](TableUpdate& update) -> absl::StatusOr<v1::CommandResponse> {
     // Another leader would not have protected the version from garbage collection.
     LOCKSTEP_RETURN_IF_ERROR(leader_.CheckTerm(state->term));
+    LOCKSTEP_RETURN_IF_ERROR(change_log::CheckVersionFits(update.log.schema(), candidate.version));
     return controller::StartRollout(update, candidate, request.options());
   };
   // A rejected version must not define its space.

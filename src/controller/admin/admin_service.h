@@ -119,6 +119,10 @@ class AdminService final {
   absl::Status RecordOutcome(const std::string& command, const std::string& version,
                              absl::Status status, std::string_view alias = {});
   absl::Status RefuseUnnamedCommand(const std::string& command) const;
+  // Like RunCommand, for a command that lets the alias's pending version become active. It first
+  // checks the changes that the schema does not summarize, which only a replay shows.
+  absl::Status RunActivation(const v1::CommandHeader& header, const CommandFunction& command,
+                             v1::CommandResponse& response);
   absl::Status RunRollback(const v1::VersionRequest& request, RollbackDirection direction,
                            v1::CommandResponse& response);
   // Waits until every router with a lease has dropped the last aborted version or deleted alias.

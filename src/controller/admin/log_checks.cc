@@ -4,6 +4,7 @@
 #include <set>
 
 #include "change_log/history.h"
+#include "change_log/schema/cluster_schema.h"
 #include "cluster/table.h"
 #include "controller/core/rollouts/versions.h"
 #include "version/column_schema.h"
@@ -34,6 +35,12 @@ absl::Status CheckExportPositions(const internal::Manifest& manifest,
       return absl::FailedPreconditionError(fmt::format(
           "version {} has --log-position {}, which a restore of the store has reused; export it "
           "again, with a new position",
+          manifest.name(), position));
+    }
+    if (change_log::PrecedesMergedChanges(history, position)) {
+      return absl::FailedPreconditionError(fmt::format(
+          "version {} has --log-position {}, after which a restore has merged older changes; "
+          "export it again, with a new position",
           manifest.name(), position));
     }
   }
@@ -75,6 +82,7 @@ absl::Status AdmitSpace(const internal::Manifest& manifest, bool was_accepted,
   space.set_name(manifest.space());
   space.set_dimension(manifest.dimension());
   space.mutable_probe_values()->Add(probes.begin(), probes.end());
+  space.set_is_provisional(true);
   return absl::OkStatus();
 }
 
@@ -128,9 +136,11 @@ absl::Status AddSpace(const v1::CreateSpaceRequest& request, const internal::Log
         return absl::FailedPreconditionError(
             fmt::format("space {:?} has probes, so it cannot become unverified", space.name()));
       }
-      return AddContext(
-          version::CheckProbes(GetProbes(space), GetProbes(request), space.dimension()),
-          fmt::format("space {:?} exists with other probes", space.name()));
+      LOCKSTEP_RETURN_IF_ERROR(
+          AddContext(version::CheckProbes(GetProbes(space), GetProbes(request), space.dimension()),
+                     fmt::format("space {:?} exists with other probes", space.name())));
+      if (space.is_provisional()) (*commands.add_spaces() = space).clear_is_provisional();
+      return absl::OkStatus();
     }
   }
   internal::Space& space = *commands.add_spaces();
@@ -142,26 +152,22 @@ absl::Status AddSpace(const v1::CreateSpaceRequest& request, const internal::Log
 }
 
 absl::Status AddAttribute(const v1::CreateAttributeRequest& request, const internal::LogState& log,
-                          const internal::RoutingTable& table, internal::LogCommands& commands) {
+                          const internal::RoutingTable&, internal::LogCommands& commands) {
   LOCKSTEP_RETURN_IF_ERROR(version::ValidateName("attribute", request.name()));
-  if (!index::ParseValueType(request.type())) {
+  const std::optional<index::ValueType> type = index::ParseValueType(request.type());
+  if (!type) {
     return absl::InvalidArgumentError(fmt::format(
         "type is {:?}, expected string, int64, float16, float32 or float64", request.type()));
   }
-  for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
-    if (cluster::ContainsManifest(table.previous_versions(), version->manifest().digest()))
-      continue;
-    for (const internal::AttributeSchema& attribute : version->columns().attributes()) {
-      if (attribute.name() != request.name() || attribute.type() == request.type()) continue;
-      return absl::FailedPreconditionError(fmt::format("attribute {:?} has type {} in version {}",
-                                                       attribute.name(), attribute.type(),
-                                                       version->name()));
-    }
-  }
-  const auto found = log.attributes().find(request.name());
-  if (found != log.attributes().end() && found->second != request.type()) {
-    return absl::FailedPreconditionError(
-        fmt::format("attribute {:?} exists with type {}", request.name(), found->second));
+  const std::vector<index::ValueType> types =
+      change_log::ListWritableTypes(log.schema(), request.name());
+  // Every numeric column holds the numbers of these two types.
+  const bool widens_numbers =
+      (*type == index::ValueType::kInt64 || *type == index::ValueType::kFloat64) &&
+      std::ranges::count(types, index::ValueType::kString) < std::ssize(types);
+  if (!types.empty() && std::ranges::count(types, *type) == 0 && !widens_numbers) {
+    return absl::FailedPreconditionError(fmt::format(
+        "attribute {:?} exists with type {}", request.name(), index::GetValueTypeName(types[0])));
   }
   internal::AttributeSchema& attribute = *commands.add_attributes();
   attribute.set_name(request.name());

@@ -56,8 +56,11 @@ absl::Status AdminService::GetLogPosition(const rpc::BlockingCall&,
 absl::Status AdminService::CreateSpace(const rpc::BlockingCall&,
                                        const v1::CreateSpaceRequest& request,
                                        v1::CommandResponse& response) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
+  absl::Status probe_check = CheckProbesOfVersions(store_, *state->snapshot.table, request);
   const auto add_space = [&](const auto& log, const auto& /*table*/, auto& commands) {
-    return AddSpace(request, log, commands);
+    LOCKSTEP_RETURN_IF_ERROR(AddSpace(request, log, commands));
+    return probe_check;
   };
   return RunLogCommand(request.header(), add_space, response);
 }

@@ -2,7 +2,8 @@
 
 #include <ranges>
 
-#include "change_log/change_values.h"
+#include "change_log/schema/cluster_schema.h"
+#include "change_log/schema/version_fit.h"
 #include "cluster/table.h"
 #include "common/parallel.h"
 #include "controller/admin/log_checks.h"
@@ -10,6 +11,8 @@
 #include "controller/leader/leader_log.h"
 #include "validation/content_gate.h"
 #include "validation/space_check.h"
+#include "version/column_schema.h"
+#include "version/probes.h"
 #include "version/rebuild_source.h"
 #include "version/vector_sample.h"
 
@@ -125,16 +128,26 @@ absl::Status CheckSegmentsExist(store::Store& store, const internal::RoutingTabl
       RunInParallel(version.segments_size(), check_shard, kMaxConcurrentReadCount));
 }
 
-absl::StatusOr<uint64_t> CheckChangesFit(change_log::LogWriter& writer,
-                                         const internal::Manifest& manifest, uint64_t position) {
-  const auto check_change = [&](uint64_t change_position, int64_t, const v1::Change& change) {
-    return AddContext(change_log::CheckChangeFits(change, manifest.columns()),
-                      fmt::format("version {} cannot apply the write at log position {}",
-                                  manifest.name(), change_position));
-  };
-  const auto result = writer.ReplayChanges(position, check_change);
-  LOCKSTEP_RETURN_IF_ERROR(MapStoreError(result.status()));
-  return result->end.position();
+absl::Status CheckChangesFit(change_log::LogWriter& writer, const internal::VersionEntry& version,
+                             const v1::Rollout& rollout) {
+  internal::LogState log = *writer.GetState();
+  const internal::VersionEntry& active = change_log::FindActiveVersion(log.schema(), version);
+  // A rollback to the same types must not wait for a replay.
+  const bool keeps_types =
+      !active.space().empty() &&
+      version::DescribeColumns(version.columns()) == version::DescribeColumns(active.columns()) &&
+      (rollout.rollback() || version.export_log_position() >= active.export_log_position());
+  if (version.export_log_position() < log.schema().unfit_start_position() && !keeps_types &&
+      !rollout.options().drop_unfit_changes()) {
+    change_log::SchemaRecorder recorder(log);
+    const auto record_change = [&](uint64_t position, int64_t, const v1::Change& change) {
+      recorder.RecordChange(position, change);
+      return absl::OkStatus();
+    };
+    LOCKSTEP_RETURN_IF_ERROR(
+        MapStoreError(writer.ReplayChanges(version.export_log_position(), record_change).status()));
+  }
+  return change_log::CheckRolloutFits(log.schema(), version, rollout);
 }
 
 absl::StatusOr<ValidatedVersion> ValidateVersion(store::Store& store, change_log::LogWriter& writer,
@@ -151,9 +164,9 @@ absl::StatusOr<ValidatedVersion> ValidateVersion(store::Store& store, change_log
   const std::string source_digest = source.ok() ? source->manifest_digest() : stored->blob.digest();
   internal::LogCommands commands;
   LOCKSTEP_RETURN_IF_ERROR(AdmitVersion(manifest, source_digest, *writer.GetState(), commands));
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      const uint64_t checked_position,
-      CheckChangesFit(writer, manifest, version::GetExportPosition(manifest)));
+  internal::VersionEntry entry = MakeVersionEntry(manifest, stored->blob);
+  entry.set_alias(alias.GetName());
+  LOCKSTEP_RETURN_IF_ERROR(CheckChangesFit(writer, entry));
   const validation::LogReplayer replay_log =
       std::bind_front(&change_log::LogWriter::ReplayChanges, &writer);
   absl::Status content_check = VerifyChangedSegments(store, alias, manifest);
@@ -162,12 +175,11 @@ absl::StatusOr<ValidatedVersion> ValidateVersion(store::Store& store, change_log
     content_check = CompareSpaces(store, table, manifest, replay_log, uncompared_space);
   }
   LOCKSTEP_RETURN_IF_ERROR(GetTransientError(content_check));
-  Candidate candidate{.version = MakeVersionEntry(manifest, stored->blob),
+  Candidate candidate{.version = std::move(entry),
                       .base_name = manifest.base_name(),
                       .base_manifest_digest = manifest.base_manifest_digest(),
                       .content_check = content_check,
                       .checked_epoch = table.epoch()};
-  candidate.version.set_alias(alias.GetName());
   if (content_check.ok()) {
     candidate.content_gate = RunContentGate(store, alias, manifest, replay_log, candidate);
     LOCKSTEP_RETURN_IF_ERROR(GetTransientError(candidate.content_gate));
@@ -182,8 +194,26 @@ absl::StatusOr<ValidatedVersion> ValidateVersion(store::Store& store, change_log
         store, manifest, alias.GetActive().name(), alias.GetActive().manifest());
     LOCKSTEP_RETURN_IF_ERROR(GetTransientError(candidate.source_check));
   }
-  return ValidatedVersion{std::move(candidate), *std::move(stored), source_digest,
-                          checked_position};
+  return ValidatedVersion{std::move(candidate), *std::move(stored), source_digest};
+}
+
+absl::Status CheckProbesOfVersions(store::Store& store, const internal::RoutingTable& table,
+                                   const v1::CreateSpaceRequest& request) {
+  if (request.probe_values().empty()) return absl::OkStatus();
+  const std::vector<float> given(request.probe_values().begin(), request.probe_values().end());
+  for (const internal::VersionEntry* entry : cluster::ListRetainedVersions(table)) {
+    if (entry->space() != request.name()) continue;
+    const auto manifest = version::ReadManifestBlob(store, entry->manifest());
+    // A restored store may lack it.
+    if (absl::IsDataLoss(manifest.status())) continue;
+    LOCKSTEP_RETURN_IF_ERROR(MapStoreError(manifest.status()));
+    const std::vector<float> probes = version::GetProbeValues(*manifest);
+    if (probes.empty()) continue;
+    LOCKSTEP_RETURN_IF_ERROR(AddContext(
+        version::CheckProbes(probes, given, entry->dimension()),
+        fmt::format("version {} of space {:?} has other probes", entry->name(), entry->space())));
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<internal::VersionEntry> ReadRollbackTarget(

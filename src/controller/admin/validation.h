@@ -13,8 +13,6 @@ struct ValidatedVersion {
   version::StoredManifest stored;
   // The manifest digest of the version that it rebuilds, or else its own.
   std::string source_digest;
-  // The changes up to this position fit the version.
-  uint64_t checked_position = 0;
 };
 
 // Reads the version `name`, and compares it with the log and with the versions that `alias` knows.
@@ -24,16 +22,21 @@ absl::StatusOr<ValidatedVersion> ValidateVersion(store::Store& store, change_log
                                                  const cluster::Alias& alias,
                                                  const std::string& name);
 
-// Fails with FAILED_PRECONDITION if a change after `position` does not fit the types of `manifest`.
-// Returns the last position that it has checked. Blocks.
-absl::StatusOr<uint64_t> CheckChangesFit(change_log::LogWriter& writer,
-                                         const internal::Manifest& manifest, uint64_t position);
+// Like change_log::CheckRolloutFits, and also for the changes up to
+// ClusterSchema.unfit_start_position, which it replays. Blocks.
+absl::Status CheckChangesFit(change_log::LogWriter& writer, const internal::VersionEntry& version,
+                             const v1::Rollout& rollout = {});
 
 // Fails with DATA_LOSS if the store lacks a segment of `version`, or has it with another size.
 // Skips those of the versions of `table`, which nodes may have. Blocks. Only a dry run needs this,
 // because the nodes verify what they load.
 absl::Status CheckSegmentsExist(store::Store& store, const internal::RoutingTable& table,
                                 const internal::VersionEntry& version);
+
+// Fails with FAILED_PRECONDITION if a version of `table` in the space of `request` was built with
+// other probes. Blocks.
+absl::Status CheckProbesOfVersions(store::Store& store, const internal::RoutingTable& table,
+                                   const v1::CreateSpaceRequest& request);
 
 // Reads a rollback's target that the table does not list. No gate applies. Blocks.
 absl::StatusOr<internal::VersionEntry> ReadRollbackTarget(

@@ -70,6 +70,7 @@ CommandResult ReleaseHold(TableUpdate& update, const v1::VersionRequest& request
     return absl::FailedPreconditionError(
         fmt::format("the held version is {}, not {:?}", fmt::join(names, " or "), version));
   }
+  LOCKSTEP_RETURN_IF_ERROR(CheckPendingVersionFits(update));
   v1::RolloutOptions& options = *rollout->mutable_options();
   if (request.has_max_missing_vectors())
     options.set_max_missing_vectors(request.max_missing_vectors());
@@ -100,10 +101,13 @@ CommandResult RetireNow(TableUpdate& update) {
   return MakeResponse(rollout != nullptr && rollout->epoch() != 0 ? rollout->id() : 0);
 }
 
-CommandResult DeleteAlias(TableUpdate& update, const std::string& name) {
-  LOCKSTEP_RETURN_IF_ERROR(SelectAlias(update, name));
+CommandResult DeleteAlias(TableUpdate& update, const std::string& name,
+                          std::span<const Validation> validations) {
+  const absl::Status selection = SelectAlias(update, name);
   if (name == cluster::kDefaultAlias)
     return absl::FailedPreconditionError("the alias default cannot be deleted");
+  // The first rollout of an alias is validated before the table has the alias.
+  if (!AbortValidationsOfAlias(update, validations, name)) LOCKSTEP_RETURN_IF_ERROR(selection);
   AbortIfStaging(update, {}, GetPendingVersion(update).name(), "alias delete");
   SupersedeRollout(update);
   RetirePreviousVersion(update);

@@ -26,7 +26,9 @@ CommandResult ReleaseHold(TableUpdate& update, const v1::VersionRequest& request
 CommandResult AbortRollout(TableUpdate& update, std::span<const Validation> validations,
                            const std::string& version);
 CommandResult RetireNow(TableUpdate& update);
-CommandResult DeleteAlias(TableUpdate& update, const std::string& name);
+// Also ends the `validations` of the alias.
+CommandResult DeleteAlias(TableUpdate& update, const std::string& name,
+                          std::span<const Validation> validations = {});
 
 CommandResult SetNodeDraining(TableUpdate& update, const std::string& name, bool draining);
 CommandResult RemoveNode(TableUpdate& update, const std::string& name);

@@ -139,7 +139,7 @@ absl::StatusOr<std::shared_ptr<change_log::LogWriter>> Leader::GetWriter() const
   LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, GetState());
   const LogTermPointer log_term = log_.GetTerm();
   if (log_term != nullptr) LOCKSTEP_RETURN_IF_ERROR(MapHealth(log_term->status));
-  // The writer has its schema once a step has used it.
+  // The writer has its memory limits once a step has used it.
   if (log_term == nullptr || log_term->id != state->term || !state->has_writer) {
     return absl::UnavailableError("the leader is reading the change log");
   }
@@ -451,7 +451,8 @@ absl::Status Leader::CheckEtcdTable(const Step& step) {
 bool Leader::AppendTable(const Step& step, internal::LogCommands commands,
                          internal::RoutingTable& table) {
   DescribeLeader(options_, table);
-  RecordRolloutPositions(*step.snapshot.table, *step.snapshot.log, table);
+  commands.set_changes_versions(
+      RecordRolloutPositions(*step.snapshot.table, *step.snapshot.log, table));
   table.set_base_number(step.snapshot.table->number());
   commands.set_table(table.SerializeAsString());
   const std::optional<internal::LogPoint> point =
@@ -492,7 +493,8 @@ absl::Status Leader::FinishStep(Step step, Decision decision) {
   }
   const bool has_writer = step.log_term->writer != nullptr;
   if (has_writer) {
-    UpdateWriteSchema(step);
+    step.log_term->writer->SetClusterMemory(DescribeClusterMemory(step.snapshot));
+    step.log_term->writer->SetWriteRefusal(CheckMemoryForWrites(step.snapshot));
     step.snapshot.log = step.log_term->writer->GetState();
   }
   const bool has_all_commands =
@@ -507,20 +509,6 @@ absl::Status Leader::FinishStep(Step step, Decision decision) {
     LOCKSTEP_RETURN_IF_ERROR(coordinator_.RevokeLease(step.view.router_lease_ids.at(router)));
   }
   return absl::OkStatus();
-}
-
-void Leader::UpdateWriteSchema(const Step& step) {
-  const internal::RoutingTable& table = *step.snapshot.table;
-  step.log_term->writer->SetClusterMemory(DescribeClusterMemory(step.snapshot));
-  change_log::WriteSchema schema{.refusal = CheckMemoryForWrites(step.snapshot),
-                                 .active_count = table.active_versions_size()};
-  std::vector<const internal::VersionEntry*> versions;
-  if (!table.active_versions().empty()) versions = cluster::ListVersions(table);
-  std::string key = fmt::format("{} {}", schema.refusal.ToString(), table.epoch());
-  for (const internal::VersionEntry* version : versions) key += version->manifest().digest();
-  if (std::exchange(term_->schema_key, key) == key) return;
-  for (const internal::VersionEntry* version : versions) schema.versions.push_back(*version);
-  step.log_term->writer->SetWriteSchema(std::move(schema));
 }
 
 absl::Status Leader::CommitTable(const EtcdView& view, internal::RoutingTable& table) {

@@ -122,8 +122,6 @@ class Leader {
     // The log's last table, once etcd's has been compared with it.
     std::optional<LoggedTable> logged;
     TimePoint logged_time;
-    // Identifies the last WriteSchema.
-    std::optional<std::string> schema_key;
   };
   struct Step {
     EtcdView view;
@@ -152,7 +150,6 @@ class Leader {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
   bool ShouldLogPlacement(const Step& step) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
   absl::Status FinishStep(Step step, Decision decision) ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
-  void UpdateWriteSchema(const Step& step) ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
   // Writes if this controller still leads and the table is still that of `view`.
   absl::Status WriteEntries(const EtcdView& view, const std::vector<cluster::EtcdEntry>& entries)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);

@@ -30,6 +30,7 @@ class WriteReader final : public JsonReader {
   }
   bool key(std::string& name) override {
     if (object_depth_ == 1) is_in_changes_ = name == "changes";
+    is_at_id_ = change_depth_ == 2 && name == "id";
     return ForwardEvent([&](JsonReader& reader) { return reader.key(name); });
   }
   bool start_array(size_t size) override {
@@ -48,6 +49,9 @@ class WriteReader final : public JsonReader {
     return ForwardEvent([&](JsonReader& reader) { return reader.number_integer(value); });
   }
   bool number_unsigned(uint64_t value) override {
+    if (is_at_id_ && change_reader_ != nullptr && value > INT64_MAX) {
+      request_.mutable_changes()->rbegin()->set_has_integer_id(true);
+    }
     return ForwardEvent([&](JsonReader& reader) { return reader.number_unsigned(value); });
   }
   bool string(std::string& text) override {
@@ -84,6 +88,8 @@ class WriteReader final : public JsonReader {
   size_t object_depth_ = 0;
   size_t change_depth_ = 0;
   bool is_in_changes_ = false;
+  // The last key is the id of a change's operation.
+  bool is_at_id_ = false;
   UnreadableChanges unreadable_changes_;
 };
 

@@ -35,8 +35,7 @@ void ConvertContent(const auto& operation, const std::string& space,
     const auto attribute =
         std::ranges::lower_bound(attributes, name, {}, &index::LiveShardOptions::Attribute::name);
     if (attribute == attributes.end() || attribute->name != name) continue;
-    // A value that does not fit the type is missing, and still replaces the older one.
-    values.push_front(change_log::ConvertValue(value, attribute->type).value_or(""));
+    values.push_front(change_log::EncodeWrittenValue(value, attribute->type));
     result.attributes.push_back({name, values.front()});
   }
 }
@@ -48,6 +47,9 @@ std::optional<ItemChange> ConvertChange(
     std::span<const index::LiveShardOptions::Attribute> attributes,
     std::forward_list<std::string>& values) {
   ItemChange result;
+  for (const v1::DerivedTagFields& derived : change.derived_tag_fields()) {
+    if (derived.space() == space) result.derived_tag_fields = ListViews(derived.fields());
+  }
   if (change.has_put()) {
     result.operation = ItemChange::Operation::kPut;
     result.add_tags = ListViews(change.put().tags());

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "change_log/schema/version_fit.h"
 #include "common/units.h"
 #include "controller/core/nodes/assignments.h"
 #include "controller/core/nodes/membership.h"
 #include "controller/core/rollouts/capacity_gate.h"
+#include "controller/core/rollouts/served_columns.h"
 #include "controller/core/rollouts/versions.h"
 #include "controller/core/status/log_state.h"
 
@@ -238,6 +240,14 @@ void DropUnmatchedRollout(TableUpdate& update) {
 std::string UpdateVersions(TableUpdate& update) {
   DropUnmatchedRollout(update);
   AdvanceRetentionClock(update);
+  // For a held version, `activate` reports this.
+  if (v1::Rollout* pending = FindPendingRollout(update);
+      pending != nullptr && !pending->options().hold()) {
+    if (const absl::Status status = CheckPendingVersionFits(update); !status.ok()) {
+      if (!update.is_log_writable) return kStoreWait;
+      FailRollout(update, *pending, v1::ROLLOUT_PHASE_REJECTED, std::string(status.message()));
+    }
+  }
   v1::Rollout* rollout = FindOpenRollout(update);
   if (rollout != nullptr && update.GetAlias().HasStaged()) {
     if (const std::string reason = FindRejection(update, *rollout); !reason.empty()) {
@@ -345,6 +355,12 @@ const internal::VersionEntry& GetPendingVersion(TableUpdate& update) {
                                                : GetTargetVersion(update.GetAlias());
 }
 
+absl::Status CheckPendingVersionFits(TableUpdate& update) {
+  const v1::Rollout* pending = FindPendingRollout(update);
+  if (pending == nullptr) return absl::OkStatus();
+  return change_log::CheckRolloutFits(update.log.schema(), GetPendingVersion(update), *pending);
+}
+
 void FailRollout(TableUpdate& update, v1::Rollout& rollout, v1::RolloutPhase phase,
                  const std::string& reason) {
   rollout.set_phase(phase);
@@ -372,6 +388,7 @@ Progress AdvanceRollouts(TableUpdate& update, AliasPlanners& planners) {
   const std::vector<std::string> names = OrderAliases(update.table);
   std::erase_if(planners,
                 [&](const auto& entry) { return std::ranges::count(names, entry.first) == 0; });
+  WidenColumns(update);
   Progress progress;
   for (const std::string& name : names) {
     update.alias_name = name;

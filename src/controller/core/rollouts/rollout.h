@@ -42,6 +42,8 @@ v1::Rollout* FindOpenRollout(TableUpdate& update);
 v1::Rollout* FindPendingRollout(TableUpdate& update);
 // Returns the version of that rollout, staged or resident. It has no manifest if there is none.
 const internal::VersionEntry& GetPendingVersion(TableUpdate& update);
+// Fails like change_log::CheckRolloutFits for that rollout.
+absl::Status CheckPendingVersionFits(TableUpdate& update);
 
 // Ends a rollout that has not been activated. The planner then restores the active version.
 void FailRollout(TableUpdate& update, v1::Rollout& rollout, v1::RolloutPhase phase,

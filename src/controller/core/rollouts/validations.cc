@@ -8,14 +8,34 @@
 namespace lockstep::controller {
 namespace {
 
-// Returns whether the admission of `validation` could still activate its version.
+// Returns whether the admission of `validation` could still stage its version.
+bool MayStage(const internal::RoutingTable& table, const Validation& validation) {
+  const v1::StartRolloutRequest& request = validation.request;
+  return !IsDecided(table, validation) &&
+         version::ValidateName("alias", cluster::GetAliasName(request)).ok() &&
+         version::ValidateName("version", request.version()).ok() &&
+         !absl::IsInvalidArgument(CheckCommandHeader(table, request.header()));
+}
+
+// The same for a version that is not active already.
 bool MayActivate(const internal::RoutingTable& table, const Validation& validation) {
-  const std::string& version = validation.request.version();
   const cluster::Alias alias(table, cluster::GetAliasName(validation.request));
-  return !IsDecided(table, validation) && version != alias.GetActive().name() &&
-         version::ValidateName("alias", alias.GetName()).ok() &&
-         version::ValidateName("version", version).ok() &&
-         !absl::IsInvalidArgument(CheckCommandHeader(table, validation.request.header()));
+  return MayStage(table, validation) && validation.request.version() != alias.GetActive().name();
+}
+
+// Returns the id of the aborted rollout, which is `rollout_id` unless that is 0.
+uint64_t AbortValidation(TableUpdate& update, const Validation& validation, uint64_t rollout_id,
+                         const std::string& reason) {
+  const v1::StartRolloutRequest& request = validation.request;
+  if (rollout_id == 0) {
+    v1::Rollout& rollout =
+        AddRollout(update, request.version(), request.options(), v1::ROLLOUT_PHASE_ABORTED);
+    rollout.set_alias(std::string(cluster::GetAliasName(request)));
+    rollout.set_reason(reason);
+    rollout_id = rollout.id();
+  }
+  RecordAppliedCommand(update, request.header().request_id(), MakeResponse(rollout_id));
+  return rollout_id;
 }
 
 }  // namespace
@@ -35,18 +55,22 @@ uint64_t AbortIfStaging(TableUpdate& update, std::span<const Validation> validat
     rollout_id = pending->id();
   }
   for (const Validation& validation : validations) {
-    const v1::StartRolloutRequest& request = validation.request;
-    if (request.version() != version || !MayActivate(update.table, validation)) continue;
-    if (rollout_id == 0) {
-      v1::Rollout& rollout =
-          AddRollout(update, version, request.options(), v1::ROLLOUT_PHASE_ABORTED);
-      rollout.set_alias(std::string(cluster::GetAliasName(request)));
-      rollout.set_reason(reason);
-      rollout_id = rollout.id();
-    }
-    RecordAppliedCommand(update, request.header().request_id(), MakeResponse(rollout_id));
+    if (validation.request.version() != version || !MayActivate(update.table, validation)) continue;
+    rollout_id = AbortValidation(update, validation, rollout_id, reason);
   }
   return rollout_id;
+}
+
+bool AbortValidationsOfAlias(TableUpdate& update, std::span<const Validation> validations,
+                             std::string_view alias) {
+  bool has_aborted = false;
+  for (const Validation& validation : validations) {
+    if (cluster::GetAliasName(validation.request) != alias || !MayStage(update.table, validation))
+      continue;
+    AbortValidation(update, validation, 0, "aborted by the alias delete command");
+    has_aborted = true;
+  }
+  return has_aborted;
 }
 
 }  // namespace lockstep::controller

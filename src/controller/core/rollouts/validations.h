@@ -26,4 +26,8 @@ bool IsDecided(const internal::RoutingTable& table, const Validation& validation
 uint64_t AbortIfStaging(TableUpdate& update, std::span<const Validation> validations,
                         const std::string& version, std::string_view command);
 
+// Aborts the `validations` of all versions for `alias`, and returns whether there was one.
+bool AbortValidationsOfAlias(TableUpdate& update, std::span<const Validation> validations,
+                             std::string_view alias);
+
 }  // namespace lockstep::controller

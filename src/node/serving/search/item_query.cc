@@ -1,33 +1,15 @@
 #include "node/serving/search/item_query.h"
 
-#include <array>
-#include <charconv>
+#include <algorithm>
 
+#include "change_log/change_values.h"
+#include "index/columns/string_ids.h"
 #include "index/live/item_reader.h"
 #include "query/item_limits.h"
 #include "version/id_hash.h"
 
 namespace lockstep::node {
 namespace {
-
-using index::ValueType;
-
-// Returns the double with the shortest decimal form of `value`, such as 9.99 for 9.99F.
-double WidenFloat(float value) {
-  std::array<char, 32> text;
-  const char* const end = std::to_chars(text.begin(), text.end(), value).ptr;
-  double result = value;
-  std::from_chars(text.data(), end, result);
-  return result;
-}
-
-void DecodeValue(const std::string& bytes, ValueType type, v1::AttributeValue& value) {
-  if (type == ValueType::kString) return value.set_string_value(bytes);
-  if (type == ValueType::kInt64) return value.set_integer_value(index::DecodeInteger(bytes));
-  const double number = index::DecodeFloat(bytes);
-  value.set_float_value(type == ValueType::kFloat64 ? number
-                                                    : WidenFloat(static_cast<float>(number)));
-}
 
 v1::Item ConvertItem(index::Item item, const index::LiveShardOptions& options, bool omits_vector) {
   v1::Item result;
@@ -36,10 +18,26 @@ v1::Item ConvertItem(index::Item item, const index::LiveShardOptions& options, b
   for (std::string& tag : item.fields.tags) result.add_tags(std::move(tag));
   for (size_t i = 0; i < options.attributes.size(); ++i) {
     if (item.fields.attributes[i].empty()) continue;
-    DecodeValue(item.fields.attributes[i], options.attributes[i].type,
-                (*result.mutable_attributes())[options.attributes[i].name]);
+    (*result.mutable_attributes())[options.attributes[i].name] =
+        change_log::DecodeValue(item.fields.attributes[i], options.attributes[i].type);
   }
   return result;
+}
+
+// Adds an empty item for each string id that spells the hash of one of the target's items.
+void ReportSpelledHashes(const SearchTarget& target, const internal::ItemQuery& query,
+                         internal::SubReply& reply) {
+  for (int i = 0; i < query.string_ids_size(); ++i) {
+    const uint64_t id =
+        change_log::ConvertId(query.string_ids(i), v1::ID_TYPE_UNSIGNED).value_or(0);
+    const auto has_id = [&](const index::Segment* segment) {
+      return segment->FindRow(id).has_value();
+    };
+    if (!index::IsHashedId(id) || std::ranges::none_of(target.segments, has_id)) continue;
+    reply.add_item_indexes(i);
+    reply.add_ids(id);
+    reply.add_items("");
+  }
 }
 
 }  // namespace
@@ -84,6 +82,7 @@ internal::SubReply AnswerItemQuery(const SearchTarget& target, const internal::I
       return reply;
     }
   }
+  ReportSpelledHashes(target, query, reply);
   return reply;
 }
 

@@ -81,7 +81,7 @@ void ItemRead::StoreReply(const internal::SubReply& reply) {
   for (int i = 0; i < reply.items_size() && size_bytes_ <= query::kMaxItemBytes; ++i) {
     Entry& entry = entries_[reply.item_indexes(i)];
     if (!entry.encoded_item.empty()) continue;
-    entry = {reply.ids(i), reply.items(i)};
+    entry = {.id = reply.ids(i), .encoded_item = reply.items(i), .is_hash = reply.items(i).empty()};
     size_bytes_ += entry.encoded_item.size();
   }
 }
@@ -94,6 +94,12 @@ absl::Status ItemRead::FinishLookup(const cluster::Blocklist* blocklist, uint64_
   if (has_truncated_reply_ || size_bytes_ > query::kMaxItemBytes) {
     return absl::InvalidArgumentError(
         fmt::format("the items exceed {} bytes; send fewer ids per call", query::kMaxItemBytes));
+  }
+  if (const auto hash = std::ranges::find_if(entries_, &Entry::is_hash); hash != entries_.end()) {
+    return absl::InvalidArgumentError(
+        fmt::format("ids[{}]: the ids are strings, and {} is the hash of one; pass the item's "
+                    "string id, from `string_ids` of the answer",
+                    hash - entries_.begin(), hash->id));
   }
   for (int i = 0; blocklist != nullptr && i < request_.ids_size(); ++i) {
     Entry& entry = entries_[i];

@@ -41,6 +41,8 @@ class ItemRead {
     // As in SubReply.items; empty unless a node has the item.
     std::string encoded_item;
     bool is_blocked = false;
+    // No item has the string id, which spells `id`, the hash of another item's.
+    bool is_hash = false;
   };
 
   v1::GetItemsRequest request_;

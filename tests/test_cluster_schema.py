@@ -1,0 +1,357 @@
+"""The schema belongs to the cluster: no change of version drops a write, or invalidates one."""
+
+import lockstep
+import numpy as np
+import pytest
+from harness import make_catalog
+from harness.binary import BINARY
+from harness.blocked_reads import BlockedFile
+from harness.commands import run_commands, run_refused_command
+from harness.known_issues import check_guarantee, mark_known_issue
+from harness.store import get_segment_path
+from harness.write_calls import make_vector, send_write, write_changes
+from lockstep.v1 import write_pb2
+
+ITEM_COUNT = 600
+VECTORS = make_catalog(ITEM_COUNT).vectors
+DIMENSION = VECTORS.shape[1]
+INTEGER_IDS = list(range(ITEM_COUNT))
+STRING_IDS = [f"SKU-{row}" for row in INTEGER_IDS]
+WHOLE_PRICES = np.arange(ITEM_COUNT) % 20
+MISMATCH = write_pb2.CHANGE_ERROR_KIND_SCHEMA_MISMATCH
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    create_space(cluster, "a")
+    return cluster
+
+
+@pytest.fixture
+def client(cluster):
+    with lockstep.Client([cluster.routers[0].grpc_address], timeout_s=30) as client:
+        yield client
+
+
+def create_space(cluster, name):
+    cluster.run_command("space", "create", name, f"--dimension={DIMENSION}", "--unverified")
+
+
+def build_export(cluster, name, space="a", vectors=VECTORS, **options):
+    position = int(cluster.run_command("log-position").stdout)
+    options = {"ids": INTEGER_IDS, "shard_count": 3, "log_position": position} | options
+    lockstep.build_version(cluster.store.uri, name, space, vectors, binary=BINARY, **options)
+
+
+def make_update(item_id, **attributes):
+    return {"update": {"id": item_id, "attributes": attributes}}
+
+
+def make_put(item_id, spaces="a", **fields):
+    vectors = [make_vector(space, VECTORS[0]) for space in spaces]
+    return {"put": {"id": item_id, "vectors": vectors, **fields}}
+
+
+def get_error(cluster, change):
+    (error,) = send_write(cluster.routers[0], {"changes": [change]}).errors
+    return error
+
+
+def read_item(client, item_id, space="a"):
+    return client.get_items([item_id], space=space).items[0]
+
+
+def search_prices(client, **conditions):
+    """Returns the price of each item that passes, by id."""
+    answer = client.search(
+        VECTORS[0],
+        1000,
+        space="a",
+        filter=lockstep.TagFilter(**conditions),
+        return_attributes=["price"],
+    )
+    return dict(zip(answer.ids.tolist(), answer.attributes["price"].tolist(), strict=True))
+
+
+@pytest.mark.parametrize("is_retired", [False, True], ids=["resident", "retired"])
+def test_rollback_to_whole_prices_serves_a_written_fraction(cluster, client, is_retired):
+    build_export(cluster, "v1", attributes={"price": WHOLE_PRICES})
+    build_export(cluster, "v2", attributes={"price": WHOLE_PRICES + 0.25})
+    run_commands(cluster, "rollout v1", "rollout v2")
+    write_changes(cluster, make_update(7, price=9.5), make_update(8, price=-0.5))
+    run_commands(cluster, *["retire"] * is_retired, "rollback --from v2")
+    write_changes(cluster, make_put(1000, attributes={"price": 9.75}))
+    prices = dict(enumerate(WHOLE_PRICES.tolist())) | {7: 9.5, 8: -0.5, 1000: 9.75}
+    assert read_item(client, 7).attributes == {"price": 9.5}
+    for low, high in [(9.5, 9.5), (9, 9.6), (9.51, 10), (-1, 0), (-0.4, 9), (-1e30, 1e30)]:
+        expected = {key: price for key, price in prices.items() if low <= price <= high}
+        assert search_prices(client, ranges=[lockstep.Range("price", low, high)]) == expected
+    condition = lockstep.Values("price", any_of=[9.5, -0.5])
+    assert search_prices(client, values=[condition]) == {7: 9.5, 8: -0.5}
+
+    rows = np.flatnonzero(lockstep.get_default_shards(INTEGER_IDS, 3) == 0)
+    refresh = {"base": "v1", "refresh_shards": [0], "shard_count": None, "log_position": 0}
+    attributes = {"price": WHOLE_PRICES[rows]}
+    build_export(cluster, "v3", vectors=VECTORS[rows], ids=rows, attributes=attributes, **refresh)
+    cluster.run_command("rollout", "v3")
+    assert search_prices(client) == prices
+
+
+def test_held_or_active_export_with_whole_prices_takes_a_fraction(cluster, client):
+    build_export(cluster, "v1", attributes={"price": WHOLE_PRICES.astype(float)})
+    build_export(cluster, "v2", attributes={"price": WHOLE_PRICES})
+    for item_id, command in enumerate(["rollout v1", "rollout v2 --hold", "activate v2"]):
+        run_commands(cluster, command)
+        write_changes(cluster, make_update(item_id, price=100.5 + item_id))
+    prices = search_prices(client, ranges=[lockstep.Range("price", min=100)])
+    assert prices == {0: 100.5, 1: 101.5, 2: 102.5}
+
+
+@pytest.mark.parametrize("dtype", [np.float16, np.float32])
+def test_narrow_float_type_serves_written_integers(cluster, client, dtype):
+    build_export(cluster, "v1", attributes={"price": WHOLE_PRICES.astype(dtype)})
+    cluster.run_command("rollout", "v1")
+    value = 2**24 + 1
+    assert get_error(cluster, make_update(1, price=value)).kind == MISMATCH
+    cluster.run_command("attribute", "create", "price:int64")
+    write_changes(cluster, make_update(1, price=value), make_update(2, price=value + 1000))
+    assert search_prices(client, ranges=[lockstep.Range("price", value, value)]) == {1: value}
+    assert read_item(client, 1).attributes == {"price": value}
+    assert "cannot hold" in get_error(cluster, make_update(1, price=2**53 + 1)).message
+
+
+def test_rollback_that_would_drop_a_write_needs_the_override(cluster, client):
+    build_export(cluster, "v1", attributes={"size": WHOLE_PRICES}, log_position=0)
+    build_export(cluster, "v2", attributes={"size": ["XL"] * ITEM_COUNT})
+    run_commands(cluster, "rollout v1", "rollout v2 --accept-content-change")
+    write_changes(cluster, make_update(1, size="42"), make_update(2, size=43))
+    assert read_item(client, 2).attributes == {"size": "43"}
+    cluster.run_command("rollback", "--from", "v2")
+    assert read_item(client, 1).attributes == {"size": 42}
+    assert get_error(cluster, make_update(3, size="S")).kind == MISMATCH
+
+    cluster.run_command("rollback", "--to", "v2")
+    write_changes(cluster, make_update(3, size="S"))
+    message = run_refused_command(cluster, "rollback", "--from", "v2")
+    assert '"size" of item "3"' in message and "--drop-unfit-changes" in message
+    assert read_item(client, 3).attributes == {"size": "S"}
+    cluster.run_command("rollback", "--from", "v2", "--drop-unfit-changes")
+    assert read_item(client, 3).attributes == {}
+    build_export(cluster, "v3", attributes={"size": WHOLE_PRICES}, log_position=0)
+    cluster.run_command("rollout", "v3")
+
+
+def test_held_version_that_cannot_hold_a_later_put_is_not_activated(cluster, client):
+    build_export(cluster, "v1", ids=list(map(str, INTEGER_IDS)))
+    build_export(cluster, "v2")
+    run_commands(cluster, "rollout v1", "rollout v2 --hold --accept-content-change")
+    write_changes(cluster, make_put("new"))
+    assert 'id "new"' in run_refused_command(cluster, "activate", "v2")
+    assert 'id "new"' in run_refused_command(cluster, "rollout", "v2", "--accept-content-change")
+    cluster.run_command("abort", "v2")
+    assert read_item(client, "new").state == lockstep.ItemState.LIVE
+
+
+def test_put_whose_id_fits_only_a_held_version_waits_for_the_activation(cluster, client):
+    build_export(cluster, "v1")
+    build_export(cluster, "v2", ids=list(map(str, INTEGER_IDS)))
+    cluster.run_command("rollout", "v1")
+    assert get_error(cluster, make_put("new")).kind == write_pb2.CHANGE_ERROR_KIND_INVALID
+    run_commands(cluster, "rollout v2 --hold --accept-content-change")
+    assert get_error(cluster, make_put("new")).kind == MISMATCH
+    cluster.run_command("activate", "v2")
+    write_changes(cluster, make_put("new"))
+    assert read_item(client, "new").state == lockstep.ItemState.LIVE
+
+
+def test_names_outlive_the_version_that_brought_them(cluster, client):
+    texts = ["x"] * ITEM_COUNT
+    build_export(cluster, "v1")
+    build_export(cluster, "v2", attributes={"brand": texts}, tags=[["color=red"]] * ITEM_COUNT)
+    build_export(cluster, "v3", attributes={"used": texts, "unused": texts})
+    run_commands(cluster, "rollout v1", "rollout v2", "rollback --from v2", "rollout v3 --hold")
+    write_changes(cluster, make_update(1, used="y"))
+    cluster.run_command("abort", "v3")
+    clearing = {"update": {"id": 2, "clear_tag_fields": ["color"]}}
+    write_changes(cluster, make_update(2, brand="z", used="y"), clearing)
+    assert get_error(cluster, make_update(2, unused="y")).kind == MISMATCH
+    cluster.run_command("rollback", "--to", "v2")
+    item = read_item(client, 2)
+    assert (item.attributes, item.tags) == ({"brand": "z"}, [])
+
+
+def test_alias_with_other_types_leaves_writes_valid(cluster, client):
+    tags = [["topic=toys"]] * ITEM_COUNT
+    prices = WHOLE_PRICES + 0.5
+    build_export(cluster, "v1", tags=tags, attributes={"size": WHOLE_PRICES, "price": prices})
+    options = {"ids": list(map(str, INTEGER_IDS)), "tags": tags, "derived_tag_fields": ["topic"]}
+    sizes = ["XL"] * ITEM_COUNT
+    build_export(cluster, "b1", "b", attributes={"size": sizes, "price": WHOLE_PRICES}, **options)
+    build_export(cluster, "b2", "b", attributes={"price": sizes}, **options)
+    cluster.run_command("rollout", "v1")
+    assert "alias default" in run_refused_command(cluster, "rollout", "b2", "--alias=trial")
+    for item_id, command in enumerate(["rollout b1 --alias=trial --hold", "activate b1"]):
+        run_commands(cluster, command)
+        tagging = {"update": {"id": item_id, "add_tags": ["topic=sale"]}}
+        write_changes(cluster, make_update(item_id, size=42, price=9.5), tagging)
+    for item_id in ["0", "1"]:
+        for space, size in [("a", 42), ("b", "42")]:
+            item = read_item(client, item_id, space)
+            assert item.attributes == {"size": size, "price": 9.5}
+            assert item.tags == ["topic=sale", "topic=toys"]
+    for change in [make_put("new"), make_update(1, size="XL")]:
+        assert "active version v1" in get_error(cluster, change).message
+
+
+def test_new_vectors_need_one_in_an_active_space(cluster, client):
+    create_space(cluster, "b")
+    build_export(cluster, "v1")
+    build_export(cluster, "v2", "b")
+    cluster.run_command("rollout", "v1")
+    assert get_error(cluster, make_put(1, "b")).kind == MISMATCH
+    write_changes(cluster, {"add_vector": {"id": 1, "vector": make_vector("b", VECTORS[1])}})
+    cluster.run_command("rollout", "v2")
+    assert get_error(cluster, make_put(1, "a")).kind == MISMATCH
+    cluster.run_command("retire")
+    update = {"update": make_put(1, "a")["put"]}
+    assert get_error(cluster, update).kind == write_pb2.CHANGE_ERROR_KIND_RETIRED_SPACE
+    write_changes(cluster, make_put(2, "ab"))
+    assert len(client.search(VECTORS[0], 1000, space="b").ids) == ITEM_COUNT
+
+
+@pytest.mark.parametrize("first", ["ordinary", "derived"])
+def test_tag_writes_keep_their_meaning_when_a_field_changes_its_kind(cluster, client, first):
+    tags = [["new", "topic=toys"]] * ITEM_COUNT
+    build_export(cluster, "ordinary", tags=tags)
+    build_export(cluster, "derived", tags=tags, derived_tag_fields=["topic"])
+    cluster.run_command("rollout", first)
+    vector = make_vector("a", VECTORS[0])
+    if first == "ordinary":
+        retagging = {"clear_tag_fields": ["topic"], "add_tags": ["topic=adult"]}
+        expected = [["new", "topic=adult"], ["new", "topic=toys"], []]
+    else:
+        retagging = {"vectors": [vector | {"tags": ["topic=adult"]}]}
+        expected = [["new", "topic=adult"], ["new"], ["topic=toys"]]
+    updates = [retagging, {"vectors": [vector]}, {"clear_tags": True}]
+    write_changes(cluster, *({"update": {"id": key, **value}} for key, value in enumerate(updates)))
+    assert [item.tags for item in client.get_items([0, 1, 2]).items] == expected
+    cluster.run_command("rollout", "derived" if first == "ordinary" else "ordinary")
+    write_changes(cluster, {"update": {"id": 3, **retagging}})
+    assert [item.tags for item in client.get_items(range(4)).items] == [*expected, expected[0]]
+
+
+def test_written_float32_means_its_shortest_decimal(cluster, client):
+    build_export(cluster, "v1", attributes={"price": WHOLE_PRICES.astype(np.float32)})
+    build_export(cluster, "v2", attributes={"price": WHOLE_PRICES.astype(np.float64)})
+    run_commands(cluster, "rollout v1", "rollout v2 --hold")
+    prices = [np.float32(19.99), 19.99, 19.123456789]
+    for item_id, price in enumerate(prices):
+        lockstep.write_columns(
+            ids=[item_id],
+            attributes={"price": np.array([price])},
+            cluster=cluster.cluster_file,
+            binary=BINARY,
+        )
+    with lockstep.WriteClient([cluster.routers[0].grpc_address]) as writer:
+        writer.write([lockstep.Update(3, attributes={"price": prices[0]})], wait_until_visible=True)
+    cluster.run_command("activate", "v2")
+    for bound in prices[:2]:
+        passing = search_prices(client, ranges=[lockstep.Range("price", bound, bound)])
+        assert passing == dict.fromkeys([0, 1, 3], 19.99)
+    assert read_item(client, 2).attributes == {"price": prices[2]}
+
+
+def test_hash_of_a_string_id_is_not_taken_for_another_string(cluster, client):
+    build_export(cluster, "v1", ids=STRING_IDS)
+    cluster.run_command("rollout", "v1")
+    answer = client.search(VECTORS[0], 1, space="a")
+    with lockstep.WriteClient([cluster.routers[0].grpc_address]) as writer:
+        with pytest.raises(lockstep.InvalidArgumentError, match="string_ids"):
+            writer.write([lockstep.Delete(answer.ids[0])])
+        with pytest.raises(lockstep.InvalidArgumentError, match="string_ids"):
+            client.get_items(answer.ids)
+        spelled_id = str(answer.ids[0])
+        writer.write([lockstep.Put(spelled_id, {"a": VECTORS[1]})], wait_until_visible=True)
+    assert read_item(client, spelled_id).state == lockstep.ItemState.LIVE
+    assert "string_ids" in get_error(cluster, {"delete": {"id": int(spelled_id)}}).message
+
+
+def test_space_of_an_aborted_rollout_ends_unless_a_write_used_it(cluster):
+    probes = np.eye(8, DIMENSION, dtype=np.float32)
+    build_export(cluster, "v1")
+    build_export(cluster, "narrow", "b", vectors=VECTORS[:, :4].copy())
+    build_export(cluster, "b1", "b", probes=probes)
+    run_commands(cluster, "rollout v1", "rollout narrow --hold", "abort narrow")
+    cluster.run_command("rollout", "b1", "--hold")
+    body = {
+        "changes": [make_put(1, "ab")],
+        "probes": [{"space": "b", "values": probes.ravel().tolist()}],
+    }
+    assert not send_write(cluster.routers[0], body).errors
+    cluster.run_command("abort", "b1")
+    assert not send_write(cluster.routers[0], body).errors
+
+
+def test_space_gets_no_probes_that_contradict_its_versions(cluster, tmp_path):
+    probes = np.eye(8, DIMENSION, dtype=np.float32)
+    build_export(cluster, "v1")
+    build_export(cluster, "v2", probes=probes)
+    run_commands(cluster, "rollout v1", "rollout v2")
+    command = ["space", "create", "a", f"--dimension={DIMENSION}", "--probes", tmp_path / "p.npy"]
+    np.save(command[-1], -probes)
+    assert "version v2" in run_refused_command(cluster, *command)
+    np.save(command[-1], probes)
+    cluster.run_command(*command)
+
+
+@pytest.mark.parametrize("is_first", [False, True], ids=["existing_alias", "new_alias"])
+def test_alias_delete_aborts_a_rollout_that_is_being_validated(cluster, is_first):
+    for name, space in [("v1", "a"), ("b1", "b")]:
+        build_export(cluster, name, space)
+    build_export(cluster, "c1", "c", vectors=-VECTORS)
+    run_commands(cluster, "rollout v1", *["rollout b1 --alias=trial"] * (not is_first))
+
+    def is_validating(status):
+        rollouts = [alias["rollout"] for alias in status["aliases"] if alias["rollout"]]
+        return any(rollout["phase"] == "validating" for rollout in rollouts)
+
+    with BlockedFile(get_segment_path(cluster.store, "c1", 0, "ids")):
+        rollout = cluster.start_command("rollout", "c1", "--alias=trial")
+        cluster.wait_for_status(is_validating)
+        cluster.run_command("alias", "delete", "trial")
+    assert "aborted by the alias delete command" in rollout.communicate()[1]
+    assert [alias["alias"] for alias in cluster.get_status()["aliases"]] == ["default"]
+
+
+@mark_known_issue("a version with unsigned ids cannot serve a negative one")
+def test_negative_id_stays_valid_after_a_rollback_to_unsigned_ids(cluster):
+    build_export(cluster, "v1")
+    build_export(cluster, "v2", ids=[-1, *INTEGER_IDS[1:]])
+    run_commands(cluster, "rollout v1", "rollout v2", "rollback --from v2")
+    errors = send_write(cluster.routers[0], {"changes": [make_put(-42)]}).errors
+    assert all(error.kind == MISMATCH for error in errors)
+    check_guarantee(not errors, errors)
+
+
+@mark_known_issue("a refresh keeps the types of its base")
+def test_refresh_of_whole_prices_takes_an_exported_fraction(store):
+    options = {"binary": BINARY, "ids": INTEGER_IDS, "attributes": {"price": WHOLE_PRICES}}
+    lockstep.build_version(store.uri, "v1", "a", VECTORS, shard_count=1, **options)
+    options |= {"base": "v1", "refresh_shards": [0], "attributes": {"price": WHOLE_PRICES + 0.5}}
+    try:
+        lockstep.build_version(store.uri, "v2", "a", VECTORS, **options)
+    except lockstep.BuildError as error:
+        assert "type int64" in str(error)
+        check_guarantee(False, error)
+
+
+@mark_known_issue("the leader cannot tell a hash in decimal from a string id")
+def test_deletion_by_a_hash_as_text_is_applied_or_refused(cluster, client):
+    build_export(cluster, "v1", ids=STRING_IDS)
+    cluster.run_command("rollout", "v1")
+    answer = client.search(VECTORS[0], 1, space="a")
+    body = {"changes": [{"delete": {"id": str(answer.ids[0])}}], "wait_until_visible": True}
+    errors = send_write(cluster.routers[0], body).errors
+    state = read_item(client, answer.string_ids[0]).state
+    check_guarantee(errors or state == lockstep.ItemState.ABSENT, state)
