@@ -6,6 +6,7 @@ import re
 import numpy as np
 
 from history.answer_checks import AnswerChecker
+from history.clients import is_refused_for_its_space
 from history.cluster import get_alias_status
 from history.missing_vector_checks import MissingVectorChecker
 from history.model import SPACES_BY_ALIAS
@@ -24,16 +25,6 @@ def list_answers(call):
     if call.kind == "Search":
         return [(call.query_kinds[0], call.request, call.response)]
     return list(zip(call.query_kinds, call.request.requests, call.response.responses, strict=True))
-
-
-def is_refused_for_its_space(call):
-    """The only vector of a change was in an active space when the change was drawn."""
-    vector_lists = [change.put.vectors or change.update.vectors for change in call.request.changes]
-    return call.code == "INVALID_ARGUMENT" and any(
-        f'no active version is in space "{vectors[0].space}"' in call.message
-        for vectors in vector_lists
-        if len(vectors) == 1
-    )
 
 
 def get_alias(request):

@@ -6,7 +6,6 @@ import lockstep
 import numpy as np
 from lockstep.v1 import admin_pb2, search_pb2, write_pb2
 
-from history.checks import is_refused_for_its_space
 from history.cluster import get_alias_status
 from history.model import (
     LOT_SIZE,
@@ -45,6 +44,16 @@ def list_ids(response):
 
 def is_memory_refusal(call):
     return call.code == "RESOURCE_EXHAUSTED" and "memory" in call.message
+
+
+def is_refused_for_its_space(call):
+    """The only vector of a change was in an active space when the change was drawn."""
+    vector_lists = [change.put.vectors or change.update.vectors for change in call.request.changes]
+    return call.code == "INVALID_ARGUMENT" and any(
+        f'no active version is in space "{vectors[0].space}"' in call.message
+        for vectors in vector_lists
+        if len(vectors) == 1
+    )
 
 
 def make_search(queries, k, spaces=SPACES, **fields):
