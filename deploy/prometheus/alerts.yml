@@ -117,10 +117,10 @@ groups:
   - name: lockstep-change-log
     rules:
       - alert: LockstepRestoreNeeded
-        expr: max(lockstep_controller_problems{name=~"restore_needed|log_diverged"}) > 0
+        expr: max(lockstep_controller_problems{name=~"restore_needed|log_diverged|log_damaged"}) > 0
         labels: {severity: critical}
         annotations:
-          summary: The store has lost log entries; run lockstep restore
+          summary: The store has lost part of the log; run lockstep restore
       - alert: LockstepWritesFailing
         expr: |
           sum(rate(lockstep_router_writes_total{code!="OK"}[1m])) > 0.01 * sum(rate(lockstep_router_writes_total[1m]))

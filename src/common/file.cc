@@ -91,10 +91,12 @@ void File::DropCachedPages(uint64_t size_bytes) const {
   posix_fadvise(descriptor_, 0, size_bytes, POSIX_FADV_DONTNEED);
 }
 
-absl::StatusOr<AtomicFile> AtomicFile::Create(const std::filesystem::path& path) {
+absl::StatusOr<AtomicFile> AtomicFile::Create(const std::filesystem::path& path,
+                                              const std::filesystem::path& temporary_directory) {
   LOCKSTEP_RETURN_IF_ERROR(CreateDirectories(GetParent(path)));
   const std::filesystem::path temporary_path =
-      GetParent(path) / fmt::format(".{:016x}{}", absl::BitGen()(), kTemporarySuffix);
+      (temporary_directory.empty() ? GetParent(path) : temporary_directory) /
+      fmt::format(".{:016x}{}", absl::BitGen()(), kTemporarySuffix);
   LOCKSTEP_ASSIGN_OR_RETURN(File file, File::Open(temporary_path, O_CREAT | O_EXCL | O_WRONLY));
   return AtomicFile(std::move(file), path);
 }

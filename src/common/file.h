@@ -44,8 +44,10 @@ class File {
 // name in the same directory, which destruction removes. Not thread-safe.
 class AtomicFile {
  public:
-  // Creates the parent directories of `path`.
-  static absl::StatusOr<AtomicFile> Create(const std::filesystem::path& path);
+  // Creates the parent directories of `path`. A `temporary_directory` replaces the same directory,
+  // and must be on the same mount.
+  static absl::StatusOr<AtomicFile> Create(const std::filesystem::path& path,
+                                           const std::filesystem::path& temporary_directory = {});
 
   AtomicFile(AtomicFile&&) = default;
   AtomicFile& operator=(AtomicFile&&) = default;

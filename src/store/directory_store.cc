@@ -5,12 +5,15 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <filesystem>
 
 #include "common/file.h"
 
 namespace lockstep::store {
 namespace {
+
+constexpr std::string_view kLogPrefix = "clusters/";
 
 class DirectoryStore final : public Store {
  public:
@@ -42,10 +45,15 @@ class DirectoryStore final : public Store {
 
   absl::Status PutObject(const std::string& key, std::string_view bytes, PutMode mode) override {
     LOCKSTEP_RETURN_IF_ERROR(CheckMounted());
-    LOCKSTEP_ASSIGN_OR_RETURN(AtomicFile file, AtomicFile::Create(root_ / key));
-    LOCKSTEP_RETURN_IF_ERROR(file.AppendBytes(bytes));
-    const absl::Status status =
-        mode == PutMode::kReplace ? file.CommitReplacing() : file.CommitIfAbsent();
+    // `cp` and `tar` fail on a file that vanishes, and a backup copies the log beside its writer.
+    const bool uses_root = key.starts_with(kLogPrefix) && is_root_usable_;
+    absl::Status status = WriteFile(key, bytes, mode, uses_root ? root_ : "");
+    if (uses_root && !status.ok() && !absl::IsAlreadyExists(status) &&
+        !absl::IsResourceExhausted(status) && CheckMounted().ok()) {
+      // The root may be read-only, or another mount.
+      status = WriteFile(key, bytes, mode, "");
+      if (status.ok()) is_root_usable_ = false;
+    }
     // The writer of an existing file or directory may have failed before it synced the entry.
     if (status.ok() || absl::IsAlreadyExists(status)) {
       LOCKSTEP_RETURN_IF_ERROR(ClassifyError(SyncDirectories(key)));
@@ -100,6 +108,14 @@ class DirectoryStore final : public Store {
   }
 
  private:
+  absl::Status WriteFile(const std::string& key, std::string_view bytes, PutMode mode,
+                         const std::filesystem::path& temporary_directory) const {
+    LOCKSTEP_ASSIGN_OR_RETURN(AtomicFile file,
+                              AtomicFile::Create(root_ / key, temporary_directory));
+    LOCKSTEP_RETURN_IF_ERROR(file.AppendBytes(bytes));
+    return mode == PutMode::kReplace ? file.CommitReplacing() : file.CommitIfAbsent();
+  }
+
   // An NFS client remembers for up to a minute that a name is absent. Opening a directory makes it
   // ask the server whether that has changed.
   void RevalidateDirectories(const std::filesystem::path& key) const {
@@ -162,6 +178,8 @@ class DirectoryStore final : public Store {
 
   std::string uri_;
   std::filesystem::path root_;
+  // For the temporary files of logs.
+  std::atomic<bool> is_root_usable_ = true;
 };
 
 }  // namespace

@@ -10,14 +10,15 @@
 namespace lockstep::change_log {
 
 LogReader LogMirror::LoadCopy(const LogStore& remote_store) {
-  StoredHistory log = store_.LoadHistory().value_or(StoredHistory());
+  absl::StatusOr<StoredHistory> loaded = store_.LoadHistory();
+  is_valid_ = loaded.ok();
+  StoredHistory log = std::move(loaded).value_or(StoredHistory());
   for (std::set<std::string> tried_keys;
        !log.damage.ok() && tried_keys.insert(log.damaged_key).second;) {
     spdlog::warn("the copy of the change log is damaged: {}", log.damage);
     if (RepairObject(log, remote_store).ok()) log = store_.LoadHistory().value_or(log);
   }
   // Entries beyond a gap stay until they are overwritten. Their digests link them to one log only.
-  is_valid_ = log.history.end().position() > 0;
   checkpoint_position_ = log.checkpoint_position;
   SetEnd(log.history.end());
   MeasureCopy().IgnoreError();
@@ -44,6 +45,7 @@ absl::Status LogMirror::SaveEntries(const LogReader& reader, const std::stop_tok
   const internal::LogHistory& history = reader.GetHistory();
   if (history.end().position() == 0) return absl::OkStatus();
   if (!is_valid_ || !ContainsPoint(history, GetEnd())) LOCKSTEP_RETURN_IF_ERROR(DeleteCopy());
+  if (GetEnd().position() == 0) LOCKSTEP_RETURN_IF_ERROR(local_store_.CreateIfAbsent());
   const uint64_t position = GetNextPosition(history, GetEnd().position());
   if (position <= reader.GetCheckpointPosition() && reader.FindCachedEntry(position) == nullptr) {
     const TaskMutexLock lock(&deletion_mutex_);

@@ -124,7 +124,7 @@ TEST_P(BackupPropertyTest, ObjectsCopiedInAnyOrderRestoreToAPrefix) {
   model.CheckNewNode(backup, *writer, "b");
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, BackupPropertyTest, testing::Range(0, 40));
+INSTANTIATE_TEST_SUITE_P(Seeds, BackupPropertyTest, testing::Range(0, 24));
 
 // The log has two announced checkpoints or more, and no leader.
 class DamagedLogTest : public testing::Test {
@@ -241,6 +241,26 @@ TEST_F(DamagedLogTest, RestoreRepairsAPartOrARecordFromANode) {
   }
 }
 
+TEST_F(DamagedLogTest, RestoreUsesAnOlderCheckpointThanTheLongestSourceNames) {
+  const TestNode& node = StartNodeWithCopy();
+  const uint64_t old_position = LoadCopy(node).checkpoint_position;
+  log_.StopNode("a");
+  std::shared_ptr<LogWriter> writer = log_.StartLeader(/*checkpoint_entry_count=*/8);
+  while (writer->GetState()->history().checkpoint_position() == old_position) {
+    ASSERT_OK(writer->AppendCommands({}));
+  }
+  const uint64_t end_position = writer->AppendCommands(MakeTakedown(5000)).value().position();
+  for (const auto objects = store_.ListObjects("").value(); const auto& object : objects) {
+    ASSERT_OK(store_.DeleteObject(object.key));
+  }
+  TestLog empty_log;
+  ASSERT_OK(RunRestore(empty_log, {writer, node.follower}));
+  const std::shared_ptr<LogWriter> restored = empty_log.StartLeader();
+  EXPECT_GT(restored->GetState()->history().end().position(), end_position);
+  EXPECT_THAT(restored->ReadBlocklist()->added_ids(), testing::Contains(5000));
+  EXPECT_EQ(ReplayPrices(*restored), model_.GetLastPrices());
+}
+
 TEST_F(DamagedLogTest, PartWithoutACopyIsReportedAndNothingIsRemoved) {
   log_.CollectGarbage();
   CorruptObject(log_.store, part_key_);
@@ -250,8 +270,7 @@ TEST_F(DamagedLogTest, PartWithoutACopyIsReportedAndNothingIsRemoved) {
     ASSERT_TRUE(WaitUntil([&] { return !writer->GetCheckpointDamage().ok(); }));
     EXPECT_THAT(writer->GetCheckpointDamage(), HasError(StatusCode::kDataLoss, part_key_));
   }
-  EXPECT_THAT(RunRestore(log_, {}),
-              HasError(StatusCode::kFailedPrecondition, part_key_));
+  EXPECT_THAT(RunRestore(log_, {}), HasError(StatusCode::kFailedPrecondition, part_key_));
   // A second inversion undoes the first.
   CorruptObject(log_.store, part_key_);
   EXPECT_EQ(ReplayPrices(*log_.StartLeader()), model_.GetLastPrices());

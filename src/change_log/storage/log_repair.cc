@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
+#include <set>
 
 #include "change_log/history.h"
 #include "change_log/storage/concurrent_calls.h"
@@ -132,6 +134,31 @@ absl::Status MoveOrphans(const LogStore& store, const StoredLog& log) {
   return absl::OkStatus();
 }
 
+// Returns `reader` at a checkpoint that exists. A process that lacks its own names the announced
+// one, which may have been lost with the store before any process copied it.
+absl::StatusOr<LogReader> ChooseHeldCheckpoint(const LogStore& store, const LogReader& reader,
+                                               const std::vector<ObjectSource>& processes,
+                                               const std::set<uint64_t>& held_positions) {
+  const auto is_held = [&](uint64_t position) -> absl::StatusOr<bool> {
+    absl::Status status =
+        LogReader(store.GetScheduler(), processes, reader.GetHistory(), position)
+            .ReadCheckpoint()
+            .status();
+    if (!status.ok() && !IsLostEverywhere(status)) return status;
+    return status.ok();
+  };
+  LOCKSTEP_ASSIGN_OR_RETURN(const bool is_own_held, is_held(reader.GetCheckpointPosition()));
+  if (is_own_held) return reader;
+  LOCKSTEP_ASSIGN_OR_RETURN(const CheckpointChoice stored,
+                            ChooseCheckpoint(store, {.history = &reader.GetHistory()}));
+  for (const uint64_t position : std::views::reverse(held_positions)) {
+    if (position <= stored.GetPosition()) break;
+    LOCKSTEP_ASSIGN_OR_RETURN(const bool is_other_held, is_held(position));
+    if (is_other_held) return reader.ReplaceCheckpoint(position);
+  }
+  return reader.ReplaceCheckpoint(stored.GetPosition());
+}
+
 }  // namespace
 
 absl::StatusOr<std::vector<LogReader>> OpenSources(
@@ -145,12 +172,20 @@ absl::StatusOr<std::vector<LogReader>> OpenSources(
     const uint64_t position = response.history().end().position();
     if (position > 0) logs.emplace(position, std::pair(MakeObjectSource(source), response));
   }
+  std::set<uint64_t> checkpoint_positions;
+  for (const auto& [position, log] : logs)
+    checkpoint_positions.insert(log.second.checkpoint_position());
   std::vector<LogReader> readers;
   for (const auto& [position, log] : logs) {
-    std::vector<ObjectSource> object_sources = {log.first, store.MakeSource()};
-    for (const auto& other : logs) object_sources.push_back(other.second.first);
-    readers.emplace_back(scheduler, std::move(object_sources), log.second.history(),
-                         log.second.checkpoint_position());
+    std::vector<ObjectSource> processes = {log.first};
+    for (const auto& other : logs) processes.push_back(other.second.first);
+    std::vector<ObjectSource> object_sources = processes;
+    object_sources.insert(object_sources.begin() + 1, store.MakeSource());
+    const LogReader reader(scheduler, std::move(object_sources), log.second.history(),
+                           log.second.checkpoint_position());
+    LOCKSTEP_ASSIGN_OR_RETURN(LogReader chosen,
+                              ChooseHeldCheckpoint(store, reader, processes, checkpoint_positions));
+    readers.push_back(std::move(chosen));
   }
   return readers;
 }
@@ -168,6 +203,7 @@ absl::StatusOr<StoredLog> RepairLog(TaskScheduler& /*scheduler*/, const LogStore
                                     uint64_t& recovered_entry_count) {
   LOCKSTEP_RETURN_IF_ERROR(RepairCheckpoints(store, readers));
   LOCKSTEP_ASSIGN_OR_RETURN(StoredLog log, store.LoadLog());
+  std::vector<const LogReader*> incomplete_readers;
   for (const LogReader& reader : readers) {
     LOCKSTEP_RETURN_IF_ERROR(CheckClusterId(log.fold.GetHistory().cluster_id(), {&reader, 1}));
     const internal::LogHistory& history = reader.GetHistory();
@@ -176,9 +212,26 @@ absl::StatusOr<StoredLog> RepairLog(TaskScheduler& /*scheduler*/, const LogStore
         !ContainsPoint(history, log.fold.GetHistory().end())) {
       continue;
     }
-    LOCKSTEP_RETURN_IF_ERROR(ExtendLog(store, position, reader));
-    recovered_entry_count += ListEntryPositions(history, position).size();
+    // The log of a later reader may be whole, and may even close the gap in this one.
+    absl::Status status = ExtendLog(store, position, reader);
+    if (!status.ok() && !IsLostEverywhere(status)) return status;
+    if (!status.ok()) incomplete_readers.push_back(&reader);
     LOCKSTEP_ASSIGN_OR_RETURN(log, store.LoadLog());
+    recovered_entry_count += ListEntryPositions(log.fold.GetHistory(), position).size();
+  }
+  for (const LogReader* reader : incomplete_readers) {
+    const uint64_t position = log.fold.GetPosition();
+    if (!ContainsPoint(reader->GetHistory(), log.fold.GetHistory().end())) continue;
+    const absl::Status status = ExtendLog(store, position, *reader);
+    if (IsLostEverywhere(status)) {
+      return absl::FailedPreconditionError(fmt::format(
+          "a process has seen the log up to position {}, but nothing holds all of it ({}); start "
+          "the processes that do, or restart that one to give up its later entries",
+          reader->GetHistory().end().position(), status));
+    }
+    LOCKSTEP_RETURN_IF_ERROR(status);
+    LOCKSTEP_ASSIGN_OR_RETURN(log, store.LoadLog());
+    recovered_entry_count += ListEntryPositions(log.fold.GetHistory(), position).size();
   }
   // gc has deleted what the checkpoint replaces, so nothing at all would remain.
   LOCKSTEP_ASSIGN_OR_RETURN(const auto checkpoints, store.ListPositions(kCheckpointPrefix));

@@ -24,6 +24,8 @@ constexpr Duration kLeaseExpiryTimeout = 5s;
 constexpr Duration kRetryInterval = 500ms;
 constexpr const char* kLeaderHolderName = "the leader";
 constexpr size_t kMaxNamedHolderCount = 10;
+// Of the nodes that are asked for a damaged object of the log.
+constexpr size_t kMaxCopyCount = 16;
 constexpr int kMaxRestoreAttemptCount = 10;
 constexpr size_t kMaxListedOmissionCount = 1000;
 
@@ -229,6 +231,13 @@ void LeaderLog::RunAppend(const LogTerm& term, internal::LogCommands commands,
 
 absl::Status LeaderLog::OpenLog(TimePoint start_time, LogTerm& term) {
   change_log::LogWriterOptions options = writer_options_;
+  options.list_copies = [this] {
+    std::vector<std::shared_ptr<change_log::LogSource>> copies;
+    for (const EtcdView view = mirror_.GetView(); const auto& [name, report] : view.reports.nodes) {
+      if (copies.size() < kMaxCopyCount) copies.push_back(options_.connect(report->grpc_address()));
+    }
+    return copies;
+  };
   // An earlier writer can append until this one has. Only then is its end that of the log.
   options.is_elected = [this, id = term.id] {
     {
