@@ -3,7 +3,7 @@
 import lockstep
 import numpy as np
 import pytest
-from harness import make_catalog
+from harness import make_catalog, wait_until
 from harness.binary import BINARY
 from harness.blocked_reads import BlockedFile
 from harness.commands import run_commands, run_refused_command
@@ -96,6 +96,36 @@ def test_rollback_to_whole_prices_serves_a_written_fraction(cluster, client, is_
     build_export(cluster, "v3", vectors=VECTORS[rows], ids=rows, attributes=attributes, **refresh)
     cluster.run_command("rollout", "v3")
     assert search_prices(client) == prices
+
+
+def test_written_fractions_survive_compaction_and_a_restart_with_ivf(cluster):
+    item_count, written_count = 20_000, 6000
+    vectors = make_catalog(item_count + written_count, dimension=DIMENSION).vectors
+    options = {"ids": range(item_count), "attributes": {"price": np.zeros(item_count, np.int64)}}
+    options |= {"index": "ivf", "queries": vectors[:200], "require_index": True}
+    options["shard_assignment"] = np.arange(item_count) % 3
+    build_export(cluster, "v1", "a", vectors[:item_count], **options)
+    run_commands(cluster, "rollout v1", "attribute create price:float64")
+    prices = {item_count + row: 1 + row / 4 for row in range(written_count)}
+    with lockstep.WriteClient([cluster.routers[0].grpc_address]) as writer:
+        puts = [
+            lockstep.Put(key, {"a": vectors[key]}, attributes={"price": price})
+            for key, price in prices.items()
+        ]
+        for start in range(0, written_count, 1000):
+            writer.write(puts[start : start + 1000], wait_until_visible=True)
+    metric_name = "lockstep_node_compactions_total"
+    wait_until(lambda: cluster.nodes[0].get_metric(metric_name, outcome="compacted"), "compaction")
+    assert cluster.nodes[0].get_metric(metric_name, outcome="failed") == 0
+    expected = {key: price for key, price in prices.items() if 500.25 <= price <= 703.6}
+    price_range = lockstep.Range("price", 500.25, 703.6)
+    for is_restarted in [False, True]:
+        if is_restarted:
+            cluster.stop()
+            cluster.start()
+            wait_until(lambda: cluster.try_search(VECTORS[0], space="a"), "an answer")
+        with lockstep.Client([cluster.routers[0].grpc_address], timeout_s=30) as client:
+            assert search_prices(client, ranges=[price_range]) == expected
 
 
 def test_held_or_active_export_with_whole_prices_takes_a_fraction(cluster, client):
