@@ -73,7 +73,9 @@ void ProducerTable::EvictRecords() {
   size_t producer_count = 0;
   size_t error_bytes = 0;
   size_t record_bytes = 0;
-  const std::vector<std::string> ids = ListProducerIds();
+  std::vector<std::string> ids = ListProducerIds();
+  std::ranges::stable_partition(
+      ids, [&](const std::string& id) { return GetRecords(id).back().state().empty(); });
   for (const std::string& id : std::views::reverse(ids)) {
     if (++producer_count > kMaxProducerCount) {
       producers_.erase(id);
@@ -97,6 +99,7 @@ void ProducerTable::EvictRecords() {
       // Without its errors, the record cannot answer a repetition.
       internal::ProducerSequence bare;
       bare.set_sequence(record->sequence());
+      bare.set_state(record->state());
       bare.set_position(record->position());
       if (record->has_origin()) *bare.mutable_origin() = record->origin();
       *record = std::move(bare);

@@ -32,7 +32,8 @@ class ProducerTable {
   internal::ProducerSequence DescribeProducer(const std::string& producer_id) const;
 
   // Bounds the size of a checkpoint. The producers that wrote least recently lose their records
-  // first, except the first and the last one, and beyond kMaxProducerCount those too.
+  // first, except the first and the last one, and beyond kMaxProducerCount those too. The
+  // producers with a state count as the most recent ones.
   void EvictRecords();
 
  private:

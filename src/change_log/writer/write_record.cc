@@ -82,6 +82,7 @@ internal::ProducerSequence StartWriteRecord(v1::WriteRequest& request) {
   record.set_sequence(request.sequence());
   record.set_digest(ComputeChangesDigest(*request.mutable_changes()));
   record.set_write_id(request.part().write_id());
+  record.set_state(request.producer_state());
   return record;
 }
 
@@ -89,6 +90,7 @@ void RecordErrors(std::span<const v1::ChangeError> errors, internal::ProducerSeq
   size_t message_bytes = 0;
   for (const v1::ChangeError& error : errors) {
     record.add_error_indexes(error.index());
+    record.add_error_kinds(error.kind());
     message_bytes += error.message().size();
     if (message_bytes <= kMaxMessageBytes) record.add_error_messages(error.message());
   }
@@ -99,6 +101,7 @@ void RepeatResponse(const internal::ProducerSequence& record, v1::WriteResponse&
   for (int i = 0; i < record.error_indexes_size(); ++i) {
     v1::ChangeError& error = *response.add_errors();
     error.set_index(record.error_indexes(i));
+    if (i < record.error_kinds_size()) error.set_kind(record.error_kinds(i));
     error.set_message(i < record.error_messages_size()
                           ? record.error_messages(i)
                           : "the change was refused; the log keeps only the first causes");
