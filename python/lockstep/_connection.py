@@ -21,6 +21,8 @@ _CHANNEL_OPTIONS = (
     # A restarted server is used again within a second.
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 1000),
+    # The timeout of one connection attempt, as to a paused server. The default is 20 s.
+    ("grpc.min_reconnect_backoff_ms", 3000),
     # A server that keeps its name on a new address too. The default is 30 s.
     ("grpc.dns_min_time_between_resolutions_ms", 1000),
     # A connection that is silent for 3 s during calls is replaced: after packet loss, TCP's backoff

@@ -5,6 +5,7 @@ import logging
 import os
 import random
 import secrets
+import threading
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -26,6 +27,8 @@ METHOD = "/lockstep.v1.WriteService/Write"
 RETRY_CODES = frozenset({"UNAVAILABLE", "CANCELLED", "INTERNAL", "UNKNOWN", "DEADLINE_EXCEEDED"})
 FIRST_RETRY_DELAY_S = 0.01
 MAX_RETRY_DELAY_S = 0.5
+# Ends a call to a router that is cut off from the leader.
+LEADER_TIMEOUT_MS = 1000
 PART_SIZE_BYTES = 1 << 20
 # Each change of leader loses the parts that were sent, and one upload may outlast the timeout.
 MIN_UPLOAD_COUNT = 3
@@ -65,6 +68,8 @@ class WriteSession(Connection):
         self._timeout_s = check_timeout(timeout_s)
         self._router_index = random.randrange(len(self._addresses))
         self._lock = type(self)._create_lock()
+        # Held during a write whose sequence the caller has chosen.
+        self._sequence_lock = threading.Lock()
         self._random_id = ""
         self._random_id_pid = 0
         self._sequence = 0
@@ -76,6 +81,8 @@ class WriteSession(Connection):
         return self._producer_id or self._random_id
 
     def _send_request(self, request: Any, state: WriteState) -> Operation[WriteResponse]:
+        if len(self._addresses) > 1:
+            request.leader_timeout_ms = LEADER_TIMEOUT_MS
         payload = request.SerializeToString()
         deadline = time.monotonic() + self._timeout_s
         delay_s = FIRST_RETRY_DELAY_S
@@ -199,10 +206,11 @@ def write(
     template = WriteRequest(wait_until_visible=wait_until_visible, all_or_nothing=all_or_nothing)
     if sequence is not None:
         template.sequence = convert_uint64(sequence, "sequence", minimum=1)
-        if session._lock.locked():
+        if not session._sequence_lock.acquire(blocking=False):
             # If the higher sequence were sent first, the other write would be discarded.
             raise RuntimeError(f"producer {session._producer_id!r} has a write in flight")
-    yield Invoke(session._lock.acquire)
+    else:
+        yield Invoke(session._lock.acquire)
     try:
         changes = list(changes)
         probe_arrays = convert_vectors({} if probes is None else probes, None, axis_count=2)
@@ -223,7 +231,7 @@ def write(
             template.sequence = session._sequence
         response = yield from session._upload_changes(template, messages)
     finally:
-        session._lock.release()
+        (session._lock if sequence is None else session._sequence_lock).release()
     errors = {error.index: error.message for error in response.errors}
     if response.skipped:
         message = (

@@ -1,6 +1,6 @@
 """The values that writes take and return."""
 
-from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass, field
 from typing import Any
 
@@ -8,6 +8,8 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from lockstep._arrays import check_column, list_values
+
+_NAME_LIST_FIELDS = ("tags", "clear_attributes", "clear_tag_fields", "remove_tags", "add_tags")
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -22,6 +24,18 @@ class ItemChange:
     content: Any = None
     # By space, the tags of the fields that its model derives.
     derived_tags: Mapping[str, Iterable[str]] = field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        # An iterator would be empty when the change is written again.
+        for name in _NAME_LIST_FIELDS:
+            if isinstance(names := getattr(self, name, None), Iterator):
+                object.__setattr__(self, name, tuple(names))
+        if self.derived_tags and isinstance(self.derived_tags, Mapping):
+            derived_tags = {
+                space: tuple(tags) if isinstance(tags, Iterator) else tags
+                for space, tags in self.derived_tags.items()
+            }
+            object.__setattr__(self, "derived_tags", derived_tags)
 
 
 @dataclass(frozen=True, slots=True, eq=False, kw_only=True)

@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 constexpr size_t kPartBytes = 1 << 20;
 // Each change of leader loses the parts that were sent, and one upload may outlast the timeout.
 constexpr int kMinUploadCount = 3;
+// Ends a call to a router that is cut off from the leader.
+constexpr uint32_t kLeaderTimeoutMs = 1000;
 // Ends a call to a paused or unreachable router.
 constexpr KeepaliveOptions kKeepalive = {.interval_ms = 1000, .timeout_ms = 2000};
 
@@ -124,8 +126,9 @@ absl::StatusOr<v1::WriteResponse> WriteClient::SendParts(v1::WriteRequest& reque
   return SendRequest(last_part, may_be_applied);
 }
 
-absl::StatusOr<v1::WriteResponse> WriteClient::SendRequest(const v1::WriteRequest& request,
+absl::StatusOr<v1::WriteResponse> WriteClient::SendRequest(v1::WriteRequest& request,
                                                            bool& may_be_applied) {
+  if (stubs_.size() > 1) request.set_leader_timeout_ms(kLeaderTimeoutMs);
   const TimePoint deadline = Clock::now() + options_.timeout;
   for (Backoff backoff(10ms, 500ms);; ++retry_count_) {
     grpc::ClientContext context;

@@ -48,8 +48,7 @@ class WriteClient {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::StatusOr<v1::WriteResponse> SendParts(v1::WriteRequest& request, bool& may_be_applied)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  absl::StatusOr<v1::WriteResponse> SendRequest(const v1::WriteRequest& request,
-                                                bool& may_be_applied)
+  absl::StatusOr<v1::WriteResponse> SendRequest(v1::WriteRequest& request, bool& may_be_applied)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   WriteClientOptions options_;

@@ -71,6 +71,8 @@ absl::StatusOr<v1::WriteResponse> LeaderClient::AppendWrite(
   const bool is_idempotent = !request.producer_id().empty();
   bool may_be_applied = false;
   std::string cause = "the call was cancelled";
+  const Duration leader_timeout = std::chrono::milliseconds(request.leader_timeout_ms());
+  TimePoint connected_time = start_time;
   while (!is_cancelled()) {
     const std::string address = get_address_();
     const TimePoint attempt_time = Clock::now();
@@ -85,6 +87,7 @@ absl::StatusOr<v1::WriteResponse> LeaderClient::AppendWrite(
         return DescribeOutcome(std::move(response), may_be_applied);
       }
       cause = fmt::format("the call to the leader at {} failed: {}", address, response.status());
+      if (!is_refused) connected_time = Clock::now();
       may_be_applied |= !is_refused;
       if (may_be_applied && !is_idempotent) break;
     } else {
@@ -93,6 +96,7 @@ absl::StatusOr<v1::WriteResponse> LeaderClient::AppendWrite(
                   : fmt::format("the router cannot reach the leader at {}", address);
     }
     if (Clock::now() >= retry_end) break;
+    if (request.leader_timeout_ms() > 0 && Clock::now() - connected_time >= leader_timeout) break;
     std::this_thread::sleep_until(attempt_time + kPollInterval);
   }
   return absl::UnavailableError(fmt::format(
