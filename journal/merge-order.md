@@ -29,7 +29,10 @@ its requests list their messages, and its changes carry a hash of the producer a
 the earlier origin. Matching by content alone was rejected, since a price that returns to an earlier value looks like a repetition.
 
 The fork's checkpoint may have dropped every change of the first write. It is then recognized by the producer's records: always for
-Kafka, where any higher offset proves it, and otherwise among the first and the last 1,023 writes. An unrecognized repetition is a new, later write.
+Kafka, where any higher offset proves it, and otherwise among the first and the last 1,023 writes. The first version took every other write for a new one.
+A review showed that this loses writes: an unrecognized early repetition outranked the lost successor of a recognized one, whose sequence the merge
+then passed. So a change also carries a hash of its producer, and a write that cannot be compared is a repetition if a later one of its producer is.
+The rest are new writes, and their producer replays to its end, which can replace another producer's lost write.
 Listing every write in the checkpoint's parts was rejected: a leader of the previous release ends a run at a part without changes.
 
 A producer gets the records of the log in which its last write is later. If it has reused a sequence for other changes, that is the
@@ -62,5 +65,5 @@ checkpoint's last takedown, unless the store still has the entries.
 
 ## Cost
 
-10 bytes for each change of a named producer in a checkpoint, and about 15 for Kafka's. One byte for each blocked id, and about 25 for each takedown.
+16 bytes for each change of a named producer in a checkpoint, and about 15 for Kafka's. One byte for each blocked id, and about 25 for each takedown.
 These are counted from the encoding. `MergeModelTest` compares random histories with a model.

@@ -148,6 +148,18 @@ def test_write_before_a_newer_export_is_named_and_left_out(cluster, store):
     cluster.run_command("restore")
 
 
+def test_export_from_before_a_merge_of_writes_is_refused(cluster, store):
+    *servers, holder = cluster.servers
+    backup = ClusterBackup(cluster)
+    delete_item(holder, 5)
+    continue_from_backup(cluster, backup, holder, servers)
+    for _ in range(10):
+        delete_item(servers[0], 6)
+    store.build_version("v4", CATALOG, log_position=get_log_position(cluster))
+    merge_processes(cluster, [holder])
+    assert "merged" in cluster.run_command("rollout", "v4", expected_status=1).stderr
+
+
 def test_write_before_a_lost_truncation_is_merged(cluster, store):
     *servers, holder = cluster.servers
     backup = ClusterBackup(cluster)

@@ -5,6 +5,7 @@
 #include <span>
 #include <tuple>
 
+#include "absl/container/flat_hash_map.h"
 #include "change_log/history.h"
 #include "common/digest.h"
 
@@ -51,6 +52,12 @@ uint64_t ComputeMessageHash(std::string_view producer_id) {
 
 absl::Status VisitRecords(const Entry& entry,
                           absl::FunctionRef<absl::Status(internal::ChangeRecord&)> visitor) {
+  // By write hash.
+  absl::flat_hash_map<uint64_t, uint32_t> producer_hashes;
+  for (const internal::ProducerSequence& write : entry.header.producers()) {
+    producer_hashes[ComputeWriteHash(write.producer_id(), write.sequence(), write.digest())] =
+        ComputeProducerHash(write.producer_id());
+  }
   const auto& spans = entry.header.spans();
   auto span = spans.begin();
   uint32_t visited_count = 0;
@@ -66,6 +73,8 @@ absl::Status VisitRecords(const Entry& entry,
       record.set_write_hash(span->write_hash());
       record.set_message_sequence(span->message_sequence());
       if (span->has_origin()) *record.mutable_origin() = span->origin();
+      record.set_producer_hash(span->has_origin() ? span->producer_hash()
+                                                  : producer_hashes[span->write_hash()]);
     }
     return visitor(record);
   });

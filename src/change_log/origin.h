@@ -24,6 +24,10 @@ bool KnowsOrigin(const internal::LogHistory& history, const internal::Origin& or
 // Return ChangeSpan.write_hash of a write, and of a message.
 uint64_t ComputeWriteHash(std::string_view producer_id, uint64_t sequence, uint64_t digest);
 uint64_t ComputeMessageHash(std::string_view producer_id);
+// Returns ChangeRecord.producer_hash.
+inline uint32_t ComputeProducerHash(std::string_view producer_id) {
+  return static_cast<uint32_t>(ComputeMessageHash(producer_id));
+}
 
 // Visits the changes of `entry` in order, as a checkpoint records them. An error ends the visit.
 absl::Status VisitRecords(const Entry& entry,

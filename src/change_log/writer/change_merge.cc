@@ -8,7 +8,6 @@
 #include "change_log/compaction.h"
 #include "change_log/history.h"
 #include "change_log/origin.h"
-#include "change_log/writer/write_index.h"
 #include "common/text.h"
 
 namespace lockstep::change_log {
@@ -84,6 +83,7 @@ class ChangeMerger {
   absl::StatusOr<MergedChanges> MergeChanges() && {
     LOCKSTEP_RETURN_IF_ERROR(ReadFork());
     LOCKSTEP_RETURN_IF_ERROR(ReadLog());
+    InferAllRepetitions();
     LOCKSTEP_RETURN_IF_ERROR(ReadReplacedChanges());
     for (auto& [id, records] : fork_items_) MergeItem(id, records, log_items_[id]);
     for (const std::string& id : context_.fork_fold.GetProducers().ListProducerIds()) {
@@ -198,6 +198,7 @@ class ChangeMerger {
       }
       log_items_[id] = std::move(records);
     }
+    InferAllRepetitions();
     return absl::OkStatus();
   }
 
@@ -209,6 +210,14 @@ class ChangeMerger {
       if (other != nullptr && IsEarlier(*other, origin)) origin = *other;
     }
     return origin;
+  }
+
+  void InferAllRepetitions() {
+    const auto find_origin = [this](uint64_t write_hash, const internal::Origin& origin) {
+      return FindFirstOrigin(write_hash, 0, origin);
+    };
+    InferRepetitions(context_.log_fold, log_items_, context_.fork_fold, find_origin, log_writes_);
+    InferRepetitions(context_.fork_fold, fork_items_, context_.log_fold, find_origin, fork_writes_);
   }
 
   bool IsRepetition(const ChangeRecord& record) const {

@@ -2,16 +2,13 @@
 
 #pragma once
 
-#include <map>
 #include <string>
 #include <vector>
 
 #include "change_log/writer/merge_context.h"
+#include "change_log/writer/write_index.h"
 
 namespace lockstep::change_log {
-
-// By item id. Each record has its origin.
-using ItemRecords = std::map<std::string, std::vector<internal::ChangeRecord>>;
 
 struct MergedChanges {
   // For each item with a lost change, the changes of both logs in the order of their origins.

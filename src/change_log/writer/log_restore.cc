@@ -8,19 +8,11 @@
 #include "change_log/takedown_merge.h"
 #include "change_log/writer/change_merge.h"
 #include "change_log/writer/entry_builder.h"
-#include "version/probes.h"
 
 namespace lockstep::change_log {
 namespace {
 
 constexpr uint64_t kMaxMergeEntryBytes = 8 << 20;
-
-bool HaveEqualProbes(const internal::Space& left, const internal::Space& right) {
-  const auto get_probes = [](const internal::Space& space) {
-    return std::span(space.probe_values().data(), space.probe_values_size());
-  };
-  return version::CheckProbes(get_probes(left), get_probes(right), left.dimension()).ok();
-}
 
 // Adds the declarations of `fork` that `log` lacks.
 void MergeState(const internal::LogState& log, const internal::LogState& fork,
@@ -35,8 +27,7 @@ void MergeState(const internal::LogState& log, const internal::LogState& fork,
         (own->second.dimension() == space.dimension() && own->second.probe_values().empty() &&
          (!space.probe_values().empty() || space.is_unverified()))) {
       *commands.add_spaces() = space;
-    } else if (own->second.dimension() != space.dimension() ||
-               (!space.probe_values().empty() && !HaveEqualProbes(own->second, space))) {
+    } else if (HaveOtherModels(own->second, space)) {
       omissions.push_back(fmt::format("the lost space {:?}, which now has another model", name));
     }
   }
@@ -56,6 +47,7 @@ void AddRecord(internal::ChangeRecord& record, internal::LogEntry& entry) {
   internal::ChangeSpan span;
   span.set_write_hash(record.write_hash());
   span.set_message_sequence(record.message_sequence());
+  span.set_producer_hash(record.producer_hash());
   *span.mutable_origin() = record.origin();
   ExtendSpans(span, entry);
   *entry.add_changes() = std::move(*record.mutable_change());

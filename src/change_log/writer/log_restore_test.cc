@@ -1,5 +1,7 @@
 #include "change_log/writer/log_restore.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <filesystem>
 #include <utility>
 
@@ -308,6 +310,69 @@ TEST_F(LogRestoreTest, WriteThatARepetitionHasReplacedReturnsFromBehindACheckpoi
   RestoreFrom(log_.StartNode("a"));
   write_feed(2);
   EXPECT_THAT(ReplayPrices(*writer_), ElementsAre(Pair("x", 1), Pair("y", 9)));
+}
+
+// The fork has neither a record nor a change of the writes 2 and 3.
+class LongReplayTest : public LogRestoreTest {
+ protected:
+  static constexpr uint64_t kLastSequence = kMaxWriteRecordCount + 20;
+
+  void WriteFeed(uint64_t last_sequence) {
+    const std::map<uint64_t, std::string> ids = {{2, "y"}, {3, "z"}, {kLastSequence, "y"}};
+    for (uint64_t sequence = 1; sequence <= last_sequence; ++sequence) {
+      v1::WriteRequest request = MakePriceWrite(ids.contains(sequence) ? ids.at(sequence) : "x",
+                                                static_cast<int64_t>(sequence));
+      request.set_producer_id("feed");
+      request.set_sequence(sequence);
+      ASSERT_OK(writer_->AppendWrite(request));
+    }
+  }
+
+  std::map<std::string, int64_t> MergeDuringReplay(uint64_t sequence) {
+    log_.SaveBackup();
+    WriteFeed(kLastSequence);
+    WritePrice("z", 9);
+    WaitForCheckpoint();
+    CopyLogToNode("a");
+    LoseEntriesSinceBackup();
+    log_.ReplaceLeader(writer_);
+    WriteFeed(sequence);
+    RestoreFrom(log_.StartNode("a"));
+    WriteFeed(kLastSequence);
+    return ReplayPrices(*writer_);
+  }
+};
+
+TEST_F(LongReplayTest, WritesBeforeARecognizedRepetitionAreRepetitions) {
+  const auto prices = MergeDuringReplay(/*sequence=*/40);
+  EXPECT_EQ(prices.at("y"), kLastSequence);
+  EXPECT_EQ(prices.at("z"), 9);
+}
+
+// An expected failure; see docs/known-issues.md.
+TEST_F(LongReplayTest, UnrecognizedRepetitionReplacesNoWriteOfAnotherProducer) {
+  const auto prices = MergeDuringReplay(/*sequence=*/3);
+  EXPECT_EQ(prices.at("y"), kLastSequence);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(prices.at("z"), 9), "Which is: 3");
+}
+
+// An expected failure; see docs/known-issues.md.
+TEST_F(LogRestoreTest, WriteThatARepetitionHasReplacedReturnsAfterGc) {
+  log_.SaveBackup();
+  WriteSequence(1, 1);
+  WriteSequence(2, 2);
+  CopyLogToNode("a");
+  LoseEntriesSinceBackup();
+  log_.ReplaceLeader(writer_);
+  WritePrice("x", 9);
+  WriteSequence(1, 1);
+  const uint64_t position = writer_->GetState()->history().end().position();
+  log_.ReplaceLeader(writer_, /*checkpoint_entry_count=*/5);
+  while (writer_->GetState()->history().checkpoint_position() < position) WritePrice("y", 1);
+  log_.ReplaceLeader(writer_);
+  log_.CollectGarbage();
+  RestoreFrom(log_.StartNode("a"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ReplayPrices(*writer_).at("x"), 9), "Which is: 2");
 }
 
 TEST_F(LogRestoreTest, ReusedSequenceIsALaterWriteAndIsNotPassed) {
