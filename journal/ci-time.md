@@ -32,7 +32,7 @@ allocation is now the pattern. A death test requires a report for a race in a ha
 One run took over 45 minutes while the hypervisor took 45% to 68% of the machine. AddressSanitizer's unit tests and its cluster tests took 15 minutes each, and one call of the latter
 failed with gRPC's keepalive timeout. In two profiles, 35% and 75% of the samples were in `log-read` threads, nearly all in kernel spinlocks and TLB shootdowns.
 `ReadEntriesConcurrently` starts a thread per log entry, and a shootdown waits for every stolen core. At 730 new threads a second, two small clusters in restores then filled the machine.
-Threads that last for a whole range of entries would avoid that. They are not built.
+Threads that last for a whole range of entries would avoid that. `EntryPrefetcher` now has those.
 
 ## Rejected
 

@@ -1,3 +1,8 @@
+#include <sys/inotify.h>
+#include <unistd.h>
+
+#include <array>
+
 #include "common/testing/assertions.h"
 #include "store/testing/test_store.h"
 
@@ -17,6 +22,56 @@ std::string ReadRange(Store& store, const std::string& key, ByteRange range) {
     return absl::OkStatus();
   }));
   return bytes;
+}
+
+// Returns the names in the inotify events of `directory` during `action`; its own name is empty.
+std::vector<std::string> RecordEvents(const std::filesystem::path& directory, uint32_t event_mask,
+                                      const std::function<void()>& action) {
+  const int descriptor = inotify_init1(IN_NONBLOCK | IN_CLOEXEC);
+  EXPECT_GE(inotify_add_watch(descriptor, directory.c_str(), event_mask), 0);
+  action();
+  alignas(inotify_event) std::array<char, 4096> buffer{};
+  const ssize_t size_bytes = read(descriptor, buffer.data(), buffer.size());
+  close(descriptor);
+  std::vector<std::string> names;
+  for (size_t offset = 0; std::cmp_less(offset, size_bytes);) {
+    const auto* event = reinterpret_cast<const inotify_event*>(&buffer[offset]);
+    names.emplace_back(event->len > 0 ? event->name : "");
+    offset += sizeof(inotify_event) + event->len;
+  }
+  return names;
+}
+
+// That is what makes an NFS client drop its cache of absent names.
+TEST(DirectoryStoreTest, OpensTheDirectoryBeforeItReportsAMissingObject) {
+  const TestStore store;
+  ASSERT_OK(store->PutObject("log/1", "", PutMode::kIfAbsent));
+  const auto read_object = [&] {
+    EXPECT_THAT(ReadWholeObject(*store, "log/2", 1), HasError(StatusCode::kNotFound, "log/2"));
+  };
+  EXPECT_THAT(RecordEvents(store.GetPath("log"), IN_OPEN, read_object), ElementsAre(""));
+  const auto get_info = [&] { EXPECT_FALSE(store->GetObjectInfo("log/2").ok()); };
+  EXPECT_THAT(RecordEvents(store.GetPath("log"), IN_OPEN, get_info), ElementsAre(""));
+}
+
+TEST(DirectoryStoreTest, LogHasNoTemporaryFileThatABackupCouldList) {
+  const TestStore store;
+  ASSERT_OK(store->PutObject("clusters/a/log/1", "", PutMode::kIfAbsent));
+  const auto put_objects = [&] {
+    EXPECT_OK(store->PutObject("clusters/a/log/2", "x", PutMode::kIfAbsent));
+    EXPECT_OK(store->PutObject("clusters/a/log/3", "x", PutMode::kReplace));
+  };
+  EXPECT_THAT(RecordEvents(store.GetPath("clusters/a/log"), IN_CREATE | IN_MOVED_TO, put_objects),
+              ElementsAre("2", "3"));
+}
+
+TEST(DirectoryStoreTest, ListsTheObjectsAfterAKey) {
+  const TestStore store;
+  for (const char* key : {"log/1", "log/2", "log/3"}) {
+    ASSERT_OK(store->PutObject(key, "", PutMode::kIfAbsent));
+  }
+  EXPECT_THAT(*store->ListObjectsAfter("log/", "log/2"),
+              ElementsAre(Field(&ObjectInfo::key, "log/3")));
 }
 
 TEST(DirectoryStoreTest, ReadsRanges) {

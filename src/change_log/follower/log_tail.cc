@@ -38,6 +38,18 @@ void LogTail::ResetHistory(internal::LogHistory history, uint64_t checkpoint_pos
   changed_->NotifyAll();
 }
 
+void LogTail::ResetToStoredLog(const StoredLog& log) {
+  ResetHistory(log.fold.GetHistory());
+  {
+    const absl::MutexLock lock(&mutex_);
+    for (const EntryPointer& entry : log.last_entries) {
+      entry_bytes_ += entry->bytes.size();
+      entries_.emplace(entry->GetPosition(), entry);
+    }
+  }
+  SetBackedRange(log.GetCheckpointPosition(), log.fold.GetPosition());
+}
+
 absl::Status LogTail::AppendEntry(const EntryPointer& entry) {
   const absl::MutexLock lock(&mutex_);
   LOCKSTEP_RETURN_IF_ERROR(AdvanceHistory(*entry, history_));

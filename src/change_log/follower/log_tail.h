@@ -23,6 +23,9 @@ class LogTail {
 
   // Drops the entries and the confirmation. The log was read from `checkpoint_position` on.
   void ResetHistory(internal::LogHistory history, uint64_t checkpoint_position = 0);
+  // Continues `log`, which `backing` has. Its last entries stay in memory, because no follower may
+  // have them yet, and the store may still lose them.
+  void ResetToStoredLog(const StoredLog& log);
   // Fails like AdvanceHistory.
   absl::Status AppendEntry(const EntryPointer& entry);
   // `backing` has this checkpoint and the entries from there to `saved_position`.

@@ -168,6 +168,16 @@ class DamagedLogTest : public testing::Test {
     return node;
   }
 
+  // Returns the position of an announced checkpoint well after `position`.
+  uint64_t AppendPastCheckpoint(uint64_t position) {
+    const std::shared_ptr<LogWriter> writer = log_.StartLeader(/*checkpoint_entry_count=*/8);
+    log_.StopLeader();
+    while (writer->GetState()->history().checkpoint_position() < position + 10) {
+      EXPECT_OK(writer->AppendCommands({}));
+    }
+    return writer->GetState()->history().checkpoint_position();
+  }
+
   static StoredHistory LoadCopy(const TestNode& node) {
     return MakeLogStore(*node.disk).LoadHistory().value_or(StoredHistory());
   }
@@ -303,13 +313,55 @@ TEST_F(DamagedLogTest, ReturningNodeSkipsTheEntriesThatACheckpointReplaces) {
   const TestNode& node = StartNodeWithCopy();
   log_.StopNode("a");
   const uint64_t end_position = LoadCopy(node).history.end().position();
-  std::shared_ptr<LogWriter> writer = log_.StartLeader(/*checkpoint_entry_count=*/8);
-  while (writer->GetState()->history().checkpoint_position() < end_position + 10) {
-    ASSERT_OK(writer->AppendCommands({}));
-  }
-  log_.ReplaceLeader(writer);
+  const uint64_t position = AppendPastCheckpoint(end_position);
   StartNodeWithCopy();
-  EXPECT_GE(LoadCopy(node).checkpoint_position, end_position + 10);
+  EXPECT_GE(LoadCopy(node).checkpoint_position, position);
+}
+
+// A disk that is full until an object is deleted.
+class FullStore final : public store::Store {
+ public:
+  explicit FullStore(store::Store& store) : store_(store) {}
+
+  const std::string& GetUri() const override { return store_.GetUri(); }
+  absl::Status CreateIfAbsent() override { return store_.CreateIfAbsent(); }
+  absl::Status ReadObject(const std::string& key, store::ByteRange range,
+                          const store::ChunkConsumer& consumer) override {
+    return store_.ReadObject(key, range, consumer);
+  }
+  absl::Status PutObject(const std::string& key, std::string_view bytes,
+                         store::PutMode mode) override {
+    return is_full_ ? absl::ResourceExhaustedError("no space") : store_.PutObject(key, bytes, mode);
+  }
+  absl::StatusOr<store::ObjectInfo> GetObjectInfo(const std::string& key) override {
+    return store_.GetObjectInfo(key);
+  }
+  absl::StatusOr<std::vector<store::ObjectInfo>> ListObjects(const std::string& prefix) override {
+    return store_.ListObjects(prefix);
+  }
+  absl::Status DeleteObject(const std::string& key) override {
+    is_full_ = false;
+    return store_.DeleteObject(key);
+  }
+  absl::Status DeleteAbandonedWrites(std::chrono::system_clock::time_point /*time*/) override {
+    return absl::OkStatus();
+  }
+
+ private:
+  store::Store& store_;
+  std::atomic<bool> is_full_ = true;
+};
+
+TEST_F(DamagedLogTest, FullDiskDropsWhatTheStoresCheckpointReplaces) {
+  TestNode& node = StartNodeWithCopy();
+  log_.StopNode("a");
+  const uint64_t position = AppendPastCheckpoint(LoadCopy(node).history.end().position());
+  FullStore disk(*node.disk);
+  const std::shared_ptr<LogFollower> follower =
+      LogFollower::Start({GetThreadScheduler(), log_.store, disk, "shop/1", "a"}, node.subscriber);
+  follower->FollowTable(std::make_shared<internal::RoutingTable>());
+  EXPECT_TRUE(WaitUntil([&] { return LoadCopy(node).checkpoint_position >= position; }));
+  follower->StopFollowing();
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <memory>
 #include <optional>
 #include <set>
@@ -38,6 +39,8 @@ struct StoredLog {
   // Empty if the log starts at its first entry.
   internal::LogCheckpoint checkpoint;
   LogFold fold;
+  // The newest of the entries that were read, oldest first.
+  std::deque<EntryPointer> last_entries;
   // DATA_LOSS if the store has later objects that do not continue this log.
   absl::Status damage;
 

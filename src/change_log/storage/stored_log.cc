@@ -8,6 +8,8 @@
 namespace lockstep::change_log {
 namespace {
 
+constexpr uint64_t kMaxLastEntryBytes = 16 << 20;
+
 // Visits the entries after the chosen checkpoint.
 absl::StatusOr<StoredHistory> ReadAfterCheckpoint(const LogStore& store,
                                                   const CheckpointChoice& choice,
@@ -39,7 +41,14 @@ absl::StatusOr<StoredLog> LogStore::LoadLog() const {
   LOCKSTEP_ASSIGN_OR_RETURN(CheckpointChoice choice, ChooseCheckpoint(*this, {}));
   StoredLog log;
   log.fold = LogFold(choice.checkpoint);
-  const auto apply_entry = [&](const EntryPointer& entry) { return log.fold.ApplyEntry(*entry); };
+  uint64_t kept_bytes = 0;
+  const auto apply_entry = [&](const EntryPointer& entry) {
+    kept_bytes += log.last_entries.emplace_back(entry)->bytes.size();
+    for (; kept_bytes > kMaxLastEntryBytes; log.last_entries.pop_front()) {
+      kept_bytes -= log.last_entries.front()->bytes.size();
+    }
+    return log.fold.ApplyEntry(*entry);
+  };
   LOCKSTEP_ASSIGN_OR_RETURN(const StoredHistory read,
                             ReadAfterCheckpoint(*this, choice, apply_entry));
   log.damage = read.damage;

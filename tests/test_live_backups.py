@@ -1,0 +1,194 @@
+"""Backups that are copied beside writes, and stores whose log is damaged, long or full."""
+
+import contextlib
+import itertools
+import random
+import shutil
+import subprocess
+import tarfile
+import threading
+from pathlib import Path
+
+import pytest
+from compatibility.restored_fixture import BLOCKED_IDS, CLUSTER_FLAGS, make_served_model
+from harness import Cluster, Store, wait_until
+from harness.item_model import QUERY, SPACES, list_items, make_item_model, make_update
+
+pytestmark = pytest.mark.slow
+ITEM_COUNT = 200
+# Above every exported price.
+FIRST_PRICE = 1000
+LOG_PATH = "clusters/default"
+COPY_COMMANDS = {
+    "cp": 'cp -a "$0/$2" "$1/$(dirname "$2")"',
+    # Status 1 says that a directory has changed while it was read.
+    "tar": '(tar -C "$0" -c "$2"; [ $? -le 1 ]) | tar -C "$1" -x',
+}
+# The command, and what it copies before and after the first checkpoint is written.
+BACKUP_ORDERS = [
+    ("cp", ["log", "parts"], ["checkpoints"]),
+    ("tar", ["log"], ["checkpoints", "parts"]),
+    ("cp", ["parts"], ["log", "checkpoints"]),
+]
+RELEASED_ARCHIVE = Path(__file__).parent / "compatibility/restored/0.4.0.tar.xz"
+
+
+def make_price_change(index):
+    return make_update(f"SKU-{index % ITEM_COUNT}", price=FIRST_PRICE + index + 0.5)
+
+
+@contextlib.contextmanager
+def stream_prices(cluster):
+    """Yields the list of acknowledged changes, which grows."""
+    model, changes = make_item_model(ITEM_COUNT, has_string_ids=True), []
+    stop_event = threading.Event()
+
+    def write_prices():
+        while not stop_event.is_set():
+            change = make_price_change(len(changes))
+            model.write_changes(cluster, change, wait_until_visible=False)
+            changes.append(change)
+
+    thread = threading.Thread(target=write_prices)
+    thread.start()
+    try:
+        yield changes
+    finally:
+        stop_event.set()
+        thread.join()
+
+
+def copy_paths(command_name, store, target, paths):
+    (target / LOG_PATH).mkdir(parents=True, exist_ok=True)
+    for path in filter(lambda path: (store.path / path).exists(), paths):
+        argv = ["bash", "-o", "pipefail", "-c", COPY_COMMANDS[command_name]]
+        subprocess.run([*argv, store.path, target, path], check=True)
+
+
+def list_keys(directory):
+    paths = directory.glob("*/**/[!.]*")
+    return sorted(str(path.relative_to(directory)) for path in paths if path.is_file())
+
+
+def upload_objects(directory, keys, s3_store):
+    environment = s3_store.environment
+    url = s3_store.uri.replace("s3:/", environment["AWS_ENDPOINT_URL"])
+    argv = ["curl", "--silent", "--fail", "--fail-early", "--aws-sigv4", "aws:amz:us-east-1:s3"]
+    argv += ["--user", "{AWS_ACCESS_KEY_ID}:{AWS_SECRET_ACCESS_KEY}".format(**environment)]
+    argv += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
+    uploads = (["--upload-file", directory / key, f"{url}/{key}"] for key in keys)
+    subprocess.run([*argv, *itertools.chain(*uploads)], check=True)
+
+
+def restart_with_empty_disks(cluster, store):
+    cluster.stop()
+    for process in cluster.processes.values():
+        shutil.rmtree(process.data_directory, ignore_errors=True)
+    cluster.store = store
+    cluster.start()
+
+
+def wait_for_answers(cluster):
+    for router in cluster.routers:
+        wait_until(
+            lambda router=router: cluster.try_search(QUERY, router=router, space=SPACES[0]),
+            "an answer",
+        )
+
+
+def check_prefix(cluster, min_change_count):
+    """Asserts that the cluster serves a prefix of the stream, and returns its length."""
+    wait_for_answers(cluster)
+    (prices,) = list_items(cluster.routers[0]).attributes
+    change_count = int(max(prices.floats or prices.doubles)) - FIRST_PRICE + 1
+    assert change_count >= min_change_count
+    model = make_item_model(ITEM_COUNT, has_string_ids=True)
+    model.apply_changes(map(make_price_change, range(change_count)))
+    del model.items["SKU-7"]
+    model.check_cluster(cluster, "v1")
+    return change_count
+
+
+def test_backups_in_any_order_restore_to_a_prefix(store, s3_store, start_cluster, tmp_path):
+    make_item_model(ITEM_COUNT, has_string_ids=True).build_export(store, "v1")
+    cluster = start_cluster(servers=1, replicas=1)
+    cluster.run_command("rollout", "v1")
+    cluster.run_command("blocklist", "add", "SKU-7")
+    backups = [Store(tmp_path / f"backup-{index}") for index in range(len(BACKUP_ORDERS))]
+    with stream_prices(cluster) as changes:
+        wait_until(lambda: len(changes) > 20, "writes")
+        acknowledged_count = len(changes)
+        old_keys = list_keys(store.path)
+        for backup, (command, names, _) in zip(backups, BACKUP_ORDERS, strict=True):
+            copy_paths(command, store, backup.path, [f"{LOG_PATH}/{name}" for name in names])
+        wait_until(lambda: len(changes) > 520, "writes", timeout_s=600)
+        wait_until(lambda: any(store.path.glob(f"{LOG_PATH}/checkpoints/0*")), "a checkpoint")
+        for backup, (command, _, names) in zip(backups, BACKUP_ORDERS, strict=True):
+            paths = [*(f"{LOG_PATH}/{name}" for name in names), "manifests", "objects"]
+            copy_paths(command, store, backup.path, paths)
+    cluster.stop()
+    # A replica of a bucket lacks any of the newer objects.
+    generator = random.Random(1)
+    replicated_keys = [
+        key
+        for key in list_keys(store.path)
+        if key in old_keys or "/log/" not in key or generator.random() < 0.1
+    ]
+    upload_objects(store.path, replicated_keys, s3_store)
+
+    for backup in [*backups, s3_store]:
+        restart_with_empty_disks(cluster, backup)
+        cluster.run_command("restore")
+        change_count = check_prefix(cluster, acknowledged_count)
+        flags = [f"--store={backup.uri}", "--min-age=0s"]
+        cluster.run_command("gc", *flags, environment=backup.environment)
+        restart_with_empty_disks(cluster, backup)
+        check_prefix(cluster, change_count)
+    cluster.stop()
+
+
+def invert_last_byte(path):
+    content = path.read_bytes()
+    path.write_bytes(content[:-1] + bytes([content[-1] ^ 0xFF]))
+
+
+def extract_released_store(directory):
+    """Returns the store, and a part that only its newest checkpoint has."""
+    with tarfile.open(RELEASED_ARCHIVE) as archive:
+        archive.extractall(directory)
+    shutil.rmtree(directory / "cluster/data")
+    store = Store(directory / "store")
+    return store, max(store.path.glob(f"{LOG_PATH}/parts/0*"))
+
+
+def check_released_store(cluster):
+    wait_for_answers(cluster)
+    make_served_model().check_cluster(cluster, "assigned")
+    assert sorted(cluster.run_command("blocklist", "list").stdout.split()) == BLOCKED_IDS
+
+
+@pytest.mark.parametrize("damage_part", [Path.unlink, invert_last_byte], ids=["missing", "corrupt"])
+def test_released_store_falls_back_to_an_older_checkpoint(tmp_path, damage_part):
+    store, part_path = extract_released_store(tmp_path)
+    damage_part(part_path)
+    with Cluster(tmp_path / "cluster", store, **CLUSTER_FLAGS) as cluster:
+        check_released_store(cluster)
+        cluster.run_command("gc", f"--store={store.uri}", "--min-age=0s")
+        restart_with_empty_disks(cluster, store)
+        check_released_store(cluster)
+
+
+def test_start_lists_no_entry_that_the_checkpoint_replaces(tmp_path, mock_s3):
+    directory = extract_released_store(tmp_path)[0].path
+    for key in list_keys(directory):
+        mock_s3.put_object(key, (directory / key).read_bytes())
+    checkpoint_name = max(directory.glob(f"{LOG_PATH}/checkpoints/0*")).name
+    queries = []
+    mock_s3.intercept_request = lambda request: queries.append(request.query)
+    with Cluster(tmp_path / "cluster", mock_s3.make_store(), **CLUSTER_FLAGS) as cluster:
+        check_released_store(cluster)
+    prefix = f"{LOG_PATH}/log/"
+    start_keys = {
+        query.get("start-after", "") for query in queries if query.get("prefix") == prefix
+    }
+    assert min(start_keys) >= prefix + checkpoint_name
