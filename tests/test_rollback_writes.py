@@ -1,6 +1,5 @@
 """No rollout, refresh, activation or rollback undoes a write, however old the version's export."""
 
-import time
 from dataclasses import replace
 
 import lockstep
@@ -157,9 +156,6 @@ def test_missing_vectors_delay_activations_but_no_rollback(store, cluster):
     run_commands(cluster, "rollout v1", "rollout v2 --hold")
     updates = [{"id": name, "vectors": [make_vector("a", 2 * QUERY)]} for name in ["5", "6"]]
     write_changes(cluster, *({"update": update} for update in updates))
-    cluster.wait_for_status(lambda status: status["next"]["missing_vector_count"] == 2)
-    # A vector is overdue a minute after its change.
-    time.sleep(63)
     for flags in [[], ["--max-missing-vectors=1"]]:
         error = cluster.run_command("activate", "v2", *flags, expected_status=75).stderr
         assert "2 items" in error and "missing-vectors --space b" in error
@@ -168,8 +164,13 @@ def test_missing_vectors_delay_activations_but_no_rollback(store, cluster):
 
     cluster.run_command("activate", "v2", "--max-missing-vectors=2")
     assert not {"5", "6"} & set(read_items(cluster, "v2", "b"))
-    cluster.wait_for_status(lambda status: "omits 2 items" in "".join(status["warnings"]))
-    run_commands(cluster, "rollback --from v2", "rollback --to v2", "rollback --from v2")
+    # The warning starts a minute after the write.
+    cluster.wait_for_status(
+        lambda status: "omits 2 items" in "".join(status["warnings"]), timeout_s=120
+    )
+    cluster.run_command("rollback", "--from", "v2")
+    assert "omits 2 items" in cluster.run_command("rollback", "--to", "v2").stderr
+    cluster.run_command("rollback", "--from", "v2")
 
     with cluster.start_command("rollout", "v2") as rollout:
         assert any("missing vectors of 2 items" in line for line in rollout.stderr)

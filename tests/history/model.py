@@ -88,6 +88,8 @@ class Catalog:
 
     def __init__(self, settings, directory):
         self.id_type, self.item_count = settings.id_type, settings.item_count
+        # Each written vector is also in these spaces, as during a documented change of the model.
+        self.required_spaces = frozenset()
         self.key_count = self.item_count * 11 // 10
         self.lot_count = -(-self.key_count // LOT_SIZE)
         flags = {"items": self.item_count * 13 // 10, "dimension": settings.dimension}
@@ -162,6 +164,7 @@ class Catalog:
         drawn["content_sequence"] = drawn["vector_sequence"] = sequence
         if random.random() < SINGLE_SPACE_FRACTION:
             drawn["has_vector"] = np.arange(len(SPACES)) == random.integers(len(SPACES))
+            drawn["has_vector"] |= np.isin(SPACES, list(self.required_spaces))
         kind = random.choice(["put", "put", "vector", "price", "price", "seller", "tags", "delete"])
         fields = {"id": self.format_id(key)}
         if kind in ("put", "vector"):

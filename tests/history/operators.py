@@ -78,15 +78,33 @@ class Operator:
         cluster.stop_event.wait(MISSING_VECTOR_TIMEOUT_S + 5)
         cluster.run_command("activate", name, alias="default", activates=name)
         self.clients.skipped_backfill_space = None
-        cluster.repeat_command("activate", name, alias="default", activates=name)
+        with self.require_space(cluster.exports[name].space):
+            cluster.repeat_command("activate", name, alias="default", activates=name)
         return True
 
     def roll_out(self, random, alias, name):
         cluster, flags = self.cluster, ["--retain=3s", f"--alias={alias}"]
         replaced = get_alias_status(cluster.status, alias).active.version
-        if self.must_delay_backfill and alias == "default":
+        space = cluster.exports[name].space
+        if replaced and cluster.exports[replaced].space == space:
+            self.run_rollout_commands(random, alias, name, replaced, flags)
+        elif self.must_delay_backfill and alias == "default" and replaced:
             self.must_delay_backfill = not self.activate_with_overdue_vectors(name, flags)
-            return
+        else:
+            with self.require_space(space):
+                self.run_rollout_commands(random, alias, name, replaced, flags)
+
+    @contextlib.contextmanager
+    def require_space(self, space):
+        """An activation waits until no vector is missing, so writers must stop omitting space."""
+        self.catalog.required_spaces |= {space}
+        try:
+            yield
+        finally:
+            self.catalog.required_spaces -= {space}
+
+    def run_rollout_commands(self, random, alias, name, replaced, flags):
+        cluster = self.cluster
         ending = random.choice(["direct", "direct", "activate", "abort", "rollback"])
         if ending in ("activate", "abort") and replaced:
             if cluster.run_command("rollout", name, "--hold", *flags).exit_status == 0:

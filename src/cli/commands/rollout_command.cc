@@ -1,5 +1,6 @@
 // The commands that change which version is active: rollout, activate, abort, rollback and retire.
 
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <memory>
@@ -216,6 +217,20 @@ CommandRunner ConfigureAbort(CLI::App& command) {
   });
 }
 
+// A rollback does not wait for missing vectors. It has succeeded, so an error here is ignored.
+void WarnOfOmittedItems(AdminClient& admin, uint64_t rollout_id) {
+  const absl::StatusOr<v1::ClusterStatus> status = admin.GetStatus(/*omit_replicas=*/true);
+  if (!status.ok()) return;
+  for (const v1::AliasStatus& alias : status->aliases()) {
+    const v1::VersionStatus& active = alias.active();
+    if (alias.rollout().id() != rollout_id || active.missing_vector_count() == 0) continue;
+    spdlog::warn(
+        "version {0} omits {1} items that have no vector in space {2}; `missing-vectors --space "
+        "{2}` lists them",
+        active.version(), active.missing_vector_count(), active.space());
+  }
+}
+
 CommandRunner ConfigureRollback(CLI::App& command) {
   CLI::Option* from_version =
       command
@@ -241,7 +256,9 @@ CommandRunner ConfigureRollback(CLI::App& command) {
             : admin.StartRollbackTo(to_version->as<std::string>(), *drops_changes));
     if (!response.message().empty()) fmt::print("{}\n", response.message());
     if (response.rollout_id() == 0) return absl::OkStatus();
-    return FollowRollout(admin, response.rollout_id(), v1::ROLLOUT_PHASE_ACTIVE);
+    LOCKSTEP_RETURN_IF_ERROR(FollowRollout(admin, response.rollout_id(), v1::ROLLOUT_PHASE_ACTIVE));
+    WarnOfOmittedItems(admin, response.rollout_id());
+    return absl::OkStatus();
   });
 }
 

@@ -175,21 +175,22 @@ std::string DescribeStagingWait(const TableUpdate& update, const std::string& pl
 // that command.
 std::string ApplyMissingVectorLimit(TableUpdate& update, v1::Rollout& rollout) {
   const internal::VersionEntry& version = GetTargetVersion(update.GetAlias());
-  // In the shards that a refresh keeps, the active version omits the same items. Their backfill may
-  // also need the memory that only the refresh frees.
+  if (rollout.rollback()) return "";
   const MissingVectors missing =
-      CountMissingVectors(update.table, update.reports, version, update.GetAlias().GetActive());
+      CountRemovedItems(update.table, update.reports, version, update.GetAlias().GetActive());
   const uint64_t max_count = rollout.options().max_missing_vectors();
-  if (rollout.rollback() || missing.overdue_count <= max_count) return "";
+  const bool is_outdated = missing.log_position < rollout.release_log_position();
+  if (missing.count <= max_count)
+    return is_outdated ? "the nodes to count the missing vectors of the last writes" : "";
   const std::string details = fmt::format(
       "{} items in space {}, more than --max-missing-vectors={}; `missing-vectors --space {}` "
       "lists them",
-      missing.overdue_count, version.space(), max_count, version.space());
-  if (!rollout.has_release_log_position() || missing.log_position < rollout.release_log_position())
+      missing.count, version.space(), max_count, version.space());
+  if (!rollout.has_release_log_position() || is_outdated)
     return "the missing vectors of " + details;
   rollout.clear_release_log_position();
   rollout.mutable_options()->set_hold(true);
-  rollout.set_reason("vectors have been missing for over a minute for " + details);
+  rollout.set_reason("vectors are missing for " + details);
   update.must_be_logged = true;
   return "the activate command";
 }

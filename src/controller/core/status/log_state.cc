@@ -42,6 +42,20 @@ MissingVectors CountMissingVectors(const internal::RoutingTable& table, const Re
   return total;
 }
 
+MissingVectors CountRemovedItems(const internal::RoutingTable& table, const Reports& reports,
+                                 const internal::VersionEntry& version,
+                                 const internal::VersionEntry& active) {
+  const MissingVectors missing = CountMissingVectors(table, reports, version, active);
+  if (version.space() != active.space())
+    return {.count = missing.count, .log_position = missing.log_position};
+  // A write removes the vector from both versions, unless the export of one includes it. So the
+  // version with the older export omits all items that the other omits.
+  if (version.export_log_position() > active.export_log_position()) return {};
+  const uint64_t active_count = CountMissingVectors(table, reports, active, version).count;
+  return {.count = missing.count - std::min(missing.count, active_count),
+          .log_position = missing.log_position};
+}
+
 absl::Status CheckMemoryForWrites(const Snapshot& snapshot) {
   std::vector<std::string> names;
   for (const auto& [name, report] : snapshot.reports.nodes) {

@@ -27,6 +27,12 @@ MissingVectors CountMissingVectors(const internal::RoutingTable& table, const Re
                                    const internal::VersionEntry& version,
                                    const internal::VersionEntry& baseline = {});
 
+// Returns the items that the activation of `version` would remove from an alias that serves
+// `active`, however recently they were written. Only `count` and `log_position` are set.
+MissingVectors CountRemovedItems(const internal::RoutingTable& table, const Reports& reports,
+                                 const internal::VersionEntry& version,
+                                 const internal::VersionEntry& active);
+
 // Fails with RESOURCE_EXHAUSTED, and names the nodes, while one has no memory for more changes.
 absl::Status CheckMemoryForWrites(const Snapshot& snapshot);
 

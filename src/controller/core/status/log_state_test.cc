@@ -48,18 +48,37 @@ class LogStateTest : public TwoVersionFixture {
   }
 };
 
-TEST_F(LogStateTest, RolloutWaitsOnlyForOverdueVectorsAboveItsLimit) {
-  SetMissingVectors("v3", 10, 2);
+TEST_F(LogStateTest, RolloutWaitsForMissingVectorsOfAnyAgeAboveItsLimit) {
+  SetMissingVectors("v3", 2, 0);
   v1::RolloutOptions options;
   options.set_max_missing_vectors(3);
   RunRollout(third_, options);
   cluster_.AdvanceTime(1h);
   EXPECT_THAT(cluster_.GetRollout().waiting_for(), HasSubstr("missing vectors of 4 items"));
   EXPECT_OK(CheckNotHeldAgain(cluster_.GetRollout()));
-  EXPECT_EQ(cluster_.GetStatus().next().missing_vector_count(), 20);
-  SetMissingVectors("v3", 10, 1);
+  EXPECT_EQ(cluster_.GetStatus().next().missing_vector_count(), 4);
+  SetMissingVectors("v3", 1, 1);
   EXPECT_THAT(ListProblems(), ElementsAre("vectors_missing"));
   EXPECT_EQ(GetActiveName(), "v3");
+}
+
+TEST_F(LogStateTest, RolloutDoesNotWaitForTheItemsThatTheActiveVersionOmitsToo) {
+  SetMissingVectors("v2", 5, 5);
+  SetMissingVectors("v3", 5, 5);
+  RunRollout(third_);
+  EXPECT_EQ(GetActiveName(), "v3");
+}
+
+TEST_F(LogStateTest, ActivateWaitsForTheReportsOfAnEarlierWrite) {
+  RunRollout(third_, MakeHoldOptions());
+  SetFollowsLog(false);
+  cluster_.AppendLogEntry();
+  RunCommand(MakeActivateCommand("v3"));
+  EXPECT_EQ(GetActiveName(), "v2");
+  SetMissingVectors("v3", 1, 0);
+  SetFollowsLog(true);
+  cluster_.RunUntilStable();
+  EXPECT_THAT(CheckNotHeldAgain(cluster_.GetRollout()), HasError(StatusCode::kAborted, "2 items"));
 }
 
 TEST_F(LogStateTest, RefreshWaitsOnlyForTheVectorsOfTheShardsThatItReplaces) {
