@@ -53,7 +53,8 @@ TEST_F(ClusterSchemaTest, ActivationIsRefusedAfterAChangeThatItCannotHold) {
 TEST_F(ClusterSchemaTest, QueuedWriteIsValidatedAgainAfterAnActivation) {
   v1::WriteRequest request =
       ParseWrite(std::string(kStringPut) + R"(changes { delete { id: "1" } })");
-  ValidatedWrite write = ValidateWrite(request, *writer_->GetState()).value();
+  ValidatedWrite write =
+      ValidateWrite(request, ChangeList::TakeChanges(request), *writer_->GetState()).value();
   ValidatedWrite atomic_write = write;
   atomic_write.is_all_or_nothing = true;
   ASSERT_OK(writer_->AppendCommands(MakeIntegerActivation()));
@@ -102,7 +103,7 @@ TEST_F(ClusterSchemaTest, CheckpointWithoutASchemaGetsOneFromItsTable) {
   v1::WriteRequest request = ParseWrite(std::string(kStringPut) + R"(
     changes { update { id: "a" attributes { key: "price" value { float_value: 9.5 } } } }
     changes { update { id: "b" clear_tag_fields: "color" } })");
-  EXPECT_THAT(ValidateWrite(request, state)->changes, SizeIs(3));
+  EXPECT_EQ(ValidateWrite(request, ChangeList::TakeChanges(request), state)->changes.GetCount(), 3);
 }
 
 TEST(DerivedTagFieldsTest, CompactionKeepsWhatALaterChangeSpares) {

@@ -33,6 +33,31 @@ void ExtendSpans(const internal::ChangeSpan& span, internal::LogEntry& entry) {
   spans.rbegin()->set_change_count(spans.rbegin()->change_count() + 1);
 }
 
+void EntryBuilder::DecideConditions(ValidatedWrite& write) {
+  size_t kept_count = 0;
+  write.changes.RewriteChanges([&](size_t i, v1::Change& change) {
+    if (change.add_vector().has_if_unchanged_since()) {
+      const std::string& id = change.add_vector().id();
+      const uint64_t position =
+          std::max(vector_positions_->FindPosition(id), added_vectors_.FindPosition(id));
+      if (position > change.add_vector().if_unchanged_since()) {
+        v1::ChangeError& error = write.errors.emplace_back();
+        error.set_index(write.indexes[i]);
+        error.set_message(
+            fmt::format("item {} got new vectors at log position {}, after "
+                        "if_unchanged_since; encode its current content",
+                        QuoteText(id), position));
+        return false;
+      }
+      change.mutable_add_vector()->clear_if_unchanged_since();
+    }
+    added_vectors_.RecordChange(position_, change);
+    write.indexes[kept_count++] = write.indexes[i];
+    return true;
+  });
+  write.indexes.resize(kept_count);
+}
+
 void EntryBuilder::AddAppend(PendingAppend& append) {
   if (append.commands) entry_.mutable_commands()->MergeFrom(*append.commands);
   internal::ChangeSpan span;
@@ -46,26 +71,10 @@ void EntryBuilder::AddAppend(PendingAppend& append) {
   // In the request, of the first change of `message`.
   uint32_t message_index = 0;
   ValidatedWrite& write = append.write;
-  for (size_t i = 0; i < write.changes.size(); ++i) {
-    v1::Change& change = write.changes[i];
-    if (change.add_vector().has_if_unchanged_since()) {
-      const std::string& id = change.add_vector().id();
-      const uint64_t position =
-          std::max(vector_positions_->FindPosition(id), added_vectors_.FindPosition(id));
-      if (position > change.add_vector().if_unchanged_since()) {
-        v1::ChangeError& error = write.errors.emplace_back();
-        error.set_index(write.indexes[i]);
-        error.set_message(
-            fmt::format("item {} got new vectors at log position {}, after "
-                        "if_unchanged_since; encode its current content",
-                        QuoteText(id), position));
-        continue;
-      }
-      change.mutable_add_vector()->clear_if_unchanged_since();
-    }
-    if (vector_positions_ != nullptr) added_vectors_.RecordChange(position_, change);
-    *entry_.add_changes() = std::move(change);
-    for (; message != append.messages.end() && message_index <= write.indexes[i]; ++message) {
+  if (vector_positions_ != nullptr) DecideConditions(write);
+  changes_.AddChanges(std::move(write.changes));
+  for (const uint32_t index : write.indexes) {
+    for (; message != append.messages.end() && message_index <= index; ++message) {
       span.set_message_sequence(message->sequence());
       message_index += message->change_count();
     }
@@ -75,11 +84,11 @@ void EntryBuilder::AddAppend(PendingAppend& append) {
   if (append.record) RecordErrors(write.errors, *entry_.add_producers() = *append.record);
 }
 
-internal::LogEntry EntryBuilder::FinishEntry(uint64_t term, int64_t time_ms,
-                                             const std::string& cluster_id) {
+UnencodedEntry EntryBuilder::FinishEntry(uint64_t term, int64_t time_ms,
+                                         const std::string& cluster_id) {
   LinkEntry(fold_, term, time_ms, entry_);
   if (position_ == 1) entry_.set_cluster_id(cluster_id);
-  return std::move(entry_);
+  return {std::move(entry_), std::move(changes_)};
 }
 
 }  // namespace lockstep::change_log

@@ -33,6 +33,12 @@ void LinkEntry(const LogFold& fold, uint64_t term, int64_t time_ms, internal::Lo
 // Adds one change to the spans of `entry`. The count of `span` is ignored.
 void ExtendSpans(const internal::ChangeSpan& span, internal::LogEntry& entry);
 
+struct UnencodedEntry {
+  // Every field except `changes`.
+  internal::LogEntry header;
+  ChangeList changes;
+};
+
 // Combines appends into the entry that follows `fold`, and decides their conditions, so that the
 // entry has none. No I/O, and not thread-safe.
 class EntryBuilder {
@@ -45,16 +51,20 @@ class EntryBuilder {
   void AddAppend(PendingAppend& append);
   // True if the appends have no command, no producer and no valid change.
   bool IsEmpty() const {
-    return !entry_.has_commands() && entry_.changes().empty() && entry_.producers().empty();
+    return !entry_.has_commands() && changes_.IsEmpty() && entry_.producers().empty();
   }
   // `cluster_id` is used by the first entry.
-  internal::LogEntry FinishEntry(uint64_t term, int64_t time_ms, const std::string& cluster_id);
+  UnencodedEntry FinishEntry(uint64_t term, int64_t time_ms, const std::string& cluster_id);
 
  private:
+  // Removes the conditions of `write`, and the changes whose conditions do not hold.
+  void DecideConditions(ValidatedWrite& write);
+
   const LogFold& fold_;
   const VectorPositions* const vector_positions_;
   const uint64_t position_ = GetNextPosition(fold_.GetHistory());
   internal::LogEntry entry_;
+  ChangeList changes_;
   VectorPositions added_vectors_{position_ - 1};
 };
 

@@ -15,6 +15,7 @@
 #include "change_log/writer/write_assembler.h"
 #include "change_log/writer/write_record.h"
 #include "common/backoff.h"
+#include "common/memory_headroom.h"
 #include "common/metrics.h"
 
 namespace lockstep::change_log {
@@ -41,14 +42,12 @@ bool IsFinal(const absl::Status& health) {
   return absl::IsAborted(health) || absl::IsDataLoss(health);
 }
 
-std::optional<uint64_t> FindOldestCondition(const ValidatedWrite& write) {
-  std::optional<uint64_t> oldest;
-  for (const v1::Change& change : write.changes) {
-    if (!change.add_vector().has_if_unchanged_since()) continue;
-    const uint64_t position = change.add_vector().if_unchanged_since();
-    oldest = std::min(oldest.value_or(position), position);
-  }
-  return oldest;
+// The leader copies a write into its entry, and that for the store and for the followers.
+absl::Status CheckLeaderHeadroom(const ChangeList& changes) {
+  if (changes.GetSizeBytes() <= kMaxUncountedEntryBytes) return absl::OkStatus();
+  return AddContext(
+      CheckMemoryHeadroom(kEntryCopyCount * changes.GetSizeBytes()),
+      "the leader cannot hold the write; split it, or give the controller more memory");
 }
 
 bool ChangesSchema(const std::shared_ptr<PendingAppend>& append) {
@@ -102,8 +101,12 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
 
   absl::StatusOr<internal::LogPoint> AppendChanges(std::vector<v1::Change> changes,
                                                    internal::LogCommands commands) override {
-    ValidatedWrite write = {.changes = std::move(changes)};
-    for (const v1::Change& change : write.changes) write.size_bytes += change.ByteSizeLong();
+    ValidatedWrite write;
+    for (const v1::Change& change : changes) {
+      write.indexes.push_back(write.changes.GetCount());
+      write.changes.AddChange(change);
+    }
+    write.size_bytes = write.changes.GetSizeBytes();
     return Append(std::make_shared<PendingAppend>(std::move(commands), std::move(write)));
   }
 
@@ -133,19 +136,23 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
   absl::StatusOr<v1::WriteResponse> AppendWrite(v1::WriteRequest request) override {
     const std::string producer_id = request.producer_id();
     v1::WriteResponse response;
+    ChangeList changes = ChangeList::TakeChanges(request);
     if (request.has_part() && !request.part().is_last()) {
+      LOCKSTEP_RETURN_IF_ERROR(AddContext(CheckMemoryHeadroom(changes.GetSizeBytes()),
+                                          "the leader cannot hold a further part of the write"));
       const absl::MutexLock lock(&mutex_);
       if (IsFinal(health_)) return MakeAppendError();
       LOCKSTEP_RETURN_IF_ERROR(
-          assembler_.AddPart(std::move(request), scheduler_.GetTime()).status());
+          assembler_.AddPart(request, std::move(changes), scheduler_.GetTime()).status());
       response.set_last_sequence(fold_.GetProducers().GetLastSequence(producer_id));
       return response;
     }
-    LOCKSTEP_RETURN_IF_ERROR(ValidateProducer(request));
+    LOCKSTEP_RETURN_IF_ERROR(ValidateProducer(request, changes));
     LOCKSTEP_RETURN_IF_ERROR(AcquireProducer(producer_id));
     const absl::Cleanup release_producer = [&] { ReleaseProducer(producer_id); };
-    LOCKSTEP_RETURN_IF_ERROR(request.has_part() ? ApplyLastPart(std::move(request), response)
-                                                : ApplyWrite(request, response));
+    LOCKSTEP_RETURN_IF_ERROR(request.has_part()
+                                 ? ApplyLastPart(request, std::move(changes), response)
+                                 : ApplyWrite(request, std::move(changes), response));
     const absl::MutexLock lock(&mutex_);
     response.set_last_sequence(fold_.GetProducers().GetLastSequence(producer_id));
     return response;
@@ -188,28 +195,30 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
     if (active_producers_.erase(producer_id) > 0) changed_->NotifyAll();
   }
 
-  absl::Status ApplyLastPart(v1::WriteRequest part, v1::WriteResponse& response) {
+  absl::Status ApplyLastPart(v1::WriteRequest& part, ChangeList part_changes,
+                             v1::WriteResponse& response) {
     absl::ReleasableMutexLock lock(&mutex_);
     const auto* record = fold_.GetProducers().FindRecord(part.producer_id(), part.sequence());
     const bool is_repeated = record != nullptr && record->write_id() != 0 &&
                              record->write_id() == part.part().write_id();
-    auto request = assembler_.AddPart(std::move(part), scheduler_.GetTime());
+    auto changes = assembler_.AddPart(part, std::move(part_changes), scheduler_.GetTime());
     // The first copy of this part has consumed the others.
-    if (absl::IsAborted(request.status()) && is_repeated) {
+    if (absl::IsAborted(changes.status()) && is_repeated) {
       RepeatResponse(*record, response);
       return absl::OkStatus();
     }
     lock.Release();
-    LOCKSTEP_RETURN_IF_ERROR(request.status());
-    LOCKSTEP_RETURN_IF_ERROR(ValidateProducer(**request));
-    return ApplyWrite(**request, response);
+    LOCKSTEP_RETURN_IF_ERROR(changes.status());
+    LOCKSTEP_RETURN_IF_ERROR(ValidateProducer(part, **changes));
+    return ApplyWrite(part, **std::move(changes), response);
   }
 
   // Sets all fields of `response` but `last_sequence`.
-  absl::Status ApplyWrite(v1::WriteRequest& request, v1::WriteResponse& response) {
-    LOCKSTEP_RETURN_IF_ERROR(ValidateMessages(request));
+  absl::Status ApplyWrite(v1::WriteRequest& request, ChangeList changes,
+                          v1::WriteResponse& response) {
+    LOCKSTEP_RETURN_IF_ERROR(ValidateMessages(request, changes));
     const auto append = std::make_shared<PendingAppend>();
-    if (!request.producer_id().empty()) append->record = StartWriteRecord(request);
+    if (!request.producer_id().empty()) append->record = StartWriteRecord(request, changes);
     absl::ReleasableMutexLock lock(&mutex_);
     const ProducerTable& producers = fold_.GetProducers();
     LOCKSTEP_ASSIGN_OR_RETURN(
@@ -224,7 +233,8 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
     const std::shared_ptr<const ClusterMemory> memory = memory_;
     lock.Release();
 
-    absl::StatusOr<ValidatedWrite> write = ValidateWrite(request, *state, memory->tag_limit_ids);
+    absl::StatusOr<ValidatedWrite> write =
+        ValidateWrite(request, std::move(changes), *state, memory->tag_limit_ids);
     if (request.return_schema()) {
       LOCKSTEP_RETURN_IF_ERROR(write.status());
       *response.mutable_schema() = DescribeSchema(*state);
@@ -237,12 +247,16 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
       return absl::OkStatus();
     }
     LOCKSTEP_ASSIGN_OR_RETURN(append->write, std::move(write));
-    if (!append->write.changes.empty()) LOCKSTEP_RETURN_IF_ERROR(refusal);
-    if (const std::optional<uint64_t> position = FindOldestCondition(append->write)) {
+    if (!append->write.changes.IsEmpty()) LOCKSTEP_RETURN_IF_ERROR(refusal);
+    LOCKSTEP_RETURN_IF_ERROR(CheckLeaderHeadroom(append->write.changes));
+    if (const std::optional<uint64_t> position = append->write.oldest_condition) {
       LOCKSTEP_RETURN_IF_ERROR(LoadVectorPositions(*position));
     }
     append->messages.Swap(request.mutable_messages());
-    append->costs = EstimateCosts(append->write.changes, *memory);
+    CostEstimator estimator(*memory);
+    append->write.changes.ForEachChange(
+        [&](const v1::Change& change) { estimator.AddChange(change); });
+    append->costs = estimator.ListCosts();
     LOCKSTEP_ASSIGN_OR_RETURN(const internal::LogPoint point, Append(append));
     response.set_log_position(point.position());
     response.mutable_errors()->Add(append->write.errors.begin(), append->write.errors.end());
@@ -331,10 +345,12 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
   void RunCommits(const std::stop_token& stop_token) {
     while (!stop_token.stop_requested() && !IsFinal(GetHealth())) {
       std::vector<AppendPointer> group;
-      std::optional<internal::LogEntry> message = TakeGroup(group, stop_token);
+      std::optional<UnencodedEntry> entry = TakeGroup(group, stop_token);
       const TimePoint start_time = scheduler_.GetTime();
-      if (message) {
-        if (!CommitEntry(EncodeEntry(*std::move(message)), stop_token)) return;
+      if (entry) {
+        if (!CommitEntry(std::move(entry->changes).EncodeEntry(std::move(entry->header)),
+                         stop_token))
+          return;
       } else if (group.empty() && !stop_token.stop_requested()) {
         SetHealth(CheckIdleLog());
         continue;
@@ -373,8 +389,8 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
   }
 
   // Waits for appends, moves some to `group`, and returns their entry if they need one.
-  std::optional<internal::LogEntry> TakeGroup(std::vector<AppendPointer>& group,
-                                              const std::stop_token& stop_token) {
+  std::optional<UnencodedEntry> TakeGroup(std::vector<AppendPointer>& group,
+                                          const std::stop_token& stop_token) {
     const absl::MutexLock lock(&mutex_);
     changed_->WaitUntil(
         mutex_, scheduler_.GetTime() + kIdleCheckInterval, stop_token,

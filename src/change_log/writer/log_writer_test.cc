@@ -271,7 +271,9 @@ TEST_F(LogWriterTest, WriteWaitsForAReportOrIsRefusedForItsSize) {
   EXPECT_OK(writer_->AppendCommands(MakeTakedown(1)));
 
   NodeMemory& node = memory.nodes.at("node-1");
-  node.free_bytes = EstimateCosts({&request.changes(0), 1}, memory).at(0).size_bytes;
+  CostEstimator estimator(memory);
+  estimator.AddChange(request.changes(0));
+  node.free_bytes = estimator.ListCosts().at(0).size_bytes;
   writer_->SetClusterMemory(memory);
   node.log_position = writer_->AppendWrite(request).value().log_position();
   std::jthread producer([&] {

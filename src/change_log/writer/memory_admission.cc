@@ -19,10 +19,6 @@ constexpr uint64_t kEmptyBlockBytes = 128;
 constexpr uint64_t kSnapshotBytes = 2048;
 // A column is indexed again once this many rows of its mean block have changed.
 constexpr uint64_t kChangedRowsPerBlock = 4;
-// A follower holds this many copies of an entry while it receives, saves and forwards it.
-constexpr uint64_t kEntryCopyCount = 4;
-// The copies of an entry up to this size are part of a process's fixed memory.
-constexpr uint64_t kMaxUncountedEntryBytes = 16 << 20;
 
 uint64_t CountValueBytes(const v1::AttributeValue& value) {
   return index::kNumberBytes + value.string_value().size();
@@ -198,13 +194,6 @@ std::vector<NodeCost> CostEstimator::ListCosts() const {
   }
   AddEntryCosts(costs);
   return costs;
-}
-
-std::vector<NodeCost> EstimateCosts(std::span<const v1::Change> changes,
-                                    const ClusterMemory& memory) {
-  CostEstimator estimator(memory);
-  for (const v1::Change& change : changes) estimator.AddChange(change);
-  return estimator.ListCosts();
 }
 
 void MemoryLedger::SettleCosts(const ClusterMemory& memory) {

@@ -15,6 +15,11 @@
 
 namespace lockstep::change_log {
 
+// A process holds this many copies of an entry while it receives, saves and forwards it.
+inline constexpr uint64_t kEntryCopyCount = 4;
+// The copies of an entry up to this size are part of a process's fixed memory.
+inline constexpr uint64_t kMaxUncountedEntryBytes = 16 << 20;
+
 // An upper bound on the memory that a node needs for one written vector.
 uint64_t EstimateRowBytes(uint32_t dimension, v1::IdType id_type);
 
@@ -96,9 +101,6 @@ class CostEstimator {
   bool reads_tags_ = false;
   bool has_vectors_ = false;
 };
-
-std::vector<NodeCost> EstimateCosts(std::span<const v1::Change> changes,
-                                    const ClusterMemory& memory);
 
 // The costs of the admitted writes that the nodes' reports do not include yet. Not thread-safe.
 class MemoryLedger {

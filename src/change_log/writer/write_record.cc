@@ -38,10 +38,10 @@ void SortUnorderedLists(v1::Change& change) {
 }
 
 // Is never 0.
-uint64_t ComputeChangesDigest(google::protobuf::RepeatedPtrField<v1::Change>& changes) {
+uint64_t ComputeChangesDigest(const ChangeList& changes) {
   Digester digester;
   std::string bytes;
-  for (v1::Change& change : changes) {
+  changes.ForEachChange([&](v1::Change& change) {
     SortUnorderedLists(change);
     const auto size_bytes = static_cast<uint32_t>(change.ByteSizeLong());
     bytes.resize(sizeof(size_bytes) + size_bytes);
@@ -54,13 +54,13 @@ uint64_t ComputeChangesDigest(google::protobuf::RepeatedPtrField<v1::Change>& ch
       change.SerializeWithCachedSizes(&stream);
     }
     digester.AddBytes(bytes);
-  }
+  });
   return std::stoull(digester.FinishDigest().substr(0, 2 * sizeof(uint64_t)), nullptr, 16) | 1;
 }
 
 }  // namespace
 
-absl::Status ValidateMessages(const v1::WriteRequest& request) {
+absl::Status ValidateMessages(const v1::WriteRequest& request, const ChangeList& changes) {
   if (request.messages().empty()) return absl::OkStatus();
   uint64_t change_count = 0;
   for (const v1::WriteMessage& message : request.messages()) {
@@ -71,16 +71,17 @@ absl::Status ValidateMessages(const v1::WriteRequest& request) {
     }
     change_count += message.change_count();
   }
-  if (change_count == static_cast<uint64_t>(request.changes_size())) return absl::OkStatus();
+  if (change_count == changes.GetCount()) return absl::OkStatus();
   return absl::InvalidArgumentError(fmt::format("messages has {} changes, and the request has {}",
-                                                change_count, request.changes_size()));
+                                                change_count, changes.GetCount()));
 }
 
-internal::ProducerSequence StartWriteRecord(v1::WriteRequest& request) {
+internal::ProducerSequence StartWriteRecord(const v1::WriteRequest& request,
+                                            const ChangeList& changes) {
   internal::ProducerSequence record;
   record.set_producer_id(request.producer_id());
   record.set_sequence(request.sequence());
-  record.set_digest(ComputeChangesDigest(*request.mutable_changes()));
+  record.set_digest(ComputeChangesDigest(changes));
   record.set_write_id(request.part().write_id());
   record.set_state(request.producer_state());
   return record;

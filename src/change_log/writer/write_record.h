@@ -6,16 +6,18 @@
 #include <span>
 
 #include "change_log/producer_table.h"
+#include "change_log/writer/change_list.h"
 #include "common/status.h"
 
 namespace lockstep::change_log {
 
 // Checks the `messages` of a whole request.
-absl::Status ValidateMessages(const v1::WriteRequest& request);
+absl::Status ValidateMessages(const v1::WriteRequest& request, const ChangeList& changes);
 
-// Returns the record of a whole request with a producer, without its outcome. Sorts the lists of
-// each change whose order has no meaning, so that the digest does not depend on it.
-internal::ProducerSequence StartWriteRecord(v1::WriteRequest& request);
+// Returns the record of a whole request with a producer, without its outcome. The digest does not
+// depend on the order of a change's lists where that has no meaning.
+internal::ProducerSequence StartWriteRecord(const v1::WriteRequest& request,
+                                            const ChangeList& changes);
 // `errors` are ascending by index.
 void RecordErrors(std::span<const v1::ChangeError> errors, internal::ProducerSequence& record);
 

@@ -23,18 +23,22 @@ absl::Status ValidateChanges(ValidatedWrite& write, const internal::LogState& st
   }
   write.version_position = state.schema().version_position();
   ChangeValidator validator(state, tag_limit_ids);
-  for (const v1::Change& change : write.changes) validator.RecordTagFields(change);
+  write.changes.ForEachChange([&](const v1::Change& change) { validator.RecordTagFields(change); });
   size_t valid_count = 0;
-  for (size_t i = 0; i < write.changes.size(); ++i) {
-    if (std::optional<v1::ChangeError> error = validator.ValidateChange(write.changes[i])) {
+  write.changes.RewriteChanges([&](size_t i, v1::Change& change) {
+    if (std::optional<v1::ChangeError> error = validator.ValidateChange(change)) {
       error->set_index(write.indexes[i]);
       write.errors.push_back(*std::move(error));
-      continue;
+      return false;
     }
-    write.changes[valid_count].Swap(&write.changes[i]);
+    change.DiscardUnknownFields();
+    if (change.add_vector().has_if_unchanged_since()) {
+      const uint64_t position = change.add_vector().if_unchanged_since();
+      write.oldest_condition = std::min(write.oldest_condition.value_or(position), position);
+    }
     write.indexes[valid_count++] = write.indexes[i];
-  }
-  write.changes.resize(valid_count);
+    return true;
+  });
   write.indexes.resize(valid_count);
   LOCKSTEP_RETURN_IF_ERROR(validator.CheckProbes(write.probes));
   if (!write.is_all_or_nothing || write.errors.empty()) return absl::OkStatus();
@@ -44,12 +48,12 @@ absl::Status ValidateChanges(ValidatedWrite& write, const internal::LogState& st
 
 }  // namespace
 
-absl::Status ValidateProducer(const v1::WriteRequest& request) {
+absl::Status ValidateProducer(const v1::WriteRequest& request, const ChangeList& changes) {
   if (request.producer_id().empty()) {
     if (request.has_if_last_sequence()) return MakeError("if_last_sequence needs a producer_id");
     return request.sequence() == 0 ? absl::OkStatus() : MakeError("sequence needs a producer_id");
   }
-  if (request.sequence() == 0 && !request.changes().empty()) {
+  if (request.sequence() == 0 && !changes.IsEmpty()) {
     return MakeError("producer_id needs a sequence, which starts at 1");
   }
   return version::ValidateText("producer_id", request.producer_id(), kMaxProducerIdBytes);
@@ -59,20 +63,16 @@ v1::CatalogSchema DescribeSchema(const internal::LogState& state) {
   return ChangeValidator(state).DescribeSchema();
 }
 
-absl::StatusOr<ValidatedWrite> ValidateWrite(v1::WriteRequest& request,
+absl::StatusOr<ValidatedWrite> ValidateWrite(const v1::WriteRequest& request, ChangeList changes,
                                              const internal::LogState& state,
                                              std::span<const uint64_t> tag_limit_ids) {
-  ValidatedWrite write = {.probes = request.probes(),
+  ValidatedWrite write = {.changes = std::move(changes),
+                          .probes = request.probes(),
                           .is_all_or_nothing = request.all_or_nothing()};
-  write.changes.reserve(request.changes_size());
-  for (v1::Change& change : *request.mutable_changes()) write.changes.push_back(std::move(change));
-  write.indexes.resize(write.changes.size());
+  write.indexes.resize(write.changes.GetCount());
   std::iota(write.indexes.begin(), write.indexes.end(), 0);
   LOCKSTEP_RETURN_IF_ERROR(ValidateChanges(write, state, tag_limit_ids));
-  for (v1::Change& change : write.changes) {
-    change.DiscardUnknownFields();
-    write.size_bytes += change.ByteSizeLong();
-  }
+  write.size_bytes = write.changes.GetSizeBytes();
   return write;
 }
 

@@ -1,0 +1,84 @@
+"""Writes at the limits of size and of memory."""
+
+import re
+from pathlib import Path
+
+import numpy as np
+from harness import wait_until
+from harness.item_model import make_item_model, make_put, make_update
+from harness.known_issues import check_guarantee, mark_known_issue
+from harness.recovery import replace_flags, wait_for_live_nodes
+from harness.store import count_segment_bytes
+
+MAX_TAG_COUNT = 10_000
+
+
+def read_peak_bytes(process):
+    status = Path(f"/proc/{process.pid}/status").read_text()
+    return int(re.findall(r"VmHWM:\s+(\d+) kB", status)[0]) << 10
+
+
+def list_errors(cluster, *changes):
+    response = cluster.routers[0].request_http("POST", "/v1/write", json={"changes": changes})
+    assert response.ok, response.text
+    return [(error["index"], error["message"]) for error in response.json()["errors"]]
+
+
+def test_tags_are_limited_per_change_and_per_item(store, start_cluster):
+    make_item_model(has_string_ids=True).build_export(store, "v1")
+    cluster = start_cluster(nodes=1, replicas=1)
+    cluster.run_command("rollout", "v1")
+    tags = [f"viewer={index}" for index in range(MAX_TAG_COUNT + 1)]
+    [(index, message)] = list_errors(
+        cluster, make_update("SKU-1", add_tags=tags[1:]), make_update("SKU-2", remove_tags=tags)
+    )
+    assert index == 1 and "remove_tags has 10001 elements" in message
+    # The leader learns from the node's report that the item has reached the limit.
+    [(_, message)] = wait_until(lambda: list_errors(cluster, make_update("SKU-1", add_tags=["a"])))
+    assert "the limit is 10000" in message
+    assert not list_errors(cluster, make_update("SKU-1", clear_tags=True))
+    wait_until(lambda: not list_errors(cluster, make_update("SKU-1", add_tags=["a"])))
+
+
+def test_no_process_holds_a_large_write_parsed(store, start_cluster, tmp_path):
+    row_count = 1_000_000
+    model = make_item_model()
+    model.build_export(store, "v1")
+    cluster = start_cluster(nodes=1, replicas=1)
+    cluster.run_command("rollout", "v1")
+    processes = [cluster.get_leader(), *cluster.nodes, *cluster.routers]
+    idle_bytes = list(map(read_peak_bytes, processes))
+    # The items of the version come last.
+    np.save(tmp_path / "ids.npy", np.arange(row_count, dtype=np.uint64)[::-1])
+    np.save(tmp_path / "prices.npy", np.full(row_count, 2.5, np.float32))
+    arguments = ["--ids", tmp_path / "ids.npy", "--attribute", f"price={tmp_path / 'prices.npy'}"]
+    cluster.run_command("write", *arguments, "--timeout=5m")
+    model.apply_changes([make_update(item_id, price=2.5) for item_id in model.items])
+    model.write_changes(cluster, make_update(1, price=3.5))
+    model.check_cluster(cluster, "v1")
+    # AddressSanitizer keeps freed memory in quarantine.
+    if "asan" in cluster.nodes[0].argv[0]:
+        return
+    for process, size_bytes in zip(processes, idle_bytes, strict=True):
+        # A row has about 30 bytes in the entry, and over 700 once it is parsed.
+        assert read_peak_bytes(process) - size_bytes < 400 * row_count, process
+
+
+@mark_known_issue("the leader admits writes without the memory of a node that has no lease")
+def test_node_that_returns_without_a_restart_stays_within_its_limit(store, start_cluster):
+    model = make_item_model()
+    model.build_export(store, "v1")
+    cluster = start_cluster(nodes=3)
+    node = cluster.nodes[0]
+    limit_bytes = 3 * count_segment_bytes(store, "v1")
+    node.argv = replace_flags(node.argv, {"index-memory-limit": limit_bytes})
+    node.restart()
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    node.pause()
+    wait_for_live_nodes(cluster, 2)
+    model.write_changes(cluster, *(make_put(row, 10**6 + row) for row in range(10_000)))
+    node.resume()
+    wait_until(lambda: node.get_metric("lockstep_node_log_position") >= model.log_position)
+    wait_until(lambda: node.get_metric("lockstep_node_live_bytes") > 0)
+    peak_bytes = node.get_metric("lockstep_node_peak_index_bytes")
+    check_guarantee(peak_bytes <= limit_bytes, f"{peak_bytes} bytes exceed {limit_bytes}")
