@@ -6,7 +6,7 @@
 **Cause.** `CommandLog` cleared an alias's refusals at any accepted command, and `rollback --from X` succeeds without
 effect if X is not active.
 
-**Fix.** A command clears only the refusals of the same command, and a rollout clears all of its alias. Each refusal has
+**Fix.** A rollback clears only refused rollbacks; a rollout or an activation clears all of its alias. Each refusal has
 its alias.
 
 **Test.** `test_failures_of_rollouts_and_the_store` now runs that rollback before it reads the status, the page and the alert.

@@ -99,6 +99,8 @@ absl::Status AdminService::GetStatus(const rpc::BlockingCall&, const v1::GetStat
 absl::Status AdminService::StartRollout(const rpc::BlockingCall& call,
                                         const v1::StartRolloutRequest& request,
                                         v1::CommandResponse& response) {
+  if (absl::Status status = LogValidationStart({request}); !status.ok())
+    return RecordOutcome("rollout", request.version(), status, cluster::GetAliasName(request));
   mutex_.Lock();
   const auto entry = validations_.insert(validations_.end(), {request});
   mutex_.Unlock();
@@ -398,6 +400,19 @@ absl::Status AdminService::WaitForAbort() {
                               : absl::UnavailableError("a router has not confirmed the abort");
 }
 
+absl::Status AdminService::LogValidationStart(const Validation& validation) {
+  LOCKSTEP_RETURN_IF_ERROR(leader_.WaitForWriter().status());
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader_.GetState());
+  if (!NeedsStartRecord(*state->snapshot.table, validation)) return absl::OkStatus();
+  v1::CommandHeader header;
+  header.set_request_id(fmt::format("validation-{:016x}", leader_.GetScheduler().DrawRandomBits()));
+  const auto command = [&](TableUpdate& update) {
+    RecordValidationStart(update, validation);
+    return MakeResponse(0);
+  };
+  return leader_.RunCommand(header, command).status();
+}
+
 absl::Status AdminService::AdmitRollout(const rpc::BlockingCall& call,
                                         const v1::StartRolloutRequest& request,
                                         v1::CommandResponse& response) {
@@ -426,7 +441,11 @@ absl::Status AdminService::AdmitRollout(const rpc::BlockingCall& call,
   const auto command = [&](TableUpdate& update) -> absl::StatusOr<v1::CommandResponse> {
     // Another leader would not have protected the version from garbage collection.
     LOCKSTEP_RETURN_IF_ERROR(leader_.CheckTerm(state->term));
-    LOCKSTEP_RETURN_IF_ERROR(change_log::CheckVersionFits(update.log.schema(), candidate.version));
+    if (const auto id = AbortIfWithdrawn(update, {request})) return MakeResponse(*id);
+    if (!IsBaseOfActive({update.table, candidate.version.alias()},
+                        candidate.version.manifest().digest()))
+      LOCKSTEP_RETURN_IF_ERROR(
+          change_log::CheckVersionFits(update.log.schema(), candidate.version));
     return controller::StartRollout(update, candidate, request.options());
   };
   // A rejected version must not define its space.

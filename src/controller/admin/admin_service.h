@@ -127,6 +127,7 @@ class AdminService final {
                            v1::CommandResponse& response);
   // Waits until every router with a lease has dropped the last aborted version or deleted alias.
   absl::Status WaitForAbort();
+  absl::Status LogValidationStart(const Validation& validation);
   absl::Status AdmitRollout(const rpc::BlockingCall& call, const v1::StartRolloutRequest& request,
                             v1::CommandResponse& response);
   absl::StatusOr<ValidatedVersion> ReadCandidate(const v1::StartRolloutRequest& request);

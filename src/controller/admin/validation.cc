@@ -6,7 +6,9 @@
 #include "change_log/schema/version_fit.h"
 #include "cluster/table.h"
 #include "common/parallel.h"
+#include "controller/admin/base_versions.h"
 #include "controller/admin/log_checks.h"
+#include "controller/core/rollouts/lineage.h"
 #include "controller/core/rollouts/versions.h"
 #include "controller/leader/leader_log.h"
 #include "validation/content_gate.h"
@@ -157,6 +159,15 @@ absl::StatusOr<ValidatedVersion> ValidateVersion(store::Store& store, change_log
   absl::StatusOr<version::StoredManifest> stored = version::ReadManifest(store, name);
   LOCKSTEP_RETURN_IF_ERROR(MapStoreError(stored.status()));
   const internal::Manifest& manifest = stored->manifest;
+  internal::VersionEntry entry = MakeVersionEntry(manifest, stored->blob);
+  entry.set_alias(alias.GetName());
+  // Its rollout changes nothing, and must succeed even if the log no longer reaches back to it.
+  if (IsBaseOfActive(alias, stored->blob.digest())) {
+    Candidate candidate{.version = std::move(entry),
+                        .content_check = absl::AbortedError("busy: it has not been validated"),
+                        .checked_epoch = table.epoch()};
+    return ValidatedVersion{std::move(candidate), *std::move(stored)};
+  }
   // A rebuild has the items of its source, so the log accepts both or neither.
   const auto source = version::ResolveRebuildSource(store, *stored);
   LOCKSTEP_RETURN_IF_ERROR(GetTransientError(source.status()));
@@ -164,9 +175,8 @@ absl::StatusOr<ValidatedVersion> ValidateVersion(store::Store& store, change_log
   const std::string source_digest = source.ok() ? source->manifest_digest() : stored->blob.digest();
   internal::LogCommands commands;
   LOCKSTEP_RETURN_IF_ERROR(AdmitVersion(manifest, source_digest, *writer.GetState(), commands));
-  internal::VersionEntry entry = MakeVersionEntry(manifest, stored->blob);
-  entry.set_alias(alias.GetName());
   LOCKSTEP_RETURN_IF_ERROR(CheckChangesFit(writer, entry));
+  LOCKSTEP_RETURN_IF_ERROR(MapStoreError(ReadEarlierBases(store, alias, entry)));
   const validation::LogReplayer replay_log =
       std::bind_front(&change_log::LogWriter::ReplayChanges, &writer);
   absl::Status content_check = VerifyChangedSegments(store, alias, manifest);

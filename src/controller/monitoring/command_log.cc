@@ -69,7 +69,7 @@ void CommandLog::RecordOutcome(const std::string& command, const std::string& ve
   if (status.ok()) {
     std::erase_if(refusals_, [&](const v1::RefusedRollout& refusal) {
       // A pipeline rolls back after a refused rollout, which leaves the refusal's cause in place.
-      if (command != "rollout")
+      if (command == "rollback")
         return refusal.command() == command && refusal.alias() == alias.GetName();
       return refusal.alias() == alias.GetName() ||
              !cluster::Alias(alias.GetTable(), refusal.alias()).HasVersions();

@@ -20,8 +20,8 @@ class CommandLog {
   // Returns a handler that also records its calls, unless `method` only reads.
   static rpc::BlockingHandler WrapHandler(const std::string& method, rpc::BlockingHandler handler);
 
-  // `command` is as in RefusedRollout. A success clears its alias's refusals of that command. A
-  // rollout clears all of them, and those of the aliases that do not exist.
+  // `command` is as in RefusedRollout. A rollback clears the refused rollbacks of its alias.
+  // Another success clears all of its refusals, and those of the aliases that do not exist.
   void RecordOutcome(const std::string& command, const std::string& version,
                      const cluster::Alias& alias, const absl::Status& status);
   void AddRefusedRollouts(v1::ClusterStatus& status) const;

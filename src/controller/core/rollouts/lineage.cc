@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "cluster/table.h"
 
@@ -11,8 +12,7 @@ namespace {
 using internal::ActivatedVersion;
 using Records = google::protobuf::RepeatedPtrField<ActivatedVersion>;
 
-// More than a day of hourly refreshes, and than a week of daily builds.
-constexpr int kMaxRefreshCount = 32;
+// More than a week of daily builds.
 constexpr int kMaxBuildCount = 8;
 
 internal::VersionReference MakeReference(const internal::VersionEntry& version) {
@@ -95,9 +95,37 @@ ActivatedVersion& MoveRecordToEnd(Records& records, const internal::VersionEntry
   return added;
 }
 
+// A refresh activates the shards of its bases too, also of those whose rollout was skipped.
+void AddInactiveBases(Records& records, const internal::VersionEntry& version,
+                      const internal::VersionEntry& replaced) {
+  if (version.base_manifest_digest().empty()) return;
+  std::vector<internal::VersionReference> bases(1);
+  bases[0].set_name(version.base_name());
+  bases[0].set_manifest_digest(version.base_manifest_digest());
+  bases.insert(bases.end(), version.earlier_bases().begin(), version.earlier_bases().end());
+  auto base = std::ranges::find_if(bases, [&](const internal::VersionReference& reference) {
+    return FindRecord(records, reference.manifest_digest()) != nullptr;
+  });
+  // Without a known ancestor, the oldest base counts as the build.
+  const std::vector<const ActivatedVersion*> lineage = ListLineage(records, version);
+  std::string ancestor_digest = base != bases.end() ? base->manifest_digest()
+                                : !lineage.empty()  ? GetDigest(*lineage.back())
+                                : replaced.build_id() == version.build_id()
+                                    ? replaced.manifest().digest()
+                                    : "";
+  while (base != bases.begin()) {
+    ActivatedVersion& record = *records.Add();
+    *record.mutable_version() = *--base;
+    record.set_build_id(version.build_id());
+    record.set_base_manifest_digest(std::exchange(ancestor_digest, base->manifest_digest()));
+    *record.mutable_replaced() = MakeReference(replaced);
+    record.set_is_only_base(true);
+  }
+}
+
 // The full build of `active` keeps its record however many refreshes follow it.
 void DropOldestRecords(Records& records, const internal::VersionEntry& active) {
-  while (std::ranges::count_if(records, IsRefresh) > kMaxRefreshCount)
+  while (std::ranges::count_if(records, IsRefresh) > kMaxRefreshRecordCount)
     records.erase(std::ranges::find_if(records, IsRefresh));
   const auto is_other_build = [&](const ActivatedVersion& record) {
     return !IsRefresh(record) && !IsDerivedFrom(records, active, GetDigest(record));
@@ -118,17 +146,10 @@ void RecordActivatedVersion(const cluster::Alias& alias, const internal::Version
     if (alias.GetRollbackTarget().has_version())
       *record.mutable_replaced() = MakeReference(alias.GetRollbackTarget().version());
   }
-  // A refresh of a build that has not been active activates that build too.
-  if (!version.base_manifest_digest().empty() && !is_rollback && alias.HasActive() &&
-      active.build_id() != version.build_id() && ListLineage(records, version).empty()) {
-    ActivatedVersion& base = *records.Add();
-    base.mutable_version()->set_name(version.base_name());
-    base.mutable_version()->set_manifest_digest(version.base_manifest_digest());
-    base.set_build_id(version.build_id());
-    *base.mutable_replaced() = MakeReference(active);
-  }
+  if (!is_rollback && alias.HasActive()) AddInactiveBases(records, version, active);
   const bool is_return = is_rollback || IsDerivedFrom(records, active, version.manifest().digest());
   ActivatedVersion& record = MoveRecordToEnd(records, version);
+  record.clear_is_only_base();
   if (alias.HasActive() && !is_return) *record.mutable_replaced() = MakeReference(active);
   DropOldestRecords(records, version);
   for (ActivatedVersion& kept : records) kept.set_alias(alias.GetName());
@@ -155,6 +176,15 @@ bool IsInActiveLineage(const cluster::Alias& alias, const std::string& name) {
          (name == alias.GetActive().name() || FindInActiveLineage(alias, name).has_value());
 }
 
+bool IsBaseOfActive(const cluster::Alias& alias, const std::string& manifest_digest) {
+  return alias.HasActive() && manifest_digest != alias.GetActive().manifest().digest() &&
+         IsDerivedFrom(CopyRecords(alias), alias.GetActive(), manifest_digest);
+}
+
+bool HasActivationRecord(const cluster::Alias& alias, const std::string& manifest_digest) {
+  return FindRecord(CopyRecords(alias), manifest_digest) != nullptr;
+}
+
 std::optional<internal::VersionReference> FindReplacedVersion(const cluster::Alias& alias,
                                                               const std::string& name) {
   const Records records = CopyRecords(alias);
@@ -176,17 +206,23 @@ std::optional<internal::VersionReference> FindEarlierVersion(const cluster::Alia
     return MakeReference(alias.GetRollbackTarget().version());
   // A name can be reused after garbage collection, so the last record counts.
   for (const ActivatedVersion& record : std::views::reverse(records)) {
-    if (record.version().name() == name) return record.version();
+    if (record.version().name() == name && !record.is_only_base()) return record.version();
     if (record.has_replaced() && record.replaced().name() == name) return record.replaced();
   }
-  const auto has_version = [&](const v1::Activation& activation) {
-    return activation.version() == name && cluster::GetAliasName(activation) == alias.GetName();
-  };
-  if (std::ranges::none_of(alias.GetTable().controller().history(), has_version))
-    return std::nullopt;
-  internal::VersionReference reference;
-  reference.set_name(name);
-  return reference;
+  const internal::ControllerState& state = alias.GetTable().controller();
+  for (const v1::Activation& activation : std::views::reverse(state.history())) {
+    const auto digest = std::ranges::find(state.activation_digests(), activation.epoch(),
+                                          &internal::ActivationDigest::epoch);
+    if (activation.version() != name || cluster::GetAliasName(activation) != alias.GetName() ||
+        digest == state.activation_digests().end()) {
+      continue;
+    }
+    internal::VersionReference reference;
+    reference.set_name(name);
+    reference.set_manifest_digest(digest->manifest_digest());
+    return reference;
+  }
+  return std::nullopt;
 }
 
 std::vector<std::string> ListRollbackTargets(const cluster::Alias& alias) {
@@ -196,6 +232,8 @@ std::vector<std::string> ListRollbackTargets(const cluster::Alias& alias) {
     names.push_back(alias.GetRollbackTarget().version().name());
   for (const ActivatedVersion* record : ListLineage(records, alias.GetActive())) {
     if (record->has_replaced()) names.push_back(record->replaced().name());
+    // A new build under its name would make `rollback --from` that name ambiguous.
+    if (record->is_only_base()) names.push_back(record->version().name());
   }
   return names;
 }

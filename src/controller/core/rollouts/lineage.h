@@ -11,6 +11,9 @@
 
 namespace lockstep::controller {
 
+// More than a day of hourly refreshes.
+inline constexpr int kMaxRefreshRecordCount = 32;
+
 // Must precede the change of the active version to `version`. `state` is that of the alias's table.
 void RecordActivatedVersion(const cluster::Alias& alias, const internal::VersionEntry& version,
                             bool is_rollback, internal::ControllerState& state);
@@ -22,16 +25,21 @@ cluster::Alias FindAliasOfVersion(const internal::RoutingTable& table, const std
 // Returns whether the active version is `name`, or derives from it through refreshes.
 bool IsInActiveLineage(const cluster::Alias& alias, const std::string& name);
 
+// Returns whether the active version derives from that one through at least one refresh.
+bool IsBaseOfActive(const cluster::Alias& alias, const std::string& manifest_digest);
+
+bool HasActivationRecord(const cluster::Alias& alias, const std::string& manifest_digest);
+
 // Returns the version that `rollback --from name` activates. Unset if `name` is not in the active
 // lineage, or has replaced no version.
 std::optional<internal::VersionReference> FindReplacedVersion(const cluster::Alias& alias,
                                                               const std::string& name);
 
-// Unset unless the table shows that `name` has been active. The digest is empty if it is unknown.
+// Unset unless the table shows that `name` has been active, and with which manifest.
 std::optional<internal::VersionReference> FindEarlierVersion(const cluster::Alias& alias,
                                                              const std::string& name);
 
-// Returns the name of every version that FindReplacedVersion can return.
+// Returns the name of every version that FindReplacedVersion can return or withdraw.
 std::vector<std::string> ListRollbackTargets(const cluster::Alias& alias);
 
 }  // namespace lockstep::controller

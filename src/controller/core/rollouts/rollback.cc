@@ -12,8 +12,7 @@ namespace {
 bool IsReferenced(const internal::VersionEntry& version,
                   const internal::VersionReference& reference) {
   return version.name() == reference.name() &&
-         (reference.manifest_digest().empty() ||
-          reference.manifest_digest() == version.manifest().digest());
+         reference.manifest_digest() == version.manifest().digest();
 }
 
 const internal::VersionEntry* FindListedVersion(const cluster::Alias& alias,

@@ -9,6 +9,7 @@
 #include "controller/core/nodes/assignments.h"
 #include "controller/core/nodes/membership.h"
 #include "controller/core/nodes/query_load.h"
+#include "controller/core/rollouts/lineage.h"
 #include "controller/core/rollouts/rollout.h"
 #include "controller/core/rollouts/versions.h"
 #include "controller/planner/dry_run.h"
@@ -240,6 +241,28 @@ uint64_t RepeatRollout(TableUpdate& update, const v1::RolloutOptions& options) {
   return rollout.id();
 }
 
+// Returns whether the rollout of `version` has succeeded before, and a later one has only built on
+// it or is not yet active. Its repetition must succeed, because a job withdraws it otherwise.
+bool IsSupersededRepetition(TableUpdate& update, const internal::VersionEntry& version) {
+  const v1::Rollout* pending = FindPendingRollout(update);
+  if (pending != nullptr && pending->rollback()) return false;
+  return IsBaseOfActive(update.GetAlias(), version.manifest().digest()) ||
+         (pending != nullptr && IsSameVersion(version, update.GetAlias().GetActive()));
+}
+
+uint64_t AddUnchangedRollout(TableUpdate& update, const std::string& version,
+                             const v1::RolloutOptions& options) {
+  const internal::VersionEntry& active = update.GetAlias().GetActive();
+  v1::Rollout& rollout = AddRollout(update, version, options, v1::ROLLOUT_PHASE_COMPLETE);
+  rollout.set_epoch(active.activation_epoch());
+  rollout.set_reason(version == active.name()
+                         ? "nothing changed: it is already active"
+                         : fmt::format("nothing changed: its refresh {} is active; `rollback --to "
+                                       "{}` withdraws the refreshes",
+                                       active.name(), version));
+  return rollout.id();
+}
+
 // Gives the pending rollout the new `options`. A rollback stays one.
 uint64_t JoinRollout(TableUpdate& update, const v1::RolloutOptions& options) {
   v1::Rollout& rollout = *FindPendingRollout(update);
@@ -311,6 +334,8 @@ CommandResult StartRollout(TableUpdate& update, const Candidate& candidate,
     LOCKSTEP_RETURN_IF_ERROR(CheckValidatedEpoch(update, candidate));
     return MakeResponse(JoinRollout(update, options));
   }
+  if (IsSupersededRepetition(update, candidate.version))
+    return MakeResponse(AddUnchangedRollout(update, candidate.version.name(), options));
   LOCKSTEP_RETURN_IF_ERROR(CheckMayStage(update, candidate, options));
   if (IsSameVersion(candidate.version, update.GetAlias().GetActive()))
     return MakeResponse(RepeatRollout(update, options));
@@ -332,6 +357,12 @@ absl::StatusOr<v1::RolloutPlan> PlanRollout(TableUpdate& update, const Candidate
   update.alias_name = cluster::GetAliasName(candidate.version);
   LOCKSTEP_RETURN_IF_ERROR(CheckOptions(options));
   LOCKSTEP_RETURN_IF_ERROR(CheckAliasMayTake(update, candidate.version));
+  if (IsSupersededRepetition(update, candidate.version)) {
+    v1::RolloutPlan plan;
+    plan.set_version(candidate.version.name());
+    plan.set_shard_count(candidate.version.segments_size());
+    return plan;
+  }
   if (!IsSameVersion(candidate.version, GetPendingVersion(update))) {
     LOCKSTEP_RETURN_IF_ERROR(CheckMayStage(update, candidate, options));
     if (!IsSameVersion(candidate.version, update.GetAlias().GetActive())) {
@@ -350,7 +381,7 @@ bool IsWaitingForIdle(TableUpdate& update, const Candidate& candidate) {
   return update.GetAlias().HasPrevious() && CheckNoPendingRollout(update).ok() &&
          !IsSameVersion(candidate.version, update.GetAlias().GetActive()) &&
          !IsSameVersion(candidate.version, update.GetAlias().GetPrevious()) &&
-         !IsPreviousVersionIdle(update);
+         !IsSupersededRepetition(update, candidate.version) && !IsPreviousVersionIdle(update);
 }
 
 }  // namespace lockstep::controller

@@ -8,6 +8,27 @@
 namespace lockstep::controller {
 namespace {
 
+using internal::StartedValidation;
+
+constexpr int kStartedValidationCount = 32;
+
+const StartedValidation* FindStartRecord(const internal::RoutingTable& table,
+                                         const Validation& validation) {
+  const auto& records = table.controller().started_validations();
+  const auto record = std::ranges::find(records, validation.request.header().request_id(),
+                                        &StartedValidation::request_id);
+  return record == records.end() ? nullptr : &*record;
+}
+
+uint64_t AddAbortedRollout(TableUpdate& update, const v1::StartRolloutRequest& request,
+                           const std::string& reason) {
+  v1::Rollout& rollout =
+      AddRollout(update, request.version(), request.options(), v1::ROLLOUT_PHASE_ABORTED);
+  rollout.set_alias(std::string(cluster::GetAliasName(request)));
+  rollout.set_reason(reason);
+  return rollout.id();
+}
+
 // Returns whether the admission of `validation` could still stage its version.
 bool MayStage(const internal::RoutingTable& table, const Validation& validation) {
   const v1::StartRolloutRequest& request = validation.request;
@@ -27,13 +48,7 @@ bool MayActivate(const internal::RoutingTable& table, const Validation& validati
 uint64_t AbortValidation(TableUpdate& update, const Validation& validation, uint64_t rollout_id,
                          const std::string& reason) {
   const v1::StartRolloutRequest& request = validation.request;
-  if (rollout_id == 0) {
-    v1::Rollout& rollout =
-        AddRollout(update, request.version(), request.options(), v1::ROLLOUT_PHASE_ABORTED);
-    rollout.set_alias(std::string(cluster::GetAliasName(request)));
-    rollout.set_reason(reason);
-    rollout_id = rollout.id();
-  }
+  if (rollout_id == 0) rollout_id = AddAbortedRollout(update, request, reason);
   RecordAppliedCommand(update, request.header().request_id(), MakeResponse(rollout_id));
   return rollout_id;
 }
@@ -44,9 +59,35 @@ bool IsDecided(const internal::RoutingTable& table, const Validation& validation
   return FindAppliedCommand(table, validation.request.header().request_id()) != nullptr;
 }
 
+bool NeedsStartRecord(const internal::RoutingTable& table, const Validation& validation) {
+  return MayStage(table, validation) && FindStartRecord(table, validation) == nullptr;
+}
+
+void RecordValidationStart(TableUpdate& update, const Validation& validation) {
+  if (!NeedsStartRecord(update.table, validation)) return;
+  auto& records = *update.GetMutableState().mutable_started_validations();
+  StartedValidation& record = *records.Add();
+  record.set_request_id(validation.request.header().request_id());
+  record.set_version(validation.request.version());
+  record.set_alias(std::string(cluster::GetAliasName(validation.request)));
+  TrimOldest(records, kStartedValidationCount);
+}
+
+std::optional<uint64_t> AbortIfWithdrawn(TableUpdate& update, const Validation& validation) {
+  const StartedValidation* record = FindStartRecord(update.table, validation);
+  if (record == nullptr || record->abort_reason().empty()) return std::nullopt;
+  return AddAbortedRollout(update, validation.request, record->abort_reason());
+}
+
 uint64_t AbortIfStaging(TableUpdate& update, std::span<const Validation> validations,
                         const std::string& version, std::string_view command) {
   const std::string reason = fmt::format("aborted by the {} command", command);
+  // An active version is not withdrawn by an abort, and a rollback from it changes the epoch.
+  if (version != update.GetAlias().GetActive().name()) {
+    for (StartedValidation& record : *update.GetMutableState().mutable_started_validations()) {
+      if (record.version() == version) record.set_abort_reason(reason);
+    }
+  }
   uint64_t rollout_id = 0;
   if (v1::Rollout* pending = FindPendingRollout(update);
       pending != nullptr && pending->version() == version) {
@@ -63,11 +104,15 @@ uint64_t AbortIfStaging(TableUpdate& update, std::span<const Validation> validat
 
 bool AbortValidationsOfAlias(TableUpdate& update, std::span<const Validation> validations,
                              std::string_view alias) {
+  const std::string reason = "aborted by the alias delete command";
+  for (StartedValidation& record : *update.GetMutableState().mutable_started_validations()) {
+    if (record.alias() == alias) record.set_abort_reason(reason);
+  }
   bool has_aborted = false;
   for (const Validation& validation : validations) {
     if (cluster::GetAliasName(validation.request) != alias || !MayStage(update.table, validation))
       continue;
-    AbortValidation(update, validation, 0, "aborted by the alias delete command");
+    AbortValidation(update, validation, 0, reason);
     has_aborted = true;
   }
   return has_aborted;

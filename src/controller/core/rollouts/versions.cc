@@ -171,6 +171,10 @@ void ActivateVersion(TableUpdate& update, v1::Rollout& rollout) {
   activation.set_time_ms(update.wall_time_ms);
   activation.set_rollback(rollout.rollback());
   TrimOldest(*state.mutable_history(), kHistorySize);
+  internal::ActivationDigest& digest = *state.add_activation_digests();
+  digest.set_epoch(table.epoch());
+  digest.set_manifest_digest(alias.GetActive().manifest().digest());
+  TrimOldest(*state.mutable_activation_digests(), kHistorySize);
 }
 
 void RetirePreviousVersion(TableUpdate& update) {
