@@ -14,4 +14,4 @@ an export whose position and term are in the log. `restore` names a rollout that
 
 **Cost.** One short record per alias in the table, which stays after the alias is deleted. A restore that combines aliases raises the epoch by more than one.
 
-**Tests.** `tests/test_restore_order.py`.
+**Tests.** `AliasMergeTest` and `tests/test_restore_order.py`.

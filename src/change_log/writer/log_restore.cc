@@ -127,6 +127,12 @@ absl::Status RestoreLog(const LogWriterOptions& options,
   LOCKSTEP_ASSIGN_OR_RETURN(const auto readers, OpenSources(options.scheduler, store, sources));
   LOCKSTEP_ASSIGN_OR_RETURN(
       StoredLog log, RepairLog(options.scheduler, store, readers, result.recovered_entry_count));
+  if (!log.damage.ok()) {
+    result.warnings.push_back(
+        fmt::format("{}, and no process has a copy; the log ends at position {}, and its later "
+                    "objects are now in {}",
+                    log.damage, log.fold.GetPosition(), kOrphanPrefix));
+  }
   for (const LogReader& reader : readers) {
     if (!HoldsLostEntries(log.fold.GetHistory(), reader.GetHistory().end())) continue;
     LOCKSTEP_ASSIGN_OR_RETURN(uint64_t export_position, find_export(log.fold.GetState()));

@@ -17,6 +17,8 @@ struct RestoreResult {
   std::vector<std::string> fork_tables;
   // Describes each lost change and declaration that the log does not get.
   std::vector<std::string> omissions;
+  // Describes the damage that no source could repair.
+  std::vector<std::string> warnings;
 };
 
 // Returns the newest position at which a version of the log's table was exported.

@@ -435,6 +435,14 @@ TEST_F(LogRestoreTest, VectorOfASpaceThatNowHasOtherProbesIsNamedAndLeftOut) {
   EXPECT_THAT(ReplayPrices(*writer_), ElementsAre(Pair("x", 1)));
 }
 
+TEST_F(LogRestoreTest, EntriesAfterAGapThatNoSourceFillsAreReported) {
+  for (const int64_t price : {1, 2}) WritePrice("x", price);
+  std::filesystem::remove(log_.directory.GetPath(GetClusterPrefix("shop/1") + GetEntryKey(2)));
+  RestoreResult result;
+  ASSERT_OK(RestoreLog(log_.MakeOptions(), {}, nullptr, result));
+  EXPECT_THAT(result.warnings, ElementsAre(testing::HasSubstr("the log ends at position 1")));
+}
+
 TEST_F(LogRestoreTest, CorruptEntryIsRepairedFromANode) {
   WritePrice("x", 1);
   WritePrice("y", 2);

@@ -391,6 +391,7 @@ absl::StatusOr<v1::RestoreResponse> LeaderLog::MergeSurvey(const v1::RestoreRequ
   do {
     status = change_log::RestoreLog(writer_options_, sources, find_export, result);
   } while (should_retry(status));
+  unreported_restore_.mutable_warnings()->Add(result.warnings.begin(), result.warnings.end());
   ReportOmissions(result.omissions, writer_options_, unreported_restore_);
   LOCKSTEP_RETURN_IF_ERROR(MapStoreError(status));
   while (true) {
