@@ -13,6 +13,9 @@ from lockstep.errors import BuildError, IndexFallbackWarning, LockstepError, Wri
 
 Command = Literal["build", "write"]
 
+# With any other status, the command has ended without reporting its outcome.
+_REPORTED_EXIT_STATUSES = (0, 1, 2, 75)
+
 
 def _make_command_error(command: Command, message: str) -> LockstepError:
     return (BuildError if command == "build" else WriteError)(f"{command.upper()}_FAILED", message)
@@ -70,6 +73,13 @@ def run_lockstep(
             # Otherwise the command would take effect after its caller has failed.
             process.terminate()
             raise
+    if process.returncode not in _REPORTED_EXIT_STATUSES:
+        effect = "the write may have been applied"
+        if command == "build":
+            effect = "the version may have been published"
+        messages.append(f"`lockstep {command}` was killed, and {effect}\n")
+        if show_message:
+            show_message(messages[-1])
     if process.returncode != 0:
         cause = "".join(messages[-5:]).strip()
         raise _make_command_error(command, f"exit status {process.returncode}: {cause}")

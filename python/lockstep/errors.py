@@ -47,7 +47,7 @@ class BusyError(LockstepError):
 
 
 class BuildError(LockstepError):
-    """`lockstep build` failed and published nothing."""
+    """`lockstep build` failed. It published nothing, unless the message says that it may have."""
 
 
 class WriteError(LockstepError):
