@@ -1,7 +1,7 @@
 """`lockstep ingest kafka` against librdkafka's mock cluster."""
 
 import contextlib
-import itertools
+import json
 import signal
 import threading
 import time
@@ -9,78 +9,25 @@ import time
 import pytest
 from harness import run_lockstep, wait_until
 from harness.backups import ClusterBackup
-from harness.binary import BINARY
 from harness.item_model import (
     SPACES,
     make_delete,
-    make_item_model,
     make_probes,
     make_put,
     make_update,
 )
-from harness.mock_kafka import TOPIC, MockKafka
+from harness.kafka_pipeline import (
+    FAST_SESSION,
+    GROUP,
+    PARTITION_COUNT,
+    PROBES,
+    Pipeline,
+    wait_for_log,
+)
+from harness.known_issues import check_guarantee, mark_known_issue
+from harness.mock_kafka import TOPIC, MockKafka, encode_batch
 from harness.recovery import restart_processes
 from harness.servers import reserve_address
-from harness.write_calls import send_write
-from harness.writes import get_log_position
-
-GROUP = "shop"
-PARTITION_COUNT = 3
-PROBES = [{"space": SPACES[0], "values": make_probes(SPACES[0]).ravel().tolist()}]
-# The mock's rebalances last about one session.
-FAST_SESSION = ["session.timeout.ms=3000", "heartbeat.interval.ms=300"]
-
-
-class Pipeline(contextlib.ExitStack):
-    """A topic, a cluster, and a model of the catalog after all produced messages."""
-
-    def __init__(self, cluster):
-        super().__init__()
-        self.cluster = cluster
-        self.kafka = self.enter_context(MockKafka(PARTITION_COUNT))
-        self.model = make_item_model(300, has_string_ids=True)
-        self.model.build_export(cluster.store, "v1")
-        self._numbers = itertools.count(1000)
-
-    def start_consumer(self, *properties, group=GROUP):
-        name = f"consumer-{next(self._numbers)}"
-        address = self.enter_context(reserve_address())
-        argv = [str(BINARY), "ingest", "kafka", *self.cluster.list_client_flags()]
-        argv += [f"--brokers={self.kafka.brokers}", f"--topic={TOPIC}"]
-        argv += [f"--http-port={address.split(':')[1]}", *([f"--group={group}"] if group else [])]
-        argv += [f"--kafka-property={text}" for text in [*FAST_SESSION, *properties]]
-        return self.cluster.add_process(name, "ingest", argv, self.cluster.directory, "", address)
-
-    def make_message(self):
-        """Creates an item without a price. A second application would set one."""
-        number = next(self._numbers)
-        changes = [
-            make_update(f"NEW-{number}", price=2.0),
-            make_update(f"NEW-{number}", number, create_if_absent=True),
-        ]
-        return {"changes": changes, "probes": PROBES}
-
-    def produce_messages(self, partition, messages):
-        self.kafka.produce_messages(partition, messages)
-        for message in messages:
-            self.model.apply_changes(message["changes"])
-
-    def produce_new_items(self, message_count, partitions=range(PARTITION_COUNT)):
-        for partition in partitions:
-            self.produce_messages(partition, [self.make_message() for _ in range(message_count)])
-
-    def write_as_partition(self, partition, group=GROUP, **body):
-        body["producer_id"] = f"kafka/{group}/{TOPIC}/{partition}"
-        return send_write(self.cluster.routers[0], body)
-
-    def check_catalog(self, group=GROUP):
-        def read_sequences():
-            partitions = range(PARTITION_COUNT)
-            return [self.write_as_partition(index, group).last_sequence for index in partitions]
-
-        wait_until(lambda: read_sequences() == self.kafka.end_offsets, "all messages")
-        self.model.log_position = get_log_position(self.cluster)
-        self.model.check_cluster(self.cluster, "v1")
 
 
 @pytest.fixture
@@ -100,16 +47,13 @@ def pipeline(start_pipeline):
     return pipeline
 
 
-def wait_for_log(consumer, text, count=1):
-    wait_until(lambda: consumer.read_log().count(text) >= count, f"{text!r} in {consumer.log_path}")
-
-
 def test_invalid_messages_are_reported_and_skipped(pipeline):
     other_probes = [{"space": SPACES[0], "values": make_probes(SPACES[1]).ravel().tolist()}]
     put = make_put("REFUSED", 1)
     causes_and_values = [
         ("parse error", b'{"changes": ['),
-        ("0 bytes", None),
+        ("0 bytes", b""),
+        ("tombstone has no key", None),
         ("no probes", {"changes": [put]}),
         ("another encoder", {"changes": [put], "probes": other_probes}),
         ("only `changes` and `probes`", {"changes": [make_delete("SKU-1")], "sequence": "99"}),
@@ -202,7 +146,7 @@ def test_consumer_waits_for_the_cluster_and_commits_only_acknowledged_offsets(st
     pipeline.kafka.produce_messages(0, [{"changes": [make_delete("SKU-1")]}])
     pipeline.kafka.commit_offset(GROUP, 0, 1)
     pipeline.produce_new_items(2)
-    consumer = pipeline.start_consumer("auto.commit.interval.ms=50")
+    consumer = pipeline.start_consumer()
     wait_for_log(consumer, "no version is active")
     pipeline.cluster.run_command("rollout", "v1")
     pipeline.check_catalog()
@@ -251,6 +195,183 @@ def test_offset_that_the_topic_lacks_ends_the_consumer(pipeline):
     assert f"{TOPIC} partition 1: the next message is not in the topic" in result.stderr
 
 
+@pytest.mark.parametrize("is_expired", [False, True])
+def test_recreated_topic_ends_the_consumer(pipeline, is_expired):
+    pipeline.produce_new_items(2, [0])
+    consumer = pipeline.start_consumer()
+    pipeline.check_catalog()
+    consumer.terminate()
+    pipeline.kafka = pipeline.enter_context(MockKafka(PARTITION_COUNT))
+    pipeline.kafka.produce_messages(0, [{"changes": [make_delete("SKU-1")]}] * 2)
+    if is_expired:
+        pipeline.kafka.expire_messages(0)
+    else:
+        pipeline.kafka.produce_messages(0, [{"changes": [make_delete("SKU-2")]}])
+    cause = "another Kafka cluster" if is_expired else "the topic was recreated"
+    assert cause in pipeline.run_failing_consumer()
+    assert pipeline.write_as_partition(0).last_sequence == 2
+
+
+def test_consumer_verifies_the_topic_again_after_a_connection_failure(pipeline):
+    pipeline.produce_new_items(2, [0])
+    consumer = pipeline.start_consumer()
+    pipeline.check_catalog()
+    # The mock cannot recreate a topic, so the cluster gets the identity of another record.
+    kafka_cluster, offset, digest = pipeline.write_as_partition(0).producer_state.split()
+    state = f"{kafka_cluster} {offset} {int(digest) ^ 1}"
+    pipeline.write_as_partition(0, sequence=3, producer_state=state)
+    pipeline.kafka.set_broker_up(False)
+    wait_for_log(consumer, "Kafka: ")
+    pipeline.kafka.set_broker_up(True)
+    pipeline.produce_new_items(2, [0])
+    wait_for_log(consumer, "the topic was recreated")
+    assert pipeline.write_as_partition(0).last_sequence == 3
+
+
+def test_offsets_without_an_identity_stay_valid(pipeline):
+    pipeline.kafka.produce_messages(0, [{"changes": [make_delete("SKU-1")]}] * 2)
+    pipeline.write_as_partition(0, sequence=2)
+    pipeline.produce_new_items(1)
+    pipeline.start_consumer()
+    pipeline.check_catalog()
+
+
+def test_group_of_another_cluster_is_refused(pipeline):
+    pipeline.kafka.commit_offset(GROUP, 2, 0, "lockstep production 0")
+    assert 'belongs to cluster "production"' in pipeline.run_failing_consumer()
+    # As by `kafka-consumer-groups.sh --reset-offsets`.
+    pipeline.kafka.commit_offset(GROUP, 2, 0)
+    pipeline.produce_new_items(1)
+    pipeline.start_consumer()
+    pipeline.check_catalog()
+    cluster_id = pipeline.cluster.get_status()["cluster_id"]
+    assert pipeline.kafka.read_commit_metadata(GROUP, 2) == f"lockstep {cluster_id} 0"
+
+
+@pytest.mark.slow
+def test_consumer_of_another_cluster_that_commits_no_owner_is_detected(pipeline):
+    consumer = pipeline.start_consumer()
+    wait_for_log(consumer, "assigned")
+    with pipeline.kafka.join_group(GROUP, FAST_SESSION) as consume_messages:
+
+        def is_detected():
+            pipeline.kafka.produce_to_all_partitions({"changes": []})
+            consume_messages()
+            return "another cluster consumes in group" in consumer.read_log()
+
+        wait_until(is_detected, "the consumer's error", timeout_s=120)
+
+
+@pytest.mark.slow
+def test_restore_from_before_the_first_message_repeats_the_partition(start_pipeline):
+    pipeline = start_pipeline(etcd_members=1)
+    cluster = pipeline.cluster
+    cluster.run_command("rollout", "v1")
+    pipeline.kafka.produce_messages(0, [{"changes": [make_delete("SKU-1")]}])
+    pipeline.kafka.commit_offset(GROUP, 0, 1)
+    backup = ClusterBackup(cluster)
+    consumer = pipeline.start_consumer()
+    pipeline.produce_new_items(2)
+    pipeline.check_catalog()
+    wait_until(lambda: pipeline.kafka.read_committed_offset(GROUP, 0) == 3)
+    backup.restore_both(spared_processes=[consumer])
+    for server in cluster.servers:
+        server.erase_data()
+    restart_processes([*cluster.etcd_members, *cluster.controllers, *cluster.servers])
+    wait_until(lambda: all(server.is_ready() for server in cluster.servers))
+    # No further message arrives.
+    pipeline.check_catalog()
+
+
+def test_corrupt_record_is_neither_applied_nor_passed(pipeline):
+    pipeline.produce_new_items(1, [0])
+    value = json.dumps({"changes": [make_delete("SKU-10")] * 20}).encode()
+    pipeline.kafka.append_batch(0, encode_batch(value).replace(b"SKU-10", b"SKU-11"))
+    pipeline.produce_new_items(1, [0])
+    consumer = pipeline.start_consumer()
+    wait_for_log(consumer, "partition 0 offset 1: cannot read the message", count=2)
+    assert consumer.get_metric("lockstep_ingest_fetch_errors_total") >= 2
+    assert pipeline.write_as_partition(0).last_sequence == 1
+    consumer.terminate()
+    pipeline.start_consumer(flags=["--skip-offset=0:1"])
+    pipeline.check_catalog()
+
+
+@mark_known_issue("librdkafka 2.0 resumes at a wrong byte after a failed checksum, and may abort")
+def test_consumer_outlasts_a_batch_that_is_overwritten_with_zeros(pipeline):
+    pipeline.produce_new_items(1, [0])
+    pipeline.kafka.append_batch(0, encode_batch(b" " * 1000).replace(b" " * 1000, bytes(1000)))
+    flags = [f"--brokers={pipeline.kafka.brokers}", f"--topic={TOPIC}", f"--group={GROUP}"]
+    with pipeline.cluster.start_command("ingest", "kafka", *flags) as consumer:
+        outcomes = ("cannot read the message", "Assertion")
+        line = next(line for line in consumer.stderr if any(text in line for text in outcomes))
+        consumer.kill()
+    assert pipeline.write_as_partition(0).last_sequence <= 1
+    check_guarantee("Assertion" not in line, line)
+
+
+def test_expiry_of_a_transaction_marker_loses_no_message(pipeline):
+    pipeline.produce_new_items(1, [0])
+    pipeline.kafka.append_commit_marker(0)
+    consumer = pipeline.start_consumer()
+    pipeline.check_catalog()
+    consumer.terminate()
+    pipeline.kafka.expire_messages(0)
+    pipeline.start_consumer()
+    pipeline.check_catalog()
+
+
+def test_consumer_waits_at_a_message_that_a_command_makes_valid(pipeline):
+    cluster = pipeline.cluster
+
+    def make_message(deleted_id, attribute):
+        update = {"update": {"id": "SKU-1", "attributes": {attribute: 1}}}
+        return {"changes": [make_delete(deleted_id), update]}
+
+    vector = {"space": "new", "values": [1.0, 2.0]}
+    pipeline.produce_new_items(1)
+    pipeline.kafka.produce_messages(0, [make_message("SKU-2", "weight")])
+    pipeline.kafka.produce_messages(1, [make_message("SKU-3", "misspelt")])
+    addition = {"add_vector": {"id": "SKU-1", "vector": vector}}
+    pipeline.kafka.produce_messages(2, [{"changes": [addition]}])
+    pipeline.produce_new_items(1)
+    consumer = pipeline.start_consumer()
+    wait_for_log(consumer, "0 offset 1: waiting, because change 1: there is no attribute")
+    wait_until(lambda: consumer.get_metric("lockstep_ingest_waiting_partitions") == 3)
+    assert [pipeline.write_as_partition(index).last_sequence for index in range(3)] == [1, 1, 1]
+    cluster.run_command("attribute", "create", "weight:int64")
+    cluster.run_command("space", "create", "new", "--dimension=2", "--unverified")
+    wait_until(lambda: consumer.get_metric("lockstep_ingest_messages_total") == 7)
+    assert consumer.get_metric("lockstep_ingest_waiting_partitions") == 1
+    assert "skipped" not in consumer.read_log()
+    consumer.terminate()
+    consumer = pipeline.start_consumer(flags=["--skip-offset=1:1"])
+    pipeline.model.apply_changes([make_delete("SKU-2"), make_delete("SKU-3")])
+    pipeline.check_catalog()
+    wait_for_log(consumer, "1 offset 1: skipped change 1: there is no attribute")
+
+
+def test_ordinary_values_are_applied_and_an_invalid_change_skips_its_id(pipeline):
+    kafka, model = pipeline.kafka, pipeline.model
+    put = make_put("NEW", 1)
+    model.apply_changes([put, make_update("SKU-1", price=1.0)])
+    put["put"]["attributes"] |= {"brand": None}
+    changes = [put, {"update": {"id": "SKU-1", "attributes": {"price": True}}}]
+    changes += [{"update": {"id": "SKU-2", "attributes": {"price": None}}}]
+    # One put is unreadable, and the leader refuses the other.
+    changes += [make_delete("SKU-3"), {"put": {"vectors": 5, "id": "SKU-3"}}]
+    changes += [make_delete("SKU-4"), {"put": {"id": "SKU-4"}}]
+    kafka.produce_messages(0, [{"changes": changes, "probes": PROBES}])
+    kafka.produce_messages(1, [None], key=b"SKU-5")
+    kafka.produce_messages(1, [None], key=b"\xff\0")
+    large_message = {"changes": [make_delete("SKU-6")] * 450_000}
+    kafka.produce_messages(2, [json.dumps(large_message).encode()])
+    model.apply_changes([make_delete("SKU-5"), make_delete("SKU-6")])
+    consumer = pipeline.start_consumer()
+    pipeline.check_catalog()
+    wait_until(lambda: consumer.get_metric("lockstep_ingest_invalid_changes_total") == 4)
+
+
 def test_signal_ends_a_consumer_that_waits_for_the_cluster(start_pipeline):
     pipeline = start_pipeline()
     flags = [f"--brokers={pipeline.kafka.brokers}", f"--topic={TOPIC}"]
@@ -265,6 +386,7 @@ def test_signal_ends_a_consumer_that_waits_for_the_cluster(start_pipeline):
     ("flag", "expected_status", "message"),
     [
         ("--kafka-property=secret", 2, "expected NAME=VALUE"),
+        ("--skip-offset=7", 2, "expected PARTITION:OFFSET"),
         ("--kafka-property=auto.offset.reset=latest", 1, "cannot set auto.offset.reset"),
         ("--kafka-property=sesion.timeout.ms=1", 1, "sesion.timeout.ms"),
     ],

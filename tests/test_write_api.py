@@ -116,8 +116,8 @@ def test_invalid_change_fails_alone_with_its_index(cluster, transport):
     ]
     if transport == "http":
         invalid_changes += [
-            (make_update(1, price=None), "clear_attributes"),
-            (make_update(1, price=True), "a string or a number"),
+            (make_update(1, price=[1]), "a string or a number"),
+            (make_update(1, price={}), "a string or a number"),
             (make_put(5000, [1e39] * DEFAULT_DIMENSION), "float"),
             ({"upsert": {"id": 1}}, 'unknown field "upsert"'),
             ({"delete": {"id": 1.5}}, "id"),

@@ -24,6 +24,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kAppendTimeout = 5s;
+constexpr size_t kMaxProducerStateBytes = 128;
 // Extends the timeout of a large write.
 constexpr double kMinStoreBytesPerSecond = 10 << 20;
 // How often an idle writer checks that the store has its last entry.
@@ -148,13 +149,21 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
       return response;
     }
     LOCKSTEP_RETURN_IF_ERROR(ValidateProducer(request, changes));
+    if (request.producer_state().size() > kMaxProducerStateBytes) {
+      return absl::InvalidArgumentError(
+          fmt::format("producer_state has {} bytes, and the limit is {}",
+                      request.producer_state().size(), kMaxProducerStateBytes));
+    }
     LOCKSTEP_RETURN_IF_ERROR(AcquireProducer(producer_id));
     const absl::Cleanup release_producer = [&] { ReleaseProducer(producer_id); };
     LOCKSTEP_RETURN_IF_ERROR(request.has_part()
                                  ? ApplyLastPart(request, std::move(changes), response)
                                  : ApplyWrite(request, std::move(changes), response));
     const absl::MutexLock lock(&mutex_);
-    response.set_last_sequence(fold_.GetProducers().GetLastSequence(producer_id));
+    if (const auto& records = fold_.GetProducers().GetRecords(producer_id); !records.empty()) {
+      response.set_last_sequence(records.back().sequence());
+      response.set_producer_state(records.back().state());
+    }
     return response;
   }
 

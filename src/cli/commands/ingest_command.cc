@@ -1,6 +1,8 @@
 #include <regex>
 
+#include "absl/strings/numbers.h"
 #include "absl/strings/str_join.h"
+#include "absl/strings/str_split.h"
 #include "cli/command.h"
 #include "cli/flags/cluster_flags.h"
 #include "common/process.h"
@@ -14,6 +16,7 @@ struct IngestFlags {
   ClusterFlags cluster;
   std::vector<std::string> brokers;
   std::vector<std::string> properties;
+  std::vector<std::string> skipped_offsets;
   ingest::KafkaOptions kafka;
   Address http_address;
 };
@@ -28,6 +31,16 @@ absl::Status RunIngest(const IngestFlags& flags) {
       throw CLI::ValidationError("--kafka-property", "expected NAME=VALUE");
     options.properties[property.substr(0, separator)] = property.substr(separator + 1);
   }
+  for (const std::string& text : flags.skipped_offsets) {
+    const std::pair<std::string, std::string> parts = absl::StrSplit(text, absl::MaxSplits(':', 1));
+    int32_t partition = 0;
+    int64_t offset = 0;
+    if (!absl::SimpleAtoi(parts.first, &partition) || !absl::SimpleAtoi(parts.second, &offset) ||
+        partition < 0 || offset < 0) {
+      throw CLI::ValidationError("--skip-offset", "expected PARTITION:OFFSET, got " + text);
+    }
+    options.skipped_offsets.emplace(partition, offset);
+  }
   options.write_options = {.security = flags.cluster.security,
                            .timeout = std::chrono::seconds(30),
                            .stop_token = GetShutdownToken()};
@@ -39,7 +52,7 @@ absl::Status RunIngest(const IngestFlags& flags) {
         http_server, HttpServer::Start({.address = flags.http_address,
                                         .check_readiness = [] { return absl::OkStatus(); }}));
   }
-  return ingest::RunKafkaConsumer(options);
+  return ingest::RunKafkaConsumer(std::move(options));
 }
 
 // librdkafka would take a name that starts with ^ as a pattern for several topics.
@@ -66,6 +79,11 @@ CommandRunner ConfigureIngest(CLI::App& command) {
   command
       .add_option("--kafka-property", flags->properties,
                   "NAME=VALUE for librdkafka, such as security.protocol=ssl; repeatable")
+      ->allow_extra_args(false);
+  command
+      .add_option("--skip-offset", flags->skipped_offsets,
+                  "PARTITION:OFFSET of a message to pass if the consumer would wait or exit at it; "
+                  "repeatable")
       ->allow_extra_args(false);
   command.add_option("--listen-host", flags->http_address.host, "The address of --http-port");
   command.add_option("--http-port", flags->http_address.port,

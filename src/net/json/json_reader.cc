@@ -94,6 +94,7 @@ class RequestReader final : public JsonReader {
   }
 
   bool boolean(bool value) override {
+    if (attribute_ != nullptr) return number_integer(value ? 1 : 0);
     if (!Expects(FieldDescriptor::CPPTYPE_BOOL)) return RejectValue(fmt::to_string(value));
     return StoreValue(&Reflection::SetBool, &Reflection::AddBool, value);
   }
@@ -139,10 +140,12 @@ class RequestReader final : public JsonReader {
     return number ? StoreNumber(*number, text) : RejectValue(QuoteText(text));
   }
 
-  // A field that is null is absent.
+  // A field or an attribute that is null is absent.
   bool null() override {
     if (attribute_ != nullptr) {
-      return SetError("the value is null; omit the attribute, or name it in clear_attributes");
+      attributes_->erase(attribute_name_);
+      attribute_ = nullptr;
+      return true;
     }
     return (!levels_.empty() && levels_.back().array_depth == 0) || RejectValue("null");
   }

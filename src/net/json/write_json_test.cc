@@ -36,13 +36,26 @@ TEST(WriteJsonTest, ReadsBareValuesAndIdsOfEveryType) {
                          attributes { key: "brand" value { string_value: "12" } }
                          attributes { key: "serial" value { integer_value: 9007199254740993 } }
                          attributes { key: "mass" value { float_value: 9223372036854775808 } } } }
-         changes { update { id: "18446744073709551615" clear_attributes: "brand" } }
+         changes { update { id: "18446744073709551615" clear_attributes: "brand" }
+                   has_integer_id: true }
          changes { add_vector { id: "-3" vector { space: "b" } if_unchanged_since: 0 } }
          changes { delete { id: "007" } }
          probes { space: "a" values: 1 } producer_id: "p" sequence: 41)",
       &expected));
   EXPECT_TRUE(google::protobuf::util::MessageDifferencer::Equals(request, expected))
       << request.DebugString();
+}
+
+TEST(WriteJsonTest, BooleanIsAnIntegerAndNullIsAbsent) {
+  v1::WriteRequest request;
+  const auto result = ParseWriteJson(
+      R"({"changes": [{"put": {"attributes": {"a": null, "b": true, "d": false}}}]})", request);
+  ASSERT_OK(result);
+  EXPECT_TRUE(result->empty());
+  const auto& attributes = request.changes(0).put().attributes();
+  ASSERT_EQ(attributes.size(), 2);
+  EXPECT_EQ(attributes.at("b").ShortDebugString(), "integer_value: 1");
+  EXPECT_EQ(attributes.at("d").ShortDebugString(), "integer_value: 0");
 }
 
 TEST(WriteJsonTest, ChangeThatDoesNotFitTheSchemaIsEmptyAndLeavesTheOthers) {
@@ -52,10 +65,9 @@ TEST(WriteJsonTest, ChangeThatDoesNotFitTheSchemaIsEmptyAndLeavesTheOthers) {
            {R"({"delete": {"id": 1.5}})", "delete: id: expected type string"},
            {R"({"delete": {"id": 18446744073709551616}})", "delete: id: expected type string"},
            {R"({"put": {"vectors": [{"values": [1e39, 1]}]}})", "values: expected type float"},
-           {R"({"update": {"attributes": {"a": true}}})", R"("a": expected a string or a number)"},
-           {R"({"update": {"attributes": {"a": [1]}}})", "got an array"},
+           {R"({"update": {"attributes": {"a": [1]}}})",
+            R"("a": expected a string or a number, got an array)"},
            {R"({"update": {"attributes": {"a": {"float_value": 1}}}})", "got an object"},
-           {R"({"update": {"attributes": {"a": null}}})", "clear_attributes"},
            {R"({"update": {"attributes": {"a": 1, "a": 2}}})", "the attribute is repeated"},
            {R"({"update": {"attributes": [{"key": "a"}]}})", "got an array"},
            {R"({"update": {"attributes": 5}})", "attributes: expected type message"}}) {
@@ -100,7 +112,7 @@ TEST(WriteJsonTest, ResponseHasTheCausesOfUnreadableChanges) {
             R"({"log_position":"815","last_sequence":"0","errors":[)"
             R"({"index":0,"message":"invalid","kind":"CHANGE_ERROR_KIND_INVALID"},)"
             R"({"index":4,"message":"cause","kind":"CHANGE_ERROR_KIND_INVALID"}],)"
-            R"("skipped":false})");
+            R"("skipped":false,"producer_state":""})");
 }
 
 }  // namespace

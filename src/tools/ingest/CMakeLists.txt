@@ -1,1 +1,2 @@
-lockstep_add_module(ingest DEPENDENCIES lockstep_client PkgConfig::rdkafka)
+lockstep_add_module(ingest DEPENDENCIES lockstep_change_log lockstep_client PkgConfig::rdkafka
+  PkgConfig::xxhash)

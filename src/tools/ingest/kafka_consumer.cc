@@ -1,6 +1,5 @@
 #include "tools/ingest/kafka_consumer.h"
 
-#include <librdkafka/rdkafka.h>
 #include <spdlog/spdlog.h>
 #include <syslog.h>
 
@@ -9,53 +8,34 @@
 
 #include "common/process.h"
 #include "common/text.h"
-#include "tools/ingest/partition_writer.h"
+#include "tools/ingest/partition_worker.h"
 
 namespace lockstep::ingest {
 namespace {
 
-constexpr int kPollTimeoutMs = 100;
-constexpr int kRequestTimeoutMs = 5000;
-// A batch ends at either limit. Probes count, since they may differ between messages.
-constexpr size_t kBatchBytes = 1 << 20;
-constexpr size_t kBatchMessageCount = 10'000;
+using namespace std::chrono_literals;
 
-template <auto Destroy>
-struct Deleter {
-  void operator()(auto* handle) const { Destroy(handle); }
-};
+constexpr int kPollTimeoutMs = 100;
+constexpr Duration kGroupCheckInterval = 5s;
+constexpr Duration kRejoinDelay = 1s;
+
 using Configuration = std::unique_ptr<rd_kafka_conf_t, Deleter<rd_kafka_conf_destroy>>;
 using Client = std::unique_ptr<rd_kafka_t, Deleter<rd_kafka_destroy>>;
-using Queue = std::unique_ptr<rd_kafka_queue_t, Deleter<rd_kafka_queue_destroy>>;
-using Record = std::unique_ptr<rd_kafka_message_t, Deleter<rd_kafka_message_destroy>>;
-using Error = std::unique_ptr<rd_kafka_error_t, Deleter<rd_kafka_error_destroy>>;
-using PartitionList = std::unique_ptr<rd_kafka_topic_partition_list_t,
-                                      Deleter<rd_kafka_topic_partition_list_destroy>>;
 using ErrorText = std::array<char, 512>;
-
-absl::Status ConvertError(rd_kafka_resp_err_t code) {
-  if (code == RD_KAFKA_RESP_ERR_NO_ERROR) return absl::OkStatus();
-  return absl::UnavailableError(fmt::format("Kafka: {}", rd_kafka_err2str(code)));
-}
-
-absl::Status ConvertError(rd_kafka_error_t* error) {
-  return ConvertError(rd_kafka_error_code(Error(error).get()));
-}
 
 void WriteLogLine(const rd_kafka_t* /*client*/, int level, const char* /*facility*/,
                   const char* text) {
   spdlog::log(level <= LOG_WARNING ? spdlog::level::warn : spdlog::level::info, "Kafka: {}", text);
 }
 
-absl::StatusOr<Configuration> MakeConfiguration(const KafkaOptions& options,
-                                                const std::string& group) {
-  std::map<std::string, std::string> properties = {
-      {"bootstrap.servers", options.brokers},
-      {"group.id", group},
-      // Only acknowledged offsets are stored, and only stored offsets are committed.
-      {"enable.auto.commit", "true"},
-      {"enable.auto.offset.store", "false"},
-      {"auto.offset.reset", "error"}};
+absl::StatusOr<Configuration> MakeConfiguration(const KafkaOptions& options) {
+  std::map<std::string, std::string> properties = {{"bootstrap.servers", options.brokers},
+                                                   {"group.id", options.group},
+                                                   // The workers commit the acknowledged offsets.
+                                                   {"enable.auto.commit", "false"},
+                                                   {"enable.auto.offset.store", "false"},
+                                                   {"enable.partition.eof", "true"},
+                                                   {"auto.offset.reset", "error"}};
   for (const auto& [name, value] : options.properties) {
     if (properties.emplace(name, value).second) continue;
     return absl::InvalidArgumentError(
@@ -63,7 +43,8 @@ absl::StatusOr<Configuration> MakeConfiguration(const KafkaOptions& options,
   }
   // Fetches for a partition stop while its queue holds this much.
   properties.emplace("queued.max.messages.kbytes", "16384");
-  properties.emplace("auto.commit.interval.ms", "1000");
+  // A broker does not verify the batches that it serves.
+  properties.emplace("check.crcs", "true");
   properties.emplace("client.id", "lockstep");
   Configuration configuration(rd_kafka_conf_new());
   for (const auto& [name, value] : properties) {
@@ -76,120 +57,18 @@ absl::StatusOr<Configuration> MakeConfiguration(const KafkaOptions& options,
   return configuration;
 }
 
-// Moves the messages of one partition from its queue to the cluster, from StartCopying until
-// destruction. A blocked write delays neither other partitions nor the group's protocol.
-class PartitionWorker {
- public:
-  PartitionWorker(rd_kafka_t* client, const KafkaOptions& options, const std::string& group,
-                  int32_t partition)
-      : client_(client),
-        topic_(options.topic),
-        partition_(partition),
-        name_(fmt::format("{} partition {}", topic_, partition)),
-        forward_stop_(options.write_options.stop_token, [this] { stop_source_.request_stop(); }),
-        writer_(MakeWriteOptions(options.write_options, group), name_),
-        queue_(rd_kafka_queue_get_partition(client, topic_.c_str(), partition)) {
-    rd_kafka_queue_forward(queue_.get(), nullptr);
-  }
-  ~PartitionWorker() { stop_source_.request_stop(); }
-
-  // The group's committed offset counts only if the cluster does not know the partition.
-  absl::StatusOr<int64_t> FindStartOffset() {
-    LOCKSTEP_RETURN_IF_ERROR(writer_.ReadLastSequence());
-    if (writer_.GetLastSequence() > 0) return writer_.GetLastSequence();
-    const PartitionList list = MakeList(RD_KAFKA_OFFSET_INVALID);
-    LOCKSTEP_RETURN_IF_ERROR(RetryCall(stop_source_.get_token(), [&] {
-      LOCKSTEP_RETURN_IF_ERROR(
-          ConvertError(rd_kafka_committed(client_, list.get(), kRequestTimeoutMs)));
-      return ConvertError(list->elems[0].err);
-    }));
-    return list->elems[0].offset >= 0 ? list->elems[0].offset : RD_KAFKA_OFFSET_BEGINNING;
-  }
-
-  void StartCopying(std::function<void(absl::Status)> on_failure) {
-    thread_ = std::jthread([this, on_failure = std::move(on_failure)] {
-      SetThreadName("ingest");
-      absl::Status status;
-      while (status.ok() && !stop_source_.stop_requested()) status = CopyBatch();
-      if (!stop_source_.stop_requested()) on_failure(AddContext(status, name_));
-    });
-  }
-
- private:
-  client::WriteClientOptions MakeWriteOptions(client::WriteClientOptions options,
-                                              const std::string& group) const {
-    options.producer_id = fmt::format("kafka/{}/{}/{}", group, topic_, partition_);
-    options.stop_token = stop_source_.get_token();
-    return options;
-  }
-
-  PartitionList MakeList(int64_t offset) const {
-    PartitionList list(rd_kafka_topic_partition_list_new(1));
-    rd_kafka_topic_partition_list_add(list.get(), topic_.c_str(), partition_)->offset = offset;
-    return list;
-  }
-
-  absl::StatusOr<std::vector<Message>> ReadBatch() {
-    std::vector<Message> messages;
-    for (size_t size_bytes = 0; size_bytes < kBatchBytes && messages.size() < kBatchMessageCount;) {
-      const Record record(
-          rd_kafka_consume_queue(queue_.get(), messages.empty() ? kPollTimeoutMs : 0));
-      if (record == nullptr) break;
-      if (record->err == RD_KAFKA_RESP_ERR__AUTO_OFFSET_RESET) {
-        return absl::DataLossError(fmt::format(
-            "the next message is not in the topic, which has expired it or was recreated ({}); "
-            "start with a new --group, and roll out a new export",
-            rd_kafka_message_errstr(record.get())));
-      }
-      if (record->err != RD_KAFKA_RESP_ERR_NO_ERROR) {
-        spdlog::warn("{}: {}", name_, rd_kafka_message_errstr(record.get()));
-        continue;
-      }
-      const std::string_view text(static_cast<const char*>(record->payload), record->len);
-      size_bytes +=
-          messages.emplace_back(ParseMessage(record->offset + 1, text)).request.ByteSizeLong();
-    }
-    return messages;
-  }
-
-  absl::Status CopyBatch() {
-    LOCKSTEP_ASSIGN_OR_RETURN(std::vector<Message> messages, ReadBatch());
-    if (messages.empty()) return absl::OkStatus();
-    LOCKSTEP_ASSIGN_OR_RETURN(const bool is_written, writer_.WriteMessages(std::move(messages)));
-    const PartitionList list = MakeList(writer_.GetLastSequence());
-    if (is_written) {
-      // It fails once the partition is revoked. The next consumer resumes at the last sequence.
-      rd_kafka_offsets_store(client_, list.get());
-      return absl::OkStatus();
-    }
-    spdlog::warn("{}: the cluster was restored; reading again from offset {}", name_,
-                 writer_.GetLastSequence());
-    LOCKSTEP_RETURN_IF_ERROR(
-        ConvertError(rd_kafka_seek_partitions(client_, list.get(), kRequestTimeoutMs)));
-    return ConvertError(list->elems[0].err);
-  }
-
-  rd_kafka_t* const client_;
-  const std::string topic_;
-  const int32_t partition_;
-  const std::string name_;
-  std::stop_source stop_source_;
-  const std::stop_callback<std::function<void()>> forward_stop_;
-  PartitionWriter writer_;
-  const Queue queue_;
-  std::jthread thread_;
-};
-
 // Follows the group's assignments on the thread of ConsumeTopic.
 class GroupMember {
  public:
-  GroupMember(const KafkaOptions& options, std::string group)
-      : options_(options), group_(std::move(group)) {}
+  GroupMember(const KafkaOptions& options, std::string cluster_id)
+      : options_(options), cluster_id_(std::move(cluster_id)) {}
 
+  // After ABORTED, a new member can continue.
   absl::Status ConsumeTopic() {
-    LOCKSTEP_ASSIGN_OR_RETURN(Configuration configuration, MakeConfiguration(options_, group_));
+    LOCKSTEP_ASSIGN_OR_RETURN(Configuration configuration, MakeConfiguration(options_));
     rd_kafka_conf_set_opaque(configuration.get(), this);
     rd_kafka_conf_set_rebalance_cb(configuration.get(), HandleRebalance);
+    rd_kafka_conf_set_error_cb(configuration.get(), HandleError);
     ErrorText error{};
     const Client client(
         rd_kafka_new(RD_KAFKA_CONSUMER, configuration.get(), error.data(), error.size()));
@@ -197,16 +76,12 @@ class GroupMember {
     // The client owns it now.
     std::ignore = configuration.release();
     rd_kafka_poll_set_consumer(client.get());
-    const PartitionList topics(rd_kafka_topic_partition_list_new(1));
-    rd_kafka_topic_partition_list_add(topics.get(), options_.topic.c_str(), RD_KAFKA_PARTITION_UA);
-    RecordFailure(ConvertError(rd_kafka_subscribe(client.get(), topics.get())));
-    spdlog::info("consuming topic {} in group {}", options_.topic, group_);
-    while (GetFailure().ok() && !options_.write_options.stop_token.stop_requested()) {
-      const Record event(rd_kafka_consumer_poll(client.get(), kPollTimeoutMs));
-      if (event != nullptr) spdlog::warn("Kafka: {}", rd_kafka_message_errstr(event.get()));
-      if (rd_kafka_fatal_error(client.get(), error.data(), error.size()) != 0)
-        RecordFailure(absl::InternalError(fmt::format("Kafka: {}", error.data())));
-    }
+    const ConsumerGroup group = {options_, cluster_id_, {client.get(), options_.topic}};
+    group_ = &group;
+    // Joining another cluster's group would interrupt its consumers.
+    RecordFailure(GroupMonitor(group, options_.write_options.stop_token).CheckOwners().status());
+    if (ShouldContinue()) PollGroup(client.get());
+    for (const auto& [partition, worker] : workers_) worker->RequestStop();
     workers_.clear();
     is_closing_ = true;
     rd_kafka_consumer_close(client.get());
@@ -214,6 +89,38 @@ class GroupMember {
   }
 
  private:
+  bool ShouldContinue() const {
+    return GetFailure().ok() && !options_.write_options.stop_token.stop_requested();
+  }
+
+  void PollGroup(rd_kafka_t* client) {
+    const PartitionList topics(rd_kafka_topic_partition_list_new(1));
+    rd_kafka_topic_partition_list_add(topics.get(), options_.topic.c_str(), RD_KAFKA_PARTITION_UA);
+    RecordFailure(ConvertError(rd_kafka_subscribe(client, topics.get())));
+    spdlog::info("consuming topic {} in group {}", options_.topic, options_.group);
+    const std::jthread monitor_thread([this](const std::stop_token& stop_token) {
+      SetThreadName("ingest-monitor");
+      GroupMonitor monitor(*group_, stop_token);
+      while (SleepFor(kGroupCheckInterval, stop_token)) {
+        RecordFailure(monitor.CheckCommittedOffsets());
+      }
+    });
+    while (ShouldContinue()) {
+      const Record event(rd_kafka_consumer_poll(client, kPollTimeoutMs));
+      if (event != nullptr)
+        HandleError(client, event->err, rd_kafka_message_errstr(event.get()), this);
+      if (ErrorText error{}; rd_kafka_fatal_error(client, error.data(), error.size()) != 0)
+        RecordFailure(absl::InternalError(fmt::format("Kafka: {}", error.data())));
+    }
+  }
+
+  static void HandleError(rd_kafka_t* /*client*/, int /*code*/, const char* text, void* opaque) {
+    spdlog::warn("Kafka: {}", text);
+    for (const auto& [partition, worker] : static_cast<GroupMember*>(opaque)->workers_) {
+      worker->ReportInterruption();
+    }
+  }
+
   static void HandleRebalance(rd_kafka_t* client, rd_kafka_resp_err_t event,
                               rd_kafka_topic_partition_list_t* list, void* opaque) {
     GroupMember& member = *static_cast<GroupMember*>(opaque);
@@ -221,6 +128,10 @@ class GroupMember {
         std::string_view(rd_kafka_rebalance_protocol(client)) == "COOPERATIVE";
     const std::span entries(list->elems, list->cnt);
     if (event != RD_KAFKA_RESP_ERR__ASSIGN_PARTITIONS) {
+      for (const auto& entry : entries) {
+        const auto worker = member.workers_.find(entry.partition);
+        if (worker != member.workers_.end()) worker->second->RequestStop();
+      }
       for (const auto& entry : entries) member.workers_.erase(entry.partition);
       const absl::Status status = is_incremental
                                       ? ConvertError(rd_kafka_incremental_unassign(client, list))
@@ -228,7 +139,7 @@ class GroupMember {
       if (!status.ok()) spdlog::warn("cannot release the partitions: {}", status);
       return;
     }
-    if (absl::Status status = member.StartWorkers(client, entries); !status.ok()) {
+    if (absl::Status status = member.StartWorkers(entries); !status.ok()) {
       // librdkafka needs an assignment to end the rebalance.
       member.RecordFailure(status);
       while (list->cnt > 0) rd_kafka_topic_partition_list_del_by_idx(list, list->cnt - 1);
@@ -238,13 +149,15 @@ class GroupMember {
   }
 
   // Sets the offsets of `entries`.
-  absl::Status StartWorkers(rd_kafka_t* client, std::span<rd_kafka_topic_partition_t> entries) {
+  absl::Status StartWorkers(std::span<rd_kafka_topic_partition_t> entries) {
     if (is_closing_) return absl::CancelledError("the consumer is stopping");
     for (rd_kafka_topic_partition_t& entry : entries) {
-      auto worker = std::make_unique<PartitionWorker>(client, options_, group_, entry.partition);
-      LOCKSTEP_ASSIGN_OR_RETURN(entry.offset, worker->FindStartOffset());
-      spdlog::info("{} partition {}: assigned, from {}", options_.topic, entry.partition,
-                   entry.offset < 0 ? "its beginning" : fmt::format("offset {}", entry.offset));
+      const std::string name = group_->DescribePartition(entry.partition);
+      auto worker = std::make_unique<PartitionWorker>(*group_, entry.partition);
+      const absl::StatusOr<int64_t> offset = worker->FindStartOffset();
+      LOCKSTEP_RETURN_IF_ERROR(AddContext(offset.status(), name));
+      entry.offset = *offset;
+      spdlog::info("{}: assigned, from offset {}", name, worker->GetNextOffset());
       worker->StartCopying(std::bind_front(&GroupMember::RecordFailure, this));
       workers_[entry.partition] = std::move(worker);
     }
@@ -262,7 +175,9 @@ class GroupMember {
   }
 
   const KafkaOptions& options_;
-  const std::string group_;
+  const std::string cluster_id_;
+  // Valid during ConsumeTopic.
+  const ConsumerGroup* group_ = nullptr;
   mutable absl::Mutex mutex_;
   absl::Status failure_ ABSL_GUARDED_BY(mutex_);
   bool is_closing_ = false;
@@ -271,17 +186,19 @@ class GroupMember {
 
 }  // namespace
 
-absl::Status RunKafkaConsumer(const KafkaOptions& options) {
-  LOCKSTEP_RETURN_IF_ERROR(MakeConfiguration(options, options.group).status());
+absl::Status RunKafkaConsumer(KafkaOptions options) {
+  LOCKSTEP_RETURN_IF_ERROR(MakeConfiguration(options).status());
   client::WriteClient client(options.write_options);
-  std::string group = options.group;
+  std::string cluster_id;
   const absl::Status status = RetryCall(options.write_options.stop_token, [&] {
     LOCKSTEP_ASSIGN_OR_RETURN(const v1::CatalogSchema schema, client.GetSchema());
-    // Two clusters in one group would each get only some partitions.
-    if (group.empty()) group = "lockstep-" + schema.cluster_id();
+    cluster_id = schema.cluster_id();
     return absl::OkStatus();
   });
   if (!status.ok()) return absl::IsCancelled(status) ? absl::OkStatus() : status;
+  std::string& group = options.group;
+  // Two clusters in one group would each get only some partitions.
+  if (group.empty()) group = "lockstep-" + cluster_id;
   // With the prefix and the partition, they form a producer id of at most 128 bytes.
   constexpr size_t kMaxNameBytes = 110;
   if (group.size() + options.topic.size() > kMaxNameBytes) {
@@ -289,7 +206,12 @@ absl::Status RunKafkaConsumer(const KafkaOptions& options) {
         fmt::format("--group {} and --topic have {} bytes together, and the limit is {}",
                     QuoteText(group), group.size() + options.topic.size(), kMaxNameBytes));
   }
-  return GroupMember(options, group).ConsumeTopic();
+  while (true) {
+    absl::Status outcome = GroupMember(options, cluster_id).ConsumeTopic();
+    if (!absl::IsAborted(outcome)) return outcome;
+    spdlog::warn("joining the group again: {}", std::string(outcome.message()));
+    if (!SleepFor(kRejoinDelay, options.write_options.stop_token)) return absl::OkStatus();
+  }
 }
 
 }  // namespace lockstep::ingest

@@ -1,9 +1,13 @@
 #include "tools/ingest/message_batch.h"
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 #include <set>
 
+#include "change_log/change_values.h"
+#include "net/json/write_json.h"
 #include "net/parsed_size.h"
+#include "version/column_schema.h"
 
 namespace lockstep::ingest {
 namespace {
@@ -12,12 +16,29 @@ constexpr size_t kMaxMessageBytes = 16 << 20;
 
 using SpaceSet = std::set<std::string_view>;
 
+// ParseWriteJson leaves such a change empty. It gets an operation with its id, if `text` has one.
+void SkipUnreadableChanges(std::string_view text, UnreadableChanges causes, Message& message) {
+  const nlohmann::json document = nlohmann::json::parse(text);
+  for (int index = 0; index < message.request.changes_size(); ++index) {
+    v1::Change& change = *message.request.mutable_changes(index);
+    if (change.operation_case() != v1::Change::OPERATION_NOT_SET) continue;
+    causes.try_emplace(index, "the change has no readable operation");
+    for (const nlohmann::json& operation : document.at("changes").at(index)) {
+      const auto id = operation.find("id");
+      if (id == operation.end()) continue;
+      change.mutable_put()->set_id(id->is_string() ? id->get<std::string>() : id->dump());
+    }
+  }
+  SkipChanges(causes, message);
+}
+
 absl::Status ReadRequest(std::string_view text, Message& message) {
   if (text.empty() || text.size() > kMaxMessageBytes) {
     return absl::InvalidArgumentError(fmt::format(
         "the value has {} bytes; expected 1 to {} of JSON", text.size(), kMaxMessageBytes));
   }
-  LOCKSTEP_RETURN_IF_ERROR(EstimateParsedJsonBytes(text, kMaxParsedRequestBytes).status());
+  // This limits the nesting. kMaxMessageBytes already bounds the memory.
+  LOCKSTEP_RETURN_IF_ERROR(EstimateParsedJsonBytes(text, SIZE_MAX).status());
   v1::WriteRequest request;
   LOCKSTEP_ASSIGN_OR_RETURN(UnreadableChanges unreadable_changes, ParseWriteJson(text, request));
   v1::WriteRequest content;
@@ -29,7 +50,16 @@ absl::Status ReadRequest(std::string_view text, Message& message) {
                     request.ShortDebugString()));
   }
   message.request = std::move(content);
-  message.unreadable_changes = std::move(unreadable_changes);
+  if (unreadable_changes.empty()) return absl::OkStatus();
+  SkipUnreadableChanges(text, std::move(unreadable_changes), message);
+  return absl::OkStatus();
+}
+
+absl::Status ReadTombstone(std::optional<std::string_view> key, Message& message) {
+  if (!key) return absl::InvalidArgumentError("the tombstone has no key");
+  LOCKSTEP_RETURN_IF_ERROR(
+      AddContext(version::ValidateStringId(*key), "the key of a tombstone must be the item's id"));
+  message.request.add_changes()->mutable_delete_()->set_id(std::string(*key));
   return absl::OkStatus();
 }
 
@@ -47,10 +77,34 @@ SpaceSet ListUnprobedSpaces(const v1::WriteRequest& request) {
 
 }  // namespace
 
-Message ParseMessage(uint64_t sequence, std::string_view text) {
-  Message message{.sequence = sequence};
-  message.status = ReadRequest(text, message);
+Message ParseMessage(std::optional<std::string_view> key, std::optional<std::string_view> value) {
+  Message message;
+  message.status = value ? ReadRequest(*value, message) : ReadTombstone(key, message);
   return message;
+}
+
+void SkipChanges(const std::map<uint32_t, std::string>& causes, Message& message) {
+  const auto get_id = [&](uint32_t index) -> std::string_view {
+    return change_log::GetChangeId(message.request.changes(static_cast<int>(index)));
+  };
+  std::map<std::string_view, uint32_t> invalid_indexes;
+  for (const auto& [index, cause] : causes) invalid_indexes.try_emplace(get_id(index), index);
+  invalid_indexes.erase("");
+  message.skipped_changes.insert(causes.begin(), causes.end());
+  for (const uint32_t index : ListSentChanges(message)) {
+    const auto invalid = invalid_indexes.find(get_id(index));
+    if (invalid == invalid_indexes.end()) continue;
+    message.skipped_changes[index] =
+        fmt::format("change {} of the same id is invalid", invalid->second);
+  }
+}
+
+std::vector<uint32_t> ListSentChanges(const Message& message) {
+  std::vector<uint32_t> indexes;
+  for (int index = 0; index < message.request.changes_size(); ++index) {
+    if (!message.skipped_changes.contains(index)) indexes.push_back(index);
+  }
+  return indexes;
 }
 
 size_t JoinMessages(std::span<const Message> messages, v1::WriteRequest& request) {
@@ -63,7 +117,9 @@ size_t JoinMessages(std::span<const Message> messages, v1::WriteRequest& request
     for (const v1::Probes& probes : message.request.probes()) probed_spaces.insert(probes.space());
     const auto is_probed = [&](std::string_view space) { return probed_spaces.contains(space); };
     if (std::ranges::any_of(unprobed_spaces, is_probed)) break;
-    request.mutable_changes()->MergeFrom(message.request.changes());
+    for (const uint32_t index : ListSentChanges(message)) {
+      *request.add_changes() = message.request.changes(static_cast<int>(index));
+    }
     for (const v1::Probes& probes : message.request.probes()) {
       if (encoded_probes.insert(probes.SerializeAsString()).second) *request.add_probes() = probes;
     }

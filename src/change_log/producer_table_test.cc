@@ -1,0 +1,25 @@
+#include "change_log/producer_table.h"
+
+#include <gtest/gtest.h>
+
+namespace lockstep::change_log {
+namespace {
+
+TEST(ProducerTableTest, ProducerWithStateIsEvictedLast) {
+  ProducerTable table;
+  for (size_t index = 0; index <= kMaxProducerCount; ++index) {
+    internal::ProducerSequence record;
+    record.set_producer_id(std::to_string(index));
+    record.set_sequence(7);
+    if (index == 0) record.set_state("state");
+    table.AddRecords(record, index + 1);
+  }
+  table.EvictRecords();
+  ASSERT_EQ(table.GetLastSequence("0"), 7);
+  EXPECT_EQ(table.GetRecords("0").back().state(), "state");
+  EXPECT_EQ(table.GetLastSequence("1"), 0);
+  EXPECT_EQ(table.GetLastSequence("2"), 7);
+}
+
+}  // namespace
+}  // namespace lockstep::change_log
