@@ -80,6 +80,53 @@ def test_write_keeps_the_tags_of_other_columns(store, start_cluster, tmp_path):
         write_tags("b", labels="color=blue", flags="used")
 
 
+def read_tags(cluster, *ids):
+    with lockstep.Client(lockstep.read_router_addresses(cluster.cluster_file)) as client:
+        return [sorted(item.tags) for item in client.get_items(ids).items]
+
+
+def test_null_keeps_tags_and_an_empty_list_removes_them(store, start_cluster, tmp_path):
+    columns = {"color": [["red"]] * 2, "labels": [["sale"]] * 2, "flags": ["new"] * 2}
+    source = write_parts(tmp_path / "all", columns, columns)
+    options = {"prefixed_tag_columns": ["color"], "tag_column": ["labels", "flags"]}
+    parquet.build_version_from_parquet(store.uri, "v1", "a", source, **options, **OPTIONS)
+    cluster = serve_version(start_cluster, "v1")
+    path = tmp_path / "changes.parquet"
+    changes = {"id": [0, 1, 2], "color": [None, [], None], "labels": [None, None, []]}
+    options["vector_column"] = None
+    pq.write_table(pa.table(changes | {"flags": [None, "used", ""]}), path)
+    with pytest.raises(lockstep.WriteError, match=r"row 1: .*labels is null"):
+        write_source(cluster, path, **options)
+    pq.write_table(pa.table(changes | {"flags": [None, None, ""]}), path)
+    write_source(cluster, path, **options)
+    expected_tags = [["color=red", "new", "sale"], ["new", "sale"], ["color=red"]]
+    assert read_tags(cluster, 0, 1, 2) == expected_tags
+    pq.write_table(pa.table(changes | {"flags": [None, "used", None]}), path)
+    write_source(cluster, path, clear_missing=True, **options)
+    assert read_tags(cluster, 0, 1, 2) == [[], ["used"], []]
+
+
+def test_tag_column_is_replaced_whatever_names_the_versions_record(store, start_cluster, tmp_path):
+    tags = [f"spec{number}=old" for number in range(300)]
+    source = write_parts(tmp_path / "all", {"labels": [tags] * 2, "brand": ["acme"] * 2})
+
+    def build_version(name, **options):
+        options |= {"tag_column": "labels", "log_position": 0, **OPTIONS}
+        parquet.build_version_from_parquet(store.uri, name, "a", source, **options)
+
+    build_version("v1")
+    cluster = serve_version(start_cluster, "v1")
+    path = tmp_path / "changes.parquet"
+    write_row(cluster, path, {"id": 0, "labels": ["spec1=new"]}, tag_column="labels")
+    assert read_tags(cluster, 0) == [["spec1=new"]]
+    # Its export precedes both writes.
+    build_version("v2", prefixed_tag_columns=["brand"])
+    cluster.run_command("rollout", "v2", "--hold", "--force")
+    write_row(cluster, path, {"id": 1, "labels": ["sale"]}, tag_column="labels")
+    cluster.run_command("activate", "v2")
+    assert read_tags(cluster, 0, 1) == [["brand=acme", "spec1=new"], ["brand=acme", "sale"]]
+
+
 def test_null_keeps_the_stored_value_unless_it_is_cleared(store, start_cluster, tmp_path):
     columns = {"id": ["a", "b"], "price": [1.5, 2.5], "stock": ["yes", "yes"]}
     options = {"attribute_columns": ["price"], "prefixed_tag_columns": ["stock"]}

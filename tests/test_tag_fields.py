@@ -51,6 +51,42 @@ def test_write_of_one_field_keeps_a_tag_without_a_field(store, start_cluster, ki
     assert find_ids(cluster, all_of=tags, none_of=["stock=yes"]) == [0]
 
 
+def test_split_build_records_the_columns_without_a_prefix(store, start_cluster):
+    store.run_build("v1", CATALOG, step="prepare", shards=6)
+    store.run_build("v1", CATALOG, step="shards", only_shards="0-5", tag_field=["*a", "*b"])
+    run_lockstep("build", "--store", store.uri, "--version=v1", "--step=publish")
+    cluster = activate_version(start_cluster, "v1")
+    error = run_write(cluster, 1, ids=CATALOG.ids[:1], tags=[["new"]], tag_field="*a").stderr
+    assert "also needs --tag-field *b" in error
+
+
+def test_content_gate_expects_the_fields_that_a_column_write_keeps(store, start_cluster):
+    def build_version(name, tags, **flags):
+        catalog = make_catalog(3000, tags=[tags] * 3000)
+        store.build_version(name, catalog, tag_field=["*labels", "stock"], **flags)
+        return catalog
+
+    catalog = build_version("v1", ["old", "stock=yes"])
+    cluster = activate_version(start_cluster, "v1")
+    run_write(cluster, ids=catalog.ids, tags=[["new"]] * 3000, tag_field="*labels")
+    build_version("v2", ["new"], log_position=get_log_position(cluster))
+    assert "stock=yes" in cluster.run_command("rollout", "v2", expected_status=1).stderr
+    build_version("v3", ["new", "stock=yes"], log_position=get_log_position(cluster))
+    cluster.run_command("rollout", "v3")
+
+
+def test_line_with_only_derived_tags_replaces_the_others(store, start_cluster):
+    store.build_version("v1", CATALOG, derived_tag_field="category")
+    cluster = activate_version(start_cluster, "v1")
+    dimension = CATALOG.vectors.shape[1]
+    cluster.run_command(
+        "space", "create", CATALOG.space, f"--dimension={dimension}", "--unverified"
+    )
+    row = {"ids": CATALOG.ids[:1], "vectors": CATALOG.vectors[:1], "space": CATALOG.space}
+    run_write(cluster, tags=[["category=hats"]], **row)
+    assert find_ids(cluster, all_of=["category=hats"], none_of=["stock=yes"]) == [0]
+
+
 def test_field_name_is_normalized_like_its_tags(store, start_cluster):
     field = "gro\u0308sse"
     store.build_version("v1", replace(CATALOG, tags=[[f"{field}=1"]] * ITEM_COUNT))

@@ -258,6 +258,19 @@ def write_tags(parts: Sequence[Part], prefixes: Sequence[tuple[str, str]], path:
     _write_text_file(parts, converters, path)
 
 
+def write_row_tag_fields(
+    parts: Sequence[Part], fields: Sequence[tuple[str, str]], path: Path
+) -> None:
+    """Lists for each row the fields whose columns are not null. fields holds (column, field)."""
+
+    def format_field(field: str, values: Any) -> Any:
+        quoted_field = _quote_fields(pyarrow.array([field]), separator=",")[0]
+        return pyarrow.compute.if_else(values.is_null(nan_is_null=True), "", quoted_field)
+
+    converters = [(column, functools.partial(format_field, field)) for column, field in fields]
+    _write_text_file(parts, converters, path)
+
+
 def _get_part_attribute_type(part: Part, column: str) -> str | None:
     """Returns None where the values decide."""
     data_type = part.get_type(column)

@@ -22,6 +22,7 @@ def write_columns(
     tags: Iterable[Sequence[str]] | FilePath | None = None,
     tag_separator: str | None = None,
     tag_fields: Iterable[str] = (),
+    row_tag_fields: Iterable[Sequence[str]] | FilePath | None = None,
     attributes: Attributes | None = None,
     delete_ids: Ids | FilePath | None = None,
     clear_missing: bool = False,
@@ -64,6 +65,9 @@ def write_columns(
             tag_fields=tag_fields,
             attributes=attributes,
         )
+        if row_tag_fields is not None:
+            path = Path(directory, "row-tag-fields.txt")
+            flags["row-tag-fields"] = _input_files.save_tags(row_tag_fields, path)
         if delete_ids is not None:
             path = Path(directory, "delete-ids")
             flags["delete-ids"] = _input_files.save_ids(delete_ids, path, is_ordered=False)

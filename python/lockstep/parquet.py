@@ -137,6 +137,11 @@ def _convert_columns(
             conversion.tag_fields = [*prefixed_tag_columns, *(f"*{name}" for name in tag_columns)]
             paths["tags"] = conversion.add_path(".txt", tag_columns + prefixed_tag_columns)
             conversion.tasks.append(lambda: writers.write_tags(parts, prefixes, paths["tags"]))
+        if prefixes and is_write:
+            columns = prefixed_tag_columns + tag_columns
+            fields = list(zip(columns, conversion.tag_fields, strict=True))
+            path = paths["row_tag_fields"] = conversion.add_path(".txt", columns)
+            conversion.tasks.append(lambda: writers.write_row_tag_fields(parts, fields, path))
         for column in attribute_columns:
             type_name = writers.get_attribute_type(parts, column)
             name = f"{column}:{type_name}" if type_name else column
@@ -200,8 +205,8 @@ def write_from_parquet(
     """Writes the rows of source as one entry, and returns its log position.
 
     The columns are those of build_version_from_parquet. An item keeps the values of the other
-    columns, and of a null. space is None without vector_column. write_options are the keyword
-    arguments of write_columns.
+    columns, and of a null. An empty list removes its column's tags. space is None without
+    vector_column. write_options are the keyword arguments of write_columns.
     """
     name_lists = map(_list_names, (tag_column, prefixed_tag_columns, attribute_columns))
     with _convert_columns(

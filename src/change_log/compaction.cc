@@ -1,6 +1,7 @@
 #include "change_log/compaction.h"
 
 #include <algorithm>
+#include <optional>
 #include <ranges>
 #include <set>
 #include <string>
@@ -35,6 +36,7 @@ class LaterChanges {
     }
     if (std::exchange(derived_fields_, fields) == fields) return;
     clears_tags_ = has_vectors_ = false;
+    partial_clear_.reset();
     spaces_.clear();
   }
 
@@ -50,16 +52,15 @@ class LaterChanges {
     EraseNames(*update.mutable_clear_attributes(),
                [&](const std::string& name) { return !attributes_.insert(name).second; });
     const auto is_tag_replaced = [&](const std::string& tag) {
-      return IsCleared(GetTagField(tag)) || tag_fields_.contains(std::string(GetTagField(tag))) ||
-             !tags_.insert(tag).second;
+      return IsCleared(GetTagField(tag)) || IsPartiallyCleared(GetTagField(tag)) ||
+             tag_fields_.contains(std::string(GetTagField(tag))) || !tags_.insert(tag).second;
     };
     EraseNames(*update.mutable_add_tags(), is_tag_replaced);
     EraseNames(*update.mutable_remove_tags(), is_tag_replaced);
     EraseNames(*update.mutable_clear_tag_fields(), [&](const std::string& field) {
-      return IsCleared(field) || !tag_fields_.insert(field).second;
+      return IsCleared(field) || IsPartiallyCleared(field) || !tag_fields_.insert(field).second;
     });
-    if (clears_tags_) update.set_clear_tags(false);
-    clears_tags_ |= update.clear_tags();
+    CompactClearTags(update);
 
     const bool is_empty = update.vectors().empty() && update.attributes().empty() &&
                           update.clear_attributes_size() == 0 && !update.clear_tags() &&
@@ -77,8 +78,39 @@ class LaterChanges {
   }
 
  private:
-  bool IsCleared(std::string_view field) const {
-    return clears_tags_ && std::ranges::count(derived_fields_ | std::views::values, field) == 0;
+  // A `clear_tags` that keeps the tags of some fields.
+  struct PartialClear {
+    std::set<std::string, std::less<>> kept_fields;
+    bool keeps_declared_fields = false;
+
+    bool operator==(const PartialClear&) const = default;
+  };
+
+  void CompactClearTags(v1::UpdateItem& update) {
+    if (!update.clear_tags()) return;
+    PartialClear clear = {{update.keep_tag_fields().begin(), update.keep_tag_fields().end()},
+                          update.keep_declared_tag_fields()};
+    if (clears_tags_ || clear == partial_clear_) {
+      update.set_clear_tags(false);
+      update.clear_keep_tag_fields();
+      update.set_keep_declared_tag_fields(false);
+    } else if (clear == PartialClear()) {
+      clears_tags_ = true;
+    } else {
+      partial_clear_ = std::move(clear);
+    }
+  }
+
+  // Any field with a name may be declared by a version.
+  bool IsPartiallyCleared(std::string_view field) const {
+    return partial_clear_ && !IsDerived(field) && !partial_clear_->kept_fields.contains(field) &&
+           (field == kUnnamedTagField || !partial_clear_->keeps_declared_fields);
+  }
+
+  bool IsCleared(std::string_view field) const { return clears_tags_ && !IsDerived(field); }
+
+  bool IsDerived(std::string_view field) const {
+    return std::ranges::count(derived_fields_ | std::views::values, field) > 0;
   }
 
   // Each is a space and a field, or an empty field for the space itself.
@@ -88,6 +120,7 @@ class LaterChanges {
   NameSet tag_fields_;
   NameSet spaces_;
   bool clears_tags_ = false;
+  std::optional<PartialClear> partial_clear_;
   bool has_vectors_ = false;
   // The oldest remaining change has `create_if_absent`.
   bool next_creates_ = false;

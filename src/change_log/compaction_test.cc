@@ -40,7 +40,10 @@ void ApplyChange(const v1::Change& change, std::optional<Item>& item) {
   }
   for (const std::string& name : update.clear_attributes()) item->attributes.erase(name);
   std::erase_if(item->tags, [&](const std::string& tag) {
-    return update.clear_tags() ||
+    // The version declares the field d.
+    const bool is_kept = std::ranges::count(update.keep_tag_fields(), GetTagField(tag)) > 0 ||
+                         (update.keep_declared_tag_fields() && GetTagField(tag) == "d");
+    return (update.clear_tags() && !is_kept) ||
            std::ranges::count(update.clear_tag_fields(), GetTagField(tag)) > 0 ||
            std::ranges::count(update.remove_tags(), tag) > 0;
   });
@@ -82,6 +85,11 @@ v1::Change DrawChange(std::mt19937& random) {
     }
     if (random() % 5 == 0) update.add_clear_attributes(draw({"p", "q"}));
     update.set_clear_tags(random() % 12 == 0);
+    if (random() % 5 == 0) {
+      update.set_clear_tags(true);
+      update.set_keep_declared_tag_fields(random() % 2 == 0);
+      if (random() % 2 == 0) update.add_keep_tag_fields(draw({"c", "*"}));
+    }
     if (random() % 6 == 0) update.add_clear_tag_fields(draw({"c", "*"}));
     if (random() % 4 == 0) update.add_remove_tags(draw(tags));
     if (random() % 3 == 0) update.add_add_tags(draw(tags));
@@ -115,6 +123,9 @@ TEST(CompactionTest, SizeDoesNotGrowWithTheNumberOfChanges) {
   for (size_t i = 0; i < records.size(); ++i) {
     v1::UpdateItem& update = *records[i].mutable_change()->mutable_update();
     (*update.mutable_attributes())["price"].set_integer_value(static_cast<int64_t>(i));
+    update.set_clear_tags(true);
+    update.set_keep_declared_tag_fields(true);
+    update.add_add_tags(std::to_string(i));
     if (i % 10 != 0) continue;
     update.add_vectors();
     update.set_create_if_absent(true);

@@ -1,22 +1,18 @@
 #include "cli/write_input.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
-#include <set>
 
 #include "absl/container/flat_hash_set.h"
 #include "builder/input/id_file.h"
 #include "builder/input/vector_file.h"
 #include "change_log/change_values.h"
+#include "cli/write_tags.h"
 #include "common/text.h"
 #include "index/live/item_change.h"
 #include "version/column_schema.h"
 
 namespace lockstep::cli {
 namespace {
-
-using FieldSet = std::set<std::string, std::less<>>;
 
 constexpr uint64_t kChunkRowCount = 1024;
 
@@ -55,7 +51,9 @@ absl::StatusOr<builder::BuildInput> LoadRows(const WriteInput& input,
                                              const v1::CatalogSchema& schema) {
   internal::Manifest catalog;
   catalog.add_segments();
-  catalog.mutable_columns()->set_id_type(schema.id_type());
+  // A write has its ids as text, and the leader compares them with the id types of the versions.
+  catalog.mutable_columns()->set_id_type(input.files.has_string_ids ? v1::ID_TYPE_STRING
+                                                                    : schema.id_type());
   for (const auto& [name, type] :
        std::map(schema.attributes().begin(), schema.attributes().end())) {
     internal::AttributeSchema& attribute = *catalog.mutable_columns()->add_attributes();
@@ -69,88 +67,6 @@ absl::StatusOr<builder::BuildInput> LoadRows(const WriteInput& input,
     catalog.set_dimension(vectors->GetDimension());
   }
   return builder::LoadBuildInput(input.files, catalog);
-}
-
-// The tags that a row replaces, apart from those of derived fields.
-struct ReplacedTags {
-  // Each is replaced by itself.
-  FieldSet fields;
-  // With --tag-field *COLUMN, the catalog's fields that neither its build nor the write declares.
-  // They are replaced together, because a tag does not record which column it came from.
-  FieldSet column_fields;
-};
-
-absl::StatusOr<FieldSet> ListColumnFields(const FieldSet& given_names,
-                                          const v1::CatalogSchema& schema) {
-  FieldSet fields(schema.tag_fields().begin(), schema.tag_fields().end());
-  for (const std::string& name : schema.declared_tag_fields()) {
-    if (name.starts_with('*') && !given_names.contains(name)) {
-      return absl::InvalidArgumentError(
-          fmt::format("tags without a prefix are replaced together, so the write also needs "
-                      "--tag-field {}, the Parquet column {}",
-                      name, name.substr(1)));
-    }
-    fields.erase(name);
-  }
-  for (const std::string& name : given_names) fields.erase(name);
-  fields.emplace(index::kUnnamedTagField);
-  return fields;
-}
-
-absl::StatusOr<ReplacedTags> ReadTagFields(const WriteInput& input, const index::RowTags& tags,
-                                           const v1::CatalogSchema& schema) {
-  FieldSet known(schema.tag_fields().begin(), schema.tag_fields().end());
-  for (const std::string& tag : tags.names) known.emplace(index::GetTagField(tag));
-  FieldSet given_names;
-  for (const std::string& name : input.tag_fields) given_names.insert(NormalizeText(name));
-  ReplacedTags replaced;
-  for (const std::string& name : given_names) {
-    if (name.size() > 1 && name.starts_with('*')) {
-      if (input.adds_vectors) continue;
-      LOCKSTEP_ASSIGN_OR_RETURN(replaced.column_fields, ListColumnFields(given_names, schema));
-    } else if (name == index::kUnnamedTagField || known.contains(name)) {
-      replaced.fields.insert(name);
-    } else {
-      return absl::InvalidArgumentError(fmt::format(
-          "--tag-field {}: neither the catalog nor {} has that field; the fields are {}",
-          QuoteText(name), input.files.tags, fmt::join(known, ", ")));
-    }
-  }
-  for (const std::string& tag : tags.names) {
-    const std::string_view field = index::GetTagField(tag);
-    const bool is_derived = std::ranges::count(schema.derived_tag_fields(), field) > 0;
-    if (is_derived && input.files.vectors.empty()) {
-      return absl::InvalidArgumentError(
-          fmt::format("{} has the tag {}, whose field is derived, so it needs --vectors",
-                      input.files.tags, QuoteText(tag)));
-    }
-    const bool is_given = given_names.empty() || replaced.fields.contains(field) ||
-                          (!replaced.column_fields.empty() &&
-                           std::ranges::count(schema.declared_tag_fields(), field) == 0);
-    if (!is_derived && !input.adds_vectors && !is_given) {
-      return absl::InvalidArgumentError(fmt::format("{} has the tag {}; add --tag-field '{}'",
-                                                    input.files.tags, QuoteText(tag), field));
-    }
-  }
-  for (const std::string& field : schema.derived_tag_fields()) {
-    replaced.fields.erase(field);
-    replaced.column_fields.erase(field);
-  }
-  return replaced;
-}
-
-void SetReplacedTags(const WriteInput& input, const ReplacedTags& replaced,
-                     v1::UpdateItem& update) {
-  if (input.tag_fields.empty()) {
-    return update.set_clear_tags(input.clears_missing || !update.add_tags().empty());
-  }
-  FieldSet row_fields;
-  for (const std::string& tag : update.add_tags()) row_fields.emplace(index::GetTagField(tag));
-  for (const std::string& field : replaced.fields) {
-    if (row_fields.erase(field) > 0 || input.clears_missing) update.add_clear_tag_fields(field);
-  }
-  if (row_fields.empty() && !input.clears_missing) return;
-  for (const std::string& field : replaced.column_fields) update.add_clear_tag_fields(field);
 }
 
 void SetAttributes(const index::Columns& columns, size_t row, bool clears_missing,
@@ -168,9 +84,9 @@ void SetAttributes(const index::Columns& columns, size_t row, bool clears_missin
 absl::Status AddRows(const WriteInput& input, const v1::CatalogSchema& schema,
                      v1::WriteRequest& request) {
   LOCKSTEP_ASSIGN_OR_RETURN(const builder::BuildInput rows, LoadRows(input, schema));
-  ReplacedTags replaced_tags;
+  std::optional<TagReplacer> tag_replacer;
   if (rows.tags) {
-    LOCKSTEP_ASSIGN_OR_RETURN(replaced_tags, ReadTagFields(input, *rows.tags, schema));
+    LOCKSTEP_ASSIGN_OR_RETURN(tag_replacer, TagReplacer::Create(input, *rows.tags, schema));
   }
   const uint32_t dimension = rows.vectors ? rows.vectors->GetDimension() : 0;
   if (!input.probe_files.empty() && !rows.ids.empty()) {
@@ -202,7 +118,7 @@ absl::Status AddRows(const WriteInput& input, const v1::CatalogSchema& schema,
             std::ranges::count(schema.derived_tag_fields(), index::GetTagField(tag)) > 0;
         *(follows_vector ? vector.add_tags() : update.add_add_tags()) = tag;
       }
-      SetReplacedTags(input, replaced_tags, update);
+      LOCKSTEP_RETURN_IF_ERROR(tag_replacer->SetClearedTags(row, update));
     }
     if (input.adds_vectors) {
       v1::AddVector& addition = *request.add_changes()->mutable_add_vector();
@@ -230,14 +146,15 @@ v1::CatalogSchema AddDerivedFieldsOfSpace(const WriteInput& input, v1::CatalogSc
 
 absl::Status AddDeletions(const WriteInput& input, v1::IdType id_type, v1::WriteRequest& request) {
   const std::string& path = input.deleted_id_file;
-  const bool is_text = id_type == v1::ID_TYPE_STRING && !path.ends_with(".npy");
+  const bool is_text =
+      id_type == v1::ID_TYPE_STRING ? !path.ends_with(".npy") : path.ends_with(".csv");
   const absl::StatusOr<builder::IdList> file =
       is_text ? builder::ReadStringIdFile(path) : builder::ReadIntegerIdFile(path);
   LOCKSTEP_RETURN_IF_ERROR(AddContext(
       file.status(), is_text ? "--delete-ids takes text with one id per line"
                              : "--delete-ids takes a .npy or .txt file for integer ids"));
   const builder::IdList& list = *file;
-  LOCKSTEP_RETURN_IF_ERROR(builder::CheckIdType(list, path, id_type));
+  if (!is_text) LOCKSTEP_RETURN_IF_ERROR(builder::CheckIdType(list, path, id_type));
   absl::flat_hash_set<std::string> written_ids;
   for (const v1::Change& change : request.changes()) written_ids.insert(change.update().id());
   for (size_t row = 0; row < list.ids.size(); ++row) {

@@ -19,6 +19,9 @@ struct WriteInput {
   std::vector<std::string> probe_files;
   // If not empty, `files.tags` has only these fields, and the others are kept.
   std::vector<std::string> tag_fields;
+  // Each line lists those of `tag_fields` that its row replaces. Without it, a row replaces the
+  // fields of its tags.
+  std::string row_tag_field_file;
   bool clears_missing = false;
   bool adds_vectors = false;
   std::optional<uint64_t> if_unchanged_since;

@@ -29,7 +29,13 @@ void ApplyTagChanges(const v1::Change& change, const internal::Manifest& manifes
       .clear_tag_fields = ListViews(update.clear_tag_fields()),
       .remove_tags = ListViews(update.remove_tags()),
       .add_tags = ListViews(change.has_put() ? change.put().tags() : update.add_tags()),
+      .keep_tag_fields = ListViews(update.keep_tag_fields()),
       .derived_tag_fields = ListViews(manifest.derived_tag_fields())};
+  if (update.keep_declared_tag_fields()) {
+    converted.keep_tag_fields.insert(converted.keep_tag_fields.end(),
+                                     manifest.declared_tag_fields().begin(),
+                                     manifest.declared_tag_fields().end());
+  }
   for (const v1::DerivedTagFields& derived : change.derived_tag_fields()) {
     if (derived.space() == manifest.space())
       converted.derived_tag_fields = ListViews(derived.fields());

@@ -57,7 +57,7 @@ absl::StatusOr<internal::StepInput> DescribeInput(store::Store& store, const Bui
   description.set_has_tags(input.tags.has_value());
   description.set_has_shard_assignment(!input.files.shard_assignment.empty());
   std::set tag_fields(options.version.tag_fields.begin(), options.version.tag_fields.end());
-  std::erase_if(tag_fields, HasNoPrefix);
+  tag_fields.erase(std::string(kOtherTagsField));
   description.mutable_tag_fields()->Assign(tag_fields.begin(), tag_fields.end());
   if (input.ids.empty()) return description;
   LOCKSTEP_ASSIGN_OR_RETURN(*description.mutable_sample(),

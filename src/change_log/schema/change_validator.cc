@@ -149,7 +149,14 @@ v1::CatalogSchema ChangeValidator::DescribeSchema() const {
   }
   description.mutable_tag_fields()->Add(tag_fields_.begin(), tag_fields_.end());
   description.mutable_derived_tag_fields()->Add(derived_fields_.begin(), derived_fields_.end());
-  *description.mutable_declared_tag_fields() = schema_.active_versions(0).declared_tag_fields();
+  NameSet declared_fields;
+  for (const auto* versions : {&schema_.active_versions(), &schema_.staged_versions()}) {
+    for (const internal::VersionEntry& version : *versions) {
+      declared_fields.insert(version.declared_tag_fields().begin(),
+                             version.declared_tag_fields().end());
+    }
+  }
+  description.mutable_declared_tag_fields()->Add(declared_fields.begin(), declared_fields.end());
   for (const internal::VersionEntry& version : schema_.active_versions()) {
     *description.add_space_tag_fields() = ListDerivedTagFields(version);
   }
@@ -268,6 +275,14 @@ absl::Status ChangeValidator::ValidateUpdate(v1::UpdateItem& update) {
   LOCKSTEP_RETURN_IF_ERROR(ValidateVectors(*update.mutable_vectors()));
   LOCKSTEP_RETURN_IF_ERROR(ValidateTags(*update.mutable_add_tags()));
   LOCKSTEP_RETURN_IF_ERROR(ValidateTags(*update.mutable_remove_tags()));
+  if (!update.clear_tags() &&
+      (update.keep_declared_tag_fields() || update.keep_tag_fields_size() > 0)) {
+    return MakeError("keep_tag_fields and keep_declared_tag_fields need clear_tags");
+  }
+  for (std::string& field : *update.mutable_keep_tag_fields()) {
+    field = NormalizeText(field);
+    LOCKSTEP_RETURN_IF_ERROR(version::ValidateText("the tag field", field, index::kMaxValueBytes));
+  }
   for (std::string& field : *update.mutable_clear_tag_fields()) {
     field = NormalizeText(field);
     LOCKSTEP_RETURN_IF_ERROR(version::ValidateText("the tag field", field, index::kMaxValueBytes));

@@ -64,6 +64,11 @@ CommandRunner ConfigureWrite(CLI::App& command) {
                   "Replace only the tags NAME=VALUE of this name, or with * those without a name")
       ->allow_extra_args(false)
       ->needs("--tags");
+  command
+      .add_option("--row-tag-fields", input.row_tag_field_file,
+                  "A text file whose lines list the values of --tag-field that each row replaces "
+                  "(default: the fields of the row's tags)")
+      ->needs("--tag-field");
   command.add_option("--delete-ids", input.deleted_id_file,
                      "The ids to delete: a .txt file with one per line, or an integer .npy file");
   command.add_flag("--clear-missing", input.clears_missing,

@@ -58,6 +58,9 @@ struct ItemChange {
   std::vector<std::string_view> clear_tag_fields;
   std::vector<std::string_view> remove_tags;
   std::vector<std::string_view> add_tags;
+  // `clear_tags` also keeps these fields, and LiveShardOptions::declared_tag_fields if requested.
+  std::vector<std::string_view> keep_tag_fields;
+  bool keep_declared_tag_fields = false;
   // Those at the time of the write. If unset, LiveShardOptions::derived_tag_fields.
   std::optional<std::vector<std::string_view>> derived_tag_fields;
 };

@@ -73,11 +73,17 @@ void ApplyTagChanges(const ItemChange& change, const LiveShardOptions& options,
   }
   const NameSet cleared_fields(std::move(field_names));
   const NameSet removed_tags(change.remove_tags);
+  std::vector<std::string_view> kept_names = change.keep_tag_fields;
+  if (change.keep_declared_tag_fields) {
+    kept_names.insert(kept_names.end(), options.declared_tag_fields.begin(),
+                      options.declared_tag_fields.end());
+  }
+  const NameSet kept_fields(std::move(kept_names));
   std::erase_if(tags, [&](const std::string& tag) {
     const std::string_view field = GetTagField(tag);
     const bool is_cleared = derived_fields.ContainsName(field)
                                 ? change.vector_action != ItemChange::VectorAction::kKeep
-                                : change.clear_tags;
+                                : change.clear_tags && !kept_fields.ContainsName(field);
     return is_cleared || cleared_fields.ContainsName(field) || removed_tags.ContainsName(tag);
   });
   tags.insert(tags.end(), change.add_tags.begin(), change.add_tags.end());

@@ -48,6 +48,8 @@ struct LiveShardOptions {
   // In ascending order of name.
   std::vector<Attribute> attributes;
   std::vector<std::string> derived_tag_fields;
+  // Those of `build --tag-field`.
+  std::vector<std::string> declared_tag_fields;
 };
 
 // An item that exists, and has no vector in the version's space.

@@ -60,6 +60,8 @@ std::optional<ItemChange> ConvertChange(
     for (const std::string& name : update.clear_attributes()) result.attributes.push_back({name});
     result.clear_tags = update.clear_tags();
     result.clear_tag_fields = ListViews(update.clear_tag_fields());
+    result.keep_tag_fields = ListViews(update.keep_tag_fields());
+    result.keep_declared_tag_fields = update.keep_declared_tag_fields();
     result.remove_tags = ListViews(update.remove_tags());
     result.add_tags = ListViews(update.add_tags());
     ConvertContent(update, space, attributes, values, result);

@@ -19,7 +19,9 @@ index::LiveShardOptions MakeOptions(const cluster::LoadedManifest& version) {
       .quantizer = version.quantizer,
       .has_string_ids = manifest.columns().id_type() == v1::ID_TYPE_STRING,
       .derived_tag_fields = {manifest.derived_tag_fields().begin(),
-                             manifest.derived_tag_fields().end()}};
+                             manifest.derived_tag_fields().end()},
+      .declared_tag_fields = {manifest.declared_tag_fields().begin(),
+                              manifest.declared_tag_fields().end()}};
   for (const internal::AttributeSchema& attribute : manifest.columns().attributes()) {
     if (const auto type = index::ParseValueType(attribute.type())) {
       options.attributes.push_back({attribute.name(), *type});
@@ -32,11 +34,12 @@ index::LiveShardOptions MakeOptions(const cluster::LoadedManifest& version) {
 
 std::string MakeLiveReplicaKey(const internal::Manifest& manifest, uint32_t shard) {
   const internal::SegmentReference& segment = manifest.segments(shard);
-  return fmt::format("{} {} {} {} {} {} {} {:?} {} {}", segment.blob().digest(),
+  return fmt::format("{} {} {} {} {} {} {} {:?} {} {} {}", segment.blob().digest(),
                      segment.log_position(), segment.absent_log_position(),
                      segment.id_overrides().digest(), segment.pending_items().digest(),
                      manifest.segments_size(), manifest.quantizer().digest(), manifest.space(),
-                     manifest.derived_tag_fields(), manifest.columns().SerializeAsString());
+                     manifest.derived_tag_fields(), manifest.declared_tag_fields(),
+                     manifest.columns().SerializeAsString());
 }
 
 LiveReplica::LiveReplica(const cluster::LoadedManifest& version,
