@@ -140,10 +140,9 @@ absl::StatusOr<LogReader> ChooseHeldCheckpoint(const LogStore& store, const LogR
                                                const std::vector<ObjectSource>& processes,
                                                const std::set<uint64_t>& held_positions) {
   const auto is_held = [&](uint64_t position) -> absl::StatusOr<bool> {
-    absl::Status status =
-        LogReader(store.GetScheduler(), processes, reader.GetHistory(), position)
-            .ReadCheckpoint()
-            .status();
+    absl::Status status = LogReader(store.GetScheduler(), processes, reader.GetHistory(), position)
+                              .ReadCheckpoint()
+                              .status();
     if (!status.ok() && !IsLostEverywhere(status)) return status;
     return status.ok();
   };
