@@ -47,12 +47,12 @@ def is_memory_refusal(call):
 
 
 def is_refused_for_its_space(call):
-    """The only vector of a change was in an active space when the change was drawn."""
+    """A change omits a space, and one of its spaces was active when the change was drawn."""
     vector_lists = [change.put.vectors or change.update.vectors for change in call.request.changes]
     return call.code == "INVALID_ARGUMENT" and any(
         f'no active version is in space "{vectors[0].space}"' in call.message
         for vectors in vector_lists
-        if len(vectors) == 1
+        if 0 < len(vectors) < len(SPACES)
     )
 
 

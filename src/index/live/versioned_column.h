@@ -14,8 +14,8 @@ namespace lockstep::index {
 // may run concurrently.
 class VersionedColumn {
  public:
-  // With `has_numbers`, most values are empty or have kNumberBytes. `changes` and `memory` outlive the
-  // column, which keeps `changes` at its newest values.
+  // With `has_numbers`, most values are empty or have kNumberBytes. `changes` and `memory` outlive
+  // the column, which keeps `changes` at its newest values.
   VersionedColumn(size_t max_row_count, bool has_numbers, ColumnChanges& changes,
                   ChangeMemory& memory);
   VersionedColumn(const VersionedColumn&) = delete;
