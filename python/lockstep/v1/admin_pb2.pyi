@@ -203,8 +203,8 @@ class RolloutOptions(google.protobuf.message.Message):
     """Overrides the content gate, which rejects a version if a ContentCheck exceeds its limit."""
 
     max_missing_vectors: builtins.int
-    """The version is not activated while more items than this have lacked a vector in its space for
-    over a minute.
+    """The version is not activated while that would remove more items than this, because they lack a
+    vector in its space.
     """
 
     drop_unfit_changes: builtins.bool
