@@ -195,7 +195,30 @@ def test_vectors_of_a_shard_with_small_norms_are_compared(store, start_cluster):
     assert "is in another space" in result.stderr
 
     vectors = np.where(np.arange(750)[:, None] % 20 < 7, rotated.vectors, catalog.vectors)
-    store.run_build("v2", replace(catalog, vectors=vectors), **flags)
+    mixed = replace(catalog, vectors=vectors)
+    assert "is in another space" in store.run_build("v2", mixed, expected_status=1, **flags).stderr
+    store.run_build("v2", mixed, trust_space=True, **flags)
     cluster = start_cluster(nodes=1, replicas=1, routers=1)
     cluster.run_command("rollout", "v1")
     assert "changed_vectors is" in cluster.run_command("rollout", "v2", expected_status=1).stderr
+
+
+@pytest.mark.parametrize("variant_count", [1, 3, 25])
+def test_refresh_tells_a_minority_of_another_model_from_edited_products(store, variant_count):
+    random = np.random.default_rng(0)
+
+    def draw_variants():
+        products, offsets = random.standard_normal((2, 1000, DIMENSION), np.float32)
+        return products[np.arange(1000) // variant_count] + np.float32(0.5) * offsets
+
+    catalog = replace(make_catalog(1000, 1, shard_count=4), vectors=draw_variants())
+    store.build_version("v1", catalog)
+    flags = {"base": "v1", "refresh_shards": "0-3"}
+    for row_count in (50, 200):
+        is_changed = np.arange(1000)[:, None] < row_count
+        edited = replace(catalog, vectors=np.where(is_changed, draw_variants(), catalog.vectors))
+        store.run_build(f"edited-{row_count}", edited, **flags)
+        vectors = np.where(is_changed, catalog.vectors @ ROTATION, catalog.vectors)
+        mixed = replace(catalog, vectors=vectors.astype(np.float32))
+        result = store.run_build("mixed", mixed, expected_status=1, **flags)
+        assert "is in another space" in result.stderr

@@ -106,10 +106,15 @@ def select_shards(catalog, shards):
 
 @pytest.mark.parametrize("metric", ["dot", "cosine", "l2"])
 @pytest.mark.parametrize("sample", [SAMPLE, CATALOG], ids=["sample", "whole"])
-def test_split_build_with_disjoint_rows_of_two_models_is_not_activated(store, metric, sample):
+@pytest.mark.parametrize("other_shards", [[3, 4, 5], [4]], ids=["all_shards", "one_shard"])
+def test_split_build_with_disjoint_rows_of_two_models_is_not_activated(
+    store, metric, sample, other_shards
+):
     run_prepare(store, replace(sample, ids=None, shards=None), metric=metric)
     run_worker(store, select_shards(CATALOG, [0, 1, 2]), "0-2")
-    rows = select_shards(replace(CATALOG, vectors=CATALOG.vectors @ ROTATION), [3, 4, 5])
+    is_other = np.isin(CATALOG.shards, other_shards)[:, None]
+    vectors = np.where(is_other, CATALOG.vectors @ ROTATION, CATALOG.vectors)
+    rows = select_shards(replace(CATALOG, vectors=vectors), [3, 4, 5])
     assert "another space" in run_worker(store, rows, "3-5", expected_status=1).stderr
     assert "shards 3,4,5 of" in run_publish(store, 1).stderr
     run_worker(store, select_shards(CATALOG, [3, 4, 5]), "3-5")
@@ -156,12 +161,15 @@ def test_worker_without_items_of_the_sample_needs_trust_space(store, has_ids):
 
 
 @pytest.mark.parametrize("has_ids", [False, True])
-def test_whole_file_with_a_shard_of_another_model_is_refused_without_probes(store, has_ids):
-    vectors = np.where((CATALOG.shards == 5)[:, None], OTHER_MODEL.vectors, CATALOG.vectors)
+@pytest.mark.parametrize("layout", ["assigned", "hashed"])
+def test_whole_file_with_some_rows_of_another_model_is_refused(store, layout, has_ids):
+    catalog = CATALOG if layout == "assigned" else replace(CATALOG, shards=None)
+    other_vectors = OTHER_MODEL.vectors if layout == "assigned" else CATALOG.vectors @ ROTATION
+    vectors = np.where((CATALOG.shards == 5)[:, None], other_vectors, CATALOG.vectors)
     run_prepare(store, replace(SAMPLE, ids=SAMPLE.ids if has_ids else None, shards=None))
-    run_worker(store, CATALOG, "0-2")
+    run_worker(store, catalog, "0-2")
     result = run_worker(
-        store, replace(CATALOG, vectors=vectors), "3-5", expected_status=int(has_ids)
+        store, replace(catalog, vectors=vectors), "3-5", expected_status=int(has_ids)
     )
     assert "in another space" in (result if has_ids else run_publish(store, 1)).stderr
 
@@ -263,6 +271,80 @@ def test_workers_of_small_shards_are_compared_with_a_sample_without_shards(store
         other_rows = select_shards(replace(catalog, vectors=OTHER_MODEL.vectors), [shard])
         assert "another space" in run_worker(store, other_rows, shard, expected_status=1).stderr
         run_worker(store, select_shards(catalog, [shard]), shard)
+    run_publish(store)
+
+
+def test_trust_space_of_publish_accepts_what_that_of_a_worker_does(store):
+    is_other = (CATALOG.ids % 5 == 0)[:, None]
+    mixed = replace(
+        CATALOG, vectors=np.where(is_other, CATALOG.vectors @ ROTATION, CATALOG.vectors)
+    )
+    run_prepare(store, replace(SAMPLE, ids=None, shards=None))
+    run_worker(store, CATALOG, "0-2")
+    run_worker(store, OTHER_MODEL, "3-5")
+    assert "--trust-space" not in run_publish(store, 1, trust_space=True).stderr
+    run_worker(store, mixed, "3-5")
+    assert "--trust-space" in run_publish(store, 1).stderr
+    run_publish(store, trust_space=True)
+
+
+def test_common_ids_of_one_shard_do_not_verify_another_shard(store):
+    run_prepare(store, select_shards(SAMPLE, [0, 1, 2]))
+    vectors = np.where((CATALOG.shards == 3)[:, None], OTHER_MODEL.vectors, CATALOG.vectors)
+    rows = select_shards(replace(CATALOG, vectors=vectors), [2, 3])
+    assert "--trust-space" in run_worker(store, rows, "2-3", expected_status=1).stderr
+    run_worker(store, select_shards(CATALOG, [2, 3]), "2-3", trust_space=True)
+
+
+@pytest.mark.parametrize("metric", ["dot", "cosine"])
+@pytest.mark.parametrize("worker_shards", [range(6), [5]], ids=["whole", "part"])
+def test_only_file_of_a_shard_with_some_rows_of_another_model_is_refused(
+    store, worker_shards, metric
+):
+    is_other = (CATALOG.shards == 5) & (np.arange(6000) < 4000)
+    vectors = np.where(is_other[:, None], CATALOG.vectors @ ROTATION, CATALOG.vectors)
+    run_prepare(store, replace(SAMPLE, ids=None, shards=None), metric=metric)
+    run_worker(store, select_shards(CATALOG, range(5)), "0-4")
+    rows = select_shards(replace(CATALOG, vectors=vectors), worker_shards)
+    run_worker(store, rows, ",".join(map(str, worker_shards)))
+    assert f"{is_other[::7].sum()} of its 858 sampled vectors" in run_publish(store, 1).stderr
+    run_worker(store, select_shards(CATALOG, worker_shards), ",".join(map(str, worker_shards)))
+    run_publish(store)
+
+
+@pytest.mark.parametrize("has_ids", [False, True])
+def test_one_sampled_row_of_another_model_is_refused(store, has_ids):
+    catalog = replace(CATALOG, ids=CATALOG.ids if has_ids else None, shards=None)
+    vectors = CATALOG.vectors.copy()
+    vectors[7] = OTHER_MODEL.vectors[7]
+    run_prepare(store, replace(CATALOG.select_rows(np.arange(1000)), ids=None, shards=None))
+    run_worker(store, replace(catalog, vectors=vectors), "0-5")
+    error = run_publish(store, 1).stderr
+    assert "1 of its" in error and "such as row 7;" in error
+    run_worker(store, catalog, "0-5")
+    run_publish(store)
+
+
+def test_right_file_of_one_worker_does_not_verify_the_shards_of_another(store):
+    # Only the sample of prepare has these rows of the mixed file.
+    is_other = np.isin(CATALOG.ids, SAMPLE.ids[:40])
+    vectors = np.where(is_other[:, None], CATALOG.vectors @ ROTATION, CATALOG.vectors)
+    run_prepare(store, replace(SAMPLE, ids=None, shards=None))
+    run_worker(store, CATALOG, "0")
+    run_worker(store, replace(CATALOG, vectors=vectors), "1-5")
+    assert "in another space" in run_publish(store, 1).stderr
+    run_worker(store, CATALOG, "1-5")
+    run_publish(store)
+
+
+def test_whole_catalog_without_any_ids_is_compared_with_its_sample(store):
+    catalog = replace(CATALOG, ids=None, shards=None)
+    vectors = CATALOG.vectors.copy()
+    vectors[-3:] = OTHER_MODEL.vectors[-3:]
+    run_prepare(store, catalog)
+    run_worker(store, replace(catalog, vectors=vectors), "0-5")
+    assert "3 of its 6000 sampled vectors" in run_publish(store, 1).stderr
+    run_worker(store, catalog, "0-5")
     run_publish(store)
 
 

@@ -9,6 +9,7 @@
 
 #include "builder/segment/row_metadata.h"
 #include "builder/tags/tag_field_spelling.h"
+#include "validation/model_check.h"
 #include "validation/space_check.h"
 #include "version/id_list.h"
 #include "version/manifest.h"
@@ -147,7 +148,18 @@ absl::Status CheckRefreshSpace(store::Store& store, const internal::Manifest& ba
   for (const auto& location : base_locations) {
     if (location) position = std::min(position, base.segments(location->shard).log_position());
   }
-  return validation::CheckPairsWithLog(store, base, refresh, std::move(shard_pairs), min_pair_count,
+  const auto check_pairs = [&](const validation::ShardPairs& pairs) -> absl::Status {
+    LOCKSTEP_RETURN_IF_ERROR(
+        validation::CheckVectorPairs(store, base, refresh, pairs, min_pair_count));
+    if (trust_space || !validation::HasPairsFromAnotherModel(pairs, version::GetSchema(base).metric))
+      return absl::OkStatus();
+    return absl::FailedPreconditionError(fmt::format(
+        "a part of {} is in another space than base \"{}\": some common ids have unrelated "
+        "vectors, and are as similar to one another as before; give the base and the refresh "
+        "--probes, or pass --trust-space if all vectors come from one model",
+        input.files.vectors, base.name()));
+  };
+  return validation::CheckPairsWithLog(base, refresh, std::move(shard_pairs), check_pairs,
                                        replay_log, position);
 }
 

@@ -21,7 +21,8 @@ absl::Status CheckRefreshTagFields(store::Store& store, const internal::Manifest
 // Checks that `input` can replace the ascending `shards` of `base` to make `refresh`: it has the
 // base's use of tags, all of its rows are in those shards, none of its ids is in another shard, and
 // the vectors that the log has not replaced are in the base's space. `trust_space` accepts an input
-// with few or no ids in common with the base. Reads no segment of another shard.
+// with few or no ids in common with the base, or with a minority that looks like another model's.
+// Reads no segment of another shard.
 absl::Status CheckRefresh(store::Store& store, const internal::Manifest& base,
                           const internal::Manifest& refresh, const BuildInput& input,
                           const version::RowLocations& base_locations,

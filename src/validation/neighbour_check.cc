@@ -3,6 +3,8 @@
 #include <Eigen/Core>
 #include <algorithm>
 
+#include "validation/pair_geometry.h"
+
 namespace lockstep::validation {
 namespace {
 
@@ -12,26 +14,6 @@ constexpr size_t kMinSimilarityPairCount = 512;
 constexpr double kMinShareOfUnrelatedModel = 0.8;
 // In the mean cosine of the nearest neighbour. Trained models have 0.05 or more.
 constexpr float kMinNeighbourAdvantage = 0.02F;
-
-// Returns one column per pair: the direction of its vector from the mean direction.
-Eigen::MatrixXf CenterDirections(std::span<const VectorPair> pairs,
-                                 std::vector<float> VectorPair::* side) {
-  Eigen::MatrixXf directions((pairs.front().*side).size(), pairs.size());
-  for (Eigen::Index item = 0; item < directions.cols(); ++item) {
-    const Eigen::Map<const Eigen::VectorXf> vector((pairs[item].*side).data(), directions.rows());
-    directions.col(item) = vector.cast<double>().normalized().cast<float>();
-  }
-  directions.colwise() -= directions.rowwise().mean().eval();
-  return directions;
-}
-
-// The diagonal is 0.
-Eigen::MatrixXf ComputeCosines(Eigen::MatrixXf vectors) {
-  for (auto column : vectors.colwise()) column.normalize();
-  Eigen::MatrixXf cosines = vectors.transpose() * vectors;
-  cosines.diagonal().setZero();
-  return cosines;
-}
 
 // Keeps the distribution of each dimension, and removes the dependence between them.
 Eigen::MatrixXf ShiftDimensions(Eigen::MatrixXf vectors) {

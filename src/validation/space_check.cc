@@ -11,7 +11,6 @@
 namespace lockstep::validation {
 namespace {
 
-using ShardPairs = std::vector<std::vector<VectorPair>>;
 using PairsById = absl::flat_hash_map<uint64_t, VectorPair>;
 
 // Returns the lowest export position of the segments that only one of the versions has.
@@ -69,20 +68,21 @@ absl::Status CompareRows(store::Store& store, const internal::Manifest& referenc
           std::max(pair.weight, GetSampleWeight(candidate.segments(shard), vector_sample));
     }
   }
-  return CheckPairsWithLog(store, reference, candidate, std::move(shard_pairs),
-                           sampled_all_rows && !has_loss ? 1 : kMinPairCount, replay_log,
+  const size_t min_pooled_count = sampled_all_rows && !has_loss ? 1 : kMinPairCount;
+  const auto check_pairs = [&](const ShardPairs& pairs) {
+    return CheckVectorPairs(store, reference, candidate, pairs, min_pooled_count);
+  };
+  return CheckPairsWithLog(reference, candidate, std::move(shard_pairs), check_pairs, replay_log,
                            FindOldestPosition(reference, candidate));
 }
 
 }  // namespace
 
-absl::Status CheckPairsWithLog(store::Store& store, const internal::Manifest& reference,
-                               const internal::Manifest& candidate,
-                               std::vector<std::vector<VectorPair>> shard_pairs,
-                               size_t min_pooled_count, const LogReplayer& replay_log,
-                               uint64_t position) {
-  absl::Status status =
-      CheckVectorPairs(store, reference, candidate, shard_pairs, min_pooled_count);
+absl::Status CheckPairsWithLog(const internal::Manifest& reference,
+                               const internal::Manifest& candidate, ShardPairs shard_pairs,
+                               absl::FunctionRef<absl::Status(const ShardPairs&)> check_pairs,
+                               const LogReplayer& replay_log, uint64_t position) {
+  absl::Status status = check_pairs(shard_pairs);
   if (!absl::IsFailedPrecondition(status)) return status;
   absl::flat_hash_set<uint64_t> ids;
   for (const VectorPair& pair : shard_pairs | std::views::join) ids.insert(pair.id);
@@ -103,10 +103,8 @@ absl::Status CheckPairsWithLog(store::Store& store, const internal::Manifest& re
     }
   }
   // The writes may themselves come from another model, so they must not outvote the other pairs.
-  LOCKSTEP_RETURN_IF_ERROR(
-      CheckVectorPairs(store, reference, candidate, std::move(unwritten_pairs), min_pooled_count));
-  return CheckVectorPairs(store, reference, candidate, std::move(comparable_pairs),
-                          min_pooled_count);
+  LOCKSTEP_RETURN_IF_ERROR(check_pairs(unwritten_pairs));
+  return check_pairs(comparable_pairs);
 }
 
 absl::Status CheckSameSpace(store::Store& store, const internal::Manifest& reference,

@@ -99,7 +99,7 @@ absl::Status SetShardPositions(std::optional<uint64_t> default_position,
   return absl::OkStatus();
 }
 
-absl::Status AddParts(store::Store& store, const VersionOptions& options, LoadedPlan& plan) {
+absl::Status AddParts(store::Store& store, const VersionOptions& options, bool trust_space, LoadedPlan& plan) {
   const std::string& name = options.name;
   std::vector<std::optional<uint64_t>> shard_positions;
   bool has_assigned_shards = false;
@@ -138,7 +138,6 @@ absl::Status AddParts(store::Store& store, const VersionOptions& options, Loaded
         fmt::format("shards {} were built without --tags, and the others with it",
                     fmt::join(untagged_shards, ",")));
   }
-  LOCKSTEP_RETURN_IF_ERROR(CheckWorkersAgree(store, manifest, inputs));
   for (const auto& [shard, input] : inputs) {
     DeclareTagFields(std::vector(input.tag_fields().begin(), input.tag_fields().end()), {},
                      manifest, plan.builder.samples);
@@ -148,6 +147,7 @@ absl::Status AddParts(store::Store& store, const VersionOptions& options, Loaded
         fmt::format("the shards have {} rows, but the build was prepared for {} (--total-items)",
                     version::GetRowCount(manifest), plan.total_row_count));
   }
+  LOCKSTEP_RETURN_IF_ERROR(CheckWorkersAgree(store, manifest, plan.input, inputs, trust_space));
   const auto& tag_fields = plan.builder.samples.tag_fields();
   LOCKSTEP_RETURN_IF_ERROR(
       AddContext(CheckStoredTagFieldSpelling(store, manifest,
@@ -253,12 +253,8 @@ absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint32_t> shards,
                             ParseShardList(shard_list, manifest.segments_size()));
   LOCKSTEP_ASSIGN_OR_RETURN(const BuildInput input, LoadBuildInput(options.files, manifest));
-  const index::Metric metric = version::GetSchema(manifest).metric;
   LOCKSTEP_RETURN_IF_ERROR(CheckStepProbes(options, manifest));
-  LOCKSTEP_RETURN_IF_ERROR(
-      CheckWorkerInput(store, manifest, plan.input, plan.total_row_count, input, trust_space));
-  LOCKSTEP_ASSIGN_OR_RETURN(const internal::StepInput description,
-                            DescribeWorkerInput(store, options, input, metric));
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::StepInput description, AdmitWorkerInput(store, options, manifest, plan.input, plan.total_row_count, input, trust_space));
   LOCKSTEP_RETURN_IF_ERROR(RecordExportLog(store, options.version.cluster_name,
                                            options.version.log_position.value_or(0),
                                            plan.builder.manifest));
@@ -293,7 +289,7 @@ absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
 }
 
 absl::StatusOr<version::StoredManifest> PublishSplitBuild(store::Store& store,
-                                                          const BuildOptions& options) {
+const BuildOptions& options, bool trust_space) {
   const std::string& name = options.version.name;
   absl::StatusOr<LoadedPlan> plan = LoadPlan(store, name);
   if (absl::IsNotFound(plan.status())) {
@@ -304,7 +300,7 @@ absl::StatusOr<version::StoredManifest> PublishSplitBuild(store::Store& store,
   LOCKSTEP_RETURN_IF_ERROR(plan.status());
   if (!options.version.probe_files.empty())
     LOCKSTEP_RETURN_IF_ERROR(CheckStepProbes(options, plan->builder.manifest));
-  LOCKSTEP_RETURN_IF_ERROR(AddParts(store, options.version, *plan));
+  LOCKSTEP_RETURN_IF_ERROR(AddParts(store, options.version, trust_space, *plan));
   if (plan->builder.quantizer != nullptr) {
     LOCKSTEP_ASSIGN_OR_RETURN(
         const index::Calibration calibration,

@@ -115,7 +115,7 @@ absl::Status ContinueSplitBuild(store::Store& store, const BuildFlags& flags) {
     spdlog::warn("--queries is not used: the version keeps the sample queries of --step prepare");
   if (flags.step == "shards")
     return builder::BuildSplitShards(store, flags.options, flags.only_shards, flags.trust_space);
-  return PrintPublished(builder::PublishSplitBuild(store, flags.options));
+  return PrintPublished(builder::PublishSplitBuild(store, flags.options, flags.trust_space));
 }
 
 // A job that takes --base from the active version, and is retried after its rollout, names its own
@@ -265,8 +265,7 @@ void AddRefreshFlags(CLI::App& command, BuildFlags& flags) {
   command.add_flag("--require-index", flags.options.requires_index,
                    "Fail instead of building an exact index in place of --index ivf");
   command.add_flag("--trust-space", flags.trust_space,
-                   "Without probes: accept a refresh that has under 9 ids in common with its base, "
-                   "or a part of a split build without the items of --step prepare");
+                   "Without probes: assert that all vectors of a refresh or a split build come from one model, where too few common items show it");
 }
 
 void AddExportFlags(CLI::App& command, builder::VersionOptions& version) {
