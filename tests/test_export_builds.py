@@ -158,6 +158,38 @@ def test_refreshes_and_rebuilds_of_assigned_shards_keep_each_written_item_once(
     model.check_cluster(cluster, "rebuilt")
 
 
+@pytest.mark.parametrize("has_string_ids", [False, True], ids=["integers", "strings"])
+def test_refresh_of_assigned_shards_changes_no_item_of_other_shards(
+    store, start_cluster, has_string_ids
+):
+    model = make_item_model(600, has_string_ids)
+    assignment = {item_id: row % SHARD_COUNT for row, item_id in enumerate(model.items)}
+    model.build_export(store, "v0", assignment=assignment)
+    cluster = start_cluster(**SMALL_CLUSTER)
+    cluster.run_command("rollout", "v0")
+    # A full build repairs some faulty puts.
+    new_ids = [f"new-{row}" if has_string_ids else str(10**6 + row) for row in range(36)]
+    model.write_changes(cluster, *(make_put(name, 10**6 + row) for row, name in enumerate(new_ids)))
+    for item_id in new_ids:
+        del model.items[item_id]
+    model.build_export(store, "v1", assignment=assignment)
+    cluster.run_command("rollout", "v1")
+
+    # Two items of shard 0 are listed again, and now belong to shard 1.
+    relisted_id, replaced_id, *deleted_ids = list(assignment)[::SHARD_COUNT][:20]
+    model.write_changes(cluster, *map(make_delete, [relisted_id, *deleted_ids]))
+    model.write_changes(cluster, make_put(relisted_id, 7), make_put(replaced_id, 8))
+    assignment |= {relisted_id: 1, replaced_id: 1}
+    flags = {"assignment": assignment, "base": "v1", "refresh_shards": [0]}
+    model.build_export(store, "current", **flags)
+    model.build_export(store, "low-position", log_position=0, **flags)
+    store.run_rebuild("rebuilt", "low-position")
+    model.build_export(store, "moved", assignment=assignment, base="current", refresh_shards=[1])
+    for name in ("current", "moved", "low-position", "rebuilt"):
+        cluster.run_command("rollout", name, "--force")
+        model.check_cluster(cluster, name)
+
+
 def test_strings_with_one_hash_must_be_assigned_to_one_shard(store):
     def build_version(shards):
         options = {"ids": COLLIDING_IDS, "shard_assignment": shards, "shard_count": 2}

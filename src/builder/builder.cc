@@ -16,6 +16,7 @@
 #include "builder/segment/string_id_resolver.h"
 #include "builder/tags/tag_fields.h"
 #include "builder/version_calibration.h"
+#include "change_log/change_values.h"
 #include "change_log/storage/log_garbage.h"
 #include "common/byte_view.h"
 #include "common/process.h"
@@ -184,8 +185,20 @@ absl::StatusOr<version::StoredManifest> BuildRefresh(store::Store& store,
     LOCKSTEP_RETURN_IF_ERROR(
         VerifyRefreshRecall(store, shards, options.memory_limit_bytes, builder));
   LOCKSTEP_RETURN_IF_ERROR(CheckCollidingIdsShareShard(store, builder.manifest));
-  LOCKSTEP_RETURN_IF_ERROR(version::UpdateIdOverrides(
-      store, base.manifest, shards, !options.files.shard_assignment.empty(), builder.manifest));
+  const auto read_replacements = [&](uint64_t start_position, auto visitor) {
+    const auto visit_change = [&](uint64_t position, int64_t, const v1::Change& change) {
+      if (!change.has_put() && !change.has_delete_()) return absl::OkStatus();
+      const auto id =
+          change_log::ConvertId(change_log::GetChangeId(change), base.manifest.columns().id_type());
+      if (id) visitor(*id, position);
+      return absl::OkStatus();
+    };
+    return AddContext(replay_log(start_position, visit_change).status(),
+                      "cannot read the change log");
+  };
+  LOCKSTEP_RETURN_IF_ERROR(version::UpdateIdOverrides(store, base.manifest, shards,
+                                                      !options.files.shard_assignment.empty(),
+                                                      read_replacements, builder.manifest));
   LOCKSTEP_RETURN_IF_ERROR(
       SetPendingItems(store, options.version.cluster_name, &base.manifest, builder.manifest));
   return PublishVersion(store, builder);

@@ -29,6 +29,8 @@ void CopyExportPositions(const internal::Manifest& source, internal::Manifest& t
     internal::SegmentReference& segment = *target.mutable_segments(shard);
     segment.set_log_position(source_segment.log_position());
     segment.set_absent_log_position(source_segment.absent_log_position());
+    if (source_segment.has_dropped_log_position())
+      segment.set_dropped_log_position(source_segment.dropped_log_position());
     if (source_segment.has_id_overrides())
       *segment.mutable_id_overrides() = source_segment.id_overrides();
     if (source_segment.has_pending_items())

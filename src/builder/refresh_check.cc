@@ -151,7 +151,8 @@ absl::Status CheckRefreshSpace(store::Store& store, const internal::Manifest& ba
   const auto check_pairs = [&](const validation::ShardPairs& pairs) -> absl::Status {
     LOCKSTEP_RETURN_IF_ERROR(
         validation::CheckVectorPairs(store, base, refresh, pairs, min_pair_count));
-    if (trust_space || !validation::HasPairsFromAnotherModel(pairs, version::GetSchema(base).metric))
+    if (trust_space ||
+        !validation::HasPairsFromAnotherModel(pairs, version::GetSchema(base).metric))
       return absl::OkStatus();
     return absl::FailedPreconditionError(fmt::format(
         "a part of {} is in another space than base \"{}\": some common ids have unrelated "

@@ -268,7 +268,8 @@ bool HasPairsFromAnotherModel(std::span<const std::vector<VectorPair>> shard_pai
   const auto is_from_another_model = [](std::span<const VectorPair> sample) {
     return IsFromAnotherModel(sample.first(std::min(sample.size(), kMaxRotationPairCount)));
   };
-  return !moved_pairs.empty() && (is_from_another_model(pairs) || is_from_another_model(moved_pairs));
+  return !moved_pairs.empty() &&
+         (is_from_another_model(pairs) || is_from_another_model(moved_pairs));
 }
 
 }  // namespace lockstep::validation

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -61,9 +62,14 @@ absl::Status PutIdOverrides(store::Store& store, DroppedIds dropped_ids,
     auto& displaced_ids = *overrides[shard].mutable_displaced_ids();
     std::ranges::sort(displaced_ids);
     displaced_ids.erase(std::ranges::unique(displaced_ids).begin(), displaced_ids.end());
+    // GetExportPosition reads no blob.
+    segment.clear_dropped_log_position();
+    if (const auto lowest = dropped_by_position[shard].begin();
+        lowest != dropped_by_position[shard].end() &&
+        lowest->first < segment.absent_log_position()) {
+      segment.set_dropped_log_position(lowest->first);
+    }
     for (auto& [position, ids] : dropped_by_position[shard]) {
-      // GetExportPosition reads no blob, so no override may be below `absent_log_position`.
-      segment.set_absent_log_position(std::min(segment.absent_log_position(), position));
       if (position == segment.absent_log_position()) continue;
       std::ranges::sort(ids);
       internal::IdOverrides::DroppedIds& dropped = *overrides[shard].add_dropped_ids();
@@ -75,6 +81,37 @@ absl::Status PutIdOverrides(store::Store& store, DroppedIds dropped_ids,
     if (bytes.empty()) return absl::OkStatus();
     LOCKSTEP_ASSIGN_OR_RETURN(*segment.mutable_id_overrides(), store::PutBlob(store, bytes));
     return absl::OkStatus();
+  });
+}
+
+// Adds the ids of the rows that the refresh of `shards` removes to `dropped_ids`. An item that the
+// log has put or deleted since its row's export does not depend on that row. It keeps that export's
+// position, so that it stays if a write has created it.
+absl::Status AddDroppedIds(store::Store& store, const internal::Manifest& base,
+                           const internal::Manifest& refresh, std::span<const uint32_t> shards,
+                           const ReplacementReader& read_replacements, DroppedIds& dropped_ids) {
+  absl::flat_hash_map<uint64_t, uint32_t> base_shards;
+  for (const uint32_t shard : shards) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto ids, ReadShardKeys(store, base, shard));
+    for (const uint64_t id : ids) base_shards[id] = shard;
+  }
+  for (const uint32_t shard : shards) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto ids, ReadShardKeys(store, refresh, shard));
+    for (const uint64_t id : ids) base_shards.erase(id);
+  }
+  std::optional<uint64_t> replay_position;
+  for (const auto& [id, shard] : base_shards) {
+    const uint64_t base_position = base.segments(shard).log_position();
+    const uint64_t position = dropped_ids[id] = refresh.segments(shard).log_position();
+    if (base_position < position)
+      replay_position = std::min(base_position, replay_position.value_or(base_position));
+  }
+  if (!replay_position) return absl::OkStatus();
+  return read_replacements(*replay_position, [&](uint64_t id, uint64_t position) {
+    const auto entry = base_shards.find(id);
+    if (entry == base_shards.end()) return;
+    const uint64_t base_position = base.segments(entry->second).log_position();
+    if (position > base_position) dropped_ids[id] = std::min(dropped_ids[id], base_position);
   });
 }
 
@@ -99,12 +136,14 @@ absl::Status SetIdOverrides(store::Store& store, bool has_assigned_shards,
   for (internal::SegmentReference& segment : *manifest.mutable_segments()) {
     segment.set_absent_log_position(has_assigned_shards ? min_position : segment.log_position());
     segment.clear_id_overrides();
+    segment.clear_dropped_log_position();
   }
   return has_assigned_shards ? PutIdOverrides(store, {}, manifest) : absl::OkStatus();
 }
 
 absl::Status UpdateIdOverrides(store::Store& store, const internal::Manifest& base,
                                std::span<const uint32_t> shards, bool has_assigned_shards,
+                               const ReplacementReader& read_replacements,
                                internal::Manifest& refresh) {
   if (std::ssize(shards) == base.segments_size())
     return SetIdOverrides(store, has_assigned_shards, refresh);
@@ -118,18 +157,18 @@ absl::Status UpdateIdOverrides(store::Store& store, const internal::Manifest& ba
       for (const uint64_t id : dropped.ids()) dropped_ids[id] = dropped.log_position();
     }
   }
+  if (has_assigned_shards) {
+    LOCKSTEP_RETURN_IF_ERROR(
+        AddDroppedIds(store, base, refresh, shards, read_replacements, dropped_ids));
+    return PutIdOverrides(store, std::move(dropped_ids), refresh);
+  }
   for (const uint32_t shard : shards) {
     internal::SegmentReference& segment = *refresh.mutable_segments(static_cast<int>(shard));
-    if (has_assigned_shards) {
-      LOCKSTEP_ASSIGN_OR_RETURN(const auto ids, ReadShardKeys(store, base, shard));
-      for (const uint64_t id : ids) dropped_ids[id] = segment.log_position();
-    } else {
-      segment.set_absent_log_position(segment.log_position());
-      segment.clear_id_overrides();
-    }
+    segment.set_absent_log_position(segment.log_position());
+    segment.clear_id_overrides();
+    segment.clear_dropped_log_position();
   }
-  if (!has_assigned_shards) return absl::OkStatus();
-  return PutIdOverrides(store, std::move(dropped_ids), refresh);
+  return absl::OkStatus();
 }
 
 }  // namespace lockstep::version

@@ -51,7 +51,9 @@ class IdOverridesTest : public ::testing::Test {
                                   bool has_assigned_shards) {
     internal::Manifest refresh = base;
     SetShard(static_cast<int>(shard), ids, position, refresh);
-    EXPECT_OK(UpdateIdOverrides(*store_, base, std::span(&shard, 1), has_assigned_shards, refresh));
+    const auto read_empty_log = [](uint64_t, auto) { return absl::OkStatus(); };
+    EXPECT_OK(UpdateIdOverrides(*store_, base, std::span(&shard, 1), has_assigned_shards,
+                                read_empty_log, refresh));
     return refresh;
   }
 
@@ -93,6 +95,7 @@ TEST_F(IdOverridesTest, RefreshOfAssignedShardsCoversOnlyTheIdsThatItRemoves) {
 
 TEST_F(IdOverridesTest, ExportPositionIncludesTheRemovalsOfAnOlderExport) {
   const auto older = RefreshShard(MakeVersion({displaced_id_}, true), 0, {}, 5, true);
+  EXPECT_EQ(older.segments(1).absent_log_position(), 10);
   EXPECT_EQ(GetExportPosition(RefreshShard(older, 0, {}, 20, true)), 5);
 }
 

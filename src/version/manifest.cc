@@ -122,8 +122,11 @@ uint64_t GetRowCount(const internal::Manifest& manifest) {
 
 uint64_t GetExportPosition(const internal::Manifest& manifest) {
   uint64_t position = std::numeric_limits<uint64_t>::max();
-  for (const internal::SegmentReference& segment : manifest.segments())
+  for (const internal::SegmentReference& segment : manifest.segments()) {
     position = std::min({position, segment.log_position(), segment.absent_log_position()});
+    if (segment.has_dropped_log_position())
+      position = std::min(position, segment.dropped_log_position());
+  }
   return position;
 }
 

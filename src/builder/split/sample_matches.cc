@@ -10,7 +10,8 @@ RowsByVector IndexDistinctVectors(const internal::VectorSample& sample, uint32_t
   RowsByVector rows;
   std::vector<absl::Span<const float>> repeated_vectors;
   for (int index = 0; index < sample.ids_size(); ++index) {
-    const auto vector = absl::MakeSpan(sample.values()).subspan(size_t{dimension} * index, dimension);
+    const auto vector =
+        absl::MakeSpan(sample.values()).subspan(size_t{dimension} * index, dimension);
     if (!rows.emplace(vector, sample.ids(index)).second) repeated_vectors.push_back(vector);
   }
   for (const absl::Span<const float> vector : repeated_vectors) rows.erase(vector);

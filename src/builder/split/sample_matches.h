@@ -19,8 +19,8 @@ using RowsByVector = absl::flat_hash_map<absl::Span<const float>, uint64_t>;
 // Omits a vector that `sample` repeats. That is a placeholder, which any model's export may have.
 RowsByVector IndexDistinctVectors(const internal::VectorSample& sample, uint32_t dimension);
 
-// Returns the rows of `input` whose vectors are in `sample`, ascending. Reads all of `input`, unless
-// `sample` is empty.
+// Returns the rows of `input` whose vectors are in `sample`, ascending. Reads all of `input`,
+// unless `sample` is empty.
 absl::StatusOr<std::vector<uint32_t>> FindMatchingRows(const BuildInput& input,
                                                        const RowsByVector& sample);
 

@@ -99,7 +99,8 @@ absl::Status SetShardPositions(std::optional<uint64_t> default_position,
   return absl::OkStatus();
 }
 
-absl::Status AddParts(store::Store& store, const VersionOptions& options, bool trust_space, LoadedPlan& plan) {
+absl::Status AddParts(store::Store& store, const VersionOptions& options, bool trust_space,
+                      LoadedPlan& plan) {
   const std::string& name = options.name;
   std::vector<std::optional<uint64_t>> shard_positions;
   bool has_assigned_shards = false;
@@ -254,7 +255,9 @@ absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
                             ParseShardList(shard_list, manifest.segments_size()));
   LOCKSTEP_ASSIGN_OR_RETURN(const BuildInput input, LoadBuildInput(options.files, manifest));
   LOCKSTEP_RETURN_IF_ERROR(CheckStepProbes(options, manifest));
-  LOCKSTEP_ASSIGN_OR_RETURN(const internal::StepInput description, AdmitWorkerInput(store, options, manifest, plan.input, plan.total_row_count, input, trust_space));
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::StepInput description,
+                            AdmitWorkerInput(store, options, manifest, plan.input,
+                                             plan.total_row_count, input, trust_space));
   LOCKSTEP_RETURN_IF_ERROR(RecordExportLog(store, options.version.cluster_name,
                                            options.version.log_position.value_or(0),
                                            plan.builder.manifest));
@@ -289,7 +292,8 @@ absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
 }
 
 absl::StatusOr<version::StoredManifest> PublishSplitBuild(store::Store& store,
-const BuildOptions& options, bool trust_space) {
+                                                          const BuildOptions& options,
+                                                          bool trust_space) {
   const std::string& name = options.version.name;
   absl::StatusOr<LoadedPlan> plan = LoadPlan(store, name);
   if (absl::IsNotFound(plan.status())) {

@@ -36,7 +36,8 @@ absl::Status BuildSplitShards(store::Store& store, const BuildOptions& options,
 // Checks that every shard was built from the current plan and from the same kind of input, that the
 // rows add up, and that no id is in two shards. Then calibrates and publishes.
 absl::StatusOr<version::StoredManifest> PublishSplitBuild(store::Store& store,
-const BuildOptions& options, bool trust_space = false);
+                                                          const BuildOptions& options,
+                                                          bool trust_space = false);
 
 struct SplitBuildReferences {
   std::vector<internal::BlobReference> blobs;

@@ -160,7 +160,8 @@ absl::StatusOr<std::vector<uint32_t>> CompareCommonIds(
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const bool is_other_space,
                             AreInDifferentSpaces(store, manifest, shard_pairs));
-  if (is_other_space || (!is_verified && validation::HasPairsFromAnotherModel(shard_pairs, metric))) {
+  if (is_other_space ||
+      (!is_verified && validation::HasPairsFromAnotherModel(shard_pairs, metric))) {
     return absl::FailedPreconditionError(
         fmt::format("{} is in another space than the input of --step prepare of version \"{}\": "
                     "common ids have unrelated vectors{}",
@@ -359,18 +360,21 @@ absl::Status CheckStepProbes(const BuildOptions& options, const internal::Manife
       "--probes cannot be compared, because {} had none; repeat that step with --probes", source));
 }
 
-absl::StatusOr<internal::StepInput> AdmitWorkerInput(
-    store::Store& store, const BuildOptions& options, const internal::Manifest& manifest,
-    const internal::StepInput& prepared, uint64_t total_row_count, const BuildInput& input,
-    bool trust_space) {
+absl::StatusOr<internal::StepInput> AdmitWorkerInput(store::Store& store,
+                                                     const BuildOptions& options,
+                                                     const internal::Manifest& manifest,
+                                                     const internal::StepInput& prepared,
+                                                     uint64_t total_row_count,
+                                                     const BuildInput& input, bool trust_space) {
   LOCKSTEP_RETURN_IF_ERROR(CheckWorkerFiles(manifest, prepared, input));
   const bool is_verified = trust_space || !manifest.probes().empty();
   LOCKSTEP_ASSIGN_OR_RETURN(validation::VectorsById prepared_vectors,
                             ReadInputSample(store, prepared, manifest.dimension()));
   // Row numbers are not comparable with ids.
   if (prepared.has_ids() == input.files.ids.empty()) prepared_vectors.clear();
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint32_t> common_rows,
-                            CompareCommonIds(store, manifest, prepared_vectors, input, is_verified));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const std::vector<uint32_t> common_rows,
+      CompareCommonIds(store, manifest, prepared_vectors, input, is_verified));
   LOCKSTEP_ASSIGN_OR_RETURN(const internal::VectorSample prepared_sample,
                             ReadSampleWithoutIds(store, manifest, prepared));
   const RowsByVector sampled_vectors = IndexDistinctVectors(prepared_sample, manifest.dimension());

@@ -23,10 +23,12 @@ absl::Status CheckStepProbes(const BuildOptions& options, const internal::Manife
 // probes or `trust_space`, it also fails for a minority of another model's rows, and each shard of
 // a part of the catalog must have its share of the sample of `prepared`. Otherwise it stores a
 // sample of the vectors of `input`, and returns its description.
-absl::StatusOr<internal::StepInput> AdmitWorkerInput(
-    store::Store& store, const BuildOptions& options, const internal::Manifest& manifest,
-    const internal::StepInput& prepared, uint64_t total_row_count, const BuildInput& input,
-    bool trust_space);
+absl::StatusOr<internal::StepInput> AdmitWorkerInput(store::Store& store,
+                                                     const BuildOptions& options,
+                                                     const internal::Manifest& manifest,
+                                                     const internal::StepInput& prepared,
+                                                     uint64_t total_row_count,
+                                                     const BuildInput& input, bool trust_space);
 
 // `inputs` are those of the workers, by shard. Fails if their flags or their spaces differ, or if
 // two segments of `manifest` have one id. Without probes or `trust_space`, it also fails for a

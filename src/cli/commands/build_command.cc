@@ -265,7 +265,8 @@ void AddRefreshFlags(CLI::App& command, BuildFlags& flags) {
   command.add_flag("--require-index", flags.options.requires_index,
                    "Fail instead of building an exact index in place of --index ivf");
   command.add_flag("--trust-space", flags.trust_space,
-                   "Without probes: assert that all vectors of a refresh or a split build come from one model, where too few common items show it");
+                   "Without probes: assert that all vectors of a refresh or a split build come "
+                   "from one model, where too few common items show it");
 }
 
 void AddExportFlags(CLI::App& command, builder::VersionOptions& version) {
