@@ -186,6 +186,16 @@ def test_export_may_include_writes_after_its_position(shop):
     assert "lost_items is 33.3%" in shop.get_refusal("truncated")
 
 
+def test_later_writes_do_not_excuse_a_missing_column(shop):
+    tags = [[f"region={row % 5}", *["adult"] * int(row % 25 == 0)] for row in ROWS]
+    catalog = Catalog(VECTORS[ROWS], None, shards=None, tags=tags)
+    discount = shop.save_attribute("discount", np.where(ROWS % 25 == 0, 0.5, np.nan))
+    flags = {"ids": ROWS, "attribute": discount, "probes": PROBES, "log_position": 0}
+    shop.store.run_build("without-prices", catalog, **flags)
+    shop.write_attribute(ROWS, "price", 2.0)
+    assert "lost_attribute is 100%" in shop.get_refusal("without-prices")
+
+
 def test_export_may_lack_items_that_had_no_vector_in_its_space(shop, tmp_path):
     np.save(tmp_path / "probes.npy", PROBES)
     flags = ["--dimension", PROBES.shape[1], "--probes", tmp_path / "probes.npy"]

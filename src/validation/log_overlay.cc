@@ -13,6 +13,11 @@
 namespace lockstep::validation {
 namespace {
 
+bool HasAttribute(const internal::Manifest& manifest, const std::string& name) {
+  return std::ranges::count(manifest.columns().attributes(), name,
+                            &internal::AttributeSchema::name) > 0;
+}
+
 // What the changes after an export replace of one item.
 struct LaterChanges {
   void AddChange(const v1::Change& change, const internal::Manifest& active,
@@ -20,7 +25,10 @@ struct LaterChanges {
     const v1::UpdateItem& update = change.update();
     replaces_item |= change.has_put() || change.has_delete_();
     creates_item |= update.create_if_absent();
-    for (const auto& [name, value] : update.attributes()) attributes.insert(name);
+    for (const auto& [name, value] : update.attributes()) {
+      // A version ignores the values of an attribute that it lacks.
+      if (HasAttribute(candidate, name)) attributes.insert(name);
+    }
     attributes.insert(update.clear_attributes().begin(), update.clear_attributes().end());
     if (update.clear_tags()) tag_fields.emplace(kAllTagFields);
     tag_fields.insert(update.clear_tag_fields().begin(), update.clear_tag_fields().end());
@@ -75,11 +83,6 @@ std::vector<uint32_t> ListComparedShards(const internal::Manifest& manifest,
            has_same_absent_position(shard);
   });
   return shards;
-}
-
-bool HasAttribute(const internal::Manifest& manifest, const std::string& name) {
-  return std::ranges::count(manifest.columns().attributes(), name,
-                            &internal::AttributeSchema::name) > 0;
 }
 
 // Adds written items to two profiles whose counts lack them.
