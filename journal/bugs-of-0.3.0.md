@@ -82,5 +82,6 @@ Names with a dot are unit tests.
 - **Split builds without probes.** 16 cases of the old tests, apart from those of cells, fail. They have a worker's file with
   one shard from another model and no sampled item in it, or with under half of a shard from one. That is the price of deleting the
   statistics, and only `--probes` closes it. The two cases that the median still refuses have their test again.
+  [Fixed later](bug-minority-of-another-model.md).
 - **Written rows are not checked.** An export may scale the vectors of rows that were written since the active version's position by
-  1,000, and pass the content gate. 0.3.0 refused that after an upsert.
+  1,000, and pass the content gate. 0.3.0 refused that after an upsert. [Fixed later](bug-writes-switch-off-content-gate.md).
