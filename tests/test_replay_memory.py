@@ -10,7 +10,7 @@ from harness.replicas import has_replica_count
 from harness.store import count_segment_bytes, read_segments
 
 BATCH_SIZE = 250
-# Their rows take over half of the memory that the segments leave.
+# Once compacted, their rows take over a third of the memory that the segments leave.
 WRITTEN_COUNT = 10_000
 TAG_COUNT = 100
 
@@ -61,10 +61,4 @@ def test_node_restarts_with_all_its_replicas_after_a_turnover_of_items(store, st
     assert "cannot replay" not in node.read_log()
     cluster.wait_for_status(lambda status: has_replica_count(status, 1))
     assert node.get_metric("lockstep_node_peak_index_bytes") <= limit_bytes
-    print(
-        "LIVE",
-        node.get_metric("lockstep_node_live_bytes"),
-        node.get_metric("lockstep_node_index_bytes"),
-        limit_bytes,
-    )
     model.check_cluster(cluster, "v1")
