@@ -271,6 +271,15 @@ TEST_F(DamagedLogTest, RestoreUsesAnOlderCheckpointThanTheLongestSourceNames) {
   EXPECT_EQ(ReplayPrices(*restored), model_.GetLastPrices());
 }
 
+TEST_F(DamagedLogTest, NewLeaderSuppliesTheLastEntryOfItsPredecessor) {
+  const uint64_t position = store_.LoadHistory()->history.end().position();
+  const std::shared_ptr<LogWriter> writer = OpenWriter({});
+  ASSERT_OK(store_.DeleteObject(GetEntryKey(position)));
+  ASSERT_OK(RunRestore(log_, {writer}));
+  EXPECT_EQ(ReplayPrices(*log_.StartLeader()), model_.GetLastPrices());
+  EXPECT_OK(store_.ReadEntry(position));
+}
+
 TEST_F(DamagedLogTest, PartWithoutACopyIsReportedAndNothingIsRemoved) {
   log_.CollectGarbage();
   CorruptObject(log_.store, part_key_);

@@ -70,8 +70,7 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
   absl::Status Start() {
     LOCKSTEP_ASSIGN_OR_RETURN(StoredLog log, store_.LoadLog());
     LOCKSTEP_RETURN_IF_ERROR(log.damage);
-    tail_.ResetHistory(log.fold.GetHistory());
-    tail_.SetBackedRange(log.GetCheckpointPosition(), log.fold.GetPosition());
+    tail_.ResetToStoredLog(log);
     {
       const absl::MutexLock lock(&mutex_);
       checkpoint_position_ = log.GetCheckpointPosition();
@@ -169,11 +168,11 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
 
   absl::StatusOr<ReplayResult> ReplayChanges(uint64_t position,
                                              const ChangeVisitor& visitor) override {
-    return tail_.MakeReader(position).ReplayChanges(position, visitor);
+    return MakeReader(position).ReplayChanges(position, visitor);
   }
 
   absl::StatusOr<internal::Takedown> ReadBlocklist() override {
-    LOCKSTEP_ASSIGN_OR_RETURN(const BlockedIds blocked, tail_.MakeReader(0).ReadBlockedIds());
+    LOCKSTEP_ASSIGN_OR_RETURN(const BlockedIds blocked, MakeReader(0).ReadBlockedIds());
     return blocked.MakeTakedown();
   }
 
@@ -275,6 +274,10 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
   TimePoint GetAppendDeadline() const ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
     return scheduler_.GetTime() + kAppendTimeout +
            FromSeconds((queued_bytes_ + committing_bytes_) / kMinStoreBytesPerSecond);
+  }
+
+  LogReader MakeReader(uint64_t position) const {
+    return tail_.MakeReader(position, {MakeAnyObjectSource(options_.list_copies)});
   }
 
   // Until the writer has appended, its predecessor may have added entries that it has not read.
