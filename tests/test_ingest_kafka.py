@@ -228,6 +228,24 @@ def test_consumer_verifies_the_topic_again_after_a_connection_failure(pipeline):
     assert pipeline.write_as_partition(0).last_sequence == 3
 
 
+@pytest.mark.parametrize("has_committed_offset", [True, False])
+def test_compacted_record_is_accepted_only_with_a_committed_offset(pipeline, has_committed_offset):
+    # The mock cannot compact. A marker also leaves an offset without a record.
+    pipeline.kafka.append_commit_marker(0)
+    consumer = pipeline.start_consumer(group="other")
+    pipeline.check_catalog("other")
+    consumer.terminate()
+    kafka_cluster = pipeline.write_as_partition(0, "other").producer_state.split()[0]
+    pipeline.write_as_partition(0, sequence=1, producer_state=f"{kafka_cluster} 0 1")
+    pipeline.produce_new_items(1, [0])
+    if has_committed_offset:
+        pipeline.kafka.commit_offset(GROUP, 0, 1)
+        pipeline.start_consumer()
+        pipeline.check_catalog()
+    else:
+        assert "the topic was recreated" in pipeline.run_failing_consumer()
+
+
 def test_offsets_without_an_identity_stay_valid(pipeline):
     pipeline.kafka.produce_messages(0, [{"changes": [make_delete("SKU-1")]}] * 2)
     pipeline.write_as_partition(0, sequence=2)
