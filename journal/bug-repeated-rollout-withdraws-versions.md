@@ -11,4 +11,8 @@ job undid its refreshes. While a refresh of X was pending, it activated the prev
 which could fail for an old base. Only a pending rollback still makes it busy. `--force` makes no difference, because
 pipelines pass it for the capacity gate. `rollback --to` returns to a base.
 
-**Test.** `test_repeated_rollout_succeeds_and_keeps_later_refreshes`.
+The first fix still read the manifest, and validated the active version itself. A tester of that fix made the repetition
+fail through `gc`, later probes and a merged fork. The lineage now decides before anything else can fail.
+
+**Tests.** `test_repeated_rollout_succeeds_and_keeps_later_refreshes` and
+`test_repeated_rollout_succeeds_for_a_version_that_the_store_has_lost`.

@@ -43,6 +43,15 @@ def test_repeated_rollout_succeeds_and_keeps_later_refreshes(cluster, store, mod
     assert get_active_name(cluster) == "monday"
 
 
+def test_repeated_rollout_succeeds_for_a_version_that_the_store_has_lost(cluster, store, model):
+    build_refreshes(store, model, "monday", "r1")
+    cluster.run_command("rollout", "r1")
+    for name in ["monday", "r1"]:
+        (store.path / f"manifests/{name}.json").unlink()
+        cluster.run_command("rollout", name)
+    assert get_active_name(cluster) == "r1"
+
+
 @pytest.mark.parametrize("skipped_name", ["r1", "r2"])
 def test_rollback_withdraws_a_refresh_that_was_skipped(cluster, store, model, skipped_name):
     build_refreshes(store, model, "monday", "r1", "r2", "r3")

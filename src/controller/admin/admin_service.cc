@@ -442,12 +442,13 @@ absl::Status AdminService::AdmitRollout(const rpc::BlockingCall& call,
     // Another leader would not have protected the version from garbage collection.
     LOCKSTEP_RETURN_IF_ERROR(leader_.CheckTerm(state->term));
     if (const auto id = AbortIfWithdrawn(update, {request})) return MakeResponse(*id);
-    if (!IsBaseOfActive({update.table, candidate.version.alias()},
-                        candidate.version.manifest().digest()))
+    if (!version.is_repetition) {
       LOCKSTEP_RETURN_IF_ERROR(
           change_log::CheckVersionFits(update.log.schema(), candidate.version));
+    }
     return controller::StartRollout(update, candidate, request.options());
   };
+  if (version.is_repetition) return RunCommand(header, command, response);
   // A rejected version must not define its space.
   const auto admit_version = [&](const internal::LogState& log, const internal::RoutingTable& table,
                                  internal::LogCommands& commands) {

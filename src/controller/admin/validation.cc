@@ -108,6 +108,21 @@ absl::Status GetTransientError(const absl::Status& status) {
   return MapStoreError(status);
 }
 
+// The rollout of a version in the active lineage changes nothing. It must succeed even if the
+// version would no longer be admitted, or cannot be read, because a job withdraws it otherwise.
+std::optional<Candidate> FindRepeatedCandidate(
+    const cluster::Alias& alias, const std::string& name,
+    const absl::StatusOr<version::StoredManifest>& stored) {
+  const std::optional<std::string> digest = FindDigestInActiveLineage(alias, name);
+  if (!digest || (stored.ok() && stored->blob.digest() != *digest)) return std::nullopt;
+  Candidate candidate{.version = alias.GetActive(),
+                      .content_check = absl::AbortedError("busy: it has not been validated"),
+                      .checked_epoch = alias.GetTable().epoch()};
+  candidate.version.set_name(name);
+  candidate.version.mutable_manifest()->set_digest(*digest);
+  return candidate;
+}
+
 }  // namespace
 
 absl::Status CheckSegmentsExist(store::Store& store, const internal::RoutingTable& table,
@@ -157,17 +172,12 @@ absl::StatusOr<ValidatedVersion> ValidateVersion(store::Store& store, change_log
                                                  const std::string& name) {
   const internal::RoutingTable& table = alias.GetTable();
   absl::StatusOr<version::StoredManifest> stored = version::ReadManifest(store, name);
+  if (std::optional<Candidate> candidate = FindRepeatedCandidate(alias, name, stored))
+    return ValidatedVersion{.candidate = *std::move(candidate), .is_repetition = true};
   LOCKSTEP_RETURN_IF_ERROR(MapStoreError(stored.status()));
   const internal::Manifest& manifest = stored->manifest;
   internal::VersionEntry entry = MakeVersionEntry(manifest, stored->blob);
   entry.set_alias(alias.GetName());
-  // Its rollout changes nothing, and must succeed even if the log no longer reaches back to it.
-  if (IsBaseOfActive(alias, stored->blob.digest())) {
-    Candidate candidate{.version = std::move(entry),
-                        .content_check = absl::AbortedError("busy: it has not been validated"),
-                        .checked_epoch = table.epoch()};
-    return ValidatedVersion{std::move(candidate), *std::move(stored)};
-  }
   // A rebuild has the items of its source, so the log accepts both or neither.
   const auto source = version::ResolveRebuildSource(store, *stored);
   LOCKSTEP_RETURN_IF_ERROR(GetTransientError(source.status()));

@@ -13,6 +13,8 @@ struct ValidatedVersion {
   version::StoredManifest stored;
   // The manifest digest of the version that it rebuilds, or else its own.
   std::string source_digest;
+  // It is the active version or a base of that. Only `candidate` is then set, and is not validated.
+  bool is_repetition = false;
 };
 
 // Reads the version `name`, and compares it with the log and with the versions that `alias` knows.

@@ -172,8 +172,15 @@ cluster::Alias FindAliasOfVersion(const internal::RoutingTable& table, const std
 }
 
 bool IsInActiveLineage(const cluster::Alias& alias, const std::string& name) {
-  return alias.HasActive() &&
-         (name == alias.GetActive().name() || FindInActiveLineage(alias, name).has_value());
+  return FindDigestInActiveLineage(alias, name).has_value();
+}
+
+std::optional<std::string> FindDigestInActiveLineage(const cluster::Alias& alias,
+                                                     const std::string& name) {
+  if (!alias.HasActive()) return std::nullopt;
+  if (name == alias.GetActive().name()) return alias.GetActive().manifest().digest();
+  const std::optional<ActivatedVersion> record = FindInActiveLineage(alias, name);
+  return record ? std::optional(GetDigest(*record)) : std::nullopt;
 }
 
 bool IsBaseOfActive(const cluster::Alias& alias, const std::string& manifest_digest) {
@@ -233,7 +240,7 @@ std::vector<std::string> ListRollbackTargets(const cluster::Alias& alias) {
   for (const ActivatedVersion* record : ListLineage(records, alias.GetActive())) {
     if (record->has_replaced()) names.push_back(record->replaced().name());
     // A new build under its name would make `rollback --from` that name ambiguous.
-    if (record->is_only_base()) names.push_back(record->version().name());
+    names.push_back(record->version().name());
   }
   return names;
 }

@@ -25,6 +25,10 @@ cluster::Alias FindAliasOfVersion(const internal::RoutingTable& table, const std
 // Returns whether the active version is `name`, or derives from it through refreshes.
 bool IsInActiveLineage(const cluster::Alias& alias, const std::string& name);
 
+// Returns the manifest digest of that version `name`.
+std::optional<std::string> FindDigestInActiveLineage(const cluster::Alias& alias,
+                                                     const std::string& name);
+
 // Returns whether the active version derives from that one through at least one refresh.
 bool IsBaseOfActive(const cluster::Alias& alias, const std::string& manifest_digest);
 
