@@ -1,6 +1,7 @@
 """Writes at the limits of size and of memory."""
 
 import re
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -82,3 +83,18 @@ def test_node_that_returns_without_a_restart_stays_within_its_limit(store, start
     wait_until(lambda: node.get_metric("lockstep_node_live_bytes") > 0)
     peak_bytes = node.get_metric("lockstep_node_peak_index_bytes")
     check_guarantee(peak_bytes <= limit_bytes, f"{peak_bytes} bytes exceed {limit_bytes}")
+
+
+@mark_known_issue("a node needs memory for all tags of each changed item until it indexes them")
+def test_one_tag_for_every_item_is_applied_if_its_indexed_result_fits(store, start_cluster):
+    model = make_item_model(5000)
+    tags = frozenset(f"ships_to=region-{index:04}" for index in range(40))
+    model.items = {name: replace(item, tags=tags) for name, item in model.items.items()}
+    model.build_export(store, "v1")
+    limit_bytes = 5 * count_segment_bytes(store, "v1")
+    cluster = start_cluster(nodes=1, replicas=1, index_memory_limit=limit_bytes)
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    changes = [make_update(item_id, add_tags=["sale"]) for item_id in model.items]
+    response = cluster.routers[0].request_http("POST", "/v1/write", json={"changes": changes})
+    assert response.ok or "index memory" in response.text
+    check_guarantee(response.ok, response.text)
