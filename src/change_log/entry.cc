@@ -57,10 +57,15 @@ absl::StatusOr<EntryPointer> DecodeEntry(std::string bytes) {
                           [](char byte) { return static_cast<unsigned char>(byte); })) {
     return absl::DataLossError("the log entry does not match its digest");
   }
-  std::string header_bytes;
-  FieldCursor changes(body, internal::LogEntry::kChangesFieldNumber);
-  while (changes.ReadValue(&header_bytes)) ++entry->change_count;
-  if (!changes.IsAtEnd() || !entry->header.ParseFromString(header_bytes)) {
+  // An entry without changes may be a large takedown, which is parsed without a copy.
+  const bool has_changes =
+      FieldCursor(body, internal::LogEntry::kChangesFieldNumber).ReadValue().has_value();
+  std::string other_fields;
+  FieldCursor changes(has_changes ? body : "", internal::LogEntry::kChangesFieldNumber);
+  while (changes.ReadValue(&other_fields)) ++entry->change_count;
+  const std::string_view header = has_changes ? other_fields : body;
+  if (!changes.IsAtEnd() ||
+      !entry->header.ParseFromArray(header.data(), static_cast<int>(header.size()))) {
     return absl::DataLossError("the log entry cannot be parsed");
   }
   return entry;

@@ -43,8 +43,7 @@ void LogTail::ResetToStoredLog(const StoredLog& log) {
   {
     const absl::MutexLock lock(&mutex_);
     for (const EntryPointer& entry : log.last_entries) {
-      entry_bytes_ += entry->bytes.size();
-      entries_.emplace(entry->GetPosition(), entry);
+      HoldEntry(entry);
     }
   }
   SetBackedRange(log.GetCheckpointPosition(), log.fold.GetPosition());
@@ -55,8 +54,7 @@ absl::Status LogTail::AppendEntry(const EntryPointer& entry) {
   LOCKSTEP_RETURN_IF_ERROR(AdvanceHistory(*entry, history_));
   remote_checkpoint_position_ =
       std::max(remote_checkpoint_position_, entry->header.commands().checkpoint_position());
-  entry_bytes_ += entry->bytes.size();
-  entries_.emplace(entry->GetPosition(), entry);
+  HoldEntry(entry);
   DropOldEntries();
   changed_->NotifyAll();
   return absl::OkStatus();
@@ -80,6 +78,13 @@ void LogTail::SetConfirmation(std::optional<Confirmation> confirmation) {
   changed_->NotifyAll();
 }
 
+void LogTail::HoldEntry(const EntryPointer& entry) {
+  // The parsed header of a takedown is several times larger than its bytes.
+  const uint64_t memory_bytes = entry->bytes.size() + entry->header.SpaceUsedLong();
+  entry_bytes_ += memory_bytes;
+  entries_.emplace(entry->GetPosition(), HeldEntry{entry, memory_bytes});
+}
+
 void LogTail::DropOldEntries() {
   while (!entries_.empty()) {
     const bool is_saved = entries_.begin()->first <= saved_position_;
@@ -87,7 +92,7 @@ void LogTail::DropOldEntries() {
                  : entries_.size() == 1 || entry_bytes_ <= kMaxUnsavedBytes) {
       return;
     }
-    entry_bytes_ -= entries_.begin()->second->bytes.size();
+    entry_bytes_ -= entries_.begin()->second.memory_bytes;
     entries_.erase(entries_.begin());
   }
 }
@@ -129,7 +134,7 @@ LogReader LogTail::MakeRemoteReader(std::vector<ObjectSource> sources) const {
 EntryPointer LogTail::FindEntry(uint64_t position) const {
   const absl::MutexLock lock(&mutex_);
   const auto entry = entries_.find(position);
-  return entry == entries_.end() ? nullptr : entry->second;
+  return entry == entries_.end() ? nullptr : entry->second.entry;
 }
 
 absl::StatusOr<internal::ReadLogResponse> LogTail::ReadObject(
@@ -179,9 +184,9 @@ absl::StatusOr<internal::ReadLogResponse> LogTail::ReadLog(
   if (holds_start && !request.omits_entries() && HasEntriesAfter(position)) {
     size_t size_bytes = 0;
     for (auto entry = entries_.upper_bound(position); entry != entries_.end(); ++entry) {
-      size_bytes += entry->second->bytes.size();
+      size_bytes += entry->second.entry->bytes.size();
       if (size_bytes > kMaxResponseBytes) break;
-      response.add_entries(entry->second->bytes);
+      response.add_entries(entry->second.entry->bytes);
       sent_position = entry->first;
     }
   }

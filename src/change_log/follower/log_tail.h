@@ -53,6 +53,12 @@ class LogTail {
                                                     const std::stop_token& stop_token) const;
 
  private:
+  struct HeldEntry {
+    EntryPointer entry;
+    uint64_t memory_bytes = 0;
+  };
+
+  void HoldEntry(const EntryPointer& entry) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   EntryPointer FindEntry(uint64_t position) const;
   absl::StatusOr<internal::ReadLogResponse> ReadObject(
       const internal::ReadLogRequest& request) const;
@@ -69,7 +75,7 @@ class LogTail {
   const std::unique_ptr<TaskCondition> changed_ = scheduler_.CreateCondition();
   internal::LogHistory history_ ABSL_GUARDED_BY(mutex_);
   // By position.
-  std::map<uint64_t, EntryPointer> entries_ ABSL_GUARDED_BY(mutex_);
+  std::map<uint64_t, HeldEntry> entries_ ABSL_GUARDED_BY(mutex_);
   uint64_t entry_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t checkpoint_position_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t remote_checkpoint_position_ ABSL_GUARDED_BY(mutex_) = 0;
