@@ -273,7 +273,7 @@ def test_recall_holds_below_excluded_or_blocked_best_items(cluster, trained_vers
         answer = cluster.search(query, K, space=version.catalog.space, **conditions)
         return np.isin(expected_ids[:K], answer.ids).mean()
 
-    for depth in (2 * K, 3 * K):
+    for depth in (K // 2, K, 2 * K, 3 * K):
         excluded_recalls, blocked_recalls = [], []
         for query, ids in zip(queries, ranked_ids, strict=True):
             best_ids = ids[:depth].tolist()

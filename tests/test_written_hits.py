@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from harness import wait_until
 from harness.catalog import Catalog
+from harness.known_issues import check_guarantee, mark_known_issue
 from harness.written_rows import add_rows, send_changes
 
 pytestmark = pytest.mark.slow
@@ -78,19 +79,30 @@ def measure_recalls(cluster, catalog, queries, k):
     return np.array(recalls)
 
 
-@pytest.mark.parametrize("metric", ["dot", "cosine", "l2"])
-def test_best_hits_that_are_written_into_other_cells_are_found(start_serving, metric):
-    cluster, base = start_serving(metric, 1)
+def measure_mixed_row_recalls(cluster, base, other_topic_count, norm):
+    """Writes five rows for each query that mix it with other topics, among ordinary rows."""
     random = np.random.default_rng(2)
     queries = draw_rows(random, 100)
     rows = np.repeat(normalize_rows(queries), 5, axis=0)
-    rows += 0.8 * normalize_rows(random.choice(TOPICS, len(rows)))
-    rows = np.vstack([1.1 * normalize_rows(rows), draw_rows(random, 24_000)])
+    for _ in range(other_topic_count):
+        rows += 0.8 * normalize_rows(random.choice(TOPICS, len(rows)))
+    rows = np.vstack([norm * normalize_rows(rows), draw_rows(random, 24_000)])
     version = add_rows(cluster, base, random.permutation(rows))
     wait_for_cells(cluster, queries[0], len(rows))
-    recalls = measure_recalls(cluster, version.catalog, queries, 10)
+    return measure_recalls(cluster, version.catalog, queries, 10)
+
+
+@pytest.mark.parametrize("metric", ["dot", "cosine", "l2"])
+def test_best_hits_that_are_written_into_other_cells_are_found(start_serving, metric):
+    recalls = measure_mixed_row_recalls(*start_serving(metric, 1), other_topic_count=1, norm=1.1)
     assert recalls.mean() >= 0.95
     assert np.percentile(recalls, 1) >= 0.8
+
+
+@mark_known_issue("a written row of three topics is listed in two cells")
+def test_written_rows_of_three_topics_are_found(start_serving):
+    recalls = measure_mixed_row_recalls(*start_serving("dot", 1), other_topic_count=2, norm=1.15)
+    check_guarantee(recalls.mean() >= 0.95, f"the mean is {recalls.mean():.3f}, expected 0.95")
 
 
 @pytest.mark.parametrize(("server_count", "deleted_count"), [(1, 0), (2, 17_000)])

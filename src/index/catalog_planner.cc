@@ -71,6 +71,14 @@ bool AcceptsMergedHits(std::span<VectorPlanner> planners, std::span<const Hit> h
 
 }  // namespace
 
+float FindUnplannedRejectedShare(float rejected_row_count, float expected_count, uint32_t k) {
+  // The misses grow by up to twice this share, which at a target of 0.95 costs 0.01 of recall.
+  constexpr float kMaxUnplannedShare = 0.1F;
+  const float share = (rejected_row_count - expected_count) / static_cast<float>(k);
+  return share > kMaxUnplannedShare && IsImprobableCount(rejected_row_count, expected_count) ? share
+                                                                                             : 0;
+}
+
 struct CatalogPlanner::State {
   // At least one for each vector of the query.
   std::vector<VectorPlanner> planners;

@@ -29,6 +29,11 @@ struct PlannedCatalog {
   bool has_written_rows = false;
 };
 
+// Takes the sums of SearchResult's counts over all parts, with or without a plan. Returns the
+// unexpected rejections per hit if the search must be repeated for them with kFailedPlan, or else
+// 0.
+float FindUnplannedRejectedShare(float rejected_row_count, float expected_count, uint32_t k);
+
 // The state of one query; reusable. Not thread-safe.
 class CatalogPlanner {
  public:

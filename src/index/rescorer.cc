@@ -213,9 +213,10 @@ void MergeResults(const SearchQuery& query, SearchResult other, SearchResult& re
   }
   result.truncated |= other.truncated;
   result.scanned_row_count += other.scanned_row_count;
+  result.expected_rejected_row_count += other.expected_rejected_row_count;
   for (const auto count : {&SearchResult::refined_row_count, &SearchResult::rescored_row_count,
                            &SearchResult::probed_cell_count, &SearchResult::lookup_count,
-                           &SearchResult::round_count}) {
+                           &SearchResult::round_count, &SearchResult::rejected_row_count}) {
     result.*count += other.*count;
   }
 }

@@ -154,6 +154,8 @@ struct SearchQuery {
   // Empty, or from a CatalogPlanner for this `vector`. An `ivf` search then has one pass, and omits
   // the hits below the plan's floor. It ignores a plan that is not valid for its quantizer.
   std::string_view plan;
+  // From FindUnplannedRejectedShare, for a search that is repeated without a plan.
+  float rejected_share = 0;
   // The codes of `ivf` segments. A segment that none of them holds costs about 16 times as much.
   std::span<const std::shared_ptr<const MergedLists>> merged_lists;
   // Scores every row that passes, whatever the index type: the true hits, for measuring recall.
@@ -188,6 +190,10 @@ struct SearchResult {
   uint32_t lookup_count = 0;
   // Its passes, with those that needed no ScanPartition.
   uint32_t round_count = 0;
+  // The best rows that an `ivf` search rejected, and those that its plan expected. Both are 0 if
+  // the search has itself gone deeper for them.
+  uint32_t rejected_row_count = 0;
+  float expected_rejected_row_count = 0;
 };
 
 }  // namespace lockstep::index

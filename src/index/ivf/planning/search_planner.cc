@@ -40,6 +40,8 @@ constexpr float kMinHitFraction = 1.0F / 16;
 constexpr float kFloorDeviationCount = 0.55F;
 // A search restarts without that gap if less than this share of its hits reaches the threshold.
 constexpr float kMinShareAboveThreshold = 0.2F;
+// In deviations: an observed score that is further below its prediction replaces that.
+constexpr float kMaxScoreError = 1;
 constexpr float kMinimumScoreMargin = 1.5F;
 // With this share of outliers among its hits, a query says nothing about the cells.
 constexpr float kMinOutlierShare = 0.9F;
@@ -92,6 +94,11 @@ float GetExcludedShare(const SearchQuery& query) {
 
 float AddCountMargin(float count) { return count + kCountDeviationCount * (std::sqrt(count) + 1); }
 
+bool IsImprobableCount(float count, float mean) {
+  constexpr float kMinLogLikelihoodRatio = 6;
+  return mean <= 0 || count * std::log(count / mean) - (count - mean) >= kMinLogLikelihoodRatio;
+}
+
 float GetMinRowCount(const SearchParameters& parameters, float depth, float row_count) {
   return std::max(kMinRowsPerHit * depth, parameters.min_scanned_fraction * row_count);
 }
@@ -135,6 +142,7 @@ void SearchPlanner::StartAfterPass(InstructionSet instruction_set, const Planner
   last_hit_ = model_.PredictScore(hit_count_, {});
   pass_ = pass;
   floor_ = pass.floor;
+  threshold_ = pass.threshold;
   pass_count_ = 1;
   has_scanned_outliers_ = true;
 }
@@ -181,7 +189,7 @@ void SearchPlanner::StartModel(InstructionSet instruction_set, const PlannerInpu
   const RequestParameters& calibration = GetRequestParameters(input);
   input_.rejects_best_rows |= input.excluded_share > kMaxPlannedExcludedShare;
   trust_ = 1;
-  SetRejectedShare(std::min(input.excluded_share, kMaxPlannedExcludedShare));
+  SetRejectedShare(std::min(input.excluded_share, kMaxPlannedExcludedShare) + input.rejected_share);
   model_.StartQuery(instruction_set, *input.quantizer, *input.query, input.list_sizes,
                     input.row_count, GetRowFraction(), parameters_.spread_factor);
   const float catalog_fraction =
@@ -195,7 +203,7 @@ void SearchPlanner::StartModel(InstructionSet instruction_set, const PlannerInpu
   }
   LimitTrust(input.has_filter || input.k > kCalibratedKs.back() ? kDeepSearchTrust : 1);
   offsets_ = {};
-  floor_ = kNoThreshold;
+  floor_ = threshold_ = kNoThreshold;
   floor_factor_ = 1;
   pass_count_ = 0;
   has_scanned_outliers_ = false;
@@ -260,11 +268,12 @@ bool SearchPlanner::CheckScores(absl::FunctionRef<float(size_t)> find_score,
   evidence.limit_score = find_score(input_.limit);
   evidence.is_filled = evidence.limit_score >= floor_ || floor_ <= input_.minimum_score;
   // Rows below the threshold are found less reliably, so they must not be nearly all of the hits,
-  // as they are if the best rows were deleted or blocked.
-  if (evidence.is_filled && !pass_.is_probe && pass_.threshold > floor_ &&
-      evidence.limit_score < pass_.threshold &&
+  // as they are if the best rows were deleted or blocked. The codes of near duplicates are too
+  // precise for the coarse margin to find any of them.
+  if (evidence.is_filled && !pass_.is_probe && threshold_ > floor_ &&
+      evidence.limit_score < threshold_ &&
       static_cast<float>(rescored_row_count) < model_.GetScannedRowCount() &&
-      AddCountMargin(static_cast<float>(count_scores(pass_.threshold))) <
+      AddCountMargin(static_cast<float>(count_scores(threshold_))) <
           kMinShareAboveThreshold * hit_count_) {
     input_.rejects_best_rows = true;
     evidence.is_filled = false;
@@ -296,6 +305,7 @@ bool SearchPlanner::PlanNextPass(std::span<float> scores, ListKeyFinder find_lis
   };
   Evidence evidence;
   if (CheckScores(find_score, count_scores, rescored_row_count, evidence)) return false;
+  if (!is_partial_) evidence.answer_score = find_score(static_cast<size_t>(std::ceil(hit_count_)));
   if (trust_ < 1 && !is_partial_) {
     const std::span<const uint32_t> list_keys = find_list_keys();
     const float count = kMaxOuterShare * GetRequestParameters(input_).allowed_miss / (1 - trust_) *
@@ -314,7 +324,14 @@ bool SearchPlanner::PlanNextPass(std::span<float> scores, ListKeyFinder find_lis
 HitModel::Prediction SearchPlanner::SelectLists(const Evidence& evidence) {
   const bool is_first = pass_count_ == 0;
   HitModel::Prediction last_hit = model_.PredictScore(hit_count_, offsets_);
-  if (evidence.is_outside_cells && last_hit.score < evidence.limit_score) {
+  // The offsets fit one rank, and hide a whole cluster of rejected rows above it.
+  const float known_score = std::max(evidence.answer_score, input_.minimum_score);
+  const bool lacks_best_hits = evidence.answer_score > kNoThreshold &&
+                               known_score < last_hit.score - kMaxScoreError * last_hit.deviation;
+  if (lacks_best_hits) {
+    LimitTrust(0);
+    last_hit = model_.PredictHits(known_score, offsets_);
+  } else if (evidence.is_outside_cells && last_hit.score < evidence.limit_score) {
     last_hit = model_.PredictHits(evidence.limit_score, offsets_);
   } else if (last_hit.score < input_.minimum_score) {
     last_hit = model_.PredictHits(input_.minimum_score, offsets_);
@@ -325,7 +342,8 @@ HitModel::Prediction SearchPlanner::SelectLists(const Evidence& evidence) {
       model_.PredictHits(last_hit.score, offsets_, parameters_.tail_factor);
   const float allowed_count =
       parameters_.miss_tolerance *
-      std::max(tail.GetHitCount(), evidence.is_outside_cells ? hit_count_ : 0);
+      (lacks_best_hits ? hit_count_
+                       : std::max(tail.GetHitCount(), evidence.is_outside_cells ? hit_count_ : 0));
   const float row_fraction = GetRowFraction();
   const float scanned_count = model_.GetScannedRowCount();
   const float typical_row_count = parameters_.scanned_fraction * model_.GetRowCount();
@@ -359,12 +377,12 @@ HitModel::Prediction SearchPlanner::SelectLists(const Evidence& evidence) {
   // No observation reveals near duplicates of the query in the bands that the model omits.
   if (!is_short) pass_.row_count += model_.SelectEnclosingCell(last_hit.score);
   if (trust_ == 0 && !is_short) {
-    const float known_score = std::max(input_.minimum_score, evidence.limit_score);
+    const float min_score = std::max(input_.minimum_score, evidence.limit_score);
     // A distant query waits for the score that its predicted lists give.
     const bool is_exhaustive = is_distant_ && !evidence.is_outside_cells && pass_.row_count == 0;
     pass_.row_count += model_.SelectReachableLists(
         is_exhaustive ? SIZE_MAX : kUntrustedCellCount, goal.max_row_count,
-        is_exhaustive ? known_score : std::max(known_score, last_hit.score));
+        is_exhaustive ? min_score : std::max(min_score, last_hit.score));
   }
   return last_hit;
 }
@@ -414,6 +432,7 @@ bool SearchPlanner::PlanPass(const Evidence& evidence) {
   ChooseThresholds(last_hit, known_score);
   ++pass_count_;
   floor_ = pass_.restarts ? pass_.floor : std::max(floor_, pass_.floor);
+  threshold_ = pass_.restarts ? pass_.threshold : std::max(threshold_, pass_.threshold);
   model_.TakeSelection(pass_.restarts, pass_.cells);
   if (pass_.restarts) pass_.row_count = model_.GetScannedRowCount();
   // The scores of outliers would mislead a probe.

@@ -48,6 +48,8 @@ struct PlannerInput {
   bool has_filter = false;
   // From GetExcludedShare.
   float excluded_share = 0;
+  // See SearchQuery.
+  float rejected_share = 0;
   // A group limit, or whatever made a router's plan fail, may reject many of the best rows.
   bool rejects_best_rows = false;
   // The hits that the request asks of the whole catalog, and those that this search returns.
@@ -91,6 +93,8 @@ struct PassPlan {
 float GetExcludedShare(const SearchQuery& query);
 // Returns the expected count at which nearly every search has at least `count` rows.
 float AddCountMargin(float count);
+// True for about one in 3,000 Poisson counts. Requires `count` > `mean` >= 0.
+bool IsImprobableCount(float count, float mean);
 // Returns the rows, of `row_count`, that a search scans at least if it needs the best `depth`.
 float GetMinRowCount(const SearchParameters& parameters, float depth, float row_count);
 // Returns how many of the best `k` of the catalog a search of `catalog_fraction` of it plans for.
@@ -149,6 +153,8 @@ class SearchPlanner {
   struct Evidence {
     // That of the last hit, if there are `limit`.
     float limit_score = kNoThreshold;
+    // After a pass with all planned lists: that of the last hit that is expected in the answer.
+    float answer_score = kNoThreshold;
     // The lowest score down to which the rows are complete, and the rows that reach it.
     float complete_score = kNoThreshold;
     float complete_row_count = 0;
@@ -200,6 +206,7 @@ class SearchPlanner {
   HitModel::Offsets offsets_;
   // The highest of the passes since the last restart.
   float floor_ = kNoThreshold;
+  float threshold_ = kNoThreshold;
   // Multiplies the rows that are expected to reach the floor; it grows with each restart.
   float floor_factor_ = 1;
   uint32_t pass_count_ = 0;

@@ -26,12 +26,6 @@ constexpr float kCountDeviationCount = 4;
 // calibration covers this share.
 constexpr float kMaxRejectedShare = 0.04F;
 
-// True for about one in 3,000 Poisson counts. Requires `count` > `mean` >= 0.
-bool IsImprobableCount(float count, float mean) {
-  constexpr float kMinLogLikelihoodRatio = 6;
-  return mean <= 0 || count * std::log(count / mean) - (count - mean) >= kMinLogLikelihoodRatio;
-}
-
 // A pass would have to scan enough rows to meet kMaxUnscannedRowsPerHit passing ones per hit.
 bool HasFewPassingRows(const RowSet& rows, uint32_t limit) {
   const size_t passing_count = rows.GetMaxPassingCount();
@@ -101,6 +95,7 @@ PlannerInput IvfSearch::MakePlannerInput() const {
           .unplanned_share = rows.unplanned_share,
           .has_filter = rows_.HasFilter(),
           .excluded_share = GetExcludedShare(*query_),
+          .rejected_share = query_->rejected_share,
           .rejects_best_rows =
               query_->max_group_count > 0 || query_->plan == kFailedPlan || rows_.IsMostlyWritten(),
           .k = std::max(query_->k, query_->limit),
@@ -209,18 +204,25 @@ std::optional<IvfSearch::Status> IvfSearch::CheckPass(IvfScratch& scratch) {
 }
 
 bool IvfSearch::ReplanForRejectedRows(IvfScratch& scratch) {
-  const auto count = static_cast<float>(removed_row_count_ + rescorer_.GetRejectedCount()) -
-                     (query_->is_item_vector ? 1.0F : 0.0F);
-  if (count <= 0 || is_deepened_ || rows_.HasFilter() || query_->max_group_count > 0) return false;
+  if (is_deepened_ || rows_.HasFilter() || query_->max_group_count > 0) return false;
+  const size_t rejected_count = removed_row_count_ + rescorer_.GetRejectedCount();
+  const float count = static_cast<float>(rejected_count) - (query_->is_item_vector ? 1.0F : 0.0F);
   const float hit_count = EstimateAnswerHitCount();
   const size_t checked_count =
       removed_row_count_ > 0 ? rescored_estimates_.size() : rescorer_.GetCheckedCount();
   const float uniform_count =
       (1 - rows_.EstimatePassingFraction()) * static_cast<float>(checked_count);
   const float expected_count =
-      uniform_count + std::min(GetExcludedShare(*query_), kMaxPlannedExcludedShare) * hit_count;
+      uniform_count +
+      (std::min(GetExcludedShare(*query_), kMaxPlannedExcludedShare) + query_->rejected_share) *
+          hit_count;
   if (count <= expected_count + kMaxRejectedShare * hit_count ||
       !IsImprobableCount(count, expected_count)) {
+    // The sum over all parts of the catalog may be improbable, where none of its terms is.
+    if (is_plan_given_ || !planner_.RejectsBestRows()) {
+      work_.rejected_row_count = rejected_count;
+      work_.expected_rejected_row_count = expected_count;
+    }
     return false;
   }
   is_deepened_ = true;

@@ -25,6 +25,12 @@ constexpr float kMaxMaskedNamedFraction = 0.55F;
 constexpr float kMaxBlockedFraction = 0.95F;
 // Of all tables together.
 constexpr size_t kSampledWordCount = 32;
+// With so few passing slots in those words, scoring all passing rows is nearly always cheapest.
+constexpr size_t kMaxNarrowSampleCount = 6;
+
+size_t GetSampleStride(size_t slot_count) {
+  return GetWordCount(slot_count) / kSampledWordCount + 1;
+}
 
 }  // namespace
 
@@ -71,6 +77,20 @@ void RowSet::StartQuery(const SearchQuery& query, const IvfModel& model) {
     if (segment->GetRowCount() > 0) AddSegment(*segment, model.GetOutlierCell() + 1);
   }
   if (!segment_list_sizes_.empty()) list_sizes_.emplace(list_sizes_.begin(), segment_list_sizes_);
+  if (has_conditions_) TightenPassingCount(query);
+}
+
+void RowSet::TightenPassingCount(const SearchQuery& query) {
+  size_t stored_count = 0;
+  for (const Table& table : GetTables()) stored_count += table.matcher.GetMaxPassingCount();
+  if (max_passing_count_ <= 2 * stored_count ||
+      CountSampledSlots(GetSampleStride(slot_count_)) > kMaxNarrowSampleCount) {
+    return;
+  }
+  std::vector<uint64_t> bitmap;
+  max_passing_count_ = 0;
+  for (const Segment* segment : query.segments)
+    max_passing_count_ += FindPassingRows(*segment, filter_, bitmap);
 }
 
 void RowSet::AddMergedLists(const MergedLists& merged, uint32_t outlier_cell) {
@@ -184,14 +204,8 @@ RowSet::PlannedRows RowSet::GetPlannedRows() const {
           .unplanned_share = static_cast<float>(omitted.live_count) / live_count};
 }
 
-float RowSet::EstimatePassingFraction() const {
-  const auto named_count = static_cast<float>(named_row_count_);
-  const float live_fraction = static_cast<float>(live_row_count_) / named_count;
-  const float unmasked_fraction =
-      (1 - blocked_fraction_) * (masks_deleted_rows_ ? 1 : live_fraction);
-  if (!has_conditions_) return (1 - blocked_fraction_) * live_fraction;
-  const size_t stride = GetWordCount(slot_count_) / kSampledWordCount + 1;
-  size_t sampled_count = 1;
+size_t RowSet::CountSampledSlots(size_t stride) const {
+  size_t sampled_count = 0;
   size_t word = stride / 2;
   for (const Table& table : GetTables()) {
     const size_t word_count = GetWordCount(table.matcher.GetRowCount());
@@ -202,6 +216,17 @@ float RowSet::EstimatePassingFraction() const {
     }
     word -= word_count;
   }
+  return sampled_count;
+}
+
+float RowSet::EstimatePassingFraction() const {
+  const auto named_count = static_cast<float>(named_row_count_);
+  const float live_fraction = static_cast<float>(live_row_count_) / named_count;
+  const float unmasked_fraction =
+      (1 - blocked_fraction_) * (masks_deleted_rows_ ? 1 : live_fraction);
+  if (!has_conditions_) return (1 - blocked_fraction_) * live_fraction;
+  const size_t stride = GetSampleStride(slot_count_);
+  const size_t sampled_count = 1 + CountSampledSlots(stride);
   // The sample misses a filter that selects few cells, and the bound is loose for a conjunction.
   const auto bound = static_cast<float>(GetMaxPassingCount());
   return unmasked_fraction / named_count *

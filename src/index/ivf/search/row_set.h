@@ -113,6 +113,11 @@ class RowSet {
   void AddSegment(const Segment& segment, uint32_t list_count);
   Table& AddTable(const FilterIndex& filter_index, const RowChanges* changes);
   void StartSegmentMatchers(Table& table);
+  // Every changed row counts as passing, which hides a narrow filter. This counts the passing rows
+  // if most of the bound is changed rows, and a sample has nearly none that passes.
+  void TightenPassingCount(const SearchQuery& query);
+  // Returns the passing slots among one in `stride` words.
+  size_t CountSampledSlots(size_t stride) const;
   // Writes the masks of the rows of the element `segment` of `segments_`, with its changes.
   void FillSegmentMasks(size_t segment, size_t first_word, std::span<uint64_t> masks) const;
   // Each takes the arguments of FillMasks, and a table of merged lists. The first applies the

@@ -43,6 +43,8 @@ index::SearchQuery MakeSearchQuery(SearchTask& task) {
                             .limit = query.limit(),
                             .filter = query.has_filter() ? &task.filter : nullptr,
                             .exclude_ids = MakeSpan(query.exclude_ids())};
+  // In this order, the maximum replaces a NaN.
+  search.rejected_share = std::min(std::max(0.0F, query.rejected_share()), float{index::kMaxK});
   search.blocked_id_set = blocklist.GetIdSet();
   if (blocklist.MayBlockStringIds() && task.target->HasIdType(v1::ID_TYPE_STRING)) {
     search.is_blocked_string_id = std::bind_front(&cluster::Blocklist::BlocksStringId, &blocklist);

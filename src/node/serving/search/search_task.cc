@@ -177,6 +177,8 @@ void FillReply(const SearchTask& task, internal::SubReply& reply) {
   if (task.query.has_item_query()) return reply.MergeFrom(*task.item_reply);
   if (!task.query.fetch_ids().empty()) return FillFetchedValues(task, reply);
   reply.set_truncated(task.result.truncated);
+  reply.set_rejected_row_count(task.result.rejected_row_count);
+  reply.set_expected_rejected_row_count(task.result.expected_rejected_row_count);
   std::span<const index::Hit> hits = task.result.hits;
   // A reply lists equal scores by unsigned id, whichever order has selected them.
   std::vector<index::Hit> sorted_hits;

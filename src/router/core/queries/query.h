@@ -67,6 +67,11 @@ struct Query {
   // The hits have contradicted a plan, so the nodes plan for themselves.
   bool has_failed_plan = false;
   std::unique_ptr<index::CatalogPlanner> planner;
+  // The sums over the replies since the query was last planned.
+  float rejected_row_count = 0;
+  float expected_rejected_row_count = 0;
+  // Set by CheckRejectedRows.
+  float rejected_share = 0;
   // How often the query was planned again.
   int replan_count = 0;
 

@@ -34,7 +34,31 @@ bool NeedsNodePlans(const Query& query) {
                               query.selector->GetAttributeQuery().max_group_count() > 0);
 }
 
+float GetAnsweringFraction(const Query& query) {
+  const PlanningModel* const model = query.task.version->prepared->planning_model.get();
+  return model != nullptr && query.task.request->allow_partial()
+             ? model->answering_fraction.load(std::memory_order_relaxed)
+             : 1;
+}
+
 }  // namespace
+
+void RecordMissingShards(const Query& query, std::span<const uint32_t> missing_shards) {
+  const VersionRoutes& version = *query.task.version;
+  const PlanningModel* const model = version.prepared->planning_model.get();
+  if (model == nullptr || !query.task.request->allow_partial()) return;
+  uint64_t row_count = version.row_count;
+  for (const uint32_t shard : missing_shards) row_count -= version.prepared->row_counts[shard];
+  const float fraction =
+      static_cast<float>(row_count + 1) / static_cast<float>(version.row_count + 1);
+  if (fraction != GetAnsweringFraction(query))
+    model->answering_fraction.store(fraction, std::memory_order_relaxed);
+}
+
+uint32_t EstimateCatalogK(const Query& query) {
+  const float k = static_cast<float>(query.GetK()) / GetAnsweringFraction(query);
+  return std::max(query.GetK(), static_cast<uint32_t>(std::min<float>(k, index::kMaxK)));
+}
 
 bool PlanSearch(Query& query) {
   const VersionRoutes& version = *query.task.version;
@@ -53,22 +77,34 @@ bool PlanSearch(Query& query) {
   query::VisitFurtherVectors(*query.task.request, version.entry->space(), [&](const auto& values) {
     further_vectors.insert(further_vectors.end(), values.begin(), values.end());
   });
-  return query.planner->PlanQuery({.quantizer = model->quantizer.get(),
-                                   .row_count = version.row_count,
-                                   .has_written_rows = query.log_position > 0},
-                                  {.vector = query.task.vector,
-                                   .further_vectors = further_vectors,
-                                   .calibration = &model->calibration,
-                                   .k = query.GetK(),
-                                   .is_item_vector = IsItemSearch(*query.task.request),
-                                   .exclude_ids = query.exclude_ids,
-                                   .excluded_string_id_count = CountExcludedStringIds(query)});
+  return query.planner->PlanQuery(
+      {.quantizer = model->quantizer.get(),
+       .row_count = static_cast<uint64_t>(double{GetAnsweringFraction(query)} *
+                                          static_cast<double>(version.row_count)),
+       .has_written_rows = query.log_position > 0},
+      {.vector = query.task.vector,
+       .further_vectors = further_vectors,
+       .calibration = &model->calibration,
+       .k = query.GetK(),
+       .is_item_vector = IsItemSearch(*query.task.request),
+       .exclude_ids = query.exclude_ids,
+       .excluded_string_id_count = CountExcludedStringIds(query)});
 }
 
 bool CheckPlannedHits(Query& query, std::span<const index::Hit> hits) {
   query.has_failed_plan = !query.planner->AcceptsHits(hits);
   AddFailureWeight(*query.task.version->prepared->planning_model,
                    query.has_failed_plan ? kFailedPlanWeight : kAcceptedPlanWeight);
+  return !query.has_failed_plan;
+}
+
+bool CheckRejectedRows(Query& query) {
+  if (query.has_failed_plan) return true;
+  // A search by id rejects its own item.
+  const float count = query.rejected_row_count - (IsItemSearch(*query.task.request) ? 1.0F : 0.0F);
+  query.rejected_share =
+      index::FindUnplannedRejectedShare(count, query.expected_rejected_row_count, query.GetK());
+  query.has_failed_plan = query.rejected_share > 0;
   return !query.has_failed_plan;
 }
 

@@ -19,11 +19,21 @@ struct PlanningModel {
   // Positive after recent failures. If written rows or the queries are unlike those of training,
   // most plans fail, and each would cost a pass and a round trip.
   mutable std::atomic<int> failure_balance = 0;
+  // The rows of the shards that answered the last search with `allow_partial`, over all rows.
+  mutable std::atomic<float> answering_fraction = 1;
 };
 
 // Returns true if it has made a plan in `query.planner`. Otherwise each node plans for itself.
 bool PlanSearch(Query& query);
 // Returns false, and sets `has_failed_plan`, if the merged `hits` contradict the query's plan.
 bool CheckPlannedHits(Query& query, std::span<const index::Hit> hits);
+// The same if the nodes together have rejected too many of the best rows. Needs no plan.
+bool CheckRejectedRows(Query& query);
+
+// The top k of a partial answer lie deeper in the catalog. A search that waited for a silent node
+// has no time for a second round, so each is planned for the shards that answered the previous one.
+void RecordMissingShards(const Query& query, std::span<const uint32_t> missing_shards);
+// Returns the rank in the whole catalog that the last hit is expected to have.
+uint32_t EstimateCatalogK(const Query& query);
 
 }  // namespace lockstep::router

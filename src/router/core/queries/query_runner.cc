@@ -56,6 +56,7 @@ void QueryRunner::StartQuery(const QueryTask& task) {
   if (!task.is_bulk) ++ordinary_count_;
   query.replan_count = 0;
   query.has_failed_plan = false;
+  query.rejected_share = 0;
   query.was_shed_by_node = false;
   query.was_position_refused = false;
   query.pin_deadline = TimePoint::max();
@@ -112,6 +113,7 @@ void QueryRunner::ScatterQuery(Query& query, TimePoint now) {
   }
   query.has_plan = PlanSearch(query);
   statistics_.plan_count += query.has_plan ? 1 : 0;
+  query.rejected_row_count = query.expected_rejected_row_count = 0;
   query.hits.clear();
   query.attempts.ResetTree(query.task.version->replicas.size());
   query.first_attempt = AttemptTree::kRoot;
@@ -156,6 +158,7 @@ void QueryRunner::CompleteRound(Query& query, absl::Status status, TimePoint now
     return FinishQuery(query, MakeUnreachableError(query, missing_shards), now);
   }
 
+  RecordMissingShards(query, missing_shards);
   const bool is_full = merger_.GetHits().size() == query.GetK();
   if (!merger_.GetIncompleteAttempts().empty()) {
     float minimum_score = kNoMinimumScore;
@@ -167,7 +170,8 @@ void QueryRunner::CompleteRound(Query& query, absl::Status status, TimePoint now
     }
     ++statistics_.second_round_count;
     rounds_.QueueQuery(query);
-  } else if (query.has_plan && !CheckPlannedHits(query, merger_.GetHits())) {
+  } else if (!CheckRejectedRows(query) ||
+             (query.has_plan && !CheckPlannedHits(query, merger_.GetHits()))) {
     ++statistics_.failed_plan_count;
     ReplanQuery(query, now);
   } else if (query.selector != nullptr &&

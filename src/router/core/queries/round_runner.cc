@@ -63,6 +63,8 @@ void RoundRunner::AcceptReply(const AttemptReference& answered, const internal::
     query.selector->StoreFetch(query.attempts.GetShards(index), reply);
   } else if (!query.is_lookup) {
     statistics_.blocked_hit_count += StoreHits(query, index, reply);
+    query.rejected_row_count += static_cast<float>(reply.rejected_row_count());
+    query.expected_rejected_row_count += reply.expected_rejected_row_count();
   } else if (query.task.item_read != nullptr) {
     query.task.item_read->StoreReply(reply);
     if (query.task.item_read->HasAllItems()) return on_round_end_(query, absl::OkStatus(), now);
