@@ -126,6 +126,7 @@ absl::StatusOr<Snapshot> Leader::GetCurrentSnapshot() const {
   if (const auto writer = GetWriter(); writer.ok()) {
     snapshot.log = (*writer)->GetState();
     snapshot.memory_refusal = (*writer)->GetMemoryRefusal();
+    snapshot.checkpoint_damage = (*writer)->GetCheckpointDamage();
   }
   return snapshot;
 }
@@ -403,6 +404,15 @@ absl::StatusOr<bool> Leader::RefillEtcd(const Step& step) {
     table.set_number(current.number() + 1);
     LOCKSTEP_RETURN_IF_ERROR(CommitTable(step.view, table));
     return true;
+  }
+  // This term has appended the table, and a loss of etcd's data would have begun another term.
+  if (log.table_position() > step.log_term->opened_state->history().end().position() &&
+      current.number() >= step.log_term->highest_table_number) {
+    if (std::optional<internal::RoutingTable> table = MakeDelayedTable(*term_->logged, current)) {
+      LOCKSTEP_RETURN_IF_ERROR(CommitTable(step.view, *table));
+      RecordTableChange(current, *table);
+      return true;
+    }
   }
   std::vector<cluster::TablePointer> copies = step.log_term->tables;
   copies.push_back(step.view.table);
