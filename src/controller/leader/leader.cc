@@ -52,9 +52,11 @@ bool HasHeardFromProcesses(const LogTerm& log_term, const decltype(Reports::node
        has_any_report(snapshot.reports.routers, log_term.unconfirmed_reports.routers))) {
     return false;
   }
+  // A starting node reports before it has read its copy of the log.
   return log_term.has_reached_process ||
-         std::ranges::any_of(snapshot.reports.nodes,
-                             [&](const auto& entry) { return !has_report(first_reports, entry); });
+         std::ranges::any_of(snapshot.reports.nodes, [&](const auto& entry) {
+           return !has_report(first_reports, entry) && entry.second->log().end().position() > 0;
+         });
 }
 
 // etcd serves its watchers in no particular order, and an activation waits only for the routers. In
