@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import time
 
 import pytest
 from harness import make_catalog, make_queries, wait_until
@@ -97,17 +96,19 @@ def test_router_and_node_without_leases_return_no_item_after_a_confirmation(clus
     (node,) = cluster.nodes
     with run_router_without_etcd(cluster) as router, reserve_address() as etcd_address:
         node.terminate()
+        original_argv = node.argv
         node.argv = [flag for flag in node.argv if not flag.startswith("--etcd-endpoints=")]
         node.restart(f"--etcd-endpoints={etcd_address}")
         cluster.wait_for_status(lambda status: not status["nodes"][0]["live"])
-        best_id = wait_until(lambda: cluster.try_search(QUERY, 1, router), "an answer").ids[0]
+        best_id, second_id = wait_until(lambda: cluster.try_search(QUERY, 2, router)).ids
         node.pause()
-        result = cluster.run_command("blocklist", "add", best_id, expected_status=None)
-        with contextlib.ExitStack() as stack:
-            vector = {"space": CATALOG.space, "values": QUERY.tolist()}
-            body = json.dumps({"vectors": [vector], "k": 1, "timeout_ms": 60_000}).encode()
-            connection = send_http(router.http_address, "/v1/search", body, stack)
-            time.sleep(0.2)
-            node.resume()
-            ids = json.load(connection.getresponse()).get("ids", [])
-        assert result.returncode == BUSY_EXIT_STATUS or str(best_id) not in ids
+        result = cluster.run_command("blocklist", "add", best_id, expected_status=BUSY_EXIT_STATUS)
+        assert node.name in result.stderr
+
+        # The router confirms nothing, and may resume without the takedown.
+        router.pause()
+        node.argv = original_argv
+        node.restart()
+        cluster.run_command("blocklist", "add", best_id)
+        router.resume()
+        assert wait_until(lambda: cluster.try_search(QUERY, 1, router)).ids == [second_id]
