@@ -74,7 +74,7 @@ void FollowedLog::ConfirmEnd(Confirmation confirmation, bool is_authority) {
   const TaskMutexLock lock(&subscriber_mutex_);
   if (next_status_.is_diverged && !is_authority) return;
   next_status_.is_diverged = false;
-  next_status_.is_caught_up |= table_epoch_ >= next_status_.history.epoch() &&
+  next_status_.is_caught_up |= MatchesTable(next_status_.history) &&
                                next_status_.history.end().position() >= required_position_;
   std::vector<Confirmation>& confirmations = next_status_.confirmations;
   if (!confirmations.empty() && confirmation.time <= confirmations.back().time) {
@@ -88,6 +88,17 @@ void FollowedLog::ConfirmEnd(Confirmation confirmation, bool is_authority) {
   confirmations.push_back(confirmation);
   tail_.SetConfirmation(confirmation);
   PublishStatus();
+}
+
+void FollowedLog::SetTable(uint64_t epoch, const internal::LogPoint& log_point) {
+  const absl::MutexLock lock(&mutex_);
+  table_epoch_ = epoch;
+  table_point_ = log_point;
+}
+
+bool FollowedLog::MatchesTable(const internal::LogHistory& history) const {
+  const absl::MutexLock lock(&mutex_);
+  return table_epoch_ >= history.epoch() && ContainsPoint(history, table_point_);
 }
 
 void FollowedLog::MarkDiverged() {

@@ -30,21 +30,24 @@ class FollowedLog {
   void ConfirmEnd(Confirmation confirmation, bool is_authority);
   void MarkDiverged();
   // Of the process's routing table. It takes effect with the next confirmation.
-  void SetTableEpoch(uint64_t epoch) { table_epoch_ = epoch; }
+  void SetTable(uint64_t epoch, const internal::LogPoint& log_point);
   void RequirePosition(uint64_t position) { required_position_ = position; }
 
  private:
+  // Returns whether the table has the epoch of `history`, and comes from an entry of it.
+  bool MatchesTable(const internal::LogHistory& history) const;
   void PublishStatus() ABSL_EXCLUSIVE_LOCKS_REQUIRED(subscriber_mutex_);
 
   LogTail& tail_;
   LogSubscriber& subscriber_;
   const std::function<uint64_t()> get_disk_bytes_;
 
-  std::atomic<uint64_t> table_epoch_ = 0;
   std::atomic<uint64_t> required_position_ = 0;
   TaskMutex subscriber_mutex_;
   FollowerStatus next_status_ ABSL_GUARDED_BY(subscriber_mutex_);
   mutable absl::Mutex mutex_;
+  uint64_t table_epoch_ ABSL_GUARDED_BY(mutex_) = 0;
+  internal::LogPoint table_point_ ABSL_GUARDED_BY(mutex_);
   FollowerStatusPointer status_ ABSL_GUARDED_BY(mutex_) = std::make_shared<FollowerStatus>();
 };
 

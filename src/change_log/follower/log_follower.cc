@@ -57,7 +57,7 @@ class TreeLogFollower final : public LogFollower {
   }
 
   void FollowTable(std::shared_ptr<const internal::RoutingTable> table) override {
-    log_.SetTableEpoch(table->epoch());
+    log_.SetTable(table->epoch(), table->log_point());
     const absl::MutexLock lock(&mutex_);
     table_ = std::move(table);
     changed_->NotifyAll();

@@ -242,7 +242,11 @@ void Engine::HandleFrame(NodeIndex node, const internal::ReplyFrame& frame, Time
   if (cluster::AreDifferentClusters(frame.cluster_hash(), outbox_.GetClusterHash())) {
     return HandleDisconnect(node, now);
   }
-  monitor_.RecordFrame(node, frame, now);
+  // The router never adopts a table from entries that its log lacks, and must not wait for one.
+  const bool is_table_valid =
+      frame.has_log_end() && (frame.table_number() <= routes_->table->number() ||
+                              !positions_.IsOnOtherLog(frame.log_end()));
+  monitor_.RecordFrame(node, frame, is_table_valid, now);
   if (const NodeLogState& log = monitor_.GetState(node).log; log.can_answer) {
     positions_.RecordNodePosition(log.position, now);
   }

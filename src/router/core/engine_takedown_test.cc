@@ -102,6 +102,15 @@ TEST(EngineTakedownTest, NodeOfAnotherClusterGetsNoQueryAndDelaysNone) {
   EXPECT_TRUE(cluster.table_fetches.empty());
 }
 
+TEST(EngineTakedownTest, TableOfANodeThatCannotAnswerDelaysNoQuery) {
+  FakeCluster cluster;
+  cluster.nodes[0].log_position.reset();
+  cluster.nodes[0].table_number = cluster.table.number() + 1000;
+  cluster.AdvanceTime(5s);
+  for (int count = 0; count < 20; ++count) ASSERT_OK(cluster.RunSearch(MakeRequest(5)).status());
+  EXPECT_TRUE(cluster.table_fetches.empty());
+}
+
 TEST(EngineTakedownTest, UnidentifiedNodeAtTheAddressOfAMissingOneDelaysNoQuery) {
   FakeCluster cluster;
   cluster.table.mutable_nodes(0)->set_suspect(true);

@@ -43,6 +43,8 @@ bool TableTracker::RecordFrame(NodeIndex node, TimePoint now) {
     if (now - last_frame_time_ > kPeerContactInterval) monitor_.PingSomeNodes(now);
     return false;
   }
+  // The table of a node that cannot answer is unknown, so that node confirms nothing.
+  if (!monitor_.GetState(node).log.can_answer) return survey_time_.has_value();
   StartSurveyIfDue(now);
   last_frame_time_ = contact_time_ = now;
   return std::exchange(awaits_confirmation_, false) || survey_time_.has_value();

@@ -52,7 +52,8 @@ std::vector<NodeIndex> NodeMonitor::SetRoutes(RoutesPointer routes, TimePoint no
   return moved_nodes;
 }
 
-void NodeMonitor::RecordFrame(NodeIndex node, const internal::ReplyFrame& frame, TimePoint now) {
+void NodeMonitor::RecordFrame(NodeIndex node, const internal::ReplyFrame& frame,
+                              bool is_table_valid, TimePoint now) {
   NodeState& state = nodes_[node];
   SetReachability(node, Reachability::kUp, now);
   state.stopping = frame.stopping();
@@ -66,7 +67,7 @@ void NodeMonitor::RecordFrame(NodeIndex node, const internal::ReplyFrame& frame,
   const NodeLogState log = {frame.has_log_end() && !may_be_foreign, frame.log_end().position(),
                             frame.log_end().term(), frame.oldest_log_position()};
   if (std::exchange(state.log, log) != log) ++log_revision_;
-  state.table_number = may_be_foreign ? 0 : frame.table_number();
+  state.table_number = may_be_foreign || !is_table_valid ? 0 : frame.table_number();
   if (state.table_number >= nodes_[newest_node_].table_number) newest_node_ = node;
 }
 

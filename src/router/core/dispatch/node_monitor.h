@@ -63,7 +63,9 @@ class NodeMonitor {
   // Resets the nodes whose address changed, and returns them.
   std::vector<NodeIndex> SetRoutes(RoutesPointer routes, TimePoint now);
 
-  void RecordFrame(NodeIndex node, const internal::ReplyFrame& frame, TimePoint now);
+  // The frame's table number counts as 0 unless `is_table_valid`.
+  void RecordFrame(NodeIndex node, const internal::ReplyFrame& frame, bool is_table_valid,
+                   TimePoint now);
   void RecordDisconnect(NodeIndex node, TimePoint now);
   void AddFrame(NodeIndex node) { ++nodes_[node].frame_count; }
   void RemoveFrame(NodeIndex node) { --nodes_[node].frame_count; }

@@ -26,6 +26,10 @@ class PositionTracker {
   // Call it with the end of the log that each frame reports.
   void RecordNodePosition(uint64_t position, TimePoint now);
 
+  bool IsOnOtherLog(const internal::LogPoint& log_end) const {
+    return IsForeignPoint(shared_.GetLogStatus()->history, log_end);
+  }
+
   // Returns nothing if no replica of the version can answer. It takes constant time unless a
   // report or a pin has changed.
   std::optional<LogPin> GetPin(const VersionRoutes& version, TimePoint now);
