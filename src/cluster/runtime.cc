@@ -90,7 +90,6 @@ absl::Status Runtime::RunRoles(std::vector<Role*> roles, const std::stop_token& 
 
 void Runtime::StartLogFollower() {
   const ServerOptions& server = options_.server;
-  const bool has_node = options_.is_server || !options_.has_router;
   log_dispatcher_.emplace(std::vector<LogConsumer*>(roles_.begin(), roles_.end()));
   // The follower's first call of a role may ask for the follower.
   const absl::MutexLock lock(&log_mutex_);
@@ -98,7 +97,7 @@ void Runtime::StartLogFollower() {
                                                   .store = *store_,
                                                   .local_store = *local_store_,
                                                   .cluster_name = server.cluster_name,
-                                                  .node_name = has_node ? server.name : "",
+                                                  .node_name = HasNode() ? server.name : "",
                                                   .connect =
                                                       [&](const std::string& address) {
                                                         return change_log::ConnectLogSource(
@@ -121,9 +120,10 @@ absl::StatusOr<std::shared_ptr<change_log::LogSource>> Runtime::GetLogSource() c
 absl::Status Runtime::StartRoles() {
   const ServerOptions& server = options_.server;
   // A peer that returns after a restore may have a higher epoch from the entries that were lost.
+  // The first table has the addresses of the log's sources, so the follower checks that one.
   const auto is_of_own_log = [this](const internal::RoutingTable& table) {
-    const change_log::FollowerStatusPointer status = GetLogFollower().GetStatus();
-    return !status->CanAnswer() || change_log::ContainsPoint(status->history, table.log_point());
+    return GetTable()->number() == 0 ||
+           change_log::ContainsPoint(GetLogFollower().GetStatus()->history, table.log_point());
   };
   LOCKSTEP_ASSIGN_OR_RETURN(member_,
                             Member::Start({.server = server,
@@ -180,8 +180,7 @@ void Runtime::FollowTable(const TablePointer& table, uint64_t required_position)
 }
 
 absl::StatusOr<uint64_t> Runtime::RecordRestart(const internal::RestartedNode& node) {
-  const bool has_node = options_.is_server || !options_.has_router;
-  if (!has_node || !has_joined_ || !GetLogFollower().GetStatus()->CanAnswer()) {
+  if (!HasNode() || !has_joined_ || !GetLogFollower().GetStatus()->CanAnswer()) {
     return absl::UnavailableError("no takedown waits for this process");
   }
   LOCKSTEP_RETURN_IF_ERROR(rejoin_gate_.RecordRestart(node));

@@ -89,6 +89,7 @@ class Runtime {
  private:
   Runtime(RuntimeOptions options, File directory_lock, std::unique_ptr<store::Store> store);
 
+  bool HasNode() const { return options_.is_server || !options_.has_router; }
   void StartLogFollower();
   absl::StatusOr<std::shared_ptr<change_log::LogSource>> GetLogSource() const;
   absl::Status StartRoles();
@@ -113,7 +114,8 @@ class Runtime {
   mutable absl::Mutex log_mutex_;
   std::shared_ptr<change_log::LogFollower> log_follower_ ABSL_GUARDED_BY(log_mutex_);
   std::unique_ptr<Member> member_;
-  RejoinGate rejoin_gate_{options_.server, std::bind_front(&Runtime::FollowTable, this)};
+  RejoinGate rejoin_gate_{options_.server, HasNode(), *store_,
+                          std::bind_front(&Runtime::FollowTable, this)};
   RejoinService rejoin_service_{std::bind_front(&Runtime::RecordRestart, this)};
   // Publishes `roles_` and `member_` to the threads that started before them.
   std::atomic<bool> has_joined_ = false;

@@ -72,6 +72,7 @@ class NodeRole final : public Node {
   void StopServing() override {
     report_thread_ = {};
     query_server_.reset();
+    if (last_report_) cluster::ReportExit(runtime_.GetMember(), *last_report_);
     manager_.GetLiveManager().Stop();
   }
 
@@ -167,9 +168,10 @@ class NodeRole final : public Node {
       cluster::RejoinGate& gate = runtime_.GetRejoinGate();
       if (is_last && !gate.PrepareDeregistration(runtime_.GetMember(), identity.incarnation()))
         break;
-      gate.AddRestartedNodes(report);
+      gate.CompleteReport(report);
       report.set_stopping(is_last);
       report.set_is_disk_full(is_disk_full);
+      if (is_last) last_report_.emplace(report).MergeFrom(identity);
       reporter.PublishReport(std::move(report));
       if (const TimePoint now = Clock::now(); now >= tick_time) {
         tick_time = now + kTickInterval;
@@ -236,6 +238,8 @@ class NodeRole final : public Node {
   StagingPacer pacer_;
   ReplicaManager manager_;
   std::unique_ptr<QueryServer> query_server_;
+  // Set by `report_thread_` if the node has reported that it stops.
+  std::optional<internal::NodeReport> last_report_;
   std::jthread report_thread_;
 };
 

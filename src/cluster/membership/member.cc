@@ -82,7 +82,12 @@ class CoordinatedMember final : public Member {
 
   bool IsRegistered() const override { return publisher_.IsRegistered(); }
 
-  bool CanReachEtcd() const override { return coordinator_->ListPrefix(kLeaderKey).ok(); }
+  bool HasReadEtcd() const override { return has_read_etcd_; }
+
+  absl::StatusOr<bool> HasLeader() const override {
+    LOCKSTEP_ASSIGN_OR_RETURN(const EtcdListing listing, coordinator_->ListPrefix(kLeaderKey));
+    return !listing.entries.empty();
+  }
 
   void CatchUpFromPeer(const std::string& peer_address) override {
     peer_fetcher_.SubmitValue(peer_address);

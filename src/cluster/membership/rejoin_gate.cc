@@ -2,7 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/blobs/loaded_manifest.h"
+#include <future>
+
+#include "absl/random/random.h"
+#include "change_log/follower/log_tree.h"
+#include "change_log/storage/log_store.h"
+#include "cluster/etcd/keys.h"
+#include "cluster/membership/process_identity.h"
 #include "cluster/membership/rejoin_service.h"
 #include "common/file.h"
 #include "common/process.h"
@@ -15,6 +21,10 @@ using namespace std::chrono_literals;
 constexpr Duration kPollInterval = 10ms;
 // Also the time that the registration in etcd gets before the first announcement.
 constexpr Duration kAnnouncementInterval = 500ms;
+// Outlasts the lease of a leader that has died.
+constexpr Duration kExitTimeout = 5s;
+// A standby is elected within this time after the leader's key has gone.
+constexpr Duration kLeaderCheckInterval = 200ms;
 
 // Returns null unless `table` lists the node as stopped.
 const internal::NodeEntry* FindStoppedNode(const internal::RoutingTable& table,
@@ -26,11 +36,15 @@ const internal::NodeEntry* FindStoppedNode(const internal::RoutingTable& table,
 // Returns the position that the catch-up must reach.
 std::optional<uint64_t> AnnounceToLeaderOrPeer(const internal::RoutingTable& table,
                                                const Security& security,
-                                               const internal::RestartedNode& node) {
-  std::vector<std::string> addresses = ChoosePeers(table, node.name());
+                                               const internal::RestartedNode& node,
+                                               const std::stop_token& stop_token) {
+  std::vector<std::string> addresses =
+      change_log::ChooseSources(table, node.name(), /*router_seed=*/0,
+                                absl::Uniform<uint64_t>(absl::BitGen()))
+          .nodes;
   addresses.insert(addresses.begin(), table.leader_address());
   for (const std::string& address : addresses) {
-    if (address.empty()) continue;
+    if (address.empty() || stop_token.stop_requested()) continue;
     if (const auto position = AnnounceRestart(address, security, node); position.ok()) {
       return *position;
     }
@@ -40,25 +54,48 @@ std::optional<uint64_t> AnnounceToLeaderOrPeer(const internal::RoutingTable& tab
 
 }  // namespace
 
-RejoinGate::RejoinGate(const ServerOptions& server, TableHandler follow_table)
+RejoinGate::RejoinGate(const ServerOptions& server, bool has_node, store::Store& store,
+                       TableHandler follow_table)
     : server_(server),
+      store_(store),
       state_path_(server.data_directory / "restarts"),
-      follow_table_(std::move(follow_table)) {
+      follow_table_(std::move(follow_table)),
+      disk_id_(has_node ? LoadOrCreateDiskId(server.data_directory) : 0),
+      network_id_(ReadNetworkId()),
+      is_open_(!has_node) {
   if (!state_.ParseFromString(ReadFile(state_path_).value_or(""))) state_.Clear();
 }
 
 void RejoinGate::OfferTable(TablePointer table) {
   const absl::MutexLock lock(&mutex_);
   table_ = std::move(table);
-  if (!is_open_ && !state_.stopping()) {
-    // The disk may be empty, or older than the stop.
-    if (const internal::NodeEntry* node = FindStoppedNode(*table_, server_.name)) {
-      state_.set_stopping(true);
-      state_.set_incarnation(node->stopped_incarnation());
-    }
-    is_open_ = !state_.stopping() && table_->number() > 0;
+  AdoptStop(*table_);
+  // Without a table of the log's epoch, the follower does not become caught up.
+  if (is_open_ || (table_->number() == 0 && !state_.stopping())) {
+    follow_table_(table_, required_position_);
   }
-  if (is_open_ || !state_.stopping()) follow_table_(table_, required_position_);
+}
+
+void RejoinGate::AdoptStop(const internal::RoutingTable& table) {
+  const internal::NodeEntry* node = FindStoppedNode(table, server_.name);
+  if (is_open_ || node == nullptr) return;
+  state_.set_stopping(true);
+  state_.set_incarnation(node->stopped_incarnation());
+}
+
+bool RejoinGate::CheckLoggedTable() {
+  const absl::StatusOr<change_log::StoredLog> log =
+      change_log::LogStore(GetThreadScheduler(), store_, server_.cluster_name).LoadLog();
+  internal::RoutingTable table;
+  if (!log.ok() || !table.ParseFromString(log->fold.GetState().table())) return false;
+  const internal::NodeEntry* node = FindStoppedNode(table, server_.name);
+  const absl::MutexLock lock(&mutex_);
+  // The log does not record restarts, so this disk may be newer than a stop in it.
+  if (node != nullptr && table.number() > table_->number() &&
+      node->stopped_incarnation() != state_.incarnation()) {
+    AdoptStop(table);
+  }
+  return !state_.stopping();
 }
 
 void RejoinGate::Start(const Member& member, std::string peer_address) {
@@ -76,8 +113,10 @@ absl::Status RejoinGate::CheckOpen() const {
 
 bool RejoinGate::PrepareDeregistration(const Member& member, uint64_t incarnation) {
   Stop();
-  if (!member.IsRegistered() || !member.CanReachEtcd()) return false;
+  if (!member.IsRegistered() || !member.HasLeader().ok()) return false;
   const absl::MutexLock lock(&mutex_);
+  // No report would name a later announcement.
+  accepts_restarts_ = false;
   internal::NodeReport state = state_;
   state.set_stopping(true);
   state.set_incarnation(incarnation);
@@ -86,10 +125,17 @@ bool RejoinGate::PrepareDeregistration(const Member& member, uint64_t incarnatio
   return status.ok();
 }
 
-absl::Status RejoinGate::RecordRestart(const internal::RestartedNode& node) {
+absl::Status RejoinGate::RecordRestart(internal::RestartedNode node) {
   const absl::MutexLock lock(&mutex_);
-  if (!is_open_ || node.cluster_id() != table_->cluster_id() ||
-      FindNode(*table_, node.name()) == nullptr) {
+  if (!is_open_ || !accepts_restarts_ || node.cluster_id() != table_->cluster_id()) {
+    return absl::UnavailableError("this node is starting, is stopping or has another cluster id");
+  }
+  if (node.stopped_incarnation() == 0) {
+    const internal::NodeEntry* stopped_node = FindStoppedNode(*table_, node.name());
+    if (stopped_node == nullptr) return absl::OkStatus();
+    node.set_stopped_incarnation(stopped_node->stopped_incarnation());
+  }
+  if (FindNode(*table_, node.name()) == nullptr) {
     return absl::UnavailableError(fmt::format("this node does not know node {:?}", node.name()));
   }
   internal::NodeReport state = state_;
@@ -103,7 +149,9 @@ absl::Status RejoinGate::RecordRestart(const internal::RestartedNode& node) {
   return SaveState(state);
 }
 
-void RejoinGate::AddRestartedNodes(internal::NodeReport& report) const {
+void RejoinGate::CompleteReport(internal::NodeReport& report) const {
+  report.set_disk_id(disk_id_);
+  report.set_network_id(network_id_);
   const absl::MutexLock lock(&mutex_);
   *report.mutable_restarted_nodes() = state_.restarted_nodes();
 }
@@ -120,30 +168,71 @@ void RejoinGate::Rejoin(const Member& member, const std::string& peer_address,
   internal::RestartedNode node;
   node.set_name(server_.name);
   node.set_grpc_address(peer_address);
-  std::optional<uint64_t> position;
-  for (TimePoint announcement_time = Clock::now() + kAnnouncementInterval; !position;) {
-    if (!SleepFor(kPollInterval, stop_token)) return;
+  node.set_disk_id(disk_id_);
+  node.set_network_id(network_id_);
+  // Has its own thread, so that a store that hangs delays no announcement.
+  std::future<bool> store_check;
+  TimePoint announcement_time = Clock::now() + kAnnouncementInterval;
+  do {
+    // Read first, so that `table` is at least as new as etcd's was.
+    const bool has_read_etcd = member.HasReadEtcd();
+    const bool has_read_store = store_check.valid() &&
+                                store_check.wait_for(0s) == std::future_status::ready &&
+                                store_check.get();
     absl::ReleasableMutexLock lock(&mutex_);
     if (is_open_) return;
-    if (!state_.stopping()) continue;
     const TablePointer table = table_;
+    const bool has_stopped = state_.stopping();
     node.set_cluster_id(table->cluster_id());
-    node.set_stopped_incarnation(state_.incarnation());
+    node.set_stopped_incarnation(has_stopped ? state_.incarnation() : 0);
     lock.Release();
-    if (member.IsRegistered() && FindStoppedNode(*table, server_.name) == nullptr) {
-      position = 0;
-    } else if (Clock::now() >= announcement_time) {
-      position = AnnounceToLeaderOrPeer(*table, server_.security, node);
-      announcement_time = Clock::now() + kAnnouncementInterval;
+    if (!has_stopped && table->number() == 0) continue;
+    if (has_stopped ? member.IsRegistered() && FindStoppedNode(*table, server_.name) == nullptr
+                    : has_read_etcd || has_read_store) {
+      return Open(/*required_position=*/0);
     }
-  }
+    if (Clock::now() < announcement_time) continue;
+    if (const auto position = AnnounceToLeaderOrPeer(*table, server_.security, node, stop_token)) {
+      return Open(*position);
+    }
+    announcement_time = Clock::now() + kAnnouncementInterval;
+    if (!has_stopped && !store_check.valid() && !stop_token.stop_requested()) {
+      store_check = std::async(std::launch::async, &RejoinGate::CheckLoggedTable, this);
+    }
+  } while (SleepFor(kPollInterval, stop_token));
+}
+
+void RejoinGate::Open(uint64_t required_position) {
   const absl::MutexLock lock(&mutex_);
   is_open_ = true;
-  required_position_ = *position;
+  required_position_ = required_position;
   follow_table_(table_, required_position_);
+  if (!state_.stopping()) return;
   state_.set_stopping(false);
   // After a failure, the next process rejoins too.
   SaveState(state_).IgnoreError();
+}
+
+void ReportExit(Member& member, internal::NodeReport last_report) {
+  last_report.set_has_exited(true);
+  const TimePoint deadline = Clock::now() + kExitTimeout;
+  TimePoint check_time = Clock::now() + kLeaderCheckInterval;
+  for (bool had_leader = true; Clock::now() < deadline; SleepFor(kPollInterval, {})) {
+    const TablePointer table = member.GetTable();
+    const internal::NodeEntry* node = FindNode(*table, last_report.name());
+    if (node == nullptr) return;
+    if (node->has_stopped() && node->stopped_incarnation() == last_report.incarnation()) return;
+    // The leader ignores a report from before this table.
+    last_report.set_table_number(
+        std::max(last_report.table_number(), table->controller().adoption_table_number()));
+    member.PublishReport(kNodeKeyPrefix, last_report.SerializeAsString());
+    if (Clock::now() < check_time) continue;
+    const absl::StatusOr<bool> has_leader = member.HasLeader();
+    if (!has_leader.ok() || (!*has_leader && !had_leader)) break;
+    had_leader = *has_leader;
+    check_time = Clock::now() + kLeaderCheckInterval;
+  }
+  spdlog::warn("no controller has recorded the stop, so takedowns may wait for this node");
 }
 
 }  // namespace lockstep::cluster

@@ -3,15 +3,16 @@
 #include <algorithm>
 
 #include "cluster/etcd/keys.h"
+#include "cluster/membership/process_identity.h"
 #include "lockstep/internal/reports.pb.h"
 
 namespace lockstep::cluster {
 namespace {
 
 template <typename Report>
-std::string ParseAddress(const std::string& bytes) {
+Report ParseReport(const std::string& bytes) {
   Report report;
-  return report.ParseFromString(bytes) ? report.grpc_address() : "";
+  return report.ParseFromString(bytes) ? report : Report();
 }
 
 }  // namespace
@@ -22,16 +23,19 @@ EtcdEntry ChooseReportKey(const std::string& key, const std::string& report, int
     const auto entry = std::ranges::find(entries, candidate, &EtcdEntry::key);
     return entry == entries.end() ? EtcdEntry{.key = candidate} : *entry;
   };
-  const bool is_router = key.starts_with(kRouterKeyPrefix);
-  const auto parse_address =
-      is_router ? ParseAddress<internal::RouterReport> : ParseAddress<internal::NodeReport>;
-  const std::string address = parse_address(report);
-  EtcdEntry alternative = is_router ? find_entry(fmt::format("{}@{}", key, address)) : EtcdEntry();
-  if (alternative.revision != 0) return alternative;
   EtcdEntry entry = find_entry(key);
-  const bool is_available =
-      entry.revision == 0 || entry.lease_id == lease_id || parse_address(entry.value) == address;
-  return is_available ? entry : alternative;
+  const bool is_available = entry.revision == 0 || entry.lease_id == lease_id;
+  if (!key.starts_with(kRouterKeyPrefix)) {
+    const auto parse_report = ParseReport<internal::NodeReport>;
+    return is_available || IsSameOrLaterProcess(parse_report(report), parse_report(entry.value))
+               ? entry
+               : EtcdEntry();
+  }
+  const auto parse_report = ParseReport<internal::RouterReport>;
+  const std::string address = parse_report(report).grpc_address();
+  EtcdEntry alternative = find_entry(fmt::format("{}@{}", key, address));
+  if (alternative.revision != 0) return alternative;
+  return is_available || parse_report(entry.value).grpc_address() == address ? entry : alternative;
 }
 
 }  // namespace lockstep::cluster

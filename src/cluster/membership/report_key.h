@@ -11,10 +11,10 @@ namespace lockstep::cluster {
 // `report` under `lease_id`. `key` is the prefix of its role and its name, and `entries` are those
 // that start with `key`.
 //
-// A key under another lease is taken over only from a process with the same address, which must
-// have stopped. Otherwise a router appends its address to the key, so that activations and
-// takedowns wait for both routers. A node gets an empty key and must wait, because assignments are
-// by name.
+// A key under another lease is taken over only from a router with the same address, or from a node
+// that must have exited (see IsSameOrLaterProcess). Otherwise a router appends its address to the
+// key, so that activations and takedowns wait for both routers. A node gets an empty key and must
+// wait, because assignments are by name.
 EtcdEntry ChooseReportKey(const std::string& key, const std::string& report, int64_t lease_id,
                           std::span<const EtcdEntry> entries);
 

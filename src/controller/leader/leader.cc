@@ -277,7 +277,9 @@ absl::Status Leader::RunStep() {
   if (current.number() == 0 && (step.snapshot.reports.nodes.empty() || !is_log_writable)) {
     decision.table.reset();
   }
-  if (is_log_writable && ShouldLogPlacement(step)) {
+  const internal::RoutingTable& next = decision.table ? *decision.table : current;
+  if (is_log_writable && (ShouldLogPlacement(step) ||
+                          (log_.HasAppended() && HasUnloggedStop(next, term_->logged->table)))) {
     if (!decision.table) decision.table.emplace(current).set_number(current.number() + 1);
     decision.must_be_logged = true;
   }

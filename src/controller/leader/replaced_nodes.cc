@@ -9,6 +9,10 @@ namespace {
 
 constexpr Duration kProbeInterval = std::chrono::milliseconds(500);
 
+bool CanProbe(const internal::NodeEntry& node) {
+  return IsReplacedNode(node) && !node.is_address_reassigned();
+}
+
 }  // namespace
 
 ReplacedNodeRemover::ReplacedNodeRemover(TaskScheduler& scheduler, AddressProber probe_addresses)
@@ -22,7 +26,7 @@ void ReplacedNodeRemover::RemoveStoppedNodes(const internal::RoutingTable& curre
   const std::set<std::string> refused_addresses = std::exchange(refused_addresses_, {});
   mutex_.Unlock();
   const auto has_stopped = [&](const internal::NodeEntry& node) {
-    return IsReplacedNode(node) && refused_addresses.contains(node.grpc_address());
+    return CanProbe(node) && refused_addresses.contains(node.grpc_address());
   };
   if (std::ranges::any_of(current.nodes(), has_stopped)) {
     if (!next) next.emplace(current).set_number(current.number() + 1);
@@ -31,7 +35,7 @@ void ReplacedNodeRemover::RemoveStoppedNodes(const internal::RoutingTable& curre
   }
   std::set<std::string> addresses;
   for (const internal::NodeEntry& node : (next ? *next : current).nodes()) {
-    if (IsReplacedNode(node)) addresses.insert(node.grpc_address());
+    if (CanProbe(node)) addresses.insert(node.grpc_address());
   }
   if (!addresses.empty()) worker_.SubmitValue(std::move(addresses));
 }

@@ -203,6 +203,7 @@ internal::NodeReport TestCluster::ReconcileNode(const std::string& name, TestNod
   report.set_index_memory_limit_bytes(node.limit_bytes);
   report.set_search_thread_count(1);
   report.set_stopping(node.stopping);
+  report.set_has_exited(node.stopping);
   report.set_live_bytes(node.live_bytes);
   report.set_is_memory_full(node.is_memory_full);
   if (node.follows_log) {

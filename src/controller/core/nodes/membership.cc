@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/membership/process_identity.h"
 #include "controller/core/nodes/failure_domains.h"
 #include "controller/core/rollouts/versions.h"
 
@@ -43,34 +44,61 @@ void VisitLiveAssignments(TableUpdate& update, const Visitor& visit) {
   }
 }
 
+// `process` is a NodeReport or a RestartedNode.
+void CopyProcessIdentity(const auto& process, internal::NodeEntry& node) {
+  node.set_grpc_address(process.grpc_address());
+  node.set_disk_id(process.disk_id());
+  node.set_network_id(process.network_id());
+}
+
+internal::NodeEntry MakeReplacedNode(const internal::RoutingTable& table,
+                                     internal::NodeEntry node) {
+  const std::string name = node.name();
+  node.set_name(fmt::format("{}@{}", name, node.grpc_address()));
+  for (int number = 2; cluster::FindNode(table, node.name()) != nullptr; ++number) {
+    node.set_name(fmt::format("{}.{}@{}", name, number, node.grpc_address()));
+  }
+  node.clear_assignments();
+  node.set_draining(true);
+  node.set_suspect(true);
+  return node;
+}
+
 // A process that has lost its lease may still answer after another has taken its name.
 void UpdateReplacedNodes(TableUpdate& update) {
   auto& nodes = *update.table.mutable_nodes();
-  std::set<std::string_view> reported_addresses;
-  for (const auto& [name, report] : update.reports.nodes) {
-    reported_addresses.insert(report->grpc_address());
-  }
-  // Two processes cannot have one address.
-  const auto has_departed = [&](const internal::NodeEntry& node) {
-    return reported_addresses.contains(node.grpc_address());
-  };
   std::vector<internal::NodeEntry> replaced_nodes;
   for (internal::NodeEntry& node : nodes) {
     const auto report = update.reports.nodes.find(node.name());
-    if (report == update.reports.nodes.end() || node.grpc_address().empty() || node.has_stopped() ||
-        has_departed(node))
-      continue;
-    internal::NodeEntry& replaced = replaced_nodes.emplace_back(node);
-    replaced.set_name(fmt::format("{}@{}", node.name(), node.grpc_address()));
-    replaced.clear_assignments();
-    replaced.set_draining(true);
-    node.set_grpc_address(report->second->grpc_address());
+    if (report == update.reports.nodes.end()) continue;
+    if (!node.grpc_address().empty() && !node.has_stopped() &&
+        !cluster::IsSameOrLaterProcess(*report->second, node)) {
+      replaced_nodes.push_back(MakeReplacedNode(update.table, node));
+    }
   }
-  const auto is_obsolete = [&](const auto& node) {
-    return IsReplacedNode(node) && has_departed(node);
-  };
-  nodes.erase(std::remove_if(nodes.begin(), nodes.end(), is_obsolete), nodes.end());
   for (internal::NodeEntry& node : replaced_nodes) *nodes.Add() = std::move(node);
+  for (auto node = nodes.begin(); node != nodes.end();) {
+    bool is_obsolete = false;
+    if (IsReplacedNode(*node)) {
+      for (const auto& [name, report] : update.reports.nodes) {
+        if (report->grpc_address() != node->grpc_address()) continue;
+        is_obsolete |= cluster::IsSameOrLaterProcess(*report, *node);
+        node->set_is_address_reassigned(true);
+        node->clear_query_address();
+      }
+    }
+    node = is_obsolete ? nodes.erase(node) : std::next(node);
+  }
+}
+
+// Takedowns must wait for a node that alone knows of another one's restart, which RecordRestart
+// defers while the report of the stopped process exists.
+bool HoldsDeferredRestart(const Reports& reports, const internal::NodeReport& report) {
+  return std::ranges::any_of(report.restarted_nodes(), [&](const internal::RestartedNode& restart) {
+    const auto stopped = reports.nodes.find(restart.name());
+    return stopped != reports.nodes.end() &&
+           stopped->second->incarnation() == restart.stopped_incarnation();
+  });
 }
 
 }  // namespace
@@ -124,18 +152,21 @@ void UpdateNodes(TableUpdate& update) {
     node.set_suspect(report == nullptr);
     if (const auto any = update.reports.nodes.find(node.name());
         any != update.reports.nodes.end()) {
-      node.set_has_stopped(report == nullptr);
-      node.set_stopped_incarnation(report == nullptr ? any->second->incarnation() : 0);
+      // A process that is only `stopping` still answers, also after its lease has expired.
+      node.set_has_stopped(any->second->has_exited() &&
+                           !HoldsDeferredRestart(update.reports, *any->second));
+      node.set_stopped_incarnation(node.has_stopped() ? any->second->incarnation() : 0);
+      CopyProcessIdentity(*any->second, node);
     }
     if (report == nullptr) continue;
     node.set_zone(report->zone());
     node.set_query_address(report->query_address());
-    node.set_grpc_address(report->grpc_address());
     node.set_index_memory_limit_bytes(report->index_memory_limit_bytes());
   }
   for (const auto& [name, report] : update.reports.nodes) {
     for (const internal::RestartedNode& restart : report->restarted_nodes()) {
-      RecordRestart(update.reports, restart, update.table);
+      // A report repeats its announcements, so one for any stop would undo every later stop.
+      if (restart.stopped_incarnation() != 0) RecordRestart(update.reports, restart, update.table);
     }
   }
 }
@@ -148,11 +179,22 @@ bool RecordRestart(const Reports& reports, const internal::RestartedNode& restar
     return false;
   }
   internal::NodeEntry& node = *table.mutable_nodes(index);
-  if (node.has_stopped() && node.stopped_incarnation() == restart.stopped_incarnation()) {
+  if (node.has_stopped() && (restart.stopped_incarnation() == 0 ||
+                             restart.stopped_incarnation() == node.stopped_incarnation())) {
     node.set_has_stopped(false);
-    node.set_grpc_address(restart.grpc_address());
+    CopyProcessIdentity(restart, node);
   }
   return !node.has_stopped() && node.grpc_address() == restart.grpc_address();
+}
+
+bool HasUnloggedStop(const internal::RoutingTable& table,
+                     const internal::RoutingTable& logged_table) {
+  return std::ranges::any_of(table.nodes(), [&](const internal::NodeEntry& node) {
+    if (!node.has_stopped()) return false;
+    const internal::NodeEntry* logged_node = cluster::FindNode(logged_table, node.name());
+    return logged_node == nullptr || !logged_node->has_stopped() ||
+           logged_node->stopped_incarnation() != node.stopped_incarnation();
+  });
 }
 
 bool HasJoiningNode(const internal::RoutingTable& table) {

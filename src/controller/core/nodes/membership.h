@@ -21,7 +21,7 @@ bool IsReportedFailed(const internal::NodeReport& report, const internal::Assign
 void InvalidateFailureReports(TableUpdate& update, const internal::VersionEntry& version);
 
 // Adds new nodes, copies changed addresses and limits, and marks the nodes without a lease and
-// those that have announced their shutdown.
+// those that have reported their exit.
 void UpdateNodes(TableUpdate& update);
 
 // Makes takedowns wait for a stopped node that runs again without a report. Returns whether they
@@ -29,9 +29,14 @@ void UpdateNodes(TableUpdate& update);
 bool RecordRestart(const Reports& reports, const internal::RestartedNode& restart,
                    internal::RoutingTable& table);
 
-// Returns whether `node` stands for a process that did not stop in order, and whose name one with
-// another address has taken. Its entry is named NAME@ADDRESS and gets no replica, but takedowns
-// wait for it as for any missing node.
+// Returns whether `table` lists a stop that `logged_table` lacks. A node that restarts from an
+// older disk and reaches only the store learns of its stop from the log.
+bool HasUnloggedStop(const internal::RoutingTable& table,
+                     const internal::RoutingTable& logged_table);
+
+// Returns whether `node` stands for a process that may still run, and whose name another one has
+// taken. Its entry is named NAME@ADDRESS and gets no replica, but takedowns wait for it as for any
+// missing node.
 bool IsReplacedNode(const internal::NodeEntry& node);
 
 // Returns whether a live node is joining. It may be a replacement, so the missing nodes are then

@@ -2,6 +2,7 @@
 
 #include "controller/core/nodes/membership.h"
 
+#include "controller/core/nodes/takedown_confirmation.h"
 #include "controller/testing/core_fixture.h"
 
 namespace lockstep::controller {
@@ -9,7 +10,9 @@ namespace {
 
 using namespace std::chrono_literals;
 using ::testing::Each;
+using ::testing::ElementsAre;
 using ::testing::HasSubstr;
+using ::testing::IsEmpty;
 using ::testing::SizeIs;
 
 TEST_F(CoreTest, IgnoresNodeReportsFromBeforeAnAdoptedTable) {
@@ -119,6 +122,82 @@ TEST_F(ScaleOutTest, RollbackFromTheDiskCachesOfTheOldNodesSpreadsToTheNewOnes) 
   RunCommand(MakeRollbackFromCommand("v2"));
   ASSERT_EQ(GetActiveName(), "v1");
   ExpectEqualSharesBesideThePreviousVersion();
+}
+
+class NodeProcessTest : public testing::Test {
+ protected:
+  NodeProcessTest() {
+    snapshot_.log = std::make_shared<internal::LogState>();
+    snapshot_.table = std::make_shared<internal::RoutingTable>();
+    ApplyReports({MakeReport("a", 1), MakeReport("b", 2)});
+  }
+
+  // All processes of one name have one address.
+  static internal::NodeReport MakeReport(const std::string& name, uint64_t process_id) {
+    internal::NodeReport report;
+    report.set_name(name);
+    report.set_grpc_address(name + ":1");
+    report.set_incarnation(process_id);
+    report.set_disk_id(process_id);
+    report.set_network_id(process_id);
+    return report;
+  }
+
+  static internal::NodeReport MakeExitReport(const std::string& name, uint64_t process_id) {
+    internal::NodeReport report = MakeReport(name, process_id);
+    report.set_stopping(true);
+    report.set_has_exited(true);
+    return report;
+  }
+
+  // Returns the nodes for which a takedown waits once all of `reports` have confirmed it.
+  std::vector<std::string> ApplyReports(const std::vector<internal::NodeReport>& reports) {
+    snapshot_.reports.nodes.clear();
+    for (const internal::NodeReport& report : reports) {
+      snapshot_.reports.nodes[report.name()] = std::make_shared<internal::NodeReport>(report);
+    }
+    snapshot_.table = std::make_shared<internal::RoutingTable>(core_.BeginUpdate(snapshot_).table);
+    return ListUnconfirmedNodes(snapshot_, /*takedown_position=*/0);
+  }
+
+  Core core_{CoreOptions()};
+  Snapshot snapshot_;
+};
+
+TEST_F(NodeProcessTest, TakedownWaitsForANodeWhoseLeaseEndsWhileItDrains) {
+  internal::NodeReport draining = MakeReport("a", 1);
+  draining.set_stopping(true);
+  ApplyReports({draining, MakeExitReport("b", 2)});
+  EXPECT_THAT(ApplyReports({}), ElementsAre("a"));
+}
+
+TEST_F(NodeProcessTest, SuccessorOnTheSameDiskOrNetworkProvesTheExit) {
+  internal::NodeReport same_disk = MakeReport("a", 3);
+  same_disk.set_disk_id(1);
+  internal::NodeReport same_network = MakeReport("b", 4);
+  same_network.set_network_id(2);
+  EXPECT_THAT(ApplyReports({same_disk, same_network}), IsEmpty());
+}
+
+TEST_F(NodeProcessTest, TakedownWaitsForEachProcessWhoseAddressWasReassigned) {
+  ApplyReports({MakeExitReport("b", 2)});
+  EXPECT_THAT(ApplyReports({MakeReport("a", 3), MakeReport("b", 4)}), ElementsAre("a@a:1"));
+  EXPECT_TRUE(cluster::FindNode(*snapshot_.table, "a@a:1")->is_address_reassigned());
+  EXPECT_THAT(ApplyReports({MakeReport("a", 5), MakeReport("b", 4)}),
+              ElementsAre("a.2@a:1", "a@a:1"));
+  ApplyReports({MakeExitReport("a", 5), MakeReport("b", 4)});
+  EXPECT_THAT(ApplyReports({MakeReport("a", 1), MakeReport("b", 4)}), ElementsAre("a.2@a:1"));
+}
+
+TEST_F(NodeProcessTest, RestartIsNotLostWithTheExitOfThePeerThatRecordedIt) {
+  internal::NodeReport peer = MakeExitReport("b", 2);
+  internal::RestartedNode& restart = *peer.add_restarted_nodes();
+  restart.set_name("a");
+  restart.set_stopped_incarnation(1);
+  ApplyReports({MakeExitReport("a", 1), peer});
+  EXPECT_THAT(ApplyReports({}), ElementsAre("b"));
+  ApplyReports({peer});
+  EXPECT_THAT(ApplyReports({}), ElementsAre("a"));
 }
 
 TEST(LargeClusterTest, LeaseExpiriesShareOneTableWrite) {
