@@ -35,7 +35,7 @@ absl::StatusOr<std::string> EncodeNumber(long double number, bool is_integer, bo
       return absl::InvalidArgumentError(fmt::format(
           "the float {} may be a rounded integer; type int64 needs all of its digits", rounded));
     }
-  } else if (is_integer &&
+  } else if (is_integer && std::isfinite(index::RoundFloat(rounded, type)) &&
              (has_integer_form ? index::RoundFloat(rounded, type) : rounded) != number) {
     return absl::InvalidArgumentError(
         fmt::format("type {} would round the integer {:.0f}; use type int64 or string",
