@@ -9,7 +9,10 @@ although others that held a lease had only missed the survey's timeout of 1 s.
 **Fix.** The leader takes writes only after its first entry, and after it has compared the log with the processes. It must have heard from one, and from each
 that holds a lease, by the survey or by a new report. It waits at most 10 s for a process that keeps its lease and stays silent.
 
+CI then failed once on an older form of the same mistake: a starting node's first report, sent before it had read its copy of the log, counted as heard.
+A report now counts only if it has a log.
+
 **Cost.** A process that dies together with the election of a leader delays writes until its lease ends. Commands do not wait, since they must work
 without any server; `restore` merges what they fork.
 
-**Test.** `test_write_takes_no_position_that_a_paused_server_holds`.
+**Tests.** `test_write_takes_no_position_that_a_paused_server_holds` and `LeaderThreadsTest.FirstEntryWaitsForANodeThatHasReadItsLog`.

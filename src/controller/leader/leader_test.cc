@@ -40,6 +40,8 @@ class StubServer {
         }) {}
 
   uint64_t GetTakedownPosition() const { return takedown_position_; }
+  // While this is true, the node's reports have no log, and a count of them as its size.
+  void SetIsLoadingLog(bool is_loading) { is_loading_log_ = is_loading; }
 
  private:
   void PublishReports(const internal::RoutingTable& table) {
@@ -69,6 +71,10 @@ class StubServer {
         replica.set_state(internal::REPLICA_STATE_WARM);
       }
     }
+    if (is_loading_log_) {
+      node.clear_log();
+      node.mutable_log()->set_disk_bytes(++loading_report_count_);
+    }
     member_->PublishReport(cluster::kNodeKeyPrefix, node.SerializeAsString());
     member_->PublishReport(cluster::kRouterKeyPrefix, router.SerializeAsString());
   }
@@ -76,6 +82,8 @@ class StubServer {
   const std::string name_;
   store::Store& store_;
   std::atomic<uint64_t> takedown_position_ = 0;
+  std::atomic<bool> is_loading_log_ = false;
+  uint64_t loading_report_count_ = 0;
   const std::unique_ptr<cluster::Member> member_;
   std::jthread reporter_;
 };
@@ -193,6 +201,35 @@ TEST_F(LeaderThreadsTest, ConcurrentCommandsSurviveChangesOfLeader) {
     EXPECT_EQ(blocklist->CountEntries(), kRoundCount * kIdsPerRound);
     return absl::OkStatus();
   }));
+}
+
+TEST_F(LeaderThreadsTest, FirstEntryWaitsForANodeThatHasReadItsLog) {
+  // Returns the lowest count among the three nodes, once it exceeds `count`.
+  const auto wait_for_loading_reports = [&](uint64_t count) {
+    uint64_t lowest_count = 0;
+    EXPECT_OK(WaitForState([&](const Snapshot& snapshot) {
+      lowest_count = snapshot.reports.nodes.size() == 3 ? UINT64_MAX : 0;
+      for (const auto& [name, report] : snapshot.reports.nodes) {
+        lowest_count = std::min(lowest_count, report->log().disk_bytes());
+      }
+      return lowest_count > count && snapshot.log_health.ok();
+    }));
+    return lowest_count;
+  };
+  const auto read_position = [&] {
+    return change_log::ReadLogState(*store_, "default").value().history().end().position();
+  };
+  controllers_.emplace_back(etcd_, *store_, "first");
+  ASSERT_OK(WaitForState([](const Snapshot& snapshot) { return snapshot.table->nodes_size() == 3; }));
+  for (StubServer& server : servers_) server.SetIsLoadingLog(true);
+  wait_for_loading_reports(0);
+  controllers_.clear();
+  const uint64_t position = read_position();
+  controllers_.emplace_back(etcd_, *store_, "second");
+  wait_for_loading_reports(wait_for_loading_reports(0) + 20);
+  EXPECT_EQ(read_position(), position);
+  for (StubServer& server : servers_) server.SetIsLoadingLog(false);
+  EXPECT_TRUE(WaitUntil([&] { return read_position() > position; }));
 }
 
 TEST_F(LeaderThreadsTest, CommandThatReachesARestoredEtcdIsNotAcknowledged) {
