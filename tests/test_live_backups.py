@@ -13,6 +13,7 @@ import pytest
 from compatibility.restored_fixture import BLOCKED_IDS, CLUSTER_FLAGS, make_served_model
 from harness import Cluster, Store, wait_until
 from harness.item_model import QUERY, SPACES, list_items, make_item_model, make_update
+from harness.recovery import list_problems, wait_for_problem
 
 pytestmark = pytest.mark.slow
 ITEM_COUNT = 200
@@ -192,3 +193,22 @@ def test_start_lists_no_entry_that_the_checkpoint_replaces(tmp_path, mock_s3):
         query.get("start-after", "") for query in queries if query.get("prefix") == prefix
     }
     assert min(start_keys) >= prefix + checkpoint_name
+
+
+def test_corrupt_part_is_repaired_from_a_server_or_reported(tmp_path):
+    store, part_path = extract_released_store(tmp_path)
+    with Cluster(tmp_path / "cluster", store, **CLUSTER_FLAGS) as cluster:
+        check_released_store(cluster)
+        cluster.run_command("gc", f"--store={store.uri}", "--min-age=0s")
+        erased, holder = cluster.servers
+        wait_until(lambda: any(holder.data_directory.rglob(part_path.name)), "a copy of the part")
+        content = part_path.read_bytes()
+        invert_last_byte(part_path)
+        holder.kill()
+        erased.erase_data()
+        erased.restart(wait_until_ready=False)
+        assert part_path.name in wait_for_problem(cluster, "log_damaged")
+        holder.restart(wait_until_ready=False)
+        cluster.wait_for_status(lambda status: "log_damaged" not in list_problems(status))
+        assert part_path.read_bytes() == content
+        check_released_store(cluster)

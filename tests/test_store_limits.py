@@ -1,0 +1,67 @@
+"""A store that is slow or full."""
+
+import threading
+import time
+
+import pytest
+from harness import make_catalog, wait_until
+from harness.mock_s3 import make_error
+from harness.recovery import delete_item, wait_for_live_nodes
+
+pytestmark = pytest.mark.slow
+
+
+def is_entry_write(request):
+    return request.method == "PUT" and "/log/" in request.path
+
+
+def test_slow_append_is_no_loss_of_etcd(mock_s3, start_cluster):
+    store = mock_s3.make_store()
+    store.build_version("v1", make_catalog())
+    cluster = start_cluster(store, servers=2, replicas=2, min_replicas=1)
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    cluster.servers[1].terminate()
+    wait_for_live_nodes(cluster, 1)
+    cluster.run_command("blocklist", "add", 5)
+
+    # Longer than the leader waits for an append within one step.
+    mock_s3.intercept_request = lambda request: is_entry_write(request) and time.sleep(1.5)
+    cluster.run_command("attribute", "create", "weight:float32")
+    mock_s3.intercept_request = lambda request: None
+    cluster.run_command("blocklist", "add", 6)
+    assert cluster.get_leader().get_metric("lockstep_controller_adopted_tables_total") == 0
+
+
+def fill_store(mock_s3):
+    """Refuses every write that is not empty, until an object other than a lock is deleted."""
+    has_space = threading.Event()
+
+    def intercept_request(request):
+        if request.method == "DELETE" and "/locks/" not in request.path:
+            has_space.set()
+        if request.method == "PUT" and request.body and not has_space.is_set():
+            return make_error(507, "XMinioStorageFull")
+        return None
+
+    mock_s3.intercept_request = intercept_request
+
+
+@pytest.mark.parametrize("garbage", ["entries", "version"])
+def test_gc_frees_a_full_store(mock_s3, start_cluster, garbage):
+    store = mock_s3.make_store()
+    store.build_version("v1", make_catalog())
+    if garbage == "version":
+        store.build_version("unused", make_catalog(seed=1))
+    cluster = start_cluster(store, servers=1, replicas=1)
+    cluster.run_command("rollout", "v1")
+    if garbage == "entries":
+        while not any("/checkpoints/" in key for key in list(mock_s3.objects)):
+            position = delete_item(cluster.routers[0], 0)
+        wait_until(lambda: delete_item(cluster.routers[0], 0) > position + 10, "an announcement")
+    object_count = len(mock_s3.objects)
+
+    fill_store(mock_s3)
+    cluster.run_command("gc", f"--store={store.uri}", "--min-age=0s", environment=store.environment)
+    assert len(mock_s3.objects) < object_count
+    assert "manifests/unused.json" not in mock_s3.objects
+    cluster.run_command("blocklist", "add", 5)
