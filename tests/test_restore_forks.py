@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from harness import Catalog, wait_until
+from harness import Catalog, SearchError, wait_until
 from harness.backups import ClusterBackup, copy_directory, copy_disk, replace_disk
 from harness.recovery import (
     BUSY_EXIT_STATUS,
@@ -36,9 +36,18 @@ def routed_cluster(store, start_cluster):
 
 
 def check_item_is_never_returned(cluster, router, item_id):
+    """Checks 20 searches that are answered or refused because of the log. Timeouts do not count."""
+
+    def check_search():
+        try:
+            answer = cluster.search(CATALOG.vectors[item_id], 10, router, "http", timeout_ms=100)
+        except SearchError as error:
+            return error.code == "UNAVAILABLE" and "change log" in str(error)
+        assert item_id not in answer.ids
+        return True
+
     for _ in range(20):
-        answer = cluster.try_search(CATALOG.vectors[item_id], 10, router, timeout_ms=100)
-        assert not answer or item_id not in answer.ids
+        wait_until(check_search, "an answer or a refusal")
 
 
 # With more changes than one, the lost log is the longer one.
