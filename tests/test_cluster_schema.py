@@ -271,6 +271,41 @@ def test_tag_writes_keep_their_meaning_when_a_field_changes_its_kind(cluster, cl
     assert [item.tags for item in client.get_items(range(4)).items] == [*expected, expected[0]]
 
 
+def clear_topic_before_a_change_of_space(cluster, client, other_tags=()):
+    """Returns the item's tags in a version that derives `topic` and `mood`."""
+    build_export(cluster, "v1", tags=[["topic=toys", *other_tags]] * ITEM_COUNT)
+    cluster.run_command("rollout", "v1")
+    tags = [["topic=toys", "mood=calm", *other_tags]] * ITEM_COUNT
+    build_export(cluster, "v2", "b", tags=tags, derived_tag_fields=["topic", "mood"])
+    write_changes(cluster, {"update": {"id": 1, "add_tags": ["topic=adult"]}})
+    write_changes(cluster, {"update": {"id": 1, "clear_tags": True}})
+    assert read_item(client, 1).tags == []
+    cluster.run_command("rollout", "v2")
+    return read_item(client, 1, "b").tags
+
+
+def test_cleared_tag_stays_cleared_in_a_new_space_that_derives_its_field(cluster, client):
+    assert clear_topic_before_a_change_of_space(cluster, client) == ["mood=calm"]
+
+
+@pytest.mark.parametrize("unfit_part", ["value", "id"])
+def test_version_that_cannot_hold_a_pending_item_is_refused(cluster, client, unfit_part):
+    create_space(cluster, "b")
+    fitting = {"ids": list(map(str, INTEGER_IDS)), "attributes": {"size": ["S"] * ITEM_COUNT}}
+    build_export(cluster, "v1", **fitting)
+    cluster.run_command("rollout", "v1")
+    write_changes(cluster, make_put("new", attributes={"size": "XL"}))
+    unfit = {"ids": INTEGER_IDS} if unfit_part == "id" else {"attributes": {"size": WHOLE_PRICES}}
+    build_export(cluster, "v2", "b", **fitting | unfit)
+    message = run_refused_command(cluster, "rollout", "v2", "--hold", "--accept-content-change")
+    assert 'cannot hold item "new"' in message
+    build_export(cluster, "v3", "b", **fitting)
+    cluster.run_command("rollout", "v3", "--hold")
+    write_changes(cluster, {"add_vector": {"id": "new", "vector": make_vector("b", VECTORS[0])}})
+    cluster.run_command("activate", "v3")
+    assert read_item(client, "new", "b").attributes == {"size": "XL"}
+
+
 def test_written_float32_means_its_shortest_decimal(cluster, client):
     build_export(cluster, "v1", attributes={"price": WHOLE_PRICES.astype(np.float32)})
     build_export(cluster, "v2", attributes={"price": WHOLE_PRICES.astype(np.float64)})
@@ -385,3 +420,34 @@ def test_deletion_by_a_hash_as_text_is_applied_or_refused(cluster, client):
     errors = send_write(cluster.routers[0], body).errors
     state = read_item(client, answer.string_ids[0]).state
     check_guarantee(errors or state == lockstep.ItemState.ABSENT, state)
+
+
+@mark_known_issue("`clear_tags` records at most 512 bytes of the names of ordinary fields")
+def test_cleared_tag_stays_cleared_in_a_new_space_with_many_fields(cluster, client):
+    other_tags = [f"facet_number_{index}=x" for index in range(50)]
+    tags = clear_topic_before_a_change_of_space(cluster, client, other_tags)
+    check_guarantee(tags == ["mood=calm"], tags)
+
+
+@mark_known_issue("a request may name a version whose types cannot hold later writes")
+def test_named_previous_version_has_every_write_or_fails(cluster, client):
+    build_export(cluster, "v1", attributes={"size": WHOLE_PRICES})
+    build_export(cluster, "v2", attributes={"size": ["S"] * ITEM_COUNT})
+    run_commands(cluster, "rollout v1", "rollout v2 --accept-content-change --retain=1h")
+    write_changes(cluster, make_update(1, size="XL"))
+    try:
+        attributes = client.get_items([1], space="a", version="v1").items[0].attributes
+    except lockstep.LockstepError:
+        return
+    check_guarantee(attributes == {"size": "XL"}, attributes)
+
+
+@mark_known_issue("a filter on a narrow float type also passes its bound rounded to that type")
+def test_filter_on_float32_tells_written_integers_apart(cluster, client):
+    build_export(cluster, "v1", attributes={"price": WHOLE_PRICES.astype(np.float32)})
+    run_commands(cluster, "rollout v1", "attribute create price:int64")
+    low, high = 2**30 + 1, 2**30 + 50
+    write_changes(cluster, make_update(1, price=low), make_update(2, price=high))
+    prices = search_prices(client, ranges=[lockstep.Range("price", min=high)])
+    assert prices[2] == high
+    check_guarantee(1 not in prices, prices)

@@ -114,6 +114,11 @@ class PendingItemFinder {
     LOCKSTEP_ASSIGN_OR_RETURN(std::vector<std::string> ids, ListCandidates(earlier_items));
     LOCKSTEP_ASSIGN_OR_RETURN(auto omitted, FindExportedItems(store_, manifest_, ids));
     std::erase_if(omitted, [](const auto& entry) { return entry.second.row_id.has_value(); });
+    // A rollout refuses the version if it has a pending item whose id does not fit.
+    for (const std::string& id : ids) {
+      if (change_log::FitsIdType(id, manifest_.columns().id_type())) continue;
+      omitted[id].log_position = version::GetExportPosition(manifest_);
+    }
     std::erase_if(ids, [&](const std::string& id) { return !omitted.contains(id); });
     std::vector<internal::PendingItems> shards(manifest_.segments_size());
     if (ids.empty()) return shards;

@@ -9,6 +9,7 @@
 
 #include "absl/container/flat_hash_set.h"
 #include "change_log/change_values.h"
+#include "change_log/ordinary_tag_fields.h"
 
 namespace lockstep::change_log {
 namespace {
@@ -29,8 +30,10 @@ class LaterChanges {
   void RecordDerivedTagFields(const v1::Change& change) {
     const v1::UpdateItem& update = change.update();
     if (!change.has_add_vector() && update.vectors().empty() && !update.clear_tags()) return;
+    if (update.clear_tags()) RecordOrdinaryTagFields(change);
     std::set<std::pair<std::string, std::string>> fields;
     for (const v1::DerivedTagFields& derived : change.derived_tag_fields()) {
+      if (derived.space().empty()) continue;
       fields.emplace(derived.space(), "");
       for (const std::string& field : derived.fields()) fields.emplace(derived.space(), field);
     }
@@ -86,6 +89,15 @@ class LaterChanges {
     bool operator==(const PartialClear&) const = default;
   };
 
+  void RecordOrdinaryTagFields(const v1::Change& change) {
+    const auto& names = GetOrdinaryTagFields(change);
+    NameSet fields(names.begin(), names.end());
+    if (fields == ordinary_fields_) return;
+    ordinary_fields_ = std::move(fields);
+    clears_tags_ = false;
+    partial_clear_.reset();
+  }
+
   void CompactClearTags(v1::UpdateItem& update) {
     if (!update.clear_tags()) return;
     PartialClear clear = {{update.keep_tag_fields().begin(), update.keep_tag_fields().end()},
@@ -103,18 +115,20 @@ class LaterChanges {
 
   // Any field with a name may be declared by a version.
   bool IsPartiallyCleared(std::string_view field) const {
-    return partial_clear_ && !IsDerived(field) && !partial_clear_->kept_fields.contains(field) &&
+    return partial_clear_ && IsOrdinary(field) && !partial_clear_->kept_fields.contains(field) &&
            (field == kUnnamedTagField || !partial_clear_->keeps_declared_fields);
   }
 
-  bool IsCleared(std::string_view field) const { return clears_tags_ && !IsDerived(field); }
+  bool IsCleared(std::string_view field) const { return clears_tags_ && IsOrdinary(field); }
 
-  bool IsDerived(std::string_view field) const {
-    return std::ranges::count(derived_fields_ | std::views::values, field) > 0;
+  // A version of a space that was not active may derive any other field, which `clear_tags` keeps.
+  bool IsOrdinary(std::string_view field) const {
+    return field == kUnnamedTagField || ordinary_fields_.contains(std::string(field));
   }
 
   // Each is a space and a field, or an empty field for the space itself.
   std::set<std::pair<std::string, std::string>> derived_fields_;
+  NameSet ordinary_fields_;
   NameSet attributes_;
   NameSet tags_;
   NameSet tag_fields_;

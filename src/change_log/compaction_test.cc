@@ -9,6 +9,7 @@
 #include <span>
 
 #include "change_log/change_values.h"
+#include "change_log/ordinary_tag_fields.h"
 
 namespace lockstep::change_log {
 namespace {
@@ -43,7 +44,10 @@ void ApplyChange(const v1::Change& change, std::optional<Item>& item) {
     // The version declares the field d.
     const bool is_kept = std::ranges::count(update.keep_tag_fields(), GetTagField(tag)) > 0 ||
                          (update.keep_declared_tag_fields() && GetTagField(tag) == "d");
-    return (update.clear_tags() && !is_kept) ||
+    // It derives the field c.
+    const bool is_derived =
+        GetTagField(tag) == "c" && std::ranges::count(GetOrdinaryTagFields(change), "c") == 0;
+    return (update.clear_tags() && !is_kept && !is_derived) ||
            std::ranges::count(update.clear_tag_fields(), GetTagField(tag)) > 0 ||
            std::ranges::count(update.remove_tags(), tag) > 0;
   });
@@ -89,6 +93,11 @@ v1::Change DrawChange(std::mt19937& random) {
       update.set_clear_tags(true);
       update.set_keep_declared_tag_fields(random() % 2 == 0);
       if (random() % 2 == 0) update.add_keep_tag_fields(draw({"c", "*"}));
+    }
+    if (update.clear_tags() && random() % 3 > 0) {
+      v1::DerivedTagFields& ordinary = *change.add_derived_tag_fields();
+      ordinary.add_fields("d");
+      if (random() % 3 > 0) ordinary.add_fields("c");
     }
     if (random() % 6 == 0) update.add_clear_tag_fields(draw({"c", "*"}));
     if (random() % 4 == 0) update.add_remove_tags(draw(tags));

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "change_log/change_values.h"
+#include "change_log/ordinary_tag_fields.h"
 #include "common/parallel.h"
 #include "index/live/item_fields.h"
 #include "version/id_hash.h"
@@ -30,7 +31,8 @@ void ApplyTagChanges(const v1::Change& change, const internal::Manifest& manifes
       .remove_tags = ListViews(update.remove_tags()),
       .add_tags = ListViews(change.has_put() ? change.put().tags() : update.add_tags()),
       .keep_tag_fields = ListViews(update.keep_tag_fields()),
-      .derived_tag_fields = ListViews(manifest.derived_tag_fields())};
+      .derived_tag_fields = ListViews(manifest.derived_tag_fields()),
+      .ordinary_tag_fields = ListViews(change_log::GetOrdinaryTagFields(change))};
   if (update.keep_declared_tag_fields()) {
     converted.keep_tag_fields.insert(converted.keep_tag_fields.end(),
                                      manifest.declared_tag_fields().begin(),

@@ -22,6 +22,9 @@ namespace {
 
 using index::ValueType;
 
+// Limits what ListOrdinaryTagFields adds to each `clear_tags`: about 50 names of usual length.
+constexpr size_t kMaxOrdinaryTagFieldBytes = 512;
+
 template <typename... Arguments>
 absl::Status MakeError(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
   return absl::InvalidArgumentError(fmt::format(format, std::forward<Arguments>(arguments)...));
@@ -112,6 +115,7 @@ void ChangeValidator::AddTagFields() {
   tag_fields_.insert(state_.tag_fields().begin(), state_.tag_fields().end());
   const auto& ordinary_fields = schema_.ordinary_tag_fields().names();
   tag_fields_.insert(ordinary_fields.begin(), ordinary_fields.end());
+  ordinary_fields_ = tag_fields_;
   for (const std::string& field : schema_.active_versions(0).derived_tag_fields()) {
     const auto derives_field = [&](const internal::VersionEntry& version) {
       return std::ranges::count(version.derived_tag_fields(), field) > 0;
@@ -166,7 +170,7 @@ v1::CatalogSchema ChangeValidator::DescribeSchema() const {
 void ChangeValidator::RecordTagFields(const v1::Change& change) {
   for (const std::string& tag :
        change.has_put() ? change.put().tags() : change.update().add_tags()) {
-    tag_fields_.emplace(GetTagField(NormalizeText(tag)));
+    ordinary_fields_.insert(*tag_fields_.emplace(GetTagField(NormalizeText(tag))).first);
   }
 }
 
@@ -446,7 +450,7 @@ std::string ChangeValidator::DescribeVersion(const internal::VersionEntry& versi
 }
 
 // Versions of one space may derive different fields, and must still give a change one meaning.
-void ChangeValidator::SetDerivedTagFields(v1::Change& change) const {
+void ChangeValidator::SetDerivedTagFields(v1::Change& change) {
   change.clear_derived_tag_fields();
   const v1::UpdateItem& update = change.update();
   if (!change.has_add_vector() && update.vectors().empty() && !update.clear_tags()) return;
@@ -460,6 +464,33 @@ void ChangeValidator::SetDerivedTagFields(v1::Change& change) const {
       if (std::ranges::count(derived.fields(), field) == 0) derived.add_fields(std::string(field));
     }
   }
+  if (!update.clear_tags()) return;
+  if (!recorded_ordinary_fields_) recorded_ordinary_fields_ = ListOrdinaryTagFields();
+  if (recorded_ordinary_fields_->fields().empty()) return;
+  *change.add_derived_tag_fields() = *recorded_ordinary_fields_;
+}
+
+// See GetOrdinaryTagFields. Fields that some known version derives come first, because they are the
+// likeliest to need the entry.
+v1::DerivedTagFields ChangeValidator::ListOrdinaryTagFields() const {
+  std::vector<std::string> fields(ordinary_fields_.begin(), ordinary_fields_.end());
+  std::erase(fields, kUnnamedTagField);
+  for (const internal::VersionEntry& version : schema_.active_versions()) {
+    for (const std::string& field : version.derived_tag_fields()) std::erase(fields, field);
+  }
+  std::ranges::stable_partition(fields, [&](const std::string& field) {
+    return std::ranges::any_of(spaces_ | std::views::values, [&](const SpaceRules& space) {
+      return space.derived_fields.contains(field);
+    });
+  });
+  v1::DerivedTagFields entry;
+  size_t size_bytes = 0;
+  for (std::string& field : fields) {
+    size_bytes += field.size();
+    if (size_bytes > kMaxOrdinaryTagFieldBytes) break;
+    entry.add_fields(std::move(field));
+  }
+  return entry;
 }
 
 }  // namespace lockstep::change_log

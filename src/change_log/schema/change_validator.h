@@ -75,7 +75,8 @@ class ChangeValidator {
   void RecordMismatch(std::string message,
                       v1::ChangeErrorKind kind = v1::CHANGE_ERROR_KIND_SCHEMA_MISMATCH);
   std::string DescribeVersion(const internal::VersionEntry& version) const;
-  void SetDerivedTagFields(v1::Change& change) const;
+  void SetDerivedTagFields(v1::Change& change);
+  v1::DerivedTagFields ListOrdinaryTagFields() const;
 
   const internal::LogState& state_;
   const internal::ClusterSchema& schema_ = state_.schema();
@@ -88,6 +89,10 @@ class ChangeValidator {
   NameSet tag_fields_;
   // Those that every active version derives, and that were never ordinary.
   NameSet derived_fields_;
+  // The fields that a version has had without deriving them, or that a change has named.
+  NameSet ordinary_fields_;
+  // The result of ListOrdinaryTagFields, from the first `clear_tags` on.
+  std::optional<v1::DerivedTagFields> recorded_ordinary_fields_;
   std::optional<v1::ChangeError> mismatch_;
 };
 

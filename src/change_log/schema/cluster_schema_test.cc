@@ -112,7 +112,8 @@ TEST(DerivedTagFieldsTest, CompactionKeepsWhatALaterChangeSpares) {
               derived_tag_fields { space: "a" fields: "mood" } }
     changes { update { id: "x" add_tags: ["topic=1", "color=red"] } }
     changes { update { id: "x" vectors { space: "a" values: 2 } clear_tags: true }
-              derived_tag_fields { space: "a" fields: "topic" } })");
+              derived_tag_fields { space: "a" fields: "topic" }
+              derived_tag_fields { fields: "color" } })");
   std::vector<internal::ChangeRecord> records;
   for (const v1::Change& change : request.changes()) {
     *records.emplace_back().mutable_change() = change;

@@ -1,7 +1,9 @@
 #include "change_log/schema/version_fit.h"
 
 #include <algorithm>
+#include <map>
 
+#include "change_log/change_values.h"
 #include "change_log/schema/cluster_schema.h"
 #include "common/text.h"
 #include "lockstep/internal/table.pb.h"
@@ -110,6 +112,24 @@ absl::Status CheckValuesFit(const internal::ClusterSchema& schema,
                   QuoteText(attribute.name()), QuoteText(change->item_id()), attribute.type()));
 }
 
+using AttributeValues = std::map<std::string, const v1::AttributeValue*>;
+
+// Returns the last values of each item, by id.
+std::map<std::string, AttributeValues> FoldPendingItems(const internal::PendingItems& items) {
+  std::map<std::string, AttributeValues> result;
+  for (const internal::ChangeRecord& record : items.records()) {
+    const v1::Change& change = record.change();
+    AttributeValues& values = result[GetChangeId(change)];
+    if (!change.has_update()) values.clear();
+    for (const std::string& name : change.update().clear_attributes()) values.erase(name);
+    for (const auto& [name, value] :
+         change.has_put() ? change.put().attributes() : change.update().attributes()) {
+      values[name] = &value;
+    }
+  }
+  return result;
+}
+
 }  // namespace
 
 const internal::VersionEntry& FindActiveVersion(const internal::ClusterSchema& schema,
@@ -139,6 +159,36 @@ absl::Status CheckRolloutFits(const internal::ClusterSchema& schema,
   if (status.ok()) return absl::OkStatus();
   return absl::FailedPreconditionError(
       fmt::format("{}; --drop-unfit-changes rolls back without such writes", status));
+}
+
+absl::Status CheckPendingItemsFit(const internal::ClusterSchema& schema,
+                                  const internal::VersionEntry& version,
+                                  const internal::PendingItems& items) {
+  // Nothing is lost if the active version lacks it too, as after a rollback that dropped it.
+  const internal::VersionEntry& active = FindActiveVersion(schema, version);
+  const auto make_error = [&](const std::string& id, const std::string& cause) {
+    return absl::FailedPreconditionError(
+        fmt::format("version {} cannot hold item {}, which its export omits for lack of a vector "
+                    "in space {}: {}",
+                    version.name(), QuoteText(id), QuoteText(version.space()), cause));
+  };
+  for (const auto& [id, values] : FoldPendingItems(items)) {
+    if (const v1::IdType type = version.columns().id_type(); !FitsIdType(id, type)) {
+      if (!active.space().empty() && !FitsIdType(id, active.columns().id_type())) continue;
+      return make_error(id, fmt::format("it has {} integer ids", version::GetIdTypeName(type)));
+    }
+    for (const auto& [name, value] : values) {
+      const auto is_unfit = [&](const internal::VersionEntry& entry) {
+        const internal::AttributeSchema* attribute = FindAttribute(entry, name);
+        if (attribute == nullptr) return false;
+        const std::optional<index::ValueType> type = index::ParseValueType(attribute->type());
+        return type && !CanHoldValue(*value, *type);
+      };
+      if (!is_unfit(version) || is_unfit(active)) continue;
+      return make_error(id, DescribeUnfitValue(name, FindAttribute(version, name)->type(), *value));
+    }
+  }
+  return absl::OkStatus();
 }
 
 absl::Status CheckActivations(const internal::ClusterSchema& schema,

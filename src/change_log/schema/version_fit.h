@@ -4,6 +4,7 @@
 
 #include "common/status.h"
 #include "lockstep/internal/change_log.pb.h"
+#include "lockstep/internal/pending_items.pb.h"
 #include "lockstep/v1/admin.pb.h"
 
 namespace lockstep::change_log {
@@ -16,6 +17,12 @@ absl::Status CheckVersionFits(const internal::ClusterSchema& schema,
 // The same for the version of `rollout`, which may be a rollback that overrides the check.
 absl::Status CheckRolloutFits(const internal::ClusterSchema& schema,
                               const internal::VersionEntry& version, const v1::Rollout& rollout);
+
+// Fails with FAILED_PRECONDITION if the types of `version` cannot hold one of the items that its
+// export omits for lack of a vector.
+absl::Status CheckPendingItemsFit(const internal::ClusterSchema& schema,
+                                  const internal::VersionEntry& version,
+                                  const internal::PendingItems& items);
 
 // Runs CheckRolloutFits for each version that the table of `commands` activates.
 absl::Status CheckActivations(const internal::ClusterSchema& schema,

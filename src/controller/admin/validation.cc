@@ -108,6 +108,21 @@ absl::Status GetTransientError(const absl::Status& status) {
   return MapStoreError(status);
 }
 
+absl::Status CheckPendingItems(store::Store& store, const internal::ClusterSchema& schema,
+                               const internal::Manifest& manifest,
+                               const internal::VersionEntry& version) {
+  const auto check_shard = [&](size_t shard) -> absl::Status {
+    const internal::SegmentReference& segment = manifest.segments(static_cast<int>(shard));
+    if (!segment.has_pending_items()) return absl::OkStatus();
+    const absl::StatusOr<std::string> bytes = store::ReadBlob(store, segment.pending_items());
+    internal::PendingItems items;
+    // Nodes reject a version whose blob is missing or corrupt.
+    if (!bytes.ok() || !items.ParseFromString(*bytes)) return GetTransientError(bytes.status());
+    return change_log::CheckPendingItemsFit(schema, version, items);
+  };
+  return RunInParallel(manifest.segments_size(), check_shard, kMaxConcurrentReadCount);
+}
+
 // The rollout of a version in the active lineage changes nothing. It must succeed even if the
 // version would no longer be admitted, or cannot be read, because a job withdraws it otherwise.
 std::optional<Candidate> FindRepeatedCandidate(
@@ -186,6 +201,7 @@ absl::StatusOr<ValidatedVersion> ValidateVersion(store::Store& store, change_log
   internal::LogCommands commands;
   LOCKSTEP_RETURN_IF_ERROR(AdmitVersion(manifest, source_digest, *writer.GetState(), commands));
   LOCKSTEP_RETURN_IF_ERROR(CheckChangesFit(writer, entry));
+  LOCKSTEP_RETURN_IF_ERROR(CheckPendingItems(store, writer.GetState()->schema(), manifest, entry));
   LOCKSTEP_RETURN_IF_ERROR(MapStoreError(ReadEarlierBases(store, alias, entry)));
   const validation::LogReplayer replay_log =
       std::bind_front(&change_log::LogWriter::ReplayChanges, &writer);

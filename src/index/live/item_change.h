@@ -63,6 +63,8 @@ struct ItemChange {
   bool keep_declared_tag_fields = false;
   // Those at the time of the write. If unset, LiveShardOptions::derived_tag_fields.
   std::optional<std::vector<std::string_view>> derived_tag_fields;
+  // `clear_tags` treats these as ordinary fields, even if they are derived.
+  std::vector<std::string_view> ordinary_tag_fields;
 };
 
 }  // namespace lockstep::index

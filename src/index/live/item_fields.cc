@@ -79,11 +79,13 @@ void ApplyTagChanges(const ItemChange& change, const LiveShardOptions& options,
                       options.declared_tag_fields.end());
   }
   const NameSet kept_fields(std::move(kept_names));
+  const NameSet ordinary_fields(change.ordinary_tag_fields);
   std::erase_if(tags, [&](const std::string& tag) {
     const std::string_view field = GetTagField(tag);
-    const bool is_cleared = derived_fields.ContainsName(field)
-                                ? change.vector_action != ItemChange::VectorAction::kKeep
-                                : change.clear_tags && !kept_fields.ContainsName(field);
+    const bool is_derived = derived_fields.ContainsName(field);
+    if (is_derived && change.vector_action != ItemChange::VectorAction::kKeep) return true;
+    const bool is_cleared = change.clear_tags && !kept_fields.ContainsName(field) &&
+                            (!is_derived || ordinary_fields.ContainsName(field));
     return is_cleared || cleared_fields.ContainsName(field) || removed_tags.ContainsName(tag);
   });
   tags.insert(tags.end(), change.add_tags.begin(), change.add_tags.end());

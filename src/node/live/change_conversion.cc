@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "change_log/change_values.h"
+#include "change_log/ordinary_tag_fields.h"
 
 namespace lockstep::node {
 namespace {
@@ -59,6 +60,7 @@ std::optional<ItemChange> ConvertChange(
     result.create_if_absent = update.create_if_absent();
     for (const std::string& name : update.clear_attributes()) result.attributes.push_back({name});
     result.clear_tags = update.clear_tags();
+    result.ordinary_tag_fields = ListViews(change_log::GetOrdinaryTagFields(change));
     result.clear_tag_fields = ListViews(update.clear_tag_fields());
     result.keep_tag_fields = ListViews(update.keep_tag_fields());
     result.keep_declared_tag_fields = update.keep_declared_tag_fields();
