@@ -2,11 +2,12 @@
 
 import collections
 import re
+from types import SimpleNamespace
 
 import numpy as np
 
 from history.answer_checks import AnswerChecker
-from history.clients import is_refused_for_its_space
+from history.clients import list_space_refusals
 from history.cluster import get_alias_status
 from history.missing_vector_checks import MissingVectorChecker
 from history.model import SPACES_BY_ALIAS
@@ -189,14 +190,16 @@ class HistoryChecker:
         first_positions = {}
         for call in self.events["Write"]:
             description = f"{call.code} {call.message} {call.response}"
-            error_indexes = {error.index for error in call.response.errors} if call.response else {}
+            error_indexes = set()
+            if call.response:
+                error_indexes = {error.index for error in call.response.errors}
+                error_indexes -= list_space_refusals(call.response)
             is_valid = call.response and error_indexes <= getattr(call, "stale_indexes", set())
             is_valid = is_valid and (
                 call.response.last_sequence >= call.request.sequence or not call.request.changes
             )
             self.report.notes["vectors refused by if_unchanged_since"] += len(error_indexes)
             is_retryable = call.code in RETRYABLE_CODES or "lockstep restore" in call.message
-            is_valid = is_valid or is_refused_for_its_space(call)
             self.check_promise("API valid writes", is_valid or is_retryable, call, description)
             if call.response and call.response.last_sequence == call.request.sequence:
                 position = call.response.log_position
@@ -204,6 +207,38 @@ class HistoryChecker:
                 first = first_positions.setdefault(key, position)
                 self.report.notes["repeated writes"] += call.is_duplicate
                 self.report.notes["repeated writes with a later position"] += position > first
+
+    def list_possible_spaces(self, period):
+        """Returns, for each alias, the spaces that it may have had in period, or "" for none."""
+        return [
+            {
+                version and self.record.exports[version].space
+                for version in self.list_allowed_versions(period, alias)
+            }
+            for alias in self.settings.aliases
+        ]
+
+    def check_vector_spaces(self):
+        """A change that replaces vectors is refused if and only if none is in an active space."""
+        start_times = {}
+        for call in self.events["Write"]:
+            # A repetition gets the outcome of an earlier attempt.
+            key = call.request.producer_id, call.request.sequence
+            start_time = start_times.setdefault(key, call.start_time)
+            if not call.response:
+                continue
+            period = SimpleNamespace(start_time=start_time, end_time=call.end_time)
+            alias_spaces = self.list_possible_spaces(period)
+            refused_indexes = list_space_refusals(call.response)
+            for index, change in enumerate(call.request.changes):
+                spaces = {vector.space for vector in change.put.vectors or change.update.vectors}
+                description = f"change {index} in {spaces}, with the aliases in {alias_spaces}"
+                if index in refused_indexes:
+                    is_right = spaces and not any(possible <= spaces for possible in alias_spaces)
+                    self.check_promise("API active space is accepted", is_right, call, description)
+                elif spaces and not call.is_duplicate:
+                    is_right = any(possible & spaces for possible in alias_spaces)
+                    self.check_promise("API inactive space is refused", is_right, call, description)
 
     def check_write_durations(self):
         for write in self.events["write"] + self.events["refused_write"]:
@@ -283,6 +318,7 @@ def check_record(record):
     checker = HistoryChecker(record)
     checker.check_commands()
     checker.check_writes()
+    checker.check_vector_spaces()
     checker.check_write_durations()
     checker.check_statuses()
     MissingVectorChecker(record, checker.timeline, checker.report).check_record()

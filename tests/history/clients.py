@@ -46,14 +46,9 @@ def is_memory_refusal(call):
     return call.code == "RESOURCE_EXHAUSTED" and "memory" in call.message
 
 
-def is_refused_for_its_space(call):
-    """A change omits a space, and one of its spaces was active when the change was drawn."""
-    vector_lists = [change.put.vectors or change.update.vectors for change in call.request.changes]
-    return call.code == "INVALID_ARGUMENT" and any(
-        f'no active version is in space "{vectors[0].space}"' in call.message
-        for vectors in vector_lists
-        if 0 < len(vectors) < len(SPACES)
-    )
+def list_space_refusals(response):
+    """Returns the indexes of the changes that were refused for lack of an active space."""
+    return {error.index for error in response.errors if "no active version is in" in error.message}
 
 
 def make_search(queries, k, spaces=SPACES, **fields):
@@ -100,12 +95,14 @@ class Clients:
                 router, "Write", request, timeout_s, is_duplicate=is_duplicate, **labels
             )
             if event.response:
-                self.log_position, self.write_router = event.response.log_position, router
-                self.producer_positions[request.producer_id] = event.response.log_position
+                self.write_router = router
+                # A repetition of an earlier write returns that write's position.
+                if not is_duplicate:
+                    self.log_position = event.response.log_position
+                    self.producer_positions[request.producer_id] = self.log_position
                 return event.response
             # Only a newer export may free the memory, and an export waits for this write.
-            is_refused = is_memory_refusal(event) or is_refused_for_its_space(event)
-            if not is_duplicate and is_refused and self.cancel_write(random, request):
+            if not is_duplicate and is_memory_refusal(event) and self.cancel_write(random, request):
                 return None
             time.sleep(0.05)
         raise TimeoutError(f"no write was acknowledged in {WRITE_TIMEOUT_S} s: {event.message}")
@@ -120,31 +117,39 @@ class Clients:
         return self.send_write(random, fence).last_sequence == fence.sequence
 
     def apply_changes(self, random, producer, keys, make_change, **labels):
-        """Writes make_change(index, sequence), a Change and the row after it, for each of keys.
+        """Writes make_change(index, sequence) for each of keys.
 
+        make_change returns a Change, and a function from the row before it to the row after it.
         The caller holds the lock of producer.
         """
         cluster = self.cluster
         cluster.sequences[producer] += 1
-        sequence, before, changes = cluster.sequences[producer], cluster.rows[keys], []
-        for index, key in enumerate(keys):
-            change, cluster.rows[key] = make_change(index, sequence)
-            changes.append(change)
+        sequence, before = cluster.sequences[producer], cluster.rows[keys]
+        drawn = [make_change(index, sequence) for index in range(len(keys))]
+        changes = [change for change, _ in drawn]
+
+        def update_rows(refused_indexes=()):
+            cluster.rows[keys] = before
+            for index, (key, (_, update_row)) in enumerate(zip(keys, drawn, strict=True)):
+                if index not in refused_indexes:
+                    cluster.rows[key] = update_row(cluster.rows[key].copy())
+            return cluster.rows[keys]
+
         request = write_pb2.WriteRequest(
             changes=changes,
             probes=self.probes,
             producer_id=f"producer-{producer}",
             sequence=sequence,
             wait_until_visible=random.random() < 0.1,
-            # An activation may invalidate a change with a single vector.
-            all_or_nothing=True,
         )
         self.last_requests[producer] = [*self.last_requests.get(producer, [])[-3:], request]
-        fields = {"keys": keys, "before": before, "after": cluster.rows[keys]}
+        fields = {"keys": keys, "before": before, "after": update_rows()}
         with cluster.record_event("write", producer=producer, **fields) as event:
             event.log_position = np.inf
             if response := self.send_write(random, request, is_duplicate=False, **labels):
                 event.log_position = response.log_position
+                # HistoryChecker.check_vector_spaces verifies these refusals.
+                event.after = update_rows(list_space_refusals(response))
             else:
                 event.kind, cluster.rows[keys] = "refused_write", before
                 cluster.sequences[producer] += 1
@@ -153,13 +158,7 @@ class Clients:
         cluster, catalog = self.cluster, self.catalog
 
         def draw_change(index, sequence):
-            while True:
-                key = keys[index]
-                change, row = catalog.draw_change(random, key, cluster.rows[key], sequence)
-                vectors = change.put.vectors or change.update.vectors
-                active_spaces = [alias.active.space for alias in cluster.status.aliases]
-                if len(vectors) != 1 or vectors[0].space in active_spaces:
-                    return change, row
+            return catalog.draw_change(random, keys[index], sequence)
 
         with cluster.producer_locks[producer]:
             if producer in self.last_requests and not cluster.is_forked and random.random() < 0.1:
@@ -194,12 +193,15 @@ class Clients:
         cluster, space_index = self.cluster, SPACES.index(space)
 
         def make_change(index, sequence):
-            row = cluster.rows[keys[index]].copy()
-            if index not in stale_indexes:
-                row["has_vector"][space_index], row["vector_sequence"][space_index] = True, sequence
+            def update_row(row):
+                if index not in stale_indexes:
+                    row["has_vector"][space_index] = True
+                    row["vector_sequence"][space_index] = sequence
+                return row
+
             fields = {"id": self.catalog.format_id(keys[index]), "if_unchanged_since": position}
             fields["vector"] = self.catalog.make_vector(encoded_rows["content"][index], space)
-            return write_pb2.Change(add_vector=fields), row
+            return write_pb2.Change(add_vector=fields), update_row
 
         with cluster.producer_locks[producer]:
             keys = keys[(keys % PRODUCER_COUNT == producer) & (cluster.rows["content"][keys] >= 0)]

@@ -158,9 +158,9 @@ class Catalog:
     def make_vector(self, content, space):
         return {"space": space, "values": encode_vectors(self.contents[content], space).tolist()}
 
-    def draw_change(self, random, key, row, sequence):
-        """Returns a Change of the item whose state is row, and its state afterwards."""
-        drawn, result = self.draw_rows(random, 1)[0], row.copy()
+    def draw_change(self, random, key, sequence):
+        """Returns a Change of key, and a function that applies it to a copy of the item's row."""
+        drawn = self.draw_rows(random, 1)[0]
         drawn["content_sequence"] = drawn["vector_sequence"] = sequence
         if random.random() < SINGLE_SPACE_FRACTION:
             drawn["has_vector"] = np.arange(len(SPACES)) == random.integers(len(SPACES))
@@ -170,24 +170,31 @@ class Catalog:
         if kind in ("put", "vector"):
             spaces = itertools.compress(SPACES, drawn["has_vector"])
             fields["vectors"] = [self.make_vector(drawn["content"], space) for space in spaces]
-            for name in ("content", "content_sequence", "has_vector", "vector_sequence"):
-                result[name] = drawn[name]
+
+        def update_row(row):
+            if kind == "put":
+                return drawn
+            if kind == "delete":
+                row["content"] = -1
+            elif row["content"] >= 0:
+                vector_names = ["content", "content_sequence", "has_vector", "vector_sequence"]
+                for name in vector_names if kind == "vector" else [kind]:
+                    row[name] = drawn[name]
+            return row
+
         values = make_attributes(drawn)
         if kind == "put":
             fields |= {"tags": list_item_tags(key, drawn["tags"]), "attributes": values}
-            return Change(put=fields), drawn
+            return Change(put=fields), update_row
         if kind == "delete":
-            result["content"] = -1
-            return Change(delete=fields), result
+            return Change(delete=fields), update_row
         if kind == "tags":
             fields |= {"remove_tags": TAGS, "add_tags": list_tags(drawn["tags"])}
         elif kind in values:
             fields["attributes"] = {kind: values[kind]}
         elif kind != "vector":
             fields["clear_attributes"] = [kind]
-        if kind != "vector":
-            result[kind] = drawn[kind]
-        return Change(update=fields), result if row["content"] >= 0 else row.copy()
+        return Change(update=fields), update_row
 
     def save_export(self, directory, rows, keys, space, scale):
         """Writes the files of the given keys, and returns the flags of `lockstep build`."""

@@ -157,6 +157,19 @@ def apply_refused_write(record):
         write.kind = "refused_write"
 
 
+def refuse_active_space(record):
+    for call in list_events(record, "Write"):
+        for index in range(len(call.request.changes) if call.response else 0):
+            if call.request.changes[index].HasField("put"):
+                call.response.errors.add(index=index, message="no active version is in space")
+
+
+def accept_inactive_space(record):
+    for call in list_events(record, "Write"):
+        if call.response:
+            del call.response.errors[:]
+
+
 CORRUPTIONS = {
     lose_write: {"P1 hits are present"},
     return_blocked_item: {"P12 no blocked item"},
@@ -181,6 +194,8 @@ CORRUPTIONS = {
     activate_corrupt_version: {"P10 corrupt version"},
     delay_write: {"P8 writes continue"},
     apply_refused_write: {"P1 attributes"},
+    refuse_active_space: {"API active space is accepted"},
+    accept_inactive_space: {"API inactive space is refused"},
 }
 
 
