@@ -220,7 +220,8 @@ TEST_F(LeaderThreadsTest, FirstEntryWaitsForANodeThatHasReadItsLog) {
     return change_log::ReadLogState(*store_, "default").value().history().end().position();
   };
   controllers_.emplace_back(etcd_, *store_, "first");
-  ASSERT_OK(WaitForState([](const Snapshot& snapshot) { return snapshot.table->nodes_size() == 3; }));
+  ASSERT_OK(
+      WaitForState([](const Snapshot& snapshot) { return snapshot.table->nodes_size() == 3; }));
   for (StubServer& server : servers_) server.SetIsLoadingLog(true);
   wait_for_loading_reports(0);
   controllers_.clear();
