@@ -14,3 +14,11 @@ that lacks much of what writes have set now needs `--accept-content-change`.
 
 **Tests.** `test_written_items_are_checked`, `test_export_must_have_the_tags_and_values_that_writes_added`, `test_dead_rows_do_not_excuse_extreme_norms` and the others
 of tests/test_gates_after_writes.py; `ContentGateTest.ExportMustHaveTheItemsOfItsPosition`, `CountsAreEstimatedBeyondTheMemoryLimit`.
+
+## What a tester of the fix found
+
+| Regression | Cause | Fix |
+|---|---|---|
+| After three price updates, a refresh of an assigned shard with 10 of its 800 rows activated. | A dropped id marked its hash shard as changed, for the candidate only, and that shard's items hid the loss. | It counts in the shard of its old row. |
+| A later write of one tag column excused the loss of another. | `clear_tags` and `add_tags` exempted whole fields. | The later change is applied to the item's tags, and exempts those that it sets or removes. |
+| One written tag made the gate refuse every export of an alias without tags. | Unlike attributes, tags were expected although neither version had their field. | They are not. |

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from harness import make_catalog
 from harness.catalog import Catalog
+from harness.write_calls import write_changes
 from harness.writes import get_log_position, run_write
 
 ITEM_COUNT = 30_000
@@ -266,3 +267,36 @@ def test_dead_rows_do_not_excuse_extreme_norms(empty_shop, repair):
         empty_shop.write_rows(ROWS[:10_000], VECTORS)
     error = empty_shop.get_refusal(build_version("nightly", ROWS[10:], ROWS[10:20]))
     assert "extreme_norms" in error
+
+
+def test_updates_do_not_excuse_a_truncated_refresh_of_one_assigned_shard(
+    store, start_cluster, tmp_path
+):
+    shop = Shop(store, start_cluster(nodes=1, replicas=1, routers=1), tmp_path, "assigned shards")
+    shop.cluster.run_command("rollout", shop.build_version("base", ROWS))
+    shop.write_attribute(MARKED_ROWS[-20:], "price", 2.0)
+    shop.build_version("truncated", MARKED_ROWS[:10], base="base", refresh_shards=0)
+    assert "lost_items_of_changed_shards" in shop.get_refusal("truncated")
+
+
+@pytest.mark.parametrize(
+    "update",
+    [
+        {"add_tags": ["sale"]},
+        {"clear_tags": True, "keep_tag_fields": ["*"], "add_tags": ["region=0"]},
+    ],
+)
+def test_later_writes_excuse_only_the_tags_that_they_replace(shop, update):
+    shop.build_version("unmarked", ROWS, [0])
+    write_changes(shop.cluster, *({"update": {"id": str(row)} | update} for row in MARKED_ROWS))
+    assert "lost_tag is" in shop.get_refusal("unmarked")
+
+
+def test_export_may_lack_written_tags_of_a_field_that_no_version_has(store, start_cluster):
+    """Tags reach every alias, also one whose exports have none."""
+    store.build_version("v1", make_catalog())
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1")
+    write_changes(cluster, {"update": {"id": "1", "add_tags": ["category=toys", "sale"]}})
+    store.build_version("v2", make_catalog(), log_position=get_log_position(cluster))
+    cluster.run_command("rollout", "v2")

@@ -30,13 +30,8 @@ struct ItemFields {
   std::vector<std::string> attributes;
 };
 
-// Results of change_log::GetTagField, or kAllTagFields.
+// Results of change_log::GetTagField.
 using TagFieldSet = std::set<std::string, std::less<>>;
-inline constexpr std::string_view kAllTagFields;
-
-inline bool ContainsTagField(const TagFieldSet& fields, std::string_view field) {
-  return fields.contains(kAllTagFields) || fields.contains(field);
-}
 
 struct ContentProfile {
   // The items that have a tag.

@@ -82,8 +82,7 @@ MovedTags CountMovedTags(const ContentComparison& comparison, std::string_view f
     const auto later = comparison.candidate.later_tag_fields.find(id);
     return comparison.active.sampled_ids.contains(id) &&
            comparison.candidate.sampled_ids.contains(id) &&
-           (later == comparison.candidate.later_tag_fields.end() ||
-            !ContainsTagField(later->second, field));
+           (later == comparison.candidate.later_tag_fields.end() || !later->second.contains(field));
   };
   const double id_count = std::ranges::count_if(comparison.active.sampled_ids, is_compared);
   MovedTags moved;

@@ -18,6 +18,21 @@ bool HasAttribute(const internal::Manifest& manifest, const std::string& name) {
                             &internal::AttributeSchema::name) > 0;
 }
 
+bool MayHaveTagField(const internal::Manifest& manifest, std::string_view field) {
+  return manifest.has_tags() && (field == change_log::kUnnamedTagField ||
+                                 std::ranges::count(manifest.tag_fields(), field) > 0);
+}
+
+// Removes the tags of `item` whose presence `change` decides.
+void RemoveReplacedTags(const v1::Change& change, const internal::Manifest& manifest,
+                        ItemFields& item) {
+  ItemFields changed{.exists = true, .tags = item.tags};
+  ApplyChange(change, manifest, changed);
+  absl::flat_hash_set<std::string> kept_tags(changed.tags.begin(), changed.tags.end());
+  for (const std::string& tag : change.update().add_tags()) kept_tags.erase(tag);
+  std::erase_if(item.tags, [&](const std::string& tag) { return !kept_tags.contains(tag); });
+}
+
 // What the changes after an export replace of one item.
 struct LaterChanges {
   void AddChange(const v1::Change& change, const internal::Manifest& active,
@@ -30,10 +45,8 @@ struct LaterChanges {
       if (HasAttribute(candidate, name)) attributes.insert(name);
     }
     attributes.insert(update.clear_attributes().begin(), update.clear_attributes().end());
-    if (update.clear_tags()) tag_fields.emplace(kAllTagFields);
+    if (update.clear_tags()) AddClearedFields(update, candidate);
     tag_fields.insert(update.clear_tag_fields().begin(), update.clear_tag_fields().end());
-    AddFieldsOfTags(update.remove_tags());
-    AddFieldsOfTags(update.add_tags());
     if (!ChangesVector(change, candidate.space())) return;
     replaces_vector = true;
     for (const internal::Manifest* const manifest : {&active, &candidate})
@@ -41,14 +54,21 @@ struct LaterChanges {
                         manifest->derived_tag_fields().end());
   }
 
-  void AddFieldsOfTags(const google::protobuf::RepeatedPtrField<std::string>& tags) {
-    for (const std::string& tag : tags) tag_fields.emplace(change_log::GetTagField(tag));
+  void AddClearedFields(const v1::UpdateItem& update, const internal::Manifest& candidate) {
+    TagFieldSet fields(candidate.tag_fields().begin(), candidate.tag_fields().end());
+    fields.emplace(change_log::kUnnamedTagField);
+    for (const std::string& field : candidate.derived_tag_fields()) fields.erase(field);
+    for (const std::string& field : update.keep_tag_fields()) fields.erase(field);
+    if (update.keep_declared_tag_fields()) {
+      for (const std::string& field : candidate.declared_tag_fields()) fields.erase(field);
+    }
+    tag_fields.merge(fields);
   }
 
   void RemoveReplacedFields(ItemFields& item) const {
     std::erase_if(item.attributes, [&](const auto& name) { return attributes.contains(name); });
     std::erase_if(item.tags, [&](const std::string& tag) {
-      return ContainsTagField(tag_fields, change_log::GetTagField(tag));
+      return tag_fields.contains(change_log::GetTagField(tag));
     });
   }
 
@@ -109,6 +129,8 @@ class WrittenItemAdder {
     for (const internal::ChangeRecord& record : records.records()) {
       if (record.position() > exported.log_position) {
         later.AddChange(record.change(), active_manifest_, candidate_manifest_);
+        RemoveReplacedTags(record.change(), candidate_manifest_, expected.fields);
+        RemoveReplacedTags(record.change(), candidate_manifest_, exported.fields);
       } else if (record.position() > expected.log_position) {
         ApplyChange(record.change(), active_manifest_, expected.fields);
         is_changed = true;
@@ -126,12 +148,19 @@ class WrittenItemAdder {
     }
     later.RemoveReplacedFields(expected.fields);
     later.RemoveReplacedFields(exported.fields);
-    // A write may name an attribute that only another alias or a future version has.
+    // A write may name an attribute or a tag field that only another alias or a future version has.
     std::erase_if(expected.fields.attributes, [&](const std::string& name) {
       return !HasAttribute(active_manifest_, name) && !HasAttribute(candidate_manifest_, name);
     });
+    std::erase_if(expected.fields.tags, [&](const std::string& tag) {
+      const std::string_view field = change_log::GetTagField(tag);
+      return !MayHaveTagField(active_manifest_, field) &&
+             !MayHaveTagField(candidate_manifest_, field);
+    });
     const bool has_same_shards = active_.shards.size() == candidate_.shards.size();
     if (!expected.has_row && has_same_shards) expected.shard = exported.shard;
+    // The hash shard of an id that a refresh has dropped is not among the shards that it changed.
+    if (!exported.has_row && has_same_shards) exported.shard = expected.shard;
     if (is_changed) {
       active_.shards[expected.shard].is_changed = true;
       candidate_.shards[exported.shard].is_changed = true;
