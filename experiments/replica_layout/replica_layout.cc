@@ -45,7 +45,7 @@ Measurement SendQueries(const TestCluster& cluster, double qps) {
   internal::ReplyFrame announcement;
   announcement.mutable_log_end();
   for (router::NodeIndex node = 0; node < cluster.nodes.size(); ++node) {
-    monitor.RecordFrame(node, announcement, TimePoint());
+    monitor.RecordFrame(node, announcement, /*is_table_valid=*/true, TimePoint());
     if (routes->nodes[node].suspect) monitor.RecordDisconnect(node, TimePoint());
   }
   router::ReplicaChooser chooser(/*seed=*/1, monitor);
