@@ -17,6 +17,10 @@ nulls in only some of them is refused, and so is a write that omits one of an ac
 | The prefixed columns known at the time of the write | Rejected by reading: a build that adds a column replays the writes since its export, and would lose that column in each written item. |
 | Those, and the ones that each version's own build declares (chosen) | `keep_declared_tag_fields`. The declared fields are part of a live replica's key. |
 
+The first form of the fix also kept a staged version's prefixed columns in every version. A tester of the gates showed
+that a hold then made a write keep a removed tag, or refused it. The schema now lists only the unprefixed columns of
+staged versions: `test_prefixed_column_of_a_held_version_does_not_change_a_write`.
+
 **Cost.** A checkpoint cannot know which fields a later version declares. It therefore keeps each distinct `NAME=VALUE`
 that an unprefixed column gave an item, until an export covers it. An earlier release ignores both new fields, so
 `lockstep write` refuses such a write while the leader runs one.

@@ -60,6 +60,20 @@ def test_split_build_records_the_columns_without_a_prefix(store, start_cluster):
     assert "also needs --tag-field *b" in error
 
 
+def test_prefixed_column_of_a_held_version_does_not_change_a_write(store, start_cluster):
+    catalog = make_catalog(ITEM_COUNT, tags=[["new", "promo=spring"]] * ITEM_COUNT)
+    store.build_version("v1", catalog, tag_field="*labels")
+    store.build_version("v2", catalog, tag_field=["*labels", "promo"])
+    cluster = activate_version(start_cluster, "v1")
+    cluster.run_command("rollout", "v2", "--hold")
+    tags = [["new"], ["new", "promo=summer"]]
+    run_write(cluster, ids=catalog.ids[:2], tags=tags, tag_field="*labels")
+    assert find_ids(cluster, none_of=["promo=spring"]) == [0, 1]
+    assert find_ids(cluster, all_of=["promo=summer"]) == [1]
+    cluster.run_command("activate", "v2")
+    assert find_ids(cluster, none_of=["promo=spring"]) == []
+
+
 def test_content_gate_expects_the_fields_that_a_column_write_keeps(store, start_cluster):
     def build_version(name, tags, **flags):
         catalog = make_catalog(3000, tags=[tags] * 3000)

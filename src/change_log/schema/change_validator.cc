@@ -154,10 +154,15 @@ v1::CatalogSchema ChangeValidator::DescribeSchema() const {
   description.mutable_tag_fields()->Add(tag_fields_.begin(), tag_fields_.end());
   description.mutable_derived_tag_fields()->Add(derived_fields_.begin(), derived_fields_.end());
   NameSet declared_fields;
-  for (const auto* versions : {&schema_.active_versions(), &schema_.staged_versions()}) {
-    for (const internal::VersionEntry& version : *versions) {
-      declared_fields.insert(version.declared_tag_fields().begin(),
-                             version.declared_tag_fields().end());
+  for (const internal::VersionEntry& version : schema_.active_versions()) {
+    declared_fields.insert(version.declared_tag_fields().begin(),
+                           version.declared_tag_fields().end());
+  }
+  // Writers keep the listed prefixed fields in every version. `keep_declared_tag_fields` protects
+  // those of a staged version, so only its columns without a prefix are listed.
+  for (const internal::VersionEntry& version : schema_.staged_versions()) {
+    for (const std::string& field : version.declared_tag_fields()) {
+      if (field.starts_with(kUnnamedTagField)) declared_fields.insert(field);
     }
   }
   description.mutable_declared_tag_fields()->Add(declared_fields.begin(), declared_fields.end());
