@@ -4,6 +4,7 @@ import json
 import shutil
 import tarfile
 import tempfile
+import time
 from dataclasses import replace
 from pathlib import Path
 
@@ -22,6 +23,7 @@ from harness import (
     wait_until,
 )
 from harness.binary import format_flags
+from harness.known_issues import check_guarantee, mark_known_issue
 from harness.migration import read_files, run_migrate, use_previous_binary
 from harness.store import read_manifest
 from harness.write_calls import send_write
@@ -224,10 +226,10 @@ def test_move_to_a_new_cluster_beside_the_old_one_fails_no_query(store, start_cl
             check_answer(record.answer, version, query, K, exclude_ids=absent_ids)
     for directory in ("blobs", "control", "digests", "versions"):
         shutil.rmtree(store.path / directory)
-    new.run_command("rollback", "--from", "v2-1")
+    new.run_command("rollback", "--from", "v2")
     assert new.get_status()["epoch"] == epoch + 1
     check_version(new, first, other_space_ids)
-    new.run_command("rollout", "unused", "--force")
+    new.run_command("rollout", "unused", "--force", "--max-missing-vectors=100")
     check_version(new, store.versions["unused"], other_space_ids)
 
 
@@ -276,10 +278,13 @@ def test_versions_of_each_space_get_the_upserts(store, start_cluster):
     wait_until(lambda: new.try_search(QUERIES[0], space="model-b"), "an answer")
     assert new.get_status()["active"]["export_log_position"] > 0
     check_version(new, last)
-    new.run_command("rollout", "b")
+    new.run_command("rollback", "--to", "b")
     check_version(new, replace(last, name="b"))
-    for name in ("a-1", "a"):
-        new.run_command("rollout", name, "--force", "--max-missing-vectors=100")
+    for name, arguments in [
+        ("a-1", ["rollout", "a-1", "--force", "--max-missing-vectors=100"]),
+        ("a", ["rollback", "--to", "a"]),
+    ]:
+        new.run_command(*arguments)
         check_version(new, replace(first_upsert, name=name), list_changed_ids(second, last))
 
 
@@ -298,8 +303,97 @@ def test_repeated_migration_withdraws_the_upsert_that_the_old_cluster_did(store,
     new = start_cluster(**SMALL_CLUSTER)
     wait_until(lambda: new.try_search(QUERIES[0], space="model-v1"), "an answer")
     check_version(new, kept)
-    new.run_command("rollout", "v1")
+    new.run_command("rollback", "--to", "v1")
     check_version(new, replace(kept, name="v1"))
+
+
+def wait_for_active_version(cluster, space):
+    return wait_until(lambda: cluster.try_search(QUERIES[0], space=space), "an answer").version
+
+
+@pytest.mark.parametrize("runs_gc", [False, True])
+def test_rollback_withdraws_a_migrated_build_with_its_upserts(store, start_cluster, runs_gc):
+    build_previous_versions(store, "a", "b")
+    version = store.versions["b"]
+    for seed in (1, 2, 3):
+        version = build_previous_upsert(store, f"b-{seed}", version, seed)
+    old = start_previous_cluster(start_cluster, "a", "b", "b-1", "b-2", "b-3")
+    if runs_gc:
+        output = run_previous_command(old, "gc", f"--store={store.uri}", "--min-age=0s").stdout
+        assert 'deleted version "b-1"' in output
+    old.stop()
+    run_migrate(store)
+
+    new = start_cluster(**SMALL_CLUSTER)
+    assert wait_for_active_version(new, "model-b") == "b-3"
+    if not runs_gc:
+        new.run_command("rollback", "--from", "b-3")
+        assert new.get_status()["active"]["version"] == "b-2"
+    new.run_command("rollback", "--from", "b")
+    assert new.get_status()["active"]["version"] == "a"
+
+
+def test_rollback_activates_no_migrated_version_by_its_name_alone(store, start_cluster):
+    with use_previous_binary():
+        for name in ("v1", "v2", "v3"):
+            store.build_version(name, make_catalog(dimension=DIMENSION))
+    start_previous_cluster(start_cluster, "v1", "v2", "v3").stop()
+    run_migrate(store)
+    new = start_cluster(**SMALL_CLUSTER)
+    assert wait_for_active_version(new, "model-a") == "v3"
+    error = new.run_command("rollback", "--to", "v1", expected_status=1).stderr
+    assert "did not record the manifest of version v1; use `rollout v1`" in error
+
+
+def test_previous_space_stays_while_its_clients_use_the_old_cluster(store, start_cluster):
+    build_previous_versions(store, "a", "b")
+    old = start_previous_cluster(start_cluster, "a")
+    wait_until(lambda: old.try_search(QUERIES[0], space="model-a"), "an answer")
+    with BackgroundLoad(old, {"model-a": QUERIES[:8]}):
+        run_previous_command(old, "rollout", "b", "--retain=1ms")
+        run_migrate(store)
+    old.stop()
+
+    new = start_cluster(controller_flag=["--idle-period=1s"], **SMALL_CLUSTER)
+    assert wait_for_active_version(new, "model-b") == "b"
+    # A slower machine makes the test less sensitive, but cannot fail it.
+    time.sleep(5)
+    assert new.get_status()["previous"]["version"] == "a"
+    new.run_command("retire")
+    new.wait_for_status(lambda status: not status.get("previous"))
+
+
+@mark_known_issue("an upsert log has only the hash of a deleted string id")
+def test_deleted_string_id_that_no_version_has_stays_deleted(store, start_cluster, tmp_path):
+    catalog = replace(make_catalog(200, DIMENSION, shard_count=1), ids=None, shards=None)
+
+    def build_export(name, row_count, **flags):
+        path = tmp_path / f"{name}.txt"
+        path.write_text("".join(f"sku-{row}\n" for row in range(row_count)))
+        rows = replace(catalog, vectors=catalog.vectors[:row_count])
+        store.build_version(name, rows, string_ids=path, **flags)
+
+    (tmp_path / "deleted.txt").write_text("sku-199\n")
+    with use_previous_binary():
+        build_export("v1", 200)
+        flags = {"store": store.uri, "version": "v1-1", "base": "v1"}
+        run_lockstep(
+            "build", "--upsert", *format_flags(flags | {"delete_ids": tmp_path / "deleted.txt"})
+        )
+        build_export("v2", 199)
+        build_export("v3", 199)
+    old = start_previous_cluster(start_cluster, "v1", "v1-1", "v2", "v3")
+    run_previous_command(old, "gc", f"--store={store.uri}", "--min-age=0s")
+    old.stop()
+    run_migrate(store)
+
+    new = start_cluster(**SMALL_CLUSTER)
+    assert wait_for_active_version(new, "model-a") == "v3"
+    build_export("stale", 200, log_position=0)
+    new.run_command("rollout", "stale", "--force")
+    hit_count = len(new.search(QUERIES[0], 1000).ids)
+    assert hit_count in (199, 200)
+    check_guarantee(hit_count == 199, "the deleted item sku-199 is returned")
 
 
 def test_store_of_two_clusters_needs_the_id_of_one(store, start_cluster):

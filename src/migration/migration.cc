@@ -14,6 +14,7 @@
 #include "controller/core/rollouts/versions.h"
 #include "lockstep/internal/table.pb.h"
 #include "migration/legacy_store.h"
+#include "migration/lineage_converter.h"
 #include "migration/migration_check.h"
 #include "migration/upsert_converter.h"
 #include "migration/version_converter.h"
@@ -106,8 +107,9 @@ absl::StatusOr<internal::VersionEntry> ConvertEntry(VersionConverter& converter,
 }
 
 // The epoch stays, so a client that sends its highest epoch can use both clusters.
-absl::Status AddTable(VersionConverter& converter, const std::string& log_cluster_id,
-                      const legacy::RoutingTable& source, internal::LogCommands& commands) {
+absl::Status AddTable(store::Store& store, VersionConverter& converter,
+                      const std::string& log_cluster_id, const legacy::RoutingTable& source,
+                      internal::LogCommands& commands) {
   internal::RoutingTable table;
   table.set_number(source.number());
   table.set_epoch(source.epoch());
@@ -120,16 +122,24 @@ absl::Status AddTable(VersionConverter& converter, const std::string& log_cluste
                               ConvertEntry(converter, log_cluster_id, source.previous(), commands));
     const legacy::Retention& retention = source_state.retention();
     internal::Retention& converted = *state.add_retentions();
-    if (retention.has_earliest_time_ms())
+    // The new cluster cannot see the clients that still use the old one. Without an earliest time,
+    // the previous space stays until `retire` or the next rollout.
+    if (retention.has_earliest_time_ms() &&
+        table.previous_versions(0).space() == table.active_versions(0).space()) {
       converted.set_earliest_time_ms(retention.earliest_time_ms());
+    }
     if (retention.has_latest_time_ms()) converted.set_latest_time_ms(retention.latest_time_ms());
   }
-  const legacy::CachedVersion& target = source_state.has_rollback_target()
-                                            ? source_state.rollback_target()
-                                            : source_state.upsert_rollback_target();
-  if (target.has_version()) {
-    LOCKSTEP_ASSIGN_OR_RETURN(*state.add_rollback_targets()->mutable_version(),
-                              ConvertEntry(converter, log_cluster_id, target.version(), commands));
+  std::vector<internal::VersionEntry> targets;
+  for (const legacy::CachedVersion* target :
+       {&source_state.rollback_target(), &source_state.upsert_rollback_target()}) {
+    if (!target->has_version()) continue;
+    LOCKSTEP_ASSIGN_OR_RETURN(targets.emplace_back(),
+                              ConvertEntry(converter, log_cluster_id, target->version(), commands));
+  }
+  if (!targets.empty()) {
+    *state.add_rollback_targets()->mutable_version() =
+        std::ranges::max(targets, {}, &internal::VersionEntry::activation_epoch);
   }
   for (const legacy::Activation& source_activation : source_state.history()) {
     v1::Activation& activation = *state.add_history();
@@ -139,19 +149,21 @@ absl::Status AddTable(VersionConverter& converter, const std::string& log_cluste
     activation.set_time_ms(source_activation.time_ms());
     activation.set_rollback(source_activation.rollback());
   }
+  LOCKSTEP_RETURN_IF_ERROR(AddLineage(
+      store, targets, source_state.rollback_target().version().activation_epoch(), table));
   commands.set_table(table.SerializeAsString());
   return absl::OkStatus();
 }
 
 // One entry has the whole state, so a cluster never starts with a part of it.
-absl::Status AppendState(VersionConverter& converter, const LegacyCluster& cluster,
-                         change_log::LogWriter& writer) {
+absl::Status AppendState(store::Store& store, VersionConverter& converter,
+                         const LegacyCluster& cluster, change_log::LogWriter& writer) {
   internal::LogCommands commands;
   internal::Takedown& takedown = *commands.add_takedowns() = cluster.blocklist;
   takedown.set_clears_list(true);
   if (cluster.table.has_active()) {
-    LOCKSTEP_RETURN_IF_ERROR(
-        AddTable(converter, writer.GetState()->history().cluster_id(), cluster.table, commands));
+    LOCKSTEP_RETURN_IF_ERROR(AddTable(store, converter, writer.GetState()->history().cluster_id(),
+                                      cluster.table, commands));
   }
   return AppendEntry({}, std::move(commands), GetUpsertMarker(cluster), writer);
 }
@@ -241,11 +253,12 @@ absl::Status MigrateUpserts(store::Store& store, const LegacyCluster& cluster,
   return absl::OkStatus();
 }
 
-absl::Status MigrateState(const LegacyCluster& cluster, const legacy::MigrationRecord& earlier,
-                          change_log::LogWriter& writer, VersionConverter& converter) {
+absl::Status MigrateState(store::Store& store, const LegacyCluster& cluster,
+                          const legacy::MigrationRecord& earlier, change_log::LogWriter& writer,
+                          VersionConverter& converter) {
   if (cluster.id.empty()) return absl::OkStatus();
   if (FindMigratedPosition(writer) == GetEndPosition(writer))
-    return AppendState(converter, cluster, writer);
+    return AppendState(store, converter, cluster, writer);
   return CheckChangesAreRepeated(cluster, earlier, writer);
 }
 
@@ -291,8 +304,8 @@ absl::StatusOr<MigrationResult> MigrateStore(store::Store& store, const Migratio
   record.set_blocklist_sequence(cluster.blocklist_sequence);
   if (!earlier || earlier->epoch() != record.epoch() ||
       earlier->blocklist_sequence() != record.blocklist_sequence()) {
-    LOCKSTEP_RETURN_IF_ERROR(
-        MigrateState(cluster, earlier.value_or(legacy::MigrationRecord()), *writer, converter));
+    LOCKSTEP_RETURN_IF_ERROR(MigrateState(
+        *locked, cluster, earlier.value_or(legacy::MigrationRecord()), *writer, converter));
     LOCKSTEP_RETURN_IF_ERROR(locked->PutObject(key, FormatJson(record), store::PutMode::kReplace));
     result.has_changed = earlier.has_value();
   }

@@ -45,14 +45,18 @@ const ActivatedVersion* FindRecord(const Records& records, const std::string& di
 std::vector<const ActivatedVersion*> ListLineage(const Records& records,
                                                  const internal::VersionEntry& version) {
   std::vector<const ActivatedVersion*> lineage;
-  if (const ActivatedVersion* own = FindRecord(records, version.manifest().digest()))
-    lineage.push_back(own);
+  const ActivatedVersion* own = FindRecord(records, version.manifest().digest());
+  if (own != nullptr) lineage.push_back(own);
   const auto add_record = [&](const ActivatedVersion* record) {
     if (record == nullptr || std::ranges::count(lineage, record) > 0) return false;
     lineage.push_back(record);
     return true;
   };
-  const ActivatedVersion* base = FindRecord(records, version.base_manifest_digest());
+  // Only the record of a migrated upsert names a base that the old `gc` has deleted.
+  const ActivatedVersion* base =
+      FindRecord(records, own != nullptr && version.base_manifest_digest().empty()
+                              ? own->base_manifest_digest()
+                              : version.base_manifest_digest());
   while (add_record(base)) base = FindRecord(records, base->base_manifest_digest());
   // The records of the refreshes in between may have been dropped.
   for (const ActivatedVersion& record : records) {
@@ -140,7 +144,7 @@ void RecordActivatedVersion(const cluster::Alias& alias, const internal::Version
                             bool is_rollback, internal::ControllerState& state) {
   const internal::VersionEntry& active = alias.GetActive();
   Records records = CopyRecords(alias);
-  // The table that `migrate` writes has no records.
+  // The table that `migrate` of release 0.4.0 wrote has no records.
   if (alias.HasActive() && FindRecord(records, active.manifest().digest()) == nullptr) {
     ActivatedVersion& record = MoveRecordToEnd(records, active);
     if (alias.GetRollbackTarget().has_version())

@@ -5,6 +5,7 @@
 
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "cluster/alias.h"
@@ -13,6 +14,10 @@ namespace lockstep::controller {
 
 // More than a day of hourly refreshes.
 inline constexpr int kMaxRefreshRecordCount = 32;
+
+// Starts the digest in the record of a migrated activation whose manifest is unknown. Such a
+// version can be withdrawn, but no rollback activates it.
+inline constexpr std::string_view kUnknownDigestPrefix = "unknown:";
 
 // Must precede the change of the active version to `version`. `state` is that of the alias's table.
 void RecordActivatedVersion(const cluster::Alias& alias, const internal::VersionEntry& version,

@@ -30,6 +30,11 @@ absl::StatusOr<internal::VersionEntry> GetTargetEntry(const cluster::Alias& alia
                                                       const internal::VersionEntry& stored) {
   if (const internal::VersionEntry* listed = FindListedVersion(alias, target)) return *listed;
   if (IsReferenced(stored, target)) return stored;
+  if (target.manifest_digest().starts_with(kUnknownDigestPrefix)) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the migrated cluster did not record the manifest of version {0}; use `rollout {0}`",
+        target.name()));
+  }
   if (stored.name() != target.name())
     return absl::AbortedError("busy: another version became active during the command");
   return absl::FailedPreconditionError(fmt::format(
