@@ -320,5 +320,22 @@ TEST(ReportBuilderTest, ReportsWhatHoldsForEveryEngine) {
   EXPECT_EQ(builder.BuildReport(table, {}, start + 2100ms).previous_versions(0).idle_seconds(), 0);
 }
 
+TEST_F(EngineTest, StagedVersionGivesNoPartialAnswer) {
+  EditStaged(cluster_.table) = cluster_.AddVersion("v2", "b");
+  cluster_.PublishTable();
+  v1::SearchRequest request = MakeRequest(10, "b");
+  request.set_version("v2");
+  request.set_allow_partial(true);
+  EXPECT_OK(cluster_.RunSearch(request));
+  for (internal::NodeEntry& node : *cluster_.table.mutable_nodes()) {
+    for (internal::Assignment& assignment : *node.mutable_assignments()) {
+      if (assignment.segment_digest() == GetStaged(cluster_.table).segments(0).digest())
+        assignment.set_routable(false);
+    }
+  }
+  cluster_.PublishTable();
+  EXPECT_THAT(cluster_.RunSearch(request), HasError(StatusCode::kUnavailable, "shard 0"));
+}
+
 }  // namespace
 }  // namespace lockstep::router

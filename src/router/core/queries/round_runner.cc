@@ -213,9 +213,11 @@ absl::Status RoundRunner::AbandonLeaf(Query& query, AttemptIndex leaf, TimePoint
   }
   const bool will_restart =
       query.task.may_restart && newest_table_number_ > query.task.routes->table->number();
+  // The missing shard of a staged version may still be loading.
+  const bool allows_partial =
+      query.task.request->allow_partial() && query.task.version->role != VersionRole::kStaged;
   // A lookup needs only the shard that has the item, so it fails at its end if none had it.
-  if (!query.is_lookup &&
-      (!query.task.request->allow_partial() || will_restart || query.was_shed_by_node)) {
+  if (!query.is_lookup && (!allows_partial || will_restart || query.was_shed_by_node)) {
     return MakeUnreachableError(query, query.attempts.GetShards(leaf));
   }
   SettleAttempt(query, leaf, State::kMissing, now);
