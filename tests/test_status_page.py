@@ -222,6 +222,8 @@ def test_shows_the_log_and_writes_hide_no_outcome_of_a_rollout(store, start_clus
         lambda status: all(node["log_lag"] == 0 < node["live_bytes"] for node in status["nodes"])
     )
     expect_outcome("rollout", "rollout", "truncated: rejected")
+    wait_for_text(browser, "#rollout", "started at 2")
+    assert re.search(r"rejected.*; started at \d{4}-", cluster.run_command("status").stdout)
     expect_outcome("refusals", "refused", "unpublished")
 
 

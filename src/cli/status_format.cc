@@ -101,7 +101,12 @@ void AddAliasRows(const v1::AliasStatus& alias, Table& rows) {
   rows.push_back({"active", alias.has_active() ? FormatVersion(alias.active()) : "none"});
   if (alias.has_previous()) rows.push_back({"previous", FormatVersion(alias.previous())});
   if (alias.has_next()) rows.push_back({"next", FormatVersion(alias.next())});
-  if (alias.has_rollout()) rows.push_back({"rollout", FormatRollout(alias.rollout())});
+  if (alias.has_rollout()) {
+    std::string text = FormatRollout(alias.rollout());
+    if (alias.rollout().phase() == v1::ROLLOUT_PHASE_REJECTED)
+      text += "; started at " + FormatTime(alias.rollout().start_time_ms());
+    rows.push_back({"rollout", text});
+  }
   for (const v1::LiveRecall& recall : alias.live_recall()) {
     rows.push_back(
         {"live recall", fmt::format("{:.3f} +- {:.3f} on {} {} queries", recall.mean(),

@@ -103,6 +103,7 @@ function describeRollout({ rollout, active }) {
     max > 0 && `${value} of ${max} replicas warm`,
     rollout.waiting_for && `waiting for ${rollout.waiting_for}`,
     rollout.reason,
+    phase === "rejected" && `started at ${formatTime(rollout.start_time_ms)}`,
   ];
   return [
     max > 0 ? createElement("progress", { max, value }) : "",

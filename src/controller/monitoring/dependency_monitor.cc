@@ -22,6 +22,8 @@ constexpr const char* kPageKeyPrefix = "/lockstep/pages/";
 constexpr std::chrono::seconds kPageLeaseTime = 15s;
 constexpr Duration kEtcdCheckInterval = 1s;
 constexpr Duration kMissingControllerRetention = 24h;
+// The shutdown may have been intended, so its warning ends by itself.
+constexpr Duration kStoppedControllerRetention = 1h;
 constexpr Duration kFailedStoreCheckInterval = 2s;
 constexpr Duration kStoreWriteTimeout = 15s;
 
@@ -58,6 +60,11 @@ void DependencyMonitor::AddControllers(v1::ClusterStatus& status) const {
     page.set_name(name);
     page.set_url(known.url);
     if (!is_running) missing_names.push_back(name);
+  }
+  if (!stopped_controller_.empty()) {
+    AddProblem(status, "one_controller", Severity::kWarning,
+               fmt::format("controller {} has stopped, and the only other one has no standby",
+                           stopped_controller_));
   }
   if (missing_names.empty()) return;
   AddProblem(
@@ -178,7 +185,18 @@ absl::StatusOr<LeaderPage> DependencyMonitor::ExchangePages() {
   // This controller runs, even if etcd has just lost its key.
   if (!page_url_.empty()) page_urls_[name_] = page_url_;
   const TimePoint now = Clock::now();
-  for (const auto& [name, url] : page_urls_) known_controllers_[name] = {url, now};
+  size_t running_count = 0;
+  for (const auto& [name, url] : page_urls_) {
+    if (!url.empty()) {
+      ++running_count;
+    } else if (name != name_ && known_controllers_.contains(name)) {
+      stopped_controller_ = name;
+      controller_stop_time_ = now;
+    }
+    known_controllers_[name] = {url, now};
+  }
+  if (running_count != 1 || now - controller_stop_time_ > kStoppedControllerRetention)
+    stopped_controller_.clear();
   std::erase_if(known_controllers_, [&](const auto& entry) {
     return entry.second.url.empty() || now - entry.second.time > kMissingControllerRetention;
   });

@@ -68,6 +68,9 @@ class DependencyMonitor {
   std::map<std::string, std::string> page_urls_ ABSL_GUARDED_BY(mutex_);
   // Without those that have stopped in order.
   std::map<std::string, KnownController> known_controllers_ ABSL_GUARDED_BY(mutex_);
+  // The last one that has stopped in order, while no other standby runs. Otherwise empty.
+  std::string stopped_controller_ ABSL_GUARDED_BY(mutex_);
+  TimePoint controller_stop_time_ ABSL_GUARDED_BY(mutex_);
   absl::Status store_status_ ABSL_GUARDED_BY(mutex_);
   // Set while a write is in progress, which on a network file system may never return.
   std::optional<TimePoint> store_write_time_ ABSL_GUARDED_BY(mutex_);

@@ -195,12 +195,26 @@ std::string ApplyMissingVectorLimit(TableUpdate& update, v1::Rollout& rollout) {
   return "the activate command";
 }
 
+// Replaces the count of a refused activation once it no longer applies. The reason stays non-empty,
+// because the refused command may not have read it yet.
+void UpdateHoldReason(TableUpdate& update, v1::Rollout& rollout) {
+  if (rollout.reason().empty()) return;
+  const MissingVectors missing =
+      CountRemovedItems(update.table, update.reports, GetTargetVersion(update.GetAlias()),
+                        update.GetAlias().GetActive());
+  if (missing.count <= rollout.options().max_missing_vectors())
+    rollout.set_reason("the vectors that the last `activate` lacked have been written since");
+}
+
 std::string AdvanceStaging(TableUpdate& update, v1::Rollout& rollout,
                            const std::string& plan_waiting_for) {
   if (std::string waiting_for = DescribeStagingWait(update, plan_waiting_for); !waiting_for.empty())
     return waiting_for;
   rollout.set_phase(v1::ROLLOUT_PHASE_STAGED);
-  if (rollout.options().hold()) return "the activate command";
+  if (rollout.options().hold()) {
+    UpdateHoldReason(update, rollout);
+    return "the activate command";
+  }
   if (!update.is_log_writable) return kStoreWait;
   if (std::string waiting_for = ApplyMissingVectorLimit(update, rollout); !waiting_for.empty())
     return waiting_for;
@@ -331,6 +345,10 @@ PlanResult PlanReplicas(TableUpdate& update, CachingPlanner& planner, bool is_qu
     ReduceMemoryReserves(update);
   }
   if (FindOpenRollout(update) != nullptr) CountProgress(placement, progress);
+  if (plan.settled && !placement.HasStagedVersion() && !IsFrozen(update.table)) {
+    progress.repair_shortfall_bytes =
+        MeasureShortfall(placement, placement.GetTargetCount()).size_bytes;
+  }
   return plan;
 }
 

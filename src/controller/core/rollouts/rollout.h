@@ -15,6 +15,8 @@ namespace lockstep::controller {
 
 struct RolloutProgress {
   std::string waiting_for;
+  // Of the active version's replicas that fit on no node. Also set without a rollout.
+  uint64_t repair_shortfall_bytes = 0;
   uint32_t warm_replica_count = 0;
   uint32_t planned_replica_count = 0;
 };

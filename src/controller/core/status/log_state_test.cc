@@ -100,6 +100,8 @@ TEST_F(LogStateTest, ActivateKeepsTheHoldWhileVectorsAreMissing) {
   SetMissingVectors("v3", 0, 0);
   cluster_.AdvanceTime(1h);
   EXPECT_EQ(GetActiveName(), "v2");
+  EXPECT_THAT(CheckNotHeldAgain(cluster_.GetRollout()),
+              HasError(StatusCode::kAborted, "have been written since"));
   RunCommand(MakeActivateCommand("v3"));
   EXPECT_EQ(GetActiveName(), "v3");
   EXPECT_OK(CheckNotHeldAgain(cluster_.GetRollout()));

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "common/status.h"
+#include "common/units.h"
 #include "controller/core/nodes/failure_domains.h"
 #include "controller/core/nodes/membership.h"
 #include "controller/core/rollouts/rollout.h"
@@ -26,8 +27,15 @@ std::string ListShards(const std::vector<uint32_t>& counts, uint32_t lowest, uin
   return fmt::format("{} {}", shards.size() == 1 ? "shard" : "shards", FormatNames(shards));
 }
 
-void AddReplicaProblems(const Snapshot& snapshot, const internal::VersionEntry& version,
-                        bool is_active, v1::ClusterStatus& status) {
+void AddReplicaProblems(const Snapshot& snapshot, const Progress& progress,
+                        const internal::VersionEntry& version, bool is_active,
+                        v1::ClusterStatus& status) {
+  const auto found = progress.rollouts.find(std::string(cluster::GetAliasName(version)));
+  std::string cause;
+  if (is_active && found != progress.rollouts.end() && found->second.repair_shortfall_bytes > 0) {
+    cause = fmt::format("; the repair waits for {} of index memory on nodes that can take them",
+                        FormatSize(found->second.repair_shortfall_bytes));
+  }
   const std::vector<uint32_t> counts =
       CountServingReplicas(*snapshot.table, snapshot.reports, version);
   const auto add_problem = [&](const char* name, Severity severity, uint32_t lowest, uint32_t limit,
@@ -35,7 +43,7 @@ void AddReplicaProblems(const Snapshot& snapshot, const internal::VersionEntry& 
     const std::string shards = ListShards(counts, lowest, limit);
     if (shards.empty()) return;
     AddProblem(status, name, is_active ? severity : Severity::kWarning,
-               fmt::format("version {} has {} for {}", version.name(), condition, shards));
+               fmt::format("version {} has {} for {}{}", version.name(), condition, shards, cause));
   };
   add_problem("shards_unavailable", Severity::kCritical, 0, 1, "no serving replica");
   add_problem("below_min_replicas", Severity::kCritical, 1, status.min_replicas(),
@@ -249,9 +257,9 @@ void AddClusterProblems(const Snapshot& snapshot, const Progress& progress,
   AddRouterProblems(snapshot, progress, status);
   AddQueryProblems(snapshot, status);
   for (const internal::VersionEntry& active : table.active_versions())
-    AddReplicaProblems(snapshot, active, /*is_active=*/true, status);
+    AddReplicaProblems(snapshot, progress, active, /*is_active=*/true, status);
   for (const internal::VersionEntry& previous : table.previous_versions())
-    AddReplicaProblems(snapshot, previous, /*is_active=*/false, status);
+    AddReplicaProblems(snapshot, progress, previous, /*is_active=*/false, status);
   AddNodeProblems(snapshot, status);
   AddLoadProblems(snapshot, status);
   AddZoneProblems(table, status);

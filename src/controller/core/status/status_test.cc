@@ -96,5 +96,14 @@ TEST_F(StatusTest, LogPositionComesFromTheNodesUntilTheLeaderHasReadTheLog) {
   EXPECT_EQ(DescribeCluster(snapshot, {}, {}, true).log_position(), position + 1);
 }
 
+TEST_F(StatusTest, RepairNamesTheMemoryThatItLacks) {
+  cluster_.LimitMemory(1);
+  cluster_.GetNode(0).live = false;
+  cluster_.RunUntilStable();
+  cluster_.AdvanceTime(1h);
+  EXPECT_THAT(cluster_.GetStatus().warnings(),
+              testing::Contains(testing::ContainsRegex("the repair waits for .* of index memory")));
+}
+
 }  // namespace
 }  // namespace lockstep::controller
