@@ -1,11 +1,14 @@
 """The blocklist removes items from every answer, and survives everything that the store does."""
 
+import re
 import shutil
 from dataclasses import replace
+from pathlib import Path
 
 import numpy as np
 import pytest
 from harness import Catalog, SearchError, check_answer, make_catalog, make_queries, run_lockstep
+from harness.known_issues import check_guarantee, mark_known_issue
 
 K = 100
 QUERY = make_queries(1)[0]
@@ -98,6 +101,26 @@ def test_holds_a_million_ids_from_a_crlf_file(cluster, version, tmp_path):
     cluster.run_command("blocklist", "add", "--file", path)
     assert list_blocked_ids(cluster) == sorted(blocked_ids.tolist())
     check_routers(cluster, version, range(2800))
+
+
+@mark_known_issue("a router keeps several copies of a large takedown")
+def test_million_blocked_strings_take_at_most_100_mib_in_a_router(store, start_cluster, tmp_path):
+    path = tmp_path / "ids.txt"
+    path.write_text("".join(f"item-{row}\n" for row in range(100)))
+    store.build_version("v1", make_catalog(100, ids=None, shards=None), string_ids=path)
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1")
+
+    def read_peak_mib():
+        status = Path(f"/proc/{cluster.routers[0].pid}/status").read_text()
+        return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) / 1024
+
+    initial_mib = read_peak_mib()
+    path.write_text("".join(f"sku-{index:032}\n" for index in range(1_000_000)))
+    cluster.run_command("blocklist", "add", "--file", path)
+    cluster.wait_for_status(lambda status: status["routers"][0]["blocklist_confirmed"])
+    growth_mib = read_peak_mib() - initial_mib
+    check_guarantee(growth_mib <= 100, f"the router's peak memory grew by {growth_mib:.0f} MiB")
 
 
 def test_malformed_file_changes_nothing(cluster):

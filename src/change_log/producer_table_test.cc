@@ -1,5 +1,6 @@
 #include "change_log/producer_table.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace lockstep::change_log {
@@ -19,6 +20,19 @@ TEST(ProducerTableTest, ProducerWithStateIsEvictedLast) {
   EXPECT_EQ(table.GetRecords("0").back().state(), "state");
   EXPECT_EQ(table.GetLastSequence("1"), 0);
   EXPECT_EQ(table.GetLastSequence("2"), 7);
+}
+
+// An expected failure; see docs/known-issues.md.
+TEST(ProducerTableTest, RetryIsRecognizedAfterManyOtherProducers) {
+  ProducerTable table;
+  for (size_t index = 0; index <= kMaxProducerCount; ++index) {
+    internal::ProducerSequence record;
+    record.set_producer_id(std::to_string(index));
+    record.set_sequence(1);
+    table.AddRecords(record, index + 1);
+  }
+  table.EvictRecords();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(table.FindRecord("0", 1), nullptr), "FindRecord");
 }
 
 }  // namespace

@@ -1,5 +1,9 @@
 #include "router/query_monitor.h"
 
+#include <gtest/gtest-spi.h>
+
+#include <algorithm>
+
 #include "common/testing/assertions.h"
 
 namespace lockstep::router {
@@ -21,6 +25,20 @@ TEST(QueryMonitorTest, RemovesTheSeriesOfAVersionWithoutQueries) {
   observe_version("active", 5min);
   EXPECT_THAT(SerializeMetrics(), testing::Not(HasSubstr("version=\"replaced\"")));
   EXPECT_THAT(SerializeMetrics(), HasSubstr("version=\"active\""));
+}
+
+// An expected failure; see docs/known-issues.md.
+TEST(QueryMonitorTest, RefreshAddsNoSeries) {
+  QueryMonitor monitor;
+  const auto count_lines_after_query = [&](const std::string& name) {
+    QueryObservations observations;
+    observations.versions.emplace_back().version = name;
+    monitor.AddObservations(observations, TimePoint());
+    return std::ranges::count(SerializeMetrics(), '\n');
+  };
+  const auto line_count = count_lines_after_query("monday-01");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_lines_after_query("monday-02"), line_count),
+                          "line_count");
 }
 
 }  // namespace

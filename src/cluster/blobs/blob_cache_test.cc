@@ -1,5 +1,7 @@
 #include "cluster/blobs/blob_cache.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <future>
 
 #include "absl/synchronization/notification.h"
@@ -193,6 +195,66 @@ TEST_F(BlobCacheTest, TrimsTheOldestSpareFiles) {
   EXPECT_OK(cache_.OpenCachedBlob(digests[0]));
   EXPECT_FALSE(cache_.OpenCachedBlob(digests[1]).ok());
   EXPECT_OK(cache_.OpenCachedBlob(digests[2]));
+}
+
+// Blocks each read until `outage_end`, as a hard-mounted NFS directory does.
+class BlockedStore final : public store::Store {
+ public:
+  const std::string& GetUri() const override { return uri_; }
+  absl::Status ReadObject(const std::string&, store::ByteRange,
+                          const store::ChunkConsumer&) override {
+    std::call_once(once_, [this] { first_read.Notify(); });
+    outage_end.WaitForNotification();
+    return error_;
+  }
+  absl::Status CreateIfAbsent() override { return error_; }
+  absl::Status PutObject(const std::string&, std::string_view, store::PutMode) override {
+    return error_;
+  }
+  absl::StatusOr<store::ObjectInfo> GetObjectInfo(const std::string&) override { return error_; }
+  absl::StatusOr<std::vector<store::ObjectInfo>> ListObjects(const std::string&) override {
+    return error_;
+  }
+  absl::StatusOr<std::vector<store::ObjectInfo>> ListObjectsAfter(const std::string&,
+                                                                  const std::string&) override {
+    return error_;
+  }
+  absl::Status DeleteObject(const std::string&) override { return error_; }
+  absl::Status DeleteAbandonedWrites(std::chrono::system_clock::time_point) override {
+    return error_;
+  }
+
+  absl::Notification first_read;
+  absl::Notification outage_end;
+
+ private:
+  const std::string uri_ = "blocked";
+  const absl::Status error_ = absl::UnavailableError("the store is down");
+  std::once_flag once_;
+};
+
+// An expected failure; see docs/known-issues.md.
+TEST_F(BlobCacheTest, FetchesFromAPeerWhileReadsOfTheStoreBlock) {
+  ASSERT_OK(peer_cache_.LoadBlob({blob_}));
+  BlockedStore store;
+  BlobCache cache(GetPath("cache"), store, {});
+  // The peer cannot deliver every range before the store has been asked for one.
+  const auto wait_for_store_read = [&](size_t chunk_bytes) {
+    if (chunk_bytes > 0) store.first_read.WaitForNotification();
+    return absl::OkStatus();
+  };
+  auto load = std::async(std::launch::async, [&] {
+    return cache.LoadBlob({.blob = blob_,
+                           .peer_addresses = {GetPeerAddress()},
+                           .on_chunk = wait_for_store_read,
+                           .complete_peer_count = 1,
+                           .adds_store_to_peers = true});
+  });
+  store.first_read.WaitForNotification();
+  const bool is_loaded = load.wait_for(std::chrono::seconds(2)) == std::future_status::ready;
+  store.outage_end.Notify();
+  EXPECT_OK(load.get());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_loaded), "is_loaded");
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 // P13: every step of a rollout carries the peak with one node down.
 
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 #include <map>
 #include <random>
@@ -360,6 +362,78 @@ TEST_P(NodeFailureTest, CostsOneReplicaInEveryPhase) {
 INSTANTIATE_TEST_SUITE_P(OneToThreeNodesPerCopy, NodeFailureTest,
                          testing::Values(Shape{12, 12, 8}, Shape{12, 6, 4}, Shape{6, 3, 2},
                                          Shape{9, 3, 2}));
+
+// The measured load of 24 servers with 7 threads each, scaled to one thread.
+constexpr double kPeakHourThreadCount = 7;
+TestCluster StartPeakHourCluster() {
+  TestCluster cluster = StartCluster(24, 3, 0);
+  for (auto& [name, node] : cluster.nodes)
+    node.busy_thread_count = 91 / (24 * kPeakHourThreadCount);
+  cluster.routers.at("router-0").query_qps = 80'000 / kPeakHourThreadCount;
+  cluster.RunUntilStable();
+  return cluster;
+}
+
+// An expected failure; see docs/known-issues.md.
+TEST(CapacityTest, PeakHourNeedsNoForce) {
+  const absl::Status status = StartPeakHourCluster().BeginRollout(MakeVersion(2)).status();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()) << status, "cannot carry the 24-hour peak");
+}
+
+// An expected failure; see docs/known-issues.md.
+// The main wave carried 59,000 QPS with all nodes up.
+TEST(CapacityTest, PredictionIsAtMostTheMeasuredCapacityOfAWave) {
+  TestCluster cluster = StartPeakHourCluster();
+  // Admits the rollout. The cost of a query stays that of the peak hour.
+  for (auto& [name, node] : cluster.nodes) node.busy_thread_count /= 2;
+  cluster.routers.at("router-0").query_qps /= 2;
+  cluster.AdvanceTime(26h);
+  const absl::StatusOr<v1::RolloutPlan> plan = cluster.PredictWaves(MakeVersion(2));
+  ASSERT_OK(plan);
+  double capacity_qps = plan->capacity_qps();
+  for (const auto& wave : plan->waves()) capacity_qps = std::min(capacity_qps, wave.capacity_qps());
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(capacity_qps * kPeakHourThreadCount, 59'000), "capacity_qps");
+}
+
+// An expected failure; see docs/known-issues.md.
+TEST(CapacityTest, ShardsOfSaturatedMirrorsGetAReplicaOnAnIdleNode) {
+  TestCluster cluster = StartCluster(24, 3, 0.5);
+  const auto list_holders = [&] { return cluster.ListHolders(GetActive(cluster.GetTable()))[0]; };
+  const std::vector<std::string> slow_nodes = list_holders();
+  for (const std::string& name : slow_nodes) {
+    cluster.nodes.at(name).busy_thread_count = 1;
+    cluster.nodes.at(name).cost_factors["v1"] = 3;
+  }
+  cluster.cpu_seconds_per_shard_query["v1"] = kQuerySeconds / kShardCount;
+  for (int step = 0; step < 6; ++step) cluster.AdvanceTime(10min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(list_holders(), slow_nodes), "slow_nodes");
+}
+
+// An expected failure; see docs/known-issues.md.
+TEST(CapacityTest, RolloutFreesTheChangesThatFillTheSpareMemory) {
+  TestCluster cluster = StartCluster(6, 3, 0.01);
+  for (auto& [name, node] : cluster.nodes)
+    node.live_bytes = 0.9 * (node.limit_bytes - cluster.GetAssignedBytes(name));
+  cluster.RunUntilStable();
+  const absl::Status status = cluster.BeginRollout(MakeVersion(2)).status();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()) << status, "changes take");
+}
+
+// An expected failure; see docs/known-issues.md.
+TEST(CapacityTest, WavesLeaveMemoryForTheWritesDuringARollout) {
+  TestCluster cluster = StartCluster(6, 3, 0.01);
+  ASSERT_OK(cluster.BeginRollout(MakeVersion(2), MakeHoldOptions()));
+  cluster.RunUntilStable();
+  ASSERT_EQ(cluster.GetRollout().phase(), v1::ROLLOUT_PHASE_STAGED);
+  // A quarter of the 0.4 times the steady bytes that each node had free.
+  for (auto& [name, node] : cluster.nodes) node.live_bytes = node.limit_bytes / 14;
+  cluster.AdvanceTime(1min);
+  const auto is_full = [&](const auto& entry) {
+    const auto& [name, node] = entry;
+    return cluster.GetAssignedBytes(name) + node.live_bytes > node.limit_bytes;
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(std::ranges::count_if(cluster.nodes, is_full), 0), "is_full");
+}
 
 }  // namespace
 }  // namespace lockstep::controller

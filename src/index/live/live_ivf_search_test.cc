@@ -1,5 +1,6 @@
 // The recall and the cost of `ivf` searches of several shards with changes.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -289,6 +290,23 @@ TEST_F(LiveIvfSearchTest, GroupLimitReadsChangedValues) {
   const std::vector<Hit> limited_hits = Search(query).value().hits;
   EXPECT_EQ(limited_hits[0], hits[0]);
   EXPECT_EQ(limited_hits[1], hits[5]);
+}
+
+// An expected failure; see docs/known-issues.md.
+TEST_F(LiveIvfSearchTest, RowsOfALargeWriteAreIndexedOnceTheyAreVisible) {
+  SearchQuery query = PrepareQuery(queries_[0].vector);
+  AddItems(MakeTopicItems(kItemCount, 4));
+  segments_.clear();
+  std::vector<std::shared_ptr<const void>> snapshots;
+  for (const auto& shard : shards_) {
+    shard->Commit(2);
+    const auto snapshot = shard->GetSnapshot(2);
+    std::ranges::copy(snapshot->segments, std::back_inserter(segments_));
+    snapshots.push_back(snapshot);
+  }
+  query.segments = segments_;
+  const uint64_t scanned_row_count = Search(query).value().scanned_row_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(scanned_row_count, kItemCount), "scanned_row_count");
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "node/core/merge_planner.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "change_log/writer/memory_admission.h"
 #include "cluster/shard_order.h"
 #include "cluster/testing/default_alias.h"
@@ -405,6 +407,17 @@ TEST_P(MergePlannerWaveTest, ActiveSegmentsAlwaysHaveLists) {
 
 INSTANTIATE_TEST_SUITE_P(, MergePlannerWaveTest,
                          testing::Combine(testing::Values(0, 10, 30, 55, 80), testing::Bool()));
+
+// An expected failure; see docs/known-issues.md.
+TEST_F(MergePlannerTest, AFullNodeKeepsItsListsInUseAfterASmallEviction) {
+  EditActive(table_) = MakeMergeableVersion("a", 4, /*merged_bytes=*/60);
+  EditStaged(table_) = MakeMergeableVersion("b", 4, /*merged_bytes=*/60);
+  LoadAndMerge({"a0", "a1", "a2", "a3"});
+  AssignSegments(table_, {"a0", "a1", "a2", "b0"});
+  for (int step = 0; step < 2; ++step) ASSERT_THAT(RunStep().dropped_ids, IsEmpty());
+  SetWarm({"b0"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(RunStep().dropped_ids, IsEmpty()), "dropped_ids");
+}
 
 }  // namespace
 }  // namespace lockstep::node

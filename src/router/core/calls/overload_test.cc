@@ -1,5 +1,7 @@
 // The deferral and the shedding of calls under load.
 
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -157,6 +159,19 @@ TEST_F(DispatcherTest, StartsABacklogOverSeveralTurnsWithoutWaiting) {
   cluster.AdvanceTime(1us);
   EXPECT_GT(cluster.engine.TakeStatistics().sub_query_count, 300);
   for (const CallResult* result : results) EXPECT_OK(cluster.WaitForCall(*result).status);
+}
+
+// An expected failure; see docs/known-issues.md.
+TEST_F(DispatcherTest, SlowSearchesMeetTheLatencyTargetAtTwiceTheCapacity) {
+  constexpr Duration kSearchTime = 15ms;
+  Results answers;
+  FakeCluster& cluster = StartCluster({.hedging = HedgingMode::kOff}, {1, 1, 1, 1});
+  cluster.nodes[0].shard_time = kSearchTime / (1 + FakeCluster::kOverheadShardCount);
+  for (const CallResult* result : RunLoad(2 / ToSeconds(kSearchTime), 9s)) {
+    if (result->status.ok()) answers.push_back(result);
+  }
+  ASSERT_GT(answers.size(), 400);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(GetLateFraction(answers, 100ms), 0.01), "GetLateFraction");
 }
 
 }  // namespace

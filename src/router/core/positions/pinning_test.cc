@@ -1,5 +1,7 @@
 // The choice of a query's log position, through the engine.
 
+#include <gtest/gtest-spi.h>
+
 #include "common/testing/assertions.h"
 #include "router/core/reporting/report_builder.h"
 #include "router/testing/fake_cluster.h"
@@ -321,6 +323,20 @@ TEST(LogReportTest, PositionChangesOnceASecondAndStateAtOnce) {
   EXPECT_EQ(builder.BuildReport({}, log, start + 1s).log().end().position(), 4);
   log.set_is_diverged(true);
   EXPECT_TRUE(builder.BuildReport({}, log, start + 1001ms).log().is_diverged());
+}
+
+// An expected failure; see docs/known-issues.md.
+TEST_F(PinningTest, AnotherVersionDoesNotGoBack) {
+  cluster_.ActivateVersion(cluster_.AddVersion("v2", "b"));
+  ReportZones({8, 3, 3});
+  cluster_.AdvanceTime(kMaxReplicaLag);
+  ASSERT_EQ(SearchPosition("b"), 8);
+  cluster_.KillNode(0);
+  cluster_.KillNode(1);
+  cluster_.AdvanceTime(100ms);
+  const absl::StatusOr<v1::SearchResponse> response = cluster_.RunSearch(MakeRequest(5, "a"));
+  const uint64_t log_position = response.ok() ? response->log_position() : 8;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(log_position, 8), "actual: 3");
 }
 
 }  // namespace
