@@ -127,6 +127,22 @@ void AddInactiveBases(Records& records, const internal::VersionEntry& version,
   }
 }
 
+// Earlier releases did not set `is_only_base`. They recorded such a base together with its refresh,
+// so both replaced the same version, and the history has only the refresh.
+bool IsOnlyBase(const cluster::Alias& alias, const Records& records, const ActivatedVersion& base) {
+  if (base.is_only_base()) return true;
+  const auto was_recorded_with_base = [&](const ActivatedVersion& record) {
+    return record.base_manifest_digest() == GetDigest(base) &&
+           record.replaced().manifest_digest() == base.replaced().manifest_digest();
+  };
+  const auto activates_base = [&](const v1::Activation& activation) {
+    return activation.version() == base.version().name() &&
+           cluster::GetAliasName(activation) == alias.GetName();
+  };
+  return std::ranges::any_of(records, was_recorded_with_base) &&
+         std::ranges::none_of(alias.GetTable().controller().history(), activates_base);
+}
+
 // The full build of `active` keeps its record however many refreshes follow it.
 void DropOldestRecords(Records& records, const internal::VersionEntry& active) {
   while (std::ranges::count_if(records, IsRefresh) > kMaxRefreshRecordCount)
@@ -217,7 +233,8 @@ std::optional<internal::VersionReference> FindEarlierVersion(const cluster::Alia
     return MakeReference(alias.GetRollbackTarget().version());
   // A name can be reused after garbage collection, so the last record counts.
   for (const ActivatedVersion& record : std::views::reverse(records)) {
-    if (record.version().name() == name && !record.is_only_base()) return record.version();
+    if (record.version().name() == name && !IsOnlyBase(alias, records, record))
+      return record.version();
     if (record.has_replaced() && record.replaced().name() == name) return record.replaced();
   }
   const internal::ControllerState& state = alias.GetTable().controller();
