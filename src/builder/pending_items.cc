@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <tuple>
 #include <vector>
 
 #include "builder/exported_items.h"
@@ -40,15 +41,22 @@ bool RemovesVector(const v1::Change& change, const std::string& space) {
   return !vectors.empty() && std::ranges::count(vectors, space, &v1::ItemVector::space) == 0;
 }
 
+// Returns whether `change` sets or removes the vector in `space` of an item that exists, and keeps
+// the item's other fields.
+bool UpdatesVector(const v1::Change& change, const std::string& space) {
+  return !change.update().vectors().empty() || change.add_vector().vector().space() == space;
+}
+
 bool HasSameItems(const internal::SegmentReference& left, const internal::SegmentReference& right) {
   return left.blob().digest() == right.blob().digest() &&
+         left.log_position() == right.log_position() &&
          left.absent_log_position() == right.absent_log_position() &&
          left.id_overrides().digest() == right.id_overrides().digest();
 }
 
-// Returns the version, among the active and previous ones with an export up to `position`, that
-// knows most about the vectors of `space`: one of that space, and then the one with the newest
-// export.
+// Returns the version, among the active and previous ones, that knows most about the vectors of
+// `space` at `position`: one with an export up to `position`, then one of that space, and then the
+// one with the newest export.
 absl::StatusOr<std::optional<internal::Manifest>> ReadEarlierVersion(
     store::Store& store, const internal::LogState& log, const internal::RoutingTable& table,
     const std::string& space, uint64_t position) {
@@ -57,12 +65,12 @@ absl::StatusOr<std::optional<internal::Manifest>> ReadEarlierVersion(
     for (const internal::VersionEntry& version : *list) versions.push_back(&version);
   }
   std::erase_if(versions, [&](const internal::VersionEntry* version) {
-    return version->export_log_position() > position ||
-           version->export_log_position() < log.history().truncated_position();
+    return version->export_log_position() < log.history().truncated_position();
   });
   if (versions.empty()) return std::nullopt;
   const auto get_rank = [&](const internal::VersionEntry* version) {
-    return std::pair(version->space() == space, version->export_log_position());
+    return std::tuple(version->export_log_position() <= position, version->space() == space,
+                      version->export_log_position());
   };
   return version::ReadManifestBlob(store, std::ranges::max(versions, {}, get_rank)->manifest());
 }
@@ -102,8 +110,10 @@ class PendingItemFinder {
         manifest_(manifest),
         earlier_(earlier),
         has_same_space_(earlier != nullptr && earlier->space() == manifest.space()),
-        start_position_(std::max(truncated_position,
-                                 has_same_space_ ? version::GetExportPosition(*earlier) : 0)) {}
+        start_position_(has_same_space_
+                            ? std::clamp(version::GetExportPosition(*earlier), truncated_position,
+                                         version::GetExportPosition(manifest))
+                            : truncated_position) {}
 
   // Returns the records by shard.
   absl::StatusOr<std::vector<internal::PendingItems>> FindItems() {
@@ -148,7 +158,7 @@ class PendingItemFinder {
     for (const auto& [id, item] : pending_items) ids.insert(id);
     LOCKSTEP_RETURN_IF_ERROR(ReplayLog([&](uint64_t position, int64_t, const v1::Change& change) {
       if (RemovesVector(change, manifest_.space()) ||
-          (position > export_position && !change.update().vectors().empty())) {
+          (position > export_position && UpdatesVector(change, manifest_.space()))) {
         ids.insert(change_log::GetChangeId(change));
       }
       return absl::OkStatus();
@@ -174,27 +184,37 @@ class PendingItemFinder {
   }
 
   // Returns the records that create the item as it was at `export_position`, or none unless it
-  // existed and lacked its vector then.
+  // existed then and may have lacked its vector when the export read it, at any time since.
   Records FoldChanges(EarlierItem item, const Records& changes, uint64_t export_position) const {
     bool exists = !item.records.empty();
     bool lacks_vector = item.is_pending;
+    // A row of another space or of a newer export does not show the vector at `export_position`.
+    const bool is_baseline = has_same_space_ && item.log_position <= export_position;
+    bool is_vector_known = is_baseline;
     int64_t missing_time_ms = exists ? item.records.front().time_ms() : 0;
     for (const internal::ChangeRecord& record : changes) {
       const v1::Change& change = record.change();
       if (record.position() > export_position) {
         // A checkpoint keeps only the last update of the vectors, which may hide one that removed
-        // the vector. The item is then kept, and that last update decides its vector.
-        if (!change.update().vectors().empty() && record.position() <= first_exact_position_) {
+        // the vector. A kept item takes its vector from these later changes.
+        const bool may_hide_removal =
+            !change.update().vectors().empty() && record.position() <= first_exact_position_;
+        if (UpdatesVector(change, manifest_.space()) &&
+            (!is_vector_known || may_hide_removal || RemovesVector(change, manifest_.space()))) {
           lacks_vector = true;
           missing_time_ms = record.time_ms();
         }
         continue;
       }
       const bool is_exported = record.position() <= item.log_position;
-      if (is_exported && has_same_space_) continue;
-      if (change.add_vector().vector().space() == manifest_.space()) lacks_vector = false;
+      if (is_exported && is_baseline) continue;
+      if (change.add_vector().vector().space() == manifest_.space()) {
+        lacks_vector = false;
+        is_vector_known = true;
+      }
       if (!GetVectors(change).empty()) {
         lacks_vector = RemovesVector(change, manifest_.space());
+        is_vector_known = true;
         missing_time_ms = record.time_ms();
       }
       if (is_exported || change.has_add_vector()) continue;
@@ -217,7 +237,7 @@ class PendingItemFinder {
   const std::string& cluster_name_;
   const internal::Manifest& manifest_;
   const internal::Manifest* const earlier_;
-  // The rows of `earlier_` then had their vectors, whatever the log has before their export.
+  // The rows of `earlier_` then had their vectors at their export, whatever the log has before it.
   const bool has_same_space_;
   const uint64_t start_position_;
   uint64_t first_exact_position_ = 0;

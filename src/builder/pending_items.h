@@ -13,9 +13,9 @@ namespace lockstep::builder {
 
 // Sets SegmentReference.pending_items in `manifest`, which has its export positions and its id
 // overrides. The items are those that `manifest` omits, that existed at its export position, and
-// that a write had left without a vector in its space. Their fields come from the log of
-// `cluster_name` and from an earlier version: `base` for a refresh, which is otherwise null, or
-// else one that the cluster has activated. It also adds the result of FindUncreatedIds.
+// that writes show may have lacked a vector in its space then or later. Their fields come from the
+// log of `cluster_name` and from an earlier version: `base` for a refresh, which is otherwise null,
+// or else one that the cluster has activated. It also adds the result of FindUncreatedIds.
 absl::Status SetPendingItems(store::Store& store, const std::string& cluster_name,
                              const internal::Manifest* base, internal::Manifest& manifest);
 

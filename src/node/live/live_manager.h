@@ -86,14 +86,19 @@ class LiveManager {
   // have just failed.
   std::vector<PendingReplica> ChooseBatch(TimePoint now) const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   void RunCatchUpThread(const std::stop_token& stop_token);
-  absl::StatusOr<LiveReplicaPointer> CreateReplica(const PendingReplica& pending) const;
+  absl::StatusOr<LiveReplicaPointer> CreateReplica(const PendingReplica& pending,
+                                                   internal::PendingItems& pending_items) const;
+  // `replica` is one of `replicas`, which are the replaying ones. Fails as AdmitReplayBytes does.
+  absl::Status AddItemsWithinLimit(const internal::PendingItems& items, LiveReplica& replica,
+                                   const LiveReplicaSet::ReplicasByKey& replicas,
+                                   const std::stop_token& stop_token);
   absl::Status CatchUpBatch(const std::vector<PendingReplica>& batch,
                             const std::stop_token& stop_token);
   absl::Status ReplayWithinLimit(CatchUp& catch_up, const std::stop_token& stop_token);
   absl::Status RunCatchUp(CatchUp& catch_up, const std::stop_token& stop_token);
   // Returns by how much the catch-up may grow until the next call, after compactions if the memory
   // is short. Fails if the next change does not fit, or if the catch-up is no longer needed.
-  absl::StatusOr<uint64_t> AdmitReplayBytes(const CatchUp& catch_up,
+  absl::StatusOr<uint64_t> AdmitReplayBytes(const LiveReplicaSet::ReplicasByKey& replicas_by_key,
                                             absl::FunctionRef<uint64_t()> estimate_change_bytes,
                                             const std::stop_token& stop_token);
   LiveUsage MeasureLiveUsage() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);

@@ -37,9 +37,9 @@ std::vector<LiveReplicaPointer> ListReplicas(const auto& replicas_by_key) {
   return {replicas.begin(), replicas.end()};
 }
 
-uint64_t CountReplicaBytes(const CatchUp& catch_up) {
+uint64_t CountReplicaBytes(std::span<const LiveReplicaPointer> replicas) {
   uint64_t size_bytes = 0;
-  for (const auto& [key, replica] : catch_up.GetReplicas()) size_bytes += replica->GetSizeBytes();
+  for (const LiveReplicaPointer& replica : replicas) size_bytes += replica->GetSizeBytes();
   return size_bytes;
 }
 
@@ -135,7 +135,8 @@ void LiveManager::RunCatchUpThread(const std::stop_token& stop_token) {
   }
 }
 
-absl::StatusOr<LiveReplicaPointer> LiveManager::CreateReplica(const PendingReplica& pending) const {
+absl::StatusOr<LiveReplicaPointer> LiveManager::CreateReplica(
+    const PendingReplica& pending, internal::PendingItems& pending_items) const {
   const index::Segment* segment = pending.base->segment;
   const auto& reference = pending.GetSegment();
   const auto load_message = [this](const internal::BlobReference& blob_reference,
@@ -150,24 +151,48 @@ absl::StatusOr<LiveReplicaPointer> LiveManager::CreateReplica(const PendingRepli
   };
   internal::IdOverrides overrides;
   LOCKSTEP_RETURN_IF_ERROR(load_message(reference.id_overrides(), overrides));
-  internal::PendingItems pending_items;
   LOCKSTEP_RETURN_IF_ERROR(load_message(reference.pending_items(), pending_items));
   auto replica = std::make_unique<LiveReplica>(
       *pending.version, std::shared_ptr<const index::Segment>(pending.base, segment),
       std::move(overrides));
-  replica->AddPendingItems(pending_items);
   return LiveReplicaPointer(replica.release(), [&unmapper = environment_.unmapper](auto* dropped) {
     boost::asio::post(unmapper, [owned = std::unique_ptr<LiveReplica>(dropped)] {});
   });
 }
 
+absl::Status LiveManager::AddItemsWithinLimit(const internal::PendingItems& items,
+                                              LiveReplica& replica,
+                                              const LiveReplicaSet::ReplicasByKey& replicas,
+                                              const std::stop_token& stop_token) {
+  // The size that `replica` may reach.
+  uint64_t admitted_bytes = 0;
+  return replica.AddPendingItems(items, [&](const v1::Change& change) -> absl::Status {
+    const uint64_t change_bytes = 2 * change.ByteSizeLong();
+    if (replica.GetSizeBytes() + change_bytes <= admitted_bytes) return absl::OkStatus();
+    LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t size_bytes,
+                              AdmitReplayBytes(replicas, [&] { return change_bytes; }, stop_token));
+    admitted_bytes = replica.GetSizeBytes() + size_bytes;
+    return absl::OkStatus();
+  });
+}
+
 absl::Status LiveManager::CatchUpBatch(const std::vector<PendingReplica>& batch,
                                        const std::stop_token& stop_token) {
+  const absl::Cleanup end_catch_up = [this] {
+    const absl::MutexLock lock(&mutex_);
+    replaying_replicas_.clear();
+    applier_.CancelCatchUp();
+  };
   LiveReplicaSet::ReplicasByKey replicas;
   for (const PendingReplica& pending : batch) {
     if (stop_token.stop_requested()) return absl::CancelledError("the node is stopping");
-    if (auto replica = CreateReplica(pending); replica.ok()) {
-      replicas.emplace(pending.key, *std::move(replica));
+    internal::PendingItems items;
+    if (auto replica = CreateReplica(pending, items); replica.ok()) {
+      replicas.emplace(pending.key, *replica);
+      absl::ReleasableMutexLock lock(&mutex_);
+      replaying_replicas_.emplace(pending.key, *replica);
+      lock.Release();
+      LOCKSTEP_RETURN_IF_ERROR(AddItemsWithinLimit(items, **replica, replicas, stop_token));
     } else {
       const absl::Status status = AddContext(
           replica.status(),
@@ -180,14 +205,8 @@ absl::Status LiveManager::CatchUpBatch(const std::vector<PendingReplica>& batch,
   if (replicas.empty()) return absl::OkStatus();
   {
     const absl::MutexLock lock(&mutex_);
-    replaying_replicas_ = replicas;
     applier_.BeginCatchUp();
   }
-  const absl::Cleanup end_catch_up = [this] {
-    const absl::MutexLock lock(&mutex_);
-    replaying_replicas_.clear();
-    applier_.CancelCatchUp();
-  };
   CatchUp catch_up(std::move(replicas));
   return RunCatchUp(catch_up, stop_token);
 }
@@ -203,7 +222,7 @@ absl::Status LiveManager::ReplayWithinLimit(CatchUp& catch_up, const std::stop_t
       return absl::OkStatus();
     }
     LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t size_bytes,
-                              AdmitReplayBytes(catch_up, estimate_bytes, stop_token));
+                              AdmitReplayBytes(catch_up.GetReplicas(), estimate_bytes, stop_token));
     admitted_bytes = catch_up.GetGrownBytes() + size_bytes;
     return absl::OkStatus();
   };
@@ -249,13 +268,13 @@ absl::Status LiveManager::RunCatchUp(CatchUp& catch_up, const std::stop_token& s
 }
 
 absl::StatusOr<uint64_t> LiveManager::AdmitReplayBytes(
-    const CatchUp& catch_up, absl::FunctionRef<uint64_t()> estimate_change_bytes,
-    const std::stop_token& stop_token) {
+    const LiveReplicaSet::ReplicasByKey& replicas_by_key,
+    absl::FunctionRef<uint64_t()> estimate_change_bytes, const std::stop_token& stop_token) {
   LOCKSTEP_RETURN_IF_ERROR(CheckMemoryHeadroom(0));
-  const std::vector<LiveReplicaPointer> replicas = ListReplicas(catch_up.GetReplicas());
+  const std::vector<LiveReplicaPointer> replicas = ListReplicas(replicas_by_key);
   // No snapshot keeps the sources. Merges take only half, so that their results can be copied again
   // once rows of them are deleted.
-  if (CountFreeBytes() < kFreeBytesPerReplayedByte * CountReplicaBytes(catch_up))
+  if (CountFreeBytes() < kFreeBytesPerReplayedByte * CountReplicaBytes(replicas))
     CompactReplicas(replicas, CountFreeBytes() / 2);
   while (estimate_change_bytes() > CountFreeBytes() && !stop_token.stop_requested()) {
     if (!CompactReplicas(replicas, CountFreeBytes())) break;
@@ -265,7 +284,7 @@ absl::StatusOr<uint64_t> LiveManager::AdmitReplayBytes(
   const absl::MutexLock lock(&mutex_);
   if (stop_token.stop_requested() ||
       std::ranges::none_of(pending_replicas_, [&](const PendingReplica& pending) {
-        return catch_up.GetReplicas().contains(pending.key);
+        return replicas_by_key.contains(pending.key);
       })) {
     return absl::CancelledError("the replicas are no longer needed");
   }

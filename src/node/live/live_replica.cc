@@ -53,12 +53,16 @@ LiveReplica::LiveReplica(const cluster::LoadedManifest& version,
       export_positions_(version.manifest, *segment_, std::move(overrides)),
       live_shard_(std::make_unique<index::LiveShard>(segment_, options_)) {}
 
-void LiveReplica::AddPendingItems(const internal::PendingItems& items) {
+absl::Status LiveReplica::AddPendingItems(
+    const internal::PendingItems& items,
+    absl::FunctionRef<absl::Status(const v1::Change&)> admit_change) {
   uncreated_ids_.insert(items.uncreated_ids().begin(), items.uncreated_ids().end());
   for (const internal::ChangeRecord& record : items.records()) {
+    LOCKSTEP_RETURN_IF_ERROR(admit_change(record.change()));
     if (const auto id = change_log::ConvertId(change_log::GetChangeId(record.change()), id_type_))
       ApplyToShard(record.time_ms(), *id, record.change());
   }
+  return absl::OkStatus();
 }
 
 uint64_t LiveReplica::CountSetupBytes(uint64_t position, uint64_t id,

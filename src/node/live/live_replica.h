@@ -4,6 +4,7 @@
 #include <string>
 
 #include "absl/container/flat_hash_set.h"
+#include "absl/functional/function_ref.h"
 #include "cluster/blobs/loaded_manifest.h"
 #include "index/live/live_shard.h"
 #include "lockstep/internal/pending_items.pb.h"
@@ -31,8 +32,10 @@ class LiveReplica {
   index::LiveShard& GetLiveShard() const { return *live_shard_; }
   uint64_t GetSizeBytes() const { return live_shard_->GetSizeBytes(); }
 
-  // Precedes ApplyChange and CommitReplay.
-  void AddPendingItems(const internal::PendingItems& items);
+  // Precedes ApplyChange and CommitReplay. Calls `admit_change` before it applies each record, and
+  // stops at its first error.
+  absl::Status AddPendingItems(const internal::PendingItems& items,
+                               absl::FunctionRef<absl::Status(const v1::Change&)> admit_change);
   // Returns the memory of the buffer or the tag table that ApplyChange would allocate. These are
   // the allocations that are not in proportion to the change.
   uint64_t CountSetupBytes(uint64_t position, uint64_t id, const v1::Change& change) const;
