@@ -19,6 +19,11 @@ def read_peak_bytes(process):
     return int(re.findall(r"VmHWM:\s+(\d+) kB", status)[0]) << 10
 
 
+def read_cpu_ticks(process):
+    fields = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()
+    return int(fields[11]) + int(fields[12])
+
+
 def list_errors(cluster, *changes):
     response = cluster.routers[0].request_http("POST", "/v1/write", json={"changes": changes})
     assert response.ok, response.text
@@ -37,8 +42,33 @@ def test_tags_are_limited_per_change_and_per_item(store, start_cluster):
     # The leader learns from the node's report that the item has reached the limit.
     [(_, message)] = wait_until(lambda: list_errors(cluster, make_update("SKU-1", add_tags=["a"])))
     assert "the limit is 10000" in message
+    for removal in ({"clear_tag_fields": ["unused"]}, {"remove_tags": ["absent"]}):
+        assert list_errors(cluster, make_update("SKU-1", add_tags=["a"], **removal))
     assert not list_errors(cluster, make_update("SKU-1", clear_tags=True))
     wait_until(lambda: not list_errors(cluster, make_update("SKU-1", add_tags=["a"])))
+
+
+@mark_known_issue("a node rewrites all tags of an item for each change")
+def test_work_of_a_tag_update_does_not_grow_with_the_tags_of_its_item(store, start_cluster):
+    model = make_item_model()
+    model.build_export(store, "v1")
+    cluster = start_cluster(nodes=1, replicas=1)
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    tags = [f"viewer={index}" for index in range(MAX_TAG_COUNT - 1)]
+    model.write_changes(cluster, make_update(1, add_tags=tags))
+    [node] = cluster.nodes
+
+    def measure_cpu_ticks(item_id):
+        start_ticks = read_cpu_ticks(node)
+        changes = [make_update(item_id, remove_tags=["absent"])] * 2000
+        model.write_changes(cluster, *changes, wait_until_visible=False)
+        cluster.wait_for_status(
+            lambda status: int(status["nodes"][0]["log_position"]) >= model.log_position
+        )
+        return read_cpu_ticks(node) - start_ticks
+
+    small_ticks, large_ticks = measure_cpu_ticks(2), measure_cpu_ticks(1)
+    check_guarantee(large_ticks <= 3 * small_ticks + 5, f"{small_ticks=}, {large_ticks=}")
 
 
 def test_no_process_holds_a_large_write_parsed(store, start_cluster, tmp_path):
