@@ -22,3 +22,8 @@ of tests/test_gates_after_writes.py; `ContentGateTest.ExportMustHaveTheItemsOfIt
 | After three price updates, a refresh of an assigned shard with 10 of its 800 rows activated. | A dropped id marked its hash shard as changed, for the candidate only, and that shard's items hid the loss. | It counts in the shard of its old row. |
 | A later write of one tag column excused the loss of another. | `clear_tags` and `add_tags` exempted whole fields. | The later change is applied to the item's tags, and exempts those that it sets or removes. |
 | One written tag made the gate refuse every export of an alias without tags. | Unlike attributes, tags were expected although neither version had their field. | They are not. |
+
+The tester also found an older gap. After a refresh of one shard with 10 of its 464 rows, `lockstep write --vectors` re-encoded those items, and the refresh activated
+with 454 items that had no tags and no price. That command sets `create_if_absent`, so the gate took each absent item as present, and the lost fields stayed below the
+whole catalog's limits. Such an item now counts as lost unless later writes replace all its fields. The check reads nothing more.
+Test: `test_later_vectors_excuse_absent_items_only_with_all_their_fields`.

@@ -32,3 +32,10 @@ machine, took 4.0 and 6.0 s, 5.1 and 7.8 CPU-seconds of the leader, and 220 and 
 - An update with `create_if_absent` after the position was first applied to both sides. That refused an export older than the active version, which rightly lacked the
   items that such updates created. Such an item is now skipped unless it is known to have existed.
 - The space check first judged written and unwritten pairs only together. Written vectors of another model then outvoted the rest. It now judges both sets.
+
+## Two gaps without a fix
+
+- **Another model in exactly the rows that writes edited or created.** The base knows neither vector, so only the written vectors can show a rotation. They do not show
+  which side is wrong: a refresh that repairs writes of the wrong model gives the same pairs. A check would refuse that repair too. Probes tell the two apart.
+- **A write of one tag column, replayed on a version with a further column.** A segment does not record the column of a tag without a prefix, so the replay cannot keep
+  it. The change could record its columns, but that would only let the gate refuse an intact export. A fix needs the column in tag files, segments and changes.

@@ -1,11 +1,15 @@
 """The space check and the content gate judge an export against the catalog at its position."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from harness import make_catalog
 from harness.catalog import Catalog
+from harness.known_issues import check_guarantee, mark_known_issue
 from harness.write_calls import write_changes
 from harness.writes import get_log_position, run_write
+from lockstep import get_default_shards
 
 ITEM_COUNT = 30_000
 ALL_ROWS = np.arange(2 * ITEM_COUNT)
@@ -121,6 +125,9 @@ def test_catalog_may_grow_through_writes(shop):
         assert "lost_items is 50%" in shop.get_refusal(
             shop.build_version(name, rows, vectors=vectors)
         )
+    # It has every new item, and lacks one old item more than the limit permits.
+    shop.build_version("without-old-items", ALL_ROWS[15_001:], vectors=vectors)
+    assert "lost_items is 25%" in shop.get_refusal("without-old-items")
     shop.cluster.run_command("rollout", shop.build_version("nightly", ALL_ROWS, vectors=vectors))
     shop.check_accepted("older")
 
@@ -265,8 +272,9 @@ def test_dead_rows_do_not_excuse_extreme_norms(empty_shop, repair):
         empty_shop.delete_rows(ROWS[:10])
     else:
         empty_shop.write_rows(ROWS[:10_000], VECTORS)
-    error = empty_shop.get_refusal(build_version("nightly", ROWS[10:], ROWS[10:20]))
-    assert "extreme_norms" in error
+    for name, scaled_rows in [("first-rows", ROWS[10:20]), ("unwritten-rows", ROWS[-10:])]:
+        error = empty_shop.get_refusal(build_version(name, ROWS[10:], scaled_rows))
+        assert "extreme_norms" in error
 
 
 def test_updates_do_not_excuse_a_truncated_refresh_of_one_assigned_shard(
@@ -300,3 +308,62 @@ def test_export_may_lack_written_tags_of_a_field_that_no_version_has(store, star
     write_changes(cluster, {"update": {"id": "1", "add_tags": ["category=toys", "sale"]}})
     store.build_version("v2", make_catalog(), log_position=get_log_position(cluster))
     cluster.run_command("rollout", "v2")
+
+
+def test_later_vectors_excuse_absent_items_only_with_all_their_fields(shop):
+    rows = ROWS[np.array(get_default_shards(ROWS, 8)) == 0]
+    shop.build_version("truncated", rows[:10], base="base", refresh_shards=0)
+    shop.write_rows(rows, VECTORS)
+    assert "lost_items_of_changed_shards" in shop.get_refusal("truncated")
+    shop.write_rows(rows, tags=[[f"region={row % 5}"] for row in rows])
+    shop.write_attribute(rows, "discount", np.nan, clear_missing=True)
+    assert "lost_items_of_changed_shards" in shop.get_refusal("truncated")
+    shop.write_attribute(rows, "price", 2.0)
+    shop.check_accepted("truncated")
+
+
+@mark_known_issue("a refresh looks for another model's rows only by comparison with its base")
+@pytest.mark.parametrize("first_written_id", [0, 3000], ids=["edited", "created"])
+def test_refresh_with_another_model_in_written_rows_is_refused(
+    store, start_cluster, first_written_id
+):
+    ids = np.arange(max(3000, first_written_id + 450))
+    is_written = (ids >= first_written_id) & (ids < first_written_id + 450)
+    catalog = Catalog(VECTORS[ids], ids, shards=None)
+    store.run_build("v1", catalog.select_rows(ids[:3000]), shards=4)
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1")
+    dimension = VECTORS.shape[1]
+    cluster.run_command("space", "create", "model-a", "--dimension", dimension, "--unverified")
+    vectors = np.where(is_written[:, None], EDITED_VECTORS[ids], catalog.vectors)
+    run_write(cluster, space="model-a", ids=ids[is_written], vectors=vectors[is_written])
+    flags = {"base": "v1", "refresh_shards": "0-3", "log_position": get_log_position(cluster)}
+    store.run_build("intact", replace(catalog, vectors=vectors), **flags)
+    rotation = np.linalg.qr(np.random.default_rng(0).standard_normal((dimension, dimension)))[0]
+    vectors[is_written] = vectors[is_written] @ rotation
+    result = store.run_build(
+        "mixed", replace(catalog, vectors=vectors), expected_status=None, **flags
+    )
+    if result.returncode == 0:
+        result = cluster.run_command("rollout", "mixed", "--dry-run", expected_status=None)
+    check_guarantee(result.returncode != 0, "a refresh with 450 rotated rows is accepted")
+    assert "another space" in result.stderr
+
+
+@mark_known_issue("neither a change nor a segment records the column of a tag without a prefix")
+def test_write_of_one_tag_column_keeps_a_new_column_of_an_unstaged_version(store, start_cluster):
+    catalog = replace(make_catalog(1000), tags=[["new"]] * 1000)
+    store.build_version("v1", catalog, tag_field="*labels")
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1")
+    catalog = replace(catalog, tags=[["new", "adult"], ["new"]] * 500)
+    flags = {"tag_field": ["*labels", "*warnings"], "log_position": get_log_position(cluster)}
+    store.build_version("v2", catalog, **flags)
+    run_write(cluster, ids=np.array([0]), tags=[["sale"]], tag_field="*labels")
+    cluster.run_command("rollout", "v2")
+
+    def list_tagged_ids(tag):
+        return list(cluster.search(catalog.vectors[0], 1000, filter={"all_of": [tag]}).ids)
+
+    assert list_tagged_ids("sale") == [0] and 2 in list_tagged_ids("adult")
+    check_guarantee(0 in list_tagged_ids("adult"), "item 0 has lost the tag of column warnings")

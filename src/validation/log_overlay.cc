@@ -141,11 +141,8 @@ class WrittenItemAdder {
     const bool had_to_exist =
         expected.fields.exists &&
         (exported.fields.exists || expected.log_position <= exported.log_position);
-    if (later.replaces_item || (later.creates_item && !had_to_exist)) {
+    if (later.replaces_item || (later.creates_item && !had_to_exist))
       expected.fields = exported.fields = {};
-    } else if (later.creates_item) {
-      exported.fields.exists = true;
-    }
     later.RemoveReplacedFields(expected.fields);
     later.RemoveReplacedFields(exported.fields);
     // A write may name an attribute or a tag field that only another alias or a future version has.
@@ -157,6 +154,9 @@ class WrittenItemAdder {
       return !MayHaveTagField(active_manifest_, field) &&
              !MayHaveTagField(candidate_manifest_, field);
     });
+    // An update that creates the item again restores only the fields that it sets.
+    if (later.creates_item && expected.fields.tags.empty() && expected.fields.attributes.empty())
+      exported.fields.exists = expected.fields.exists;
     const bool has_same_shards = active_.shards.size() == candidate_.shards.size();
     if (!expected.has_row && has_same_shards) expected.shard = exported.shard;
     // The hash shard of an id that a refresh has dropped is not among the shards that it changed.
