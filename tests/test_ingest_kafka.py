@@ -29,6 +29,9 @@ from harness.mock_kafka import TOPIC, MockKafka, encode_batch
 from harness.recovery import restart_processes
 from harness.servers import reserve_address
 
+# kCommitInterval of tools/ingest/partition_worker.cc.
+COMMIT_INTERVAL_S = 1
+
 
 @pytest.fixture
 def start_pipeline(start_cluster):
@@ -153,9 +156,11 @@ def test_consumer_waits_for_the_cluster_and_commits_only_acknowledged_offsets(st
     wait_until(lambda: pipeline.kafka.read_committed_offset(GROUP, 0) == 3)
 
     leader = pipeline.cluster.get_leader()
+    # The next commit is then due as soon as the worker has read the new messages.
+    time.sleep(COMMIT_INTERVAL_S)
     leader.pause()
     pipeline.produce_new_items(50)
-    time.sleep(1.5)
+    time.sleep(2 * COMMIT_INTERVAL_S)
     assert pipeline.kafka.read_committed_offset(GROUP, 0) == 3
     pipeline.kafka.set_broker_up(False)
     leader.resume()
