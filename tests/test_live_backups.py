@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import random
+import re
 import shutil
 import subprocess
 import tarfile
@@ -11,9 +12,19 @@ from pathlib import Path
 
 import pytest
 from compatibility.restored_fixture import BLOCKED_IDS, CLUSTER_FLAGS, make_served_model
-from harness import Cluster, Store, wait_until
+from harness import Cluster, Store, find_tool, wait_until
 from harness.item_model import QUERY, SPACES, list_items, make_item_model, make_update
-from harness.recovery import list_problems, wait_for_problem
+from harness.known_issues import check_guarantee, mark_known_issue
+from harness.recovery import (
+    check_items_are_absent,
+    delete_item,
+    is_item_returned,
+    list_problems,
+    restart_processes,
+    start_cluster_with_takedown,
+    wait_for_live_nodes,
+    wait_for_problem,
+)
 
 pytestmark = pytest.mark.slow
 ITEM_COUNT = 200
@@ -212,3 +223,53 @@ def test_corrupt_part_is_repaired_from_a_server_or_reported(tmp_path):
         cluster.wait_for_status(lambda status: "log_damaged" not in list_problems(status))
         assert part_path.read_bytes() == content
         check_released_store(cluster)
+
+
+@mark_known_issue("a directory cannot be listed from a start key")
+def test_leader_reads_no_name_of_an_entry_that_the_checkpoint_replaces(tmp_path):
+    store = extract_released_store(tmp_path)[0]
+    checkpoint_name = max(store.path.glob(f"{LOG_PATH}/checkpoints/0*")).name
+    old_names = {
+        path.name for path in store.path.glob(f"{LOG_PATH}/log/0*") if path.name < checkpoint_name
+    }
+    assert old_names
+    trace_path = tmp_path / "trace"
+    with Cluster(tmp_path / "cluster", store, **CLUSTER_FLAGS) as cluster:
+        (controller,) = cluster.controllers
+        # With --daemonize, the controller remains the process that the harness starts and ends.
+        flags = ["--daemonize", "--follow-forks", "--seccomp-bpf", "--no-abbrev", "--decode-fds"]
+        flags += ["--trace=getdents64", f"--output={trace_path}"]
+        controller.argv = [find_tool("strace"), *flags, *controller.argv]
+        controller.restart()
+        cluster.run_command("blocklist", "add", "SKU-1")
+    trace = trace_path.read_text()
+    assert f"{LOG_PATH}/checkpoints" in trace
+    read_names = old_names & set(re.findall(r'd_name="([^"]*)"', trace))
+    # A checkpoint has the name of its last entry.
+    read_names -= {path.name for path in store.path.glob(f"{LOG_PATH}/checkpoints/0*")}
+    check_guarantee(not read_names, f"the leader read the names of {len(read_names)} old entries")
+
+
+@mark_known_issue("restore recovers only the entries before the first one without an intact copy")
+def test_restore_recovers_the_entries_after_one_that_is_lost_everywhere(store, start_cluster):
+    cluster = start_cluster_with_takedown(store, start_cluster, servers=1, replicas=1)
+    (server,) = cluster.servers
+    positions = [delete_item(server, item_id) for item_id in (4, 5, 6)]
+
+    def list_copies(directory, position):
+        return list(directory.glob(f"**/log/{position:020}"))
+
+    wait_until(lambda: list_copies(server.data_directory, positions[-1]), "the server's copy")
+    processes = [*cluster.controllers, server]
+    for process in processes:
+        process.kill()
+    for path in store.path.glob(f"{LOG_PATH}/log/0*"):
+        if int(path.name) >= positions[1]:
+            path.unlink()
+    (path,) = list_copies(server.data_directory, positions[1])
+    invert_last_byte(path)
+    restart_processes(processes)
+    wait_for_live_nodes(cluster, 1)
+    cluster.run_command("restore")
+    check_items_are_absent(cluster, [1, 4])
+    check_guarantee(not is_item_returned(cluster, server, 6), "the delete of item 6 is lost")

@@ -3,6 +3,7 @@
 import pytest
 from harness import wait_until
 from harness.item_model import (
+    QUERY,
     SHARD_COUNT,
     SPACES,
     create_space,
@@ -12,6 +13,7 @@ from harness.item_model import (
     make_put,
     make_update,
 )
+from harness.known_issues import check_guarantee, mark_known_issue
 from harness.store import read_manifest
 
 OTHER_SPACE, SPACE = SPACES
@@ -141,4 +143,29 @@ def test_update_of_an_absent_item_does_not_change_the_row_of_a_later_export(
     model.write_changes(cluster, make_update(new, price=3.5))
     export.build_export(store, "v2", SPACE)
     roll_out(cluster, "v2")
+    model.check_cluster(cluster, "v2", SPACE)
+
+
+@mark_known_issue("only the build looks for writes that created an item after the export")
+def test_update_of_an_absent_item_is_void_if_the_item_is_created_after_the_build(
+    store, start_cluster
+):
+    model = make_item_model()
+    model.build_export(store, "v1", SPACE)
+    cluster = start_cluster(nodes=1, replicas=1)
+    roll_out(cluster, "v1")
+    creation = make_update(5000, 10**6, [SPACE], price=2.5, create_if_absent=True)
+    # The database has the new item before its write reaches the cluster.
+    export = model.copy()
+    export.apply_changes([creation])
+    model.write_changes(cluster, make_update(5000, add_tags=["void"]))
+    export.build_export(store, "v2", SPACE)
+    model.write_changes(cluster, creation)
+
+    def list_tagged_ids():
+        return list(cluster.search(QUERY, space=SPACE, filter={"all_of": ["void"]}).ids)
+
+    assert list_tagged_ids() == []
+    roll_out(cluster, "v2")
+    check_guarantee(list_tagged_ids() == [], "the rollout applied the update of an absent item")
     model.check_cluster(cluster, "v2", SPACE)
