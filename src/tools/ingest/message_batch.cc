@@ -16,14 +16,23 @@ constexpr size_t kMaxMessageBytes = 16 << 20;
 
 using SpaceSet = std::set<std::string_view>;
 
+// Like ParseWriteJson, takes each object for a change, also without an array or in a nested one.
+void CollectChanges(const nlohmann::json& value, std::vector<const nlohmann::json*>& changes) {
+  if (value.is_object()) changes.push_back(&value);
+  if (!value.is_array()) return;
+  for (const nlohmann::json& element : value) CollectChanges(element, changes);
+}
+
 // ParseWriteJson leaves such a change empty. It gets an operation with its id, if `text` has one.
 void SkipUnreadableChanges(std::string_view text, UnreadableChanges causes, Message& message) {
   const nlohmann::json document = nlohmann::json::parse(text);
+  std::vector<const nlohmann::json*> json_changes;
+  CollectChanges(document.at("changes"), json_changes);
   for (int index = 0; index < message.request.changes_size(); ++index) {
     v1::Change& change = *message.request.mutable_changes(index);
     if (change.operation_case() != v1::Change::OPERATION_NOT_SET) continue;
     causes.try_emplace(index, "the change has no readable operation");
-    for (const nlohmann::json& operation : document.at("changes").at(index)) {
+    for (const nlohmann::json& operation : *json_changes.at(index)) {
       const auto id = operation.find("id");
       if (id == operation.end()) continue;
       change.mutable_put()->set_id(id->is_string() ? id->get<std::string>() : id->dump());
