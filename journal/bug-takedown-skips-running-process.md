@@ -38,6 +38,13 @@ new leader waits for it until it returns.
 
 **Tests.** `tests/test_takedown_restarts.py`, `NodeProcessTest`.
 
+## Regression: nodes that exchange addresses
+
+A tester of this fix stopped a whole cluster, and started its nodes with each other's addresses. No leader had recorded the exits,
+and a reassigned address is not probed, so each takedown exited with 75. A node on the same disk now removes the entry of a process
+whose address was reassigned. The disk alone is not enough: a block-level copy has the same id while the original may still answer.
+Test: `NodeProcessTest.SuccessorOnTheSameDiskProvesTheExitOnceTheAddressIsReassigned`.
+
 ## Open: a process that no other has seen
 
 The script for case 4 kills a server, and starts its disk in a partition with only the store. It then starts a replacement with an

@@ -64,6 +64,15 @@ internal::NodeEntry MakeReplacedNode(const internal::RoutingTable& table,
   return node;
 }
 
+// Proves the exit of a process whose address another has taken, as when nodes exchange addresses.
+// A block-level copy of a disk has the same id, so an address that can be probed is probed instead.
+bool HasSuccessorOnItsDisk(const Reports& reports, const internal::NodeEntry& node) {
+  return node.is_address_reassigned() && node.disk_id() != 0 &&
+         std::ranges::any_of(reports.nodes, [&](const auto& entry) {
+           return entry.second->disk_id() == node.disk_id();
+         });
+}
+
 // A process that has lost its lease may still answer after another has taken its name.
 void UpdateReplacedNodes(TableUpdate& update) {
   auto& nodes = *update.table.mutable_nodes();
@@ -86,6 +95,7 @@ void UpdateReplacedNodes(TableUpdate& update) {
         node->set_is_address_reassigned(true);
         node->clear_query_address();
       }
+      is_obsolete |= HasSuccessorOnItsDisk(update.reports, *node);
     }
     node = is_obsolete ? nodes.erase(node) : std::next(node);
   }

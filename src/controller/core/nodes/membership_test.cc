@@ -189,6 +189,18 @@ TEST_F(NodeProcessTest, TakedownWaitsForEachProcessWhoseAddressWasReassigned) {
   EXPECT_THAT(ApplyReports({MakeReport("a", 1), MakeReport("b", 4)}), ElementsAre("a.2@a:1"));
 }
 
+TEST_F(NodeProcessTest, SuccessorOnTheSameDiskProvesTheExitOnceTheAddressIsReassigned) {
+  internal::NodeReport first = MakeReport("a", 3);
+  first.set_grpc_address("b:1");
+  first.set_disk_id(1);
+  internal::NodeReport second = MakeReport("b", 4);
+  second.set_grpc_address("a:1");
+  second.set_disk_id(2);
+  // The disk may be a copy, and the first process of "a" may still listen at a:1.
+  EXPECT_THAT(ApplyReports({first}), ElementsAre("a@a:1", "b"));
+  EXPECT_THAT(ApplyReports({first, second}), IsEmpty());
+}
+
 TEST_F(NodeProcessTest, RestartIsNotLostWithTheExitOfThePeerThatRecordedIt) {
   internal::NodeReport peer = MakeExitReport("b", 2);
   internal::RestartedNode& restart = *peer.add_restarted_nodes();
