@@ -17,3 +17,17 @@ until `--skip-offset`.
 **Tests.** `test_consumer_waits_at_a_message_that_a_command_makes_valid` and
 `test_ordinary_values_are_applied_and_an_invalid_change_skips_its_id` in tests/test_ingest_kafka.py;
 `WriteJsonTest.BooleanIsAnIntegerAndNullIsAbsent`.
+
+## Two regressions of this fix
+
+A tester of the fix found both.
+
+**A message aborted every consumer that read it.** The JSON reader takes `"changes": {...}` and nested arrays, but the
+consumer looked up an unreadable change's id by its index in a flat array, and threw. It now lists the changes as the
+reader does. Test: `test_unreadable_change_outside_a_flat_array_is_skipped`.
+
+**A partition waited without end at `clear_tag_fields` with a field that no item had yet.** That was a schema mismatch,
+but only a later message adds a tag field. The leader now accepts such a clear in a request with `messages`. Skipping
+the change would lose its other fields, and accepting it in every request would hide a misspelt name from callers that
+can correct it. The cost is that the consumer does not report such a name.
+Test: `test_message_may_clear_a_tag_field_that_no_item_has`.

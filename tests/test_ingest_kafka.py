@@ -395,6 +395,29 @@ def test_ordinary_values_are_applied_and_an_invalid_change_skips_its_id(pipeline
     wait_until(lambda: consumer.get_metric("lockstep_ingest_invalid_changes_total") == 4)
 
 
+def test_unreadable_change_outside_a_flat_array_is_skipped(pipeline):
+    unreadable = make_update("SKU-1", attributes={"price": [38, 39]})
+    nested_changes = [[make_delete("SKU-1"), make_delete("SKU-2")], [[unreadable]]]
+    pipeline.kafka.produce_messages(0, [{"changes": unreadable}, {"changes": nested_changes}])
+    pipeline.model.apply_changes([make_delete("SKU-2")])
+    consumer = pipeline.start_consumer()
+    pipeline.check_catalog()
+    wait_until(lambda: consumer.get_metric("lockstep_ingest_invalid_changes_total") == 3)
+
+
+def test_message_may_clear_a_tag_field_that_no_item_has(pipeline):
+    update = make_update("SKU-1", price=7.0, clear_tag_fields=["promo"])
+    pipeline.produce_messages(0, [{"changes": [update]}])
+    # The put has no vector, so the consumer also validates this message without writing it.
+    update = make_update("SKU-2", price=8.0, clear_tag_fields=["promo"])
+    pipeline.kafka.produce_messages(1, [{"changes": [update, {"put": {"id": "SKU-3"}}]}])
+    pipeline.model.apply_changes([update])
+    consumer = pipeline.start_consumer()
+    pipeline.check_catalog()
+    wait_until(lambda: consumer.get_metric("lockstep_ingest_invalid_changes_total") == 1)
+    assert "waiting, because" not in consumer.read_log()
+
+
 def test_signal_ends_a_consumer_that_waits_for_the_cluster(start_pipeline):
     pipeline = start_pipeline()
     flags = [f"--brokers={pipeline.kafka.brokers}", f"--topic={TOPIC}"]

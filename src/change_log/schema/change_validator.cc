@@ -296,6 +296,7 @@ absl::Status ChangeValidator::ValidateUpdate(v1::UpdateItem& update) {
     field = NormalizeText(field);
     LOCKSTEP_RETURN_IF_ERROR(version::ValidateText("the tag field", field, index::kMaxValueBytes));
     CheckFieldIsNotDerived(field);
+    if (allows_unknown_tag_fields_) continue;
     // A full list may lack the field.
     if (!tag_fields_.contains(field) && state_.tag_fields_size() < kMaxTagFieldCount &&
         schema_.ordinary_tag_fields().names_size() < kMaxTagFieldCount && !mismatch_) {

@@ -26,6 +26,8 @@ class ChangeValidator {
 
   // Call it for all changes first: a request may clear a field that it is the first to give.
   void RecordTagFields(const v1::Change& change);
+  // Accepts any name in `clear_tag_fields`, because a later message of a stream may give the field.
+  void AllowUnknownTagFields() { allows_unknown_tag_fields_ = true; }
   // Normalizes the tags of `change`, and sets its `derived_tag_fields`. The error has no index.
   std::optional<v1::ChangeError> ValidateChange(v1::Change& change);
   // Checks the given probes, and that each space in which a change has a vector may take it.
@@ -87,6 +89,7 @@ class ChangeValidator {
   std::map<std::string, SpaceRules> spaces_;
   std::map<std::string, AttributeRules> attributes_;
   NameSet tag_fields_;
+  bool allows_unknown_tag_fields_ = false;
   // Those that every active version derives, and that were never ordinary.
   NameSet derived_fields_;
   // The fields that a version has had without deriving them, or that a change has named.

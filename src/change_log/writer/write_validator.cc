@@ -23,6 +23,7 @@ absl::Status ValidateChanges(ValidatedWrite& write, const internal::LogState& st
   }
   write.version_position = state.schema().version_position();
   ChangeValidator validator(state, tag_limit_ids);
+  if (write.is_from_stream) validator.AllowUnknownTagFields();
   write.changes.ForEachChange([&](const v1::Change& change) { validator.RecordTagFields(change); });
   size_t valid_count = 0;
   write.changes.RewriteChanges([&](size_t i, v1::Change& change) {
@@ -68,7 +69,8 @@ absl::StatusOr<ValidatedWrite> ValidateWrite(const v1::WriteRequest& request, Ch
                                              std::span<const uint64_t> tag_limit_ids) {
   ValidatedWrite write = {.changes = std::move(changes),
                           .probes = request.probes(),
-                          .is_all_or_nothing = request.all_or_nothing()};
+                          .is_all_or_nothing = request.all_or_nothing(),
+                          .is_from_stream = !request.messages().empty()};
   write.indexes.resize(write.changes.GetCount());
   std::iota(write.indexes.begin(), write.indexes.end(), 0);
   LOCKSTEP_RETURN_IF_ERROR(ValidateChanges(write, state, tag_limit_ids));

@@ -24,6 +24,8 @@ struct ValidatedWrite {
   uint64_t version_position = 0;
   google::protobuf::RepeatedPtrField<v1::Probes> probes;
   bool is_all_or_nothing = false;
+  // The request has `messages`.
+  bool is_from_stream = false;
 };
 
 // Checks `producer_id` and `sequence` of a request from which `changes` were taken.

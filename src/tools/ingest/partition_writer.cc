@@ -99,6 +99,10 @@ absl::StatusOr<v1::WriteResponse> PartitionWriter::ValidateRequest(v1::WriteRequ
   request.set_sequence(UINT64_MAX);
   request.set_if_last_sequence(UINT64_MAX);
   request.set_return_schema(true);
+  // The leader validates a request with `messages` by the rules for a stream.
+  v1::WriteMessage& range = *request.add_messages();
+  range.set_sequence(UINT64_MAX);
+  range.set_change_count(request.changes_size());
   return client_.Write(std::move(request));
 }
 
