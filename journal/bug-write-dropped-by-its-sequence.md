@@ -23,3 +23,8 @@ where it was dropped. After a broken connection, a full cluster gives `UNAVAILAB
 
 **Tests.** `LogWriterTest`, from `OtherChangesUnderAnOldSequenceFailOrAreReportedAsSkipped` on; `test_repeated_sequence_changes_nothing_on_any_router`;
 `test_error_after_an_unknown_outcome_says_so`.
+
+**Regression.** A tester of this fix replaced a leader of 0.4.0 before its response. Its record has no digest, so the router's retry got `skipped`,
+and the clients reported an applied write as "not applied". They now say that a skipped write may have been applied, with `UNAVAILABLE` if
+`last_sequence` is their own. They do not report success, because the record does not show whose write it was, or its errors.
+Test: `test_skipped_write_may_have_been_applied`.

@@ -328,11 +328,12 @@ def test_malformed_change_is_named_and_not_sent(router, change, error_type, expe
 def router():
     """A WriteService that records the requests, and calls before_response(context) for each."""
     state = SimpleNamespace(requests=[], before_response=lambda context: None)
+    state.response = write_pb2.WriteResponse()
 
     def write(payload, context):
         state.requests.append(write_pb2.WriteRequest.FromString(payload))
         state.before_response(context)
-        return b""
+        return state.response.SerializeToString()
 
     handlers = {"Write": grpc.unary_unary_rpc_method_handler(write)}
     service = grpc.method_handlers_generic_handler("lockstep.v1.WriteService", handlers)
@@ -382,6 +383,24 @@ def test_write_command_retries_a_refusal_after_an_unknown_outcome(router, tmp_pa
     np.save(tmp_path / "ids.npy", np.arange(10**9, 10**9 + 100_000))
     flags = [f"--router-addresses={router.address}", f"--delete-ids={tmp_path / 'ids.npy'}"]
     assert "wrote 100000 changes" in run_lockstep("write", *flags).stdout and not codes
+
+
+@pytest.mark.parametrize(
+    ("last_sequence", "error_type"),
+    [(1, lockstep.UnavailableError), (2, lockstep.FailedPreconditionError)],
+)
+def test_skipped_write_may_have_been_applied(router, tmp_path, last_sequence, error_type):
+    """The response to a router's retry, if the log has no digest of the first attempt."""
+    router.response = write_pb2.WriteResponse(skipped=True, last_sequence=last_sequence)
+    with (
+        lockstep.WriteClient(router.address) as writer,
+        pytest.raises(error_type, match="may have been applied"),
+    ):
+        writer.write([Delete(1)])
+    np.save(tmp_path / "ids.npy", np.arange(3))
+    flags = [f"--router-addresses={router.address}", f"--delete-ids={tmp_path / 'ids.npy'}"]
+    result = run_lockstep("write", *flags, expected_status=1)
+    assert "may have been applied" in result.stderr and "not applied" not in result.stderr
 
 
 def test_upload_starts_again_if_the_leader_lost_its_parts(router):

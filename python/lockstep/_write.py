@@ -234,10 +234,14 @@ def write(
         (session._lock if sequence is None else session._sequence_lock).release()
     errors = {error.index: error.message for error in response.errors}
     if response.skipped:
+        # A router may have resent the write, and the log may lack the digest of the first attempt.
         message = (
             f"the write of producer {template.producer_id!r} with sequence {template.sequence} "
-            f"was not applied, because get_last_sequence() is {response.last_sequence}"
+            f"was skipped, because get_last_sequence() is {response.last_sequence}; "
+            "it may have been applied by an earlier attempt"
         )
+        if sequence is None and response.last_sequence == template.sequence:
+            raise make_error("UNAVAILABLE", message)
         if sequence is None:
             raise make_error("FAILED_PRECONDITION", f"{message}; is the client a copy of another?")
         LOGGER.warning(message)

@@ -63,10 +63,14 @@ absl::StatusOr<v1::WriteResponse> WriteClient::Write(v1::WriteRequest request) {
   }
   if (status.ok() && response->skipped() && chooses_sequence && !request.has_if_last_sequence()) {
     last_sequence_ = response->last_sequence();
-    return absl::FailedPreconditionError(
-        fmt::format("the write was not applied: another process has reached sequence {} as "
-                    "producer {:?}",
-                    response->last_sequence(), options_.producer_id));
+    // A router may have resent the write, and the log may lack the digest of the first attempt.
+    return absl::Status(
+        response->last_sequence() == request.sequence() ? absl::StatusCode::kUnavailable
+                                                        : absl::StatusCode::kFailedPrecondition,
+        fmt::format("the write was not acknowledged, and may have been applied: producer {:?} has "
+                    "reached sequence {}, and the log does not show whether an earlier attempt or "
+                    "another process used sequence {}",
+                    options_.producer_id, response->last_sequence(), request.sequence()));
   }
   return response;
 }
