@@ -27,3 +27,6 @@ The tester also found an older gap. After a refresh of one shard with 10 of its 
 with 454 items that had no tags and no price. That command sets `create_if_absent`, so the gate took each absent item as present, and the lost fields stayed below the
 whole catalog's limits. Such an item now counts as lost unless later writes replace all its fields. The check reads nothing more.
 Test: `test_later_vectors_excuse_absent_items_only_with_all_their_fields`.
+
+A reviewer found that the third fix above trusted the manifest's list of tag fields, which ends at 256 found fields. On written items, the loss of a tag of any further
+field passed. A tag that the item has in either version now always counts. Test: `test_written_items_keep_the_tags_of_fields_that_no_manifest_lists`.

@@ -37,5 +37,7 @@ machine, took 4.0 and 6.0 s, 5.1 and 7.8 CPU-seconds of the leader, and 220 and 
 
 - **Another model in exactly the rows that writes edited or created.** The base knows neither vector, so only the written vectors can show a rotation. They do not show
   which side is wrong: a refresh that repairs writes of the wrong model gives the same pairs. A check would refuse that repair too. Probes tell the two apart.
+  The check that was considered, and not built, pairs each sampled row with its written vector, drops the rows that equal the base's, and calls
+  `HasPairsFromAnotherModel`. Taking the closer of both references, as the space check does, would give half of the rotated rows the unrelated one.
 - **A write of one tag column, replayed on a version with a further column.** A segment does not record the column of a tag without a prefix, so the replay cannot keep
   it. The change could record its columns, but that would only let the gate refuse an intact export. A fix needs the column in tag files, segments and changes.

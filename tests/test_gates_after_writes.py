@@ -367,3 +367,27 @@ def test_write_of_one_tag_column_keeps_a_new_column_of_an_unstaged_version(store
 
     assert list_tagged_ids("sale") == [0] and 2 in list_tagged_ids("adult")
     check_guarantee(0 in list_tagged_ids("adult"), "item 0 has lost the tag of column warnings")
+
+
+def test_written_items_keep_the_tags_of_fields_that_no_manifest_lists(store, start_cluster):
+    """A manifest lists the first 256 fields that the build has found."""
+    rows = ROWS[:1000]
+
+    def build_version(name, has_zones):
+        tags = [
+            [f"f{row % 300}=1", "new", "sale", *[f"zone={row % 5}"] * has_zones] for row in rows
+        ]
+        catalog = replace(make_catalog(len(rows)), tags=tags)
+        store.build_version(name, catalog, log_position=log_position)
+
+    log_position = 0
+    build_version("v1", has_zones=True)
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1")
+    write_changes(cluster, *({"update": {"id": str(row), "add_tags": ["new"]}} for row in rows))
+    log_position = get_log_position(cluster)
+    build_version("intact", has_zones=True)
+    cluster.run_command("rollout", "intact", "--dry-run")
+    build_version("without-zones", has_zones=False)
+    result = cluster.run_command("rollout", "without-zones", "--dry-run", expected_status=1)
+    assert "lost_tag is" in result.stderr

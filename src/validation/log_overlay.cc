@@ -125,6 +125,10 @@ class WrittenItemAdder {
     LaterChanges later;
     bool is_changed = false;
     bool is_deleted = false;
+    // A manifest lists a limited number of fields, so these tags may have others.
+    absl::flat_hash_set<std::string> stored_tags(expected.fields.tags.begin(),
+                                                 expected.fields.tags.end());
+    stored_tags.insert(exported.fields.tags.begin(), exported.fields.tags.end());
     const internal::ChangeRecords records = item.ParseRecords();
     for (const internal::ChangeRecord& record : records.records()) {
       if (record.position() > exported.log_position) {
@@ -151,7 +155,7 @@ class WrittenItemAdder {
     });
     std::erase_if(expected.fields.tags, [&](const std::string& tag) {
       const std::string_view field = change_log::GetTagField(tag);
-      return !MayHaveTagField(active_manifest_, field) &&
+      return !stored_tags.contains(tag) && !MayHaveTagField(active_manifest_, field) &&
              !MayHaveTagField(candidate_manifest_, field);
     });
     // An update that creates the item again restores only the fields that it sets.
