@@ -79,6 +79,7 @@ def test_replay_stays_within_the_limit(store, start_cluster):
     node.argv = replace_flags(node.argv, {"index-memory-limit": limit_bytes})
     node.restart(wait_until_ready=False)
     wait_until(lambda: "cannot replay the change log" in node.read_log())
+    wait_until(lambda: node.get_metric("lockstep_node_replicas", state="warm") > 0)
     # A rolling restart must stop here, since the other nodes hold the remaining replicas.
     wait_until(lambda: "lost replicas" in node.request_http("GET", "/readyz").text)
     assert not node.request_http("GET", "/readyz").ok
