@@ -4,7 +4,10 @@ import numpy as np
 
 from history.cluster import get_alias_status
 from history.model import SPACES
-from history.operators import MISSING_VECTOR_TIMEOUT_S
+from history.operators import MAX_REPORT_AGE_IN_FAULT_S
+
+# `rollout` uses the nodes' periodic reports, so it can miss a write that is more recent than this.
+MAX_REPORT_AGE_S = 2
 
 
 class MissingVectorChecker:
@@ -57,12 +60,40 @@ class MissingVectorChecker:
         keys = np.flatnonzero(is_listed & is_known & (has_vector | (rows["content"] < 0)))
         self.report.check_promise("P2 listed vectors are missing", not len(keys), call, keys)
 
+    def list_replaced_exports(self, command):
+        """Returns the exports of the versions that may be active when command starts."""
+        names = [
+            get_alias_status(call.response, command.alias).active.version
+            for call in self.statuses
+            if call.end_time < command.start_time
+        ][-1:]
+        # A status can precede the last activation.
+        names += [
+            earlier.activates
+            for earlier in self.timeline.commands
+            if getattr(earlier, "activates", None) is not None
+            and earlier.alias == command.alias
+            and earlier.start_time < command.start_time
+            and earlier.exit_status == 0
+        ][-1:]
+        return [self.record.exports[name] for name in names if name]
+
+    def get_max_report_age(self, command):
+        if self.timeline.list_faults(command.start_time - MAX_REPORT_AGE_S, command.end_time):
+            return MAX_REPORT_AGE_IN_FAULT_S
+        # `activate` waits for reports that include the writes before it.
+        return 0 if command.arguments[0] == "activate" else MAX_REPORT_AGE_S
+
     def check_activation(self, command):
-        overdue_time = command.start_time - MISSING_VECTOR_TIMEOUT_S
+        overdue_time = command.start_time - self.get_max_report_age(command)
         counts = [sum(w.end_time < overdue_time for w in writes) for writes in self.timeline.writes]
         is_written = self.find_written_keys(counts, self.timeline.count_writes(command, np.inf))
         export = self.record.exports[command.activates]
-        keys = np.flatnonzero(export.lacks_vectors(self.get_rows(counts)) & ~is_written)
+        rows = self.get_rows(counts)
+        is_removed = export.lacks_vectors(rows) & ~is_written
+        for replaced in self.list_replaced_exports(command):
+            is_removed &= ~replaced.lacks_vectors(rows)
+        keys = np.flatnonzero(is_removed)
         self.report.notes["activations with overdue vectors"] += len(keys) > 0
         is_kept = not len(keys) or command.exit_status != 0
         self.report.check_promise("P10 no overdue vectors", is_kept, command, keys)
@@ -82,8 +113,13 @@ class MissingVectorChecker:
         for call in self.timeline.events["ListMissingVectors"]:
             if call.response and not self.timeline.find_fork(call):
                 self.check_list(call)
-        # The age of a missing vector follows the wall clock.
-        for command in [] if self.record.settings.clock_steps else self.timeline.commands:
+        for command in self.timeline.commands:
             if command.arguments[0] in ("rollout", "activate") and hasattr(command, "activates"):
                 self.check_activation(command)
+        if self.record.settings.overdue_vectors:
+            has_met_vectors = self.report.notes["activations with overdue vectors"] > 0
+            description = "no activation met a missing vector; increase --duration-s"
+            self.report.check_promise(
+                "--overdue-vectors took effect", has_met_vectors, self.statuses[-1], description
+            )
         self.check_final_counts()

@@ -12,8 +12,10 @@ from harness.binary import format_flags
 from history.cluster import get_alias_status
 from history.model import PRODUCER_COUNT, SPACES, SPACES_BY_ALIAS, Export, encode_vectors
 
-# A vector that has been missing for this long stops an activation. The promise is 60 s.
-MISSING_VECTOR_TIMEOUT_S = 62
+# Writes remove vectors from some items in this time.
+BACKFILL_DELAY_S = 10
+# During a fault, an activation can miss a write that is more recent than this.
+MAX_REPORT_AGE_IN_FAULT_S = 62
 
 
 class Operator:
@@ -75,7 +77,8 @@ class Operator:
         if cluster.run_command("rollout", name, "--hold", *flags).exit_status != 0:
             return False
         self.clients.skipped_backfill_space = cluster.exports[name].space
-        cluster.stop_event.wait(MISSING_VECTOR_TIMEOUT_S + 5)
+        report_age_s = 0 if self.settings.faults == "none" else MAX_REPORT_AGE_IN_FAULT_S
+        cluster.stop_event.wait(BACKFILL_DELAY_S + report_age_s)
         cluster.run_command("activate", name, alias="default", activates=name)
         self.clients.skipped_backfill_space = None
         with self.require_space(cluster.exports[name].space):
@@ -140,6 +143,10 @@ class Operator:
             step = random.choice(["full", "refresh"] * 2 + other_steps)
             if status.next.version:
                 cluster.run_command("abort", status.next.version)
+            elif self.must_delay_backfill and alias == "default" and status.active.version:
+                space = next(name for name in SPACES_BY_ALIAS[alias] if name != status.active.space)
+                if name := self.build_version(space):
+                    self.roll_out(random, alias, name)
             elif step == "full" or not status.active.version:
                 if name := self.build_version(random.choice(SPACES_BY_ALIAS[alias])):
                     self.roll_out(random, alias, name)

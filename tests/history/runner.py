@@ -7,7 +7,7 @@ import shutil
 import subprocess
 import time
 import traceback
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
@@ -32,7 +32,7 @@ def parse_settings(arguments=None):
     add("--faults", choices=["none", "single", "overlapping", "restores"], default="single")
     add("--fault-pattern", default="", help="selects faults or restores, such as ^leader:|:pause")
     add("--clock-steps", action="store_true", help="steps wall clocks, also during the faults")
-    add("--overdue-vectors", action="store_true", help="delays one backfill by over a minute")
+    add("--overdue-vectors", action="store_true", help="activates a new space before its backfill")
     add("--servers", action="store_true", help="in place of nodes and routers")
     add("--aliases", nargs="+", choices=SPACES_BY_ALIAS, default=list(SPACES_BY_ALIAS))
     add("--node-count", type=int, default=6)
@@ -126,6 +126,11 @@ def run_workload(cluster, executor):
         timeout_s=900,
     )
     cluster.stop_event.set()
+    # The last rollout may still wait for missing vectors.
+    random = np.random.default_rng(settings.seed)
+    while wait(futures, timeout=3).not_done:
+        for space in SPACES:
+            clients.backfill_vectors(random, space)
     for future in futures:
         future.result()
     if bench:

@@ -4,6 +4,7 @@ import os
 import pickle
 import subprocess
 import sys
+from dataclasses import replace
 from types import SimpleNamespace
 
 import numpy as np
@@ -14,6 +15,7 @@ from harness.binary import skip_outside_ci
 
 from history.checks import check_record
 from history.clients import list_ids
+from history.model import SPACES
 
 
 def list_events(record, kind):
@@ -100,9 +102,13 @@ def ignore_missing_vector(record):
 
 def activate_with_overdue_vector(record):
     ignore_missing_vector(record)
+    # Every active version has the item, and the new one lacks it.
+    list_events(record, "write")[0].after["has_vector"] = [True, True, False]
     command = next(event for event in list_events(record, "command") if hasattr(event, "activates"))
-    time = record.events[-1].end_time + 70
-    record.events.append(SimpleNamespace(**vars(command) | {"start_time": time, "end_time": time}))
+    record.exports["late"] = replace(record.exports[command.activates], space=SPACES[2])
+    time = record.events[-1].end_time + 3
+    fields = {"start_time": time, "end_time": time, "activates": "late"}
+    record.events.append(SimpleNamespace(**vars(command) | fields))
 
 
 def list_wrong_missing_vectors(record):
