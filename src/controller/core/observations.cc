@@ -16,6 +16,8 @@ constexpr Duration kTableTimeRetention = 2 * CoreOptions().drain_timeout;
 constexpr Duration kLagTimeout = std::chrono::seconds(10);
 // Above the longest delay of a report.
 constexpr Duration kMaxLogLag = std::chrono::seconds(10);
+// Above the usual delay of a report.
+constexpr Duration kRecentChangeAge = std::chrono::seconds(2);
 constexpr Duration kMinSlowDuration = std::chrono::seconds(5);
 // The shutdown may have been intended, so its warning ends by itself.
 constexpr Duration kStoppedRouterRetention = std::chrono::hours(1);
@@ -135,6 +137,14 @@ void Observations::RecordLogPositions(const Snapshot& snapshot) {
         is_awaited ? earlier->second : AwaitedPosition{end_position, snapshot.now};
   }
   awaited_positions_ = std::move(awaited_positions);
+
+  const uint64_t change_position = snapshot.log->change_position();
+  if (change_positions_.empty() || change_positions_.back().second != change_position)
+    change_positions_.emplace_back(snapshot.now, change_position);
+  while (change_positions_.size() > 1 &&
+         snapshot.now - change_positions_[1].first >= kRecentChangeAge) {
+    change_positions_.pop_front();
+  }
 }
 
 void Observations::RecordLostRouters(const Snapshot& snapshot) {

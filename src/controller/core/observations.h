@@ -1,9 +1,11 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "controller/core/snapshot.h"
@@ -39,6 +41,11 @@ class Observations {
   }
   // Returns the live nodes that have long lacked an entry of the log.
   std::vector<std::string> ListStaleNodes(TimePoint now) const;
+  // Returns LogState.change_position of two seconds before the last snapshot, or of the first
+  // snapshot if that is later. The reports of nodes that keep up with the log include it.
+  uint64_t GetRecentChangePosition() const {
+    return change_positions_.empty() ? 0 : change_positions_.front().second;
+  }
   // Returns the routers whose p99 has long been above `slow_p99`.
   std::vector<std::string> ListSlowRouters(TimePoint now) const;
   // Returns the router whose recent shutdown has left only one, or an empty string.
@@ -69,6 +76,8 @@ class Observations {
   // When `loading_names_` last changed.
   TimePoint lag_start_;
   std::map<std::string, AwaitedPosition> awaited_positions_;
+  // Each value of LogState.change_position with the time at which it was first seen, oldest first.
+  std::deque<std::pair<TimePoint, uint64_t>> change_positions_;
   std::set<std::string> failed_digests_;
   std::map<std::string, TimePoint> slow_since_;
   std::string stopped_router_;

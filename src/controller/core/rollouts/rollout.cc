@@ -180,8 +180,13 @@ std::string ApplyMissingVectorLimit(TableUpdate& update, v1::Rollout& rollout) {
       CountRemovedItems(update.table, update.reports, version, update.GetAlias().GetActive());
   const uint64_t max_count = rollout.options().max_missing_vectors();
   const bool is_outdated = missing.log_position < rollout.release_log_position();
+  // In another space, any write that the nodes lag behind may remove items. A stream of writes
+  // would never let them report the very last one.
+  const bool is_lagging = version.space() != update.GetAlias().GetActive().space() &&
+                          missing.log_position < update.observations.GetRecentChangePosition();
   if (missing.count <= max_count)
-    return is_outdated ? "the nodes to count the missing vectors of the last writes" : "";
+    return is_outdated || is_lagging ? "the nodes to count the missing vectors of the last writes"
+                                     : "";
   const std::string details = fmt::format(
       "{} items in space {}, more than --max-missing-vectors={}; `missing-vectors --space {}` "
       "lists them",

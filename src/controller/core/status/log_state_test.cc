@@ -81,6 +81,21 @@ TEST_F(LogStateTest, ActivateWaitsForTheReportsOfAnEarlierWrite) {
   EXPECT_THAT(CheckNotHeldAgain(cluster_.GetRollout()), HasError(StatusCode::kAborted, "2 items"));
 }
 
+TEST_F(LogStateTest, RolloutIntoAnotherSpaceIgnoresTheCountsOfLaggingNodes) {
+  SetMissingVectors("v3", 1, 0);
+  RunRollout(MakeCandidate("v3", "b", MakeEvenSizes(12)));
+  SetFollowsLog(false);
+  cluster_.AppendLogEntry();
+  cluster_.RunUntilStable();
+  cluster_.AdvanceTime(3s);
+  SetMissingVectors("v3", 0, 0);
+  cluster_.RunUntilStable();
+  EXPECT_THAT(cluster_.GetRollout().waiting_for(), HasSubstr("the nodes to count"));
+  SetFollowsLog(true);
+  cluster_.RunUntilStable();
+  EXPECT_EQ(GetActiveName(), "v3");
+}
+
 TEST_F(LogStateTest, RefreshWaitsOnlyForTheVectorsOfTheShardsThatItReplaces) {
   SetMissingVectors("r1", 1, 1);
   RunRollout(MakeRefresh("r1", second_, {1, 2}));
