@@ -1,12 +1,14 @@
 """An export is read after its position, beside writes, refreshes and `gc`."""
 
 from dataclasses import replace
+from functools import partial
 
 import pytest
 from harness import wait_until
 from harness.item_model import (
     SHARD_COUNT,
     SPACES,
+    WriteError,
     create_space,
     make_add_vector,
     make_item_model,
@@ -31,8 +33,8 @@ def roll_out(cluster, version, *flags):
     cluster.run_command("rollout", version, "--retain=0s", "--wait-for=complete", *flags)
 
 
-def start_with_two_spaces(store, start_cluster, model, assignment=None):
-    cluster = start_cluster(nodes=1, replicas=1)
+def start_with_two_spaces(store, start_cluster, model, assignment=None, **flags):
+    cluster = start_cluster(nodes=1, replicas=1, **flags)
     model.build_export(store, "other", OTHER_SPACE)
     roll_out(cluster, "other", "--alias=other")
     model.build_export(store, "v1", SPACE, assignment)
@@ -162,3 +164,32 @@ def test_pending_items_load_within_the_index_memory_limit(store, start_cluster):
     node.restart(wait_until_ready=False)
     wait_until(lambda: "that the index memory limit leaves" in node.read_log(), "the refusal")
     assert node.get_metric("lockstep_node_peak_index_bytes") <= limit_bytes
+
+
+@mark_known_issue("the planner has no size for pending items")
+def test_rollout_whose_pending_items_fit_only_once_ends(store, start_cluster):
+    model = make_item_model()
+    cluster = start_with_two_spaces(store, start_cluster, model, index_memory_limit=12 << 20)
+    [node] = cluster.nodes
+    ids = []
+    tags = [f"region={index}" for index in range(40)]
+
+    def try_write(changes):
+        try:
+            model.write_changes(cluster, *changes)
+        except WriteError as error:
+            assert "RESOURCE_EXHAUSTED" in str(error)
+            return False
+        return True
+
+    for first_row in range(10**6, 10**6 + 3400, 100):
+        ids += map(str, range(first_row, first_row + 100))
+        wait_until(partial(try_write, [make_put(item_id, 1, tags=tags) for item_id in ids[-100:]]))
+    omit_items(model, *ids).build_export(store, "v2", SPACE)
+    rollout = cluster.start_command("rollout", "v2")
+    try:
+        wait_until(lambda: rollout.poll() is not None or "cannot replay" in node.read_log())
+        check_guarantee(rollout.poll() is not None, "the rollout neither activates nor is refused")
+    finally:
+        rollout.kill()
+        rollout.communicate()

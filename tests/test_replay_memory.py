@@ -5,7 +5,8 @@ from functools import partial
 
 import pytest
 from harness import wait_until
-from harness.item_model import WriteError, make_delete, make_item_model, make_put
+from harness.item_model import WriteError, make_delete, make_item_model, make_put, make_update
+from harness.recovery import replace_flags
 from harness.replicas import has_replica_count
 from harness.store import count_segment_bytes, read_segments
 
@@ -57,6 +58,29 @@ def test_node_restarts_with_all_its_replicas_after_a_turnover_of_items(store, st
     write_batches(model, cluster, make_puts(2 * 10**6))
 
     [node] = cluster.nodes
+    node.restart()
+    assert "cannot replay" not in node.read_log()
+    cluster.wait_for_status(lambda status: has_replica_count(status, 1))
+    assert node.get_metric("lockstep_node_peak_index_bytes") <= limit_bytes
+    model.check_cluster(cluster, "v1")
+
+
+def test_replay_needs_no_memory_for_deleted_items(store, start_cluster):
+    """The lower limit stands for segments that were loaded into the memory of the deleted items."""
+    model = make_item_model(has_string_ids=True)
+    model.build_export(store, "v1")
+    cluster = start_cluster(nodes=1, replicas=1)
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    puts = make_puts(10**6)
+    ids = [change["put"]["id"] for change in puts]
+    model.write_changes(cluster, *puts, make_update("SKU-1", price=2.5))
+    model.write_changes(cluster, *map(make_delete, [*ids[1:], "SKU-2"]), make_put(ids[1], 5))
+    model.write_changes(cluster, make_update(ids[2], 6, price=3.5, create_if_absent=True))
+
+    # The vectors of the deleted items alone take 640 kB.
+    limit_bytes = count_segment_bytes(store, "v1") + 400_000
+    [node] = cluster.nodes
+    node.argv = replace_flags(node.argv, {"index-memory-limit": limit_bytes})
     node.restart()
     assert "cannot replay" not in node.read_log()
     cluster.wait_for_status(lambda status: has_replica_count(status, 1))

@@ -92,6 +92,10 @@ class LiveManager {
   absl::Status AddItemsWithinLimit(const internal::PendingItems& items, LiveReplica& replica,
                                    const LiveReplicaSet::ReplicasByKey& replicas,
                                    const std::stop_token& stop_token);
+  // Repeats a catch-up that is short of memory without the deleted items, and only then reports the
+  // shortage.
+  absl::Status CatchUpWithinLimit(const std::vector<PendingReplica>& batch,
+                                  const std::stop_token& stop_token);
   absl::Status CatchUpBatch(const std::vector<PendingReplica>& batch,
                             const std::stop_token& stop_token);
   absl::Status ReplayWithinLimit(CatchUp& catch_up, const std::stop_token& stop_token);
@@ -129,6 +133,11 @@ class LiveManager {
   std::map<std::string, Failure> failures_ ABSL_GUARDED_BY(mutex_);
   LiveReplicaSet::ReplicasByKey replaying_replicas_ ABSL_GUARDED_BY(mutex_);
   uint64_t refused_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  // Of the current call of CatchUpBatch. Only the catch-up thread uses it.
+  struct {
+    bool omits_deleted_items = false;
+    uint64_t refused_bytes = 0;
+  } attempt_;
   std::jthread catch_up_thread_;
   std::jthread compaction_thread_;
 };

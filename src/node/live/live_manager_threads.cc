@@ -11,6 +11,7 @@
 #include "common/memory_headroom.h"
 #include "common/metrics.h"
 #include "common/process.h"
+#include "node/live/deleted_items.h"
 #include "node/live/live_manager.h"
 
 namespace lockstep::node {
@@ -117,7 +118,7 @@ void LiveManager::RunCatchUpThread(const std::stop_token& stop_token) {
     }
     absl::Status status;
     try {
-      status = CatchUpBatch(batch, stop_token);
+      status = CatchUpWithinLimit(batch, stop_token);
     } catch (const std::bad_alloc&) {
       status = absl::ResourceExhaustedError("out of memory: an allocation failed");
     }
@@ -176,6 +177,18 @@ absl::Status LiveManager::AddItemsWithinLimit(const internal::PendingItems& item
   });
 }
 
+absl::Status LiveManager::CatchUpWithinLimit(const std::vector<PendingReplica>& batch,
+                                             const std::stop_token& stop_token) {
+  attempt_ = {};
+  absl::Status status = CatchUpBatch(batch, stop_token);
+  if (attempt_.refused_bytes == 0) return status;
+  attempt_ = {.omits_deleted_items = true};
+  status = CatchUpBatch(batch, stop_token);
+  const absl::MutexLock lock(&mutex_);
+  refused_bytes_ = std::max(refused_bytes_, attempt_.refused_bytes);
+  return status;
+}
+
 absl::Status LiveManager::CatchUpBatch(const std::vector<PendingReplica>& batch,
                                        const std::stop_token& stop_token) {
   const absl::Cleanup end_catch_up = [this] {
@@ -227,11 +240,14 @@ absl::Status LiveManager::ReplayWithinLimit(CatchUp& catch_up, const std::stop_t
     return absl::OkStatus();
   };
   LOCKSTEP_RETURN_IF_ERROR(catch_up.ReplayChanges([&](uint64_t start, const auto& visitor) {
-    return environment_.replay_changes(
-        start, [&](uint64_t position, int64_t time_ms, const v1::Change& change) -> absl::Status {
-          LOCKSTEP_RETURN_IF_ERROR(admit_change(position, change));
-          return visitor(position, time_ms, change);
-        });
+    const auto visit_change = [&](uint64_t position, int64_t time_ms,
+                                  const v1::Change& change) -> absl::Status {
+      LOCKSTEP_RETURN_IF_ERROR(admit_change(position, change));
+      return visitor(position, time_ms, change);
+    };
+    return attempt_.omits_deleted_items ? ReplayWithoutDeletedItems(environment_.replay_changes,
+                                                                    start, visit_change, stop_token)
+                                        : environment_.replay_changes(start, visit_change);
   }));
   GetCounter("lockstep_node_replayed_changes_total", "Changes read for new replicas.")
       .Increment(change_count);
@@ -291,7 +307,8 @@ absl::StatusOr<uint64_t> LiveManager::AdmitReplayBytes(
   if (change_bytes <= free_bytes)
     return std::max(change_bytes, free_bytes / kFreeBytesPerReplayedByte);
   const LiveUsage usage = MeasureLiveUsage();
-  refused_bytes_ = usage.replaying_bytes + change_bytes + GetWriteHeadroomBytes(usage.size_bytes);
+  attempt_.refused_bytes =
+      usage.replaying_bytes + change_bytes + GetWriteHeadroomBytes(usage.size_bytes);
   return absl::ResourceExhaustedError(
       fmt::format("its changes need more than the {} bytes that the index memory limit leaves",
                   usage.replaying_bytes + free_bytes));
