@@ -45,6 +45,14 @@ and a reassigned address is not probed, so each takedown exited with 75. A node 
 whose address was reassigned. The disk alone is not enough: a block-level copy has the same id while the original may still answer.
 Test: `NodeProcessTest.SuccessorOnTheSameDiskProvesTheExitOnceTheAddressIsReassigned`.
 
+Two related cases are expected failures:
+
+- If the old addresses neither refuse connections nor belong to a node, the entries stay until `remove-node`, as in 0.4.0.
+  Test: `test_takedown_succeeds_after_a_whole_cluster_moves_to_new_addresses`.
+- Without a controller, a node's stop takes the whole 5 s, because `HasLeader` also matches the key of the table's copy. An exact match
+  would end the wait after 0.4 s, and a slower election would then lose the record of the exit.
+  Test: `test_server_stops_before_the_exit_timeout_without_a_controller`.
+
 ## Open: a process that no other has seen
 
 The script for case 4 kills a server, and starts its disk in a partition with only the store. It then starts a replacement with an

@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import socket
 import time
 
 import pytest
@@ -196,3 +197,38 @@ def test_takedown_waits_for_an_unregistered_process_between_two_on_one_host(
     check_guarantee(
         result.returncode != 0 or not is_item_returned(cluster, moved, 2), "item 2 is returned"
     )
+
+
+@mark_known_issue("a disk's id does not prove an exit, because a block-level copy has the same one")
+def test_takedown_succeeds_after_a_whole_cluster_moves_to_new_addresses(
+    store, start_cluster, unused_address
+):
+    cluster = start_cluster_with_takedown(store, start_cluster, servers=1, replicas=1)
+    (server,), (controller,) = cluster.servers, cluster.controllers
+    host, port = unused_address.split(":")
+    server.terminate()
+    restart_with_flags(server, {"peer-port": port})
+    wait_until(server.is_ready, "the restart")
+    wait_for_live_nodes(cluster, 1)
+    controller.terminate()
+    server.terminate()
+    # Like an unassigned IP address, this socket neither refuses a connection nor responds.
+    with socket.create_server((host, int(port))):
+        controller.restart()
+        server.restart()
+        wait_for_live_nodes(cluster, 1)
+        result = cluster.run_command("blocklist", "add", 2, expected_status=None)
+    assert result.returncode == 0 or f"@{unused_address}" in result.stderr
+    check_guarantee(result.returncode == 0, result.stderr)
+
+
+@mark_known_issue("the node takes the copy of the table in etcd for the key of a leader")
+def test_server_stops_before_the_exit_timeout_without_a_controller(cluster):
+    for controller in cluster.controllers:
+        controller.terminate()
+    # A failed read of etcd also ends the wait, so one short stop shows nothing.
+    for server in cluster.servers:
+        start_time = time.monotonic()
+        server.terminate()
+        duration_s = time.monotonic() - start_time
+        check_guarantee(duration_s < 5, f"the stop of {server} took {duration_s:.1f} s")
