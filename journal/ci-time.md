@@ -74,3 +74,33 @@ and exact searches. They now run at idle priority too.
 One run of `SearchClientTest.EveryCallOfABacklogGetsOneReply` under ThreadSanitizer reported a race in its mock server.
 That had refused a call for lack of a thread, and later freed the handler of such refusals. Both accesses and the wait
 between them are inside the uninstrumented gRPC library, so that class is suppressed; it calls no code of Lockstep.
+
+## A cold run on ten cores
+
+A run on a machine that had lost up to two thirds of its cores exceeded 90 minutes. A run then took 679 CPU-minutes.
+
+| Change | Result |
+|---|---|
+| Precompiled headers in the release build too. clang-tidy runs without them, so it finds a missing `#include`. | All targets take 37 CPU-minutes in place of 77. |
+| The compiler's cache is shared by all checkouts. | A fresh clone of a built commit compiles in under a minute. |
+| The previous release and clang-tidy's passes are cached by content. | 17 CPU-minutes less, and clang-tidy only on changed files. |
+| The `ivf` tests of one metric share a process and its trained catalog, on two threads. | One metric's 27 cases take 40 CPU-seconds, against 124 in a process each. |
+| Only modules with fuzzers have coverage instrumentation. | With the row above, the unit tests under AddressSanitizer take 66 CPU-minutes in place of 114. |
+| Each cluster test is confined to four cores, and the number of workers follows the CPU time that busy loops get. | Not measured alone. |
+
+Confined to 10 cores with empty caches, beside other work, commit `79d13b8d` took 48 minutes and 386 CPU-minutes. That excludes
+clang-tidy, because a format error ended the lint job.
+
+Two first attempts to share the cache failed. A precompiled header contains its own absolute path, so its bytes differ in
+each checkout: ccache now hashes the preprocessed text in its place. CMake also passes the header's text by an absolute
+path, which ccache does not rewrite: 7% of the files hit until that flag was dropped.
+
+`test_peak_hour_scenario_on_one_machine` had failed twice on the slow machine, because its rollout did not end within the load's 45 s. Nodes
+merge lists at a low priority. On three cores beside six busy loops, a merge of 4.6 MiB took 1 to 2 s, and the rollout ended at 45.3 s, against 23 s
+without them. The test ran beside 16 fault scenarios, and now runs after them, with the same limits.
+
+## A crash of the large simulation
+
+The 1,000-node simulation crashed in a `stop_callback`, in two of two runs. The first guess was a TBB worker that runs the scheduler, since
+the process had new threads. A guard page showed an overflow of the leader's 256 KiB fiber stack into its neighbour: the solver's
+displacement search had recursed over 600 nodes. Threads have 8 MiB, so only the simulation was affected. Fibers now have 1 MiB.

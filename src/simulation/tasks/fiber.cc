@@ -15,7 +15,8 @@
 namespace lockstep::simulation {
 namespace {
 
-constexpr size_t kStackBytes = 256 << 10;
+// The planner recurses once per node, with about 430 bytes each.
+constexpr size_t kStackBytes = 1 << 20;
 
 // makecontext cannot pass a pointer to the function.
 Fiber* resumed_fiber = nullptr;
