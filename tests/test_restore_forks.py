@@ -298,6 +298,8 @@ def test_version_from_a_lost_position_hides_no_later_write(
         delete_item(empty[0], 6)
         output = merge_processes(cluster, [holder], expected_status=1).stdout
         assert 'version "v4" has the --log-position of a lost entry' in output
+        assert cluster.get_status()["active"]["version"] == "v1"
+        check_items_are_absent(cluster, [6])
         cluster.run_command("restore")
     else:
         # Only etcd knows of v4.

@@ -172,7 +172,8 @@ def test_repeated_sequence_changes_nothing_on_any_router(cluster):
 
     first = write_price(cluster.routers[0], 41, 20)
     assert write_price(cluster.routers[1], 41, 20) == first and not first.skipped
-    assert write_price(cluster.routers[1], 40, 30).skipped
+    older = write_price(cluster.routers[1], 40, 30)
+    assert older.skipped and first.last_sequence == older.last_sequence == 41
     body = {"changes": [make_update(3, price=30)], "producer_id": "prices", "sequence": 41}
     response = cluster.routers[1].request_http("POST", "/v1/write", json=body)
     assert response.status_code == 409 and "get_last_sequence()" in response.text
