@@ -1,7 +1,6 @@
 #include "change_log/storage/checkpoint_writer.h"
 
 #include <algorithm>
-#include <set>
 
 #include "change_log/change_values.h"
 #include "change_log/origin.h"
@@ -67,6 +66,7 @@ uint64_t GetRunBytes(const internal::CheckpointRun& run) {
 }
 
 // Writes the run of one checkpoint, by an external sort whose temporary runs are in the store.
+// Only gc deletes those, because a concurrent backup fails on a file that vanishes.
 class RunWriter {
  public:
   RunWriter(const LogReader& reader, const LogStore& store, const std::stop_token& stop_token)
@@ -107,13 +107,6 @@ class RunWriter {
     return absl::OkStatus();
   }
 
-  // gc deletes those that remain after an error.
-  void DeleteTemporaryParts() {
-    for (const std::string& key : temporary_keys_) {
-      if (stop_token_.stop_requested() || !store_.DeleteObject(key).ok()) return;
-    }
-  }
-
  private:
   absl::StatusOr<internal::CheckpointRun> WriteRun(
       const std::vector<internal::CheckpointRun>& inputs, std::string newest_part,
@@ -127,13 +120,6 @@ class RunWriter {
                                 PutPart(store_, run.last_position(), part_bytes));
       *run.add_parts() = blob;
       part_bytes.clear();
-      const std::string key = PartReference{run.last_position(), blob}.GetKey();
-      // A final part may equal a temporary one.
-      if (is_temporary) {
-        temporary_keys_.insert(key);
-      } else {
-        temporary_keys_.erase(key);
-      }
       return absl::OkStatus();
     };
     internal::ChangeRecords item;
@@ -155,7 +141,6 @@ class RunWriter {
   const LogReader& reader_;
   const LogStore& store_;
   const std::stop_token& stop_token_;
-  std::set<std::string> temporary_keys_;
 };
 
 absl::Status WriteBlocklist(const LogReader& reader, const LogStore& store,
@@ -184,9 +169,7 @@ absl::StatusOr<internal::LogCheckpoint> WriteCheckpoint(internal::LogCheckpoint 
     if (run.last_position() > history.truncated_position()) *runs.Add() = run;
   }
   RunWriter run_writer(reader, store, stop_token);
-  const absl::Status status = run_writer.AddNewChanges(runs, buffer_bytes);
-  run_writer.DeleteTemporaryParts();
-  LOCKSTEP_RETURN_IF_ERROR(status);
+  LOCKSTEP_RETURN_IF_ERROR(run_writer.AddNewChanges(runs, buffer_bytes));
 
   if (history.takedown_position() > reader.GetCheckpointPosition()) {
     LOCKSTEP_RETURN_IF_ERROR(WriteBlocklist(reader, store, checkpoint));

@@ -39,6 +39,12 @@ TEST_F(CheckpointWriterTest, SortsAnEntryThatExceedsItsBuffer) {
   // More temporary runs than one merge takes.
   const internal::LogCheckpoint checkpoint = WriteAtEnd(/*buffer_bytes=*/5000);
   EXPECT_EQ(checkpoint.runs(0).SerializeAsString(), unbuffered.runs(0).SerializeAsString());
+  // A backup fails on a file that vanishes, so the temporary parts remain until gc removes them.
+  EXPECT_THAT(*store_.ListObjects(kPartPrefix), testing::SizeIs(testing::Gt(64)));
+  for (const auto replaced = store_.ListReplacedObjects(checkpoint).value();
+       const ReplacedObject& object : replaced) {
+    ASSERT_OK(store_.RemoveObject(object));
+  }
   EXPECT_THAT(*store_.ListObjects(kPartPrefix), testing::SizeIs(1));
   const LogReader reader = store_.MakeReader(*store_.LoadLog());
   EXPECT_EQ(reader.GetCheckpointPosition(), 2);
