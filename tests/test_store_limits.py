@@ -5,6 +5,7 @@ import time
 
 import pytest
 from harness import make_catalog, wait_until
+from harness.known_issues import check_guarantee, mark_known_issue
 from harness.mock_s3 import make_error
 from harness.recovery import delete_item, wait_for_live_nodes
 
@@ -64,4 +65,49 @@ def test_gc_frees_a_full_store(mock_s3, start_cluster, garbage):
     cluster.run_command("gc", f"--store={store.uri}", "--min-age=0s", environment=store.environment)
     assert len(mock_s3.objects) < object_count
     assert "manifests/unused.json" not in mock_s3.objects
+    cluster.run_command("blocklist", "add", 5)
+
+
+@pytest.mark.parametrize(
+    "accepts_empty_objects",
+    [True, pytest.param(False, marks=mark_known_issue("gc must overwrite a term's first entry"))],
+)
+def test_gc_frees_a_full_store_after_a_change_of_leader(
+    mock_s3, start_cluster, accepts_empty_objects
+):
+    store = mock_s3.make_store()
+    store.build_version("v1", make_catalog())
+    cluster = start_cluster(store, servers=1, replicas=1)
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+
+    def list_entry_keys():
+        return sorted(key for key in list(mock_s3.objects) if "/log/" in key)
+
+    cluster.controllers[0].terminate()
+    first_term_keys = list_entry_keys()
+    cluster.controllers[0].restart()
+    wait_until(
+        lambda: cluster.run_command("blocklist", "add", 4, expected_status=None).returncode == 0,
+        "a takedown in the second term",
+    )
+    while not any("/checkpoints/" in key for key in list(mock_s3.objects)):
+        position = delete_item(cluster.routers[0], 0)
+    wait_until(lambda: delete_item(cluster.routers[0], 0) > position + 10, "an announcement")
+    fence_key = list_entry_keys()[len(first_term_keys)]
+    # The store has space only after the deletion of 100 entries of the second term.
+    blocking_key = list_entry_keys()[len(first_term_keys) + 100]
+
+    def intercept_request(request):
+        needs_space = request.method == "PUT" and (request.body or not accepts_empty_objects)
+        if needs_space and blocking_key in mock_s3.objects:
+            return make_error(507, "XMinioStorageFull")
+        return None
+
+    mock_s3.intercept_request = intercept_request
+    flags = [f"--store={store.uri}", "--min-age=0s", "--retry-period=1s"]
+    result = cluster.run_command("gc", *flags, environment=store.environment, expected_status=None)
+    assert result.returncode == 0 or f"{fence_key}: HTTP 507" in result.stderr, result.stderr
+    check_guarantee(result.returncode == 0, result.stderr)
+    assert blocking_key not in mock_s3.objects
+    assert mock_s3.objects[fence_key][0] == b"a leader's term started here...\n"
     cluster.run_command("blocklist", "add", 5)

@@ -7,6 +7,19 @@
 #include "change_log/storage/log_garbage.h"
 
 namespace lockstep::builder {
+namespace {
+
+// A full store may refuse a fence. Skipping the entry would break the ascending order that
+// LogStore::HoldsEnd needs, and deleting it would free its key. An empty object does neither, and
+// the next collection replaces it with the fence.
+absl::Status RemoveGarbageObject(store::Store& store, const change_log::ReplacedObject& object) {
+  absl::Status status = change_log::RemoveLogObject(store, object.key, object.starts_term);
+  // S3 servers have no common error for a full bucket.
+  if (status.ok() || !object.starts_term) return status;
+  return store.PutObject(object.key, "", store::PutMode::kReplace);
+}
+
+}  // namespace
 
 absl::StatusOr<uint64_t> FindLogPositionBefore(store::Store& store, const std::string& cluster_name,
                                                std::chrono::system_clock::time_point time) {
@@ -28,12 +41,17 @@ absl::StatusOr<uint64_t> FindLogPositionBefore(store::Store& store, const std::s
 absl::StatusOr<std::vector<store::ObjectInfo>> CollectLogGarbage(
     store::Store& store, const std::string& cluster_name,
     std::chrono::system_clock::time_point time, bool dry_run, const std::stop_token& stop_token) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto garbage,
-                            change_log::ListLogGarbage(store, cluster_name, time));
+  LOCKSTEP_ASSIGN_OR_RETURN(auto garbage, change_log::ListLogGarbage(store, cluster_name, time));
+  // Entries come last, because only they can need a write, for which the parts free space.
+  const std::string entry_prefix =
+      change_log::GetClusterPrefix(cluster_name).append(change_log::kEntryPrefix);
+  std::ranges::stable_partition(garbage, [&](const change_log::ReplacedObject& object) {
+    return !object.key.starts_with(entry_prefix);
+  });
   for (const change_log::ReplacedObject& object : garbage) {
     if (dry_run) break;
     if (stop_token.stop_requested()) return absl::CancelledError("interrupted");
-    LOCKSTEP_RETURN_IF_ERROR(change_log::RemoveLogObject(store, object.key, object.starts_term));
+    LOCKSTEP_RETURN_IF_ERROR(RemoveGarbageObject(store, object));
   }
   return std::vector<store::ObjectInfo>(garbage.begin(), garbage.end());
 }
