@@ -12,7 +12,11 @@ the key in use. Its second pass over the log replaces that with the fence. Two o
   append at a freed key.
 - Deleting the entry, and writing the fence later, frees the key for a deposed leader's delayed append.
 
+The new test also showed that a bucket that refuses empty objects stopped `gc` at its lock: HTTP 507 is `UNAVAILABLE`,
+and `gc` freed the log without the lock only after `RESOURCE_EXHAUSTED`. It now does so after both.
+
 **Cost.** On S3, each refused fence takes one `--retry-period`. A store that also refuses an empty object still stops
 `gc` there, unless the parts and the earlier entries free enough.
 
-**Test.** `test_gc_frees_a_full_store_after_a_change_of_leader`, whose second case is the expected failure.
+**Test.** `test_gc_frees_a_full_store_after_a_change_of_leader`, whose second case is the expected failure, and
+`test_gc_frees_a_full_store[entries-False]`.

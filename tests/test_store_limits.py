@@ -33,22 +33,25 @@ def test_slow_append_is_no_loss_of_etcd(mock_s3, start_cluster):
     assert cluster.get_leader().get_metric("lockstep_controller_adopted_tables_total") == 0
 
 
-def fill_store(mock_s3):
-    """Refuses every write that is not empty, until an object other than a lock is deleted."""
+def fill_store(mock_s3, accepts_empty_objects):
+    """Refuses writes until an object other than a lock is deleted."""
     has_space = threading.Event()
 
     def intercept_request(request):
         if request.method == "DELETE" and "/locks/" not in request.path:
             has_space.set()
-        if request.method == "PUT" and request.body and not has_space.is_set():
+        needs_space = request.method == "PUT" and (request.body or not accepts_empty_objects)
+        if needs_space and not has_space.is_set():
             return make_error(507, "XMinioStorageFull")
         return None
 
     mock_s3.intercept_request = intercept_request
 
 
-@pytest.mark.parametrize("garbage", ["entries", "version"])
-def test_gc_frees_a_full_store(mock_s3, start_cluster, garbage):
+@pytest.mark.parametrize(
+    ("garbage", "accepts_empty_objects"), [("entries", True), ("entries", False), ("version", True)]
+)
+def test_gc_frees_a_full_store(mock_s3, start_cluster, garbage, accepts_empty_objects):
     store = mock_s3.make_store()
     store.build_version("v1", make_catalog())
     if garbage == "version":
@@ -61,8 +64,9 @@ def test_gc_frees_a_full_store(mock_s3, start_cluster, garbage):
         wait_until(lambda: delete_item(cluster.routers[0], 0) > position + 10, "an announcement")
     object_count = len(mock_s3.objects)
 
-    fill_store(mock_s3)
-    cluster.run_command("gc", f"--store={store.uri}", "--min-age=0s", environment=store.environment)
+    fill_store(mock_s3, accepts_empty_objects)
+    flags = [f"--store={store.uri}", "--min-age=0s", "--retry-period=1s"]
+    cluster.run_command("gc", *flags, environment=store.environment)
     assert len(mock_s3.objects) < object_count
     assert "manifests/unused.json" not in mock_s3.objects
     cluster.run_command("blocklist", "add", 5)

@@ -94,7 +94,8 @@ absl::StatusOr<builder::CollectionResult> CollectVersions(client::AdminClient& a
                             GetShutdownToken());
   };
   auto locked = lock_store();
-  if (absl::IsResourceExhausted(locked.status())) {
+  // A full S3 bucket answers with a status of 5xx, which is UNAVAILABLE.
+  if (absl::IsResourceExhausted(locked.status()) || absl::IsUnavailable(locked.status())) {
     LOCKSTEP_RETURN_IF_ERROR(
         FreeLogSpace(unlocked_store, flags, cluster_name, std::chrono::system_clock::now()));
     locked = lock_store();
