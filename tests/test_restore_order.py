@@ -1,6 +1,7 @@
 """A merge gives the order in which changes were acknowledged, or names what it leaves out."""
 
 import dataclasses
+import hashlib
 import os
 import random
 import shutil
@@ -10,6 +11,7 @@ import lockstep
 import pytest
 from harness import run_lockstep, wait_until
 from harness.backups import ClusterBackup, copy_directory
+from harness.known_issues import check_guarantee, mark_known_issue
 from harness.recovery import (
     CATALOG,
     check_items_are_absent,
@@ -198,6 +200,63 @@ def test_lost_rollout_before_a_later_one_is_named(cluster):
     assert 'to version "v2", which a later command has replaced' in output
     cluster.run_command("restore")
     assert cluster.get_status()["active"]["version"] == "v3"
+
+
+def back_up_during_rollout(cluster, version):
+    """Rolls version out, and returns a backup whose last entry is the one that stages it."""
+    backup = ClusterBackup(cluster)
+    cluster.run_command("rollout", version)
+    manifest = (cluster.store.path / f"manifests/{version}.json").read_bytes()
+    digest = hashlib.sha256(manifest).hexdigest().encode()
+    for path in sorted(cluster.store.path.glob("clusters/default/log/*")):
+        backup.add_store_file(path)
+        if digest in path.read_bytes():
+            return backup
+    raise AssertionError(f"no log entry has the manifest digest {digest}")
+
+
+def test_resumed_rollout_replaces_no_lost_rollback(cluster):
+    *servers, holder = cluster.servers
+    backup = back_up_during_rollout(cluster, "v2")
+    cluster.run_command("rollback", "--from=v2")
+    continue_from_backup(cluster, backup, holder, servers)
+    cluster.run_command("remove-node", holder.name)
+    cluster.wait_for_status(lambda status: status["active"]["version"] == "v2")
+    merge_processes(cluster, [holder])
+    assert cluster.get_status()["active"]["version"] == "v1"
+    for server in servers:
+        wait_until(lambda s=server: wait_for_answer(cluster, s).version == "v1", "v1")
+
+
+@mark_known_issue("a rollback that changes nothing records no order")
+def test_lost_rollout_replaces_no_later_rollback_that_changed_nothing(cluster):
+    *servers, holder = cluster.servers
+    backup = ClusterBackup(cluster)
+    cluster.run_command("rollout", "v2")
+    continue_from_backup(cluster, backup, holder, servers)
+    delete_item(servers[0], 6)
+    cluster.run_command("rollback", "--from=v2")
+    merge_processes(cluster, [holder], expected_status=None)
+    version = cluster.get_status()["active"]["version"]
+    check_guarantee(version == "v1", f"the active version is {version}")
+
+
+@mark_known_issue("a merge applies an item's changes again, to the item that now exists")
+def test_lost_update_of_an_absent_item_stays_without_effect(cluster):
+    *servers, holder = cluster.servers
+    item_id = str(10**9)
+    dimension = CATALOG.vectors.shape[1]
+    cluster.run_command("space", "create", CATALOG.space, "--dimension", dimension, "--unverified")
+    backup = ClusterBackup(cluster)
+    assert not send_write(holder, {"changes": [make_tag_change(item_id, "sold")]}).errors
+    continue_from_backup(cluster, backup, holder, servers)
+    vectors = [{"space": CATALOG.space, "values": CATALOG.vectors[0].tolist()}]
+    update = {"id": item_id, "vectors": vectors, "add_tags": ["new"], "create_if_absent": True}
+    assert not send_write(servers[0], {"changes": [{"update": update}]}).errors
+    assert read_tags(cluster, [item_id]) == [["new"]]
+    merge_processes(cluster, [holder])
+    (tags,) = read_tags(cluster, [item_id])
+    check_guarantee(tags == ["new"], f"the item has the tags {tags}")
 
 
 def test_etcd_backup_of_a_lost_fork_activates_no_lost_version(cluster, store, tmp_path):

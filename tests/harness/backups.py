@@ -41,6 +41,10 @@ class ClusterBackup:
         run_etcdctl(cluster.etcd_members[0], "snapshot", "save", self._directory / "etcd.db")
         copy_directory(cluster.store.path, self._directory / "store")
 
+    def add_store_file(self, path):
+        """Copies path, a file of the store, into the backup."""
+        shutil.copy(path, self._directory / "store" / path.relative_to(self._cluster.store.path))
+
     def restore_etcd(self):
         """Leaves the member stopped."""
         (etcd,) = self._cluster.etcd_members

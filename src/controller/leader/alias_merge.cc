@@ -48,6 +48,29 @@ bool HaveSameVersions(const Alias& left, const Alias& right) {
          IsSameVersion(left.GetStaged(), right.GetStaged());
 }
 
+bool IsActivation(const Alias& before, const Alias& after) {
+  return before.HasStaged() && !after.HasStaged() &&
+         IsSameVersion(before.GetStaged(), after.GetActive());
+}
+
+// Returns whether `after` only completes the command that staged its version. A restored cluster
+// repeats such an activation by itself, which must not replace that version's lost rollback.
+bool IsAutomaticActivation(const Alias& before, const Alias& after) {
+  const auto is_released = [&](const v1::Rollout& rollout) {
+    return cluster::GetAliasName(rollout) == before.GetName() && rollout.epoch() == 0 &&
+           rollout.version() == before.GetStaged().name() && rollout.has_release_log_position();
+  };
+  return IsActivation(before, after) && GetChangeOrder(before).first > 0 &&
+         std::ranges::none_of(before.GetTable().controller().rollouts(), is_released);
+}
+
+// An automatic activation has the order of its staging, and follows that.
+bool IsLaterChange(const Alias& left, const Alias& right) {
+  const ChangeOrder order = GetChangeOrder(left);
+  if (order != GetChangeOrder(right)) return order > GetChangeOrder(right);
+  return order.first > 0 && IsActivation(right, left);
+}
+
 std::string DescribeChange(const Alias& lost) {
   if (!lost.HasVersions()) return fmt::format("the lost deletion of alias {:?}", lost.GetName());
   return fmt::format("the lost change of alias {:?} to version {:?}", lost.GetName(),
@@ -100,7 +123,8 @@ absl::StatusOr<bool> ChooseLostAlias(const Alias& current, const Alias& lost,
   const ChangeOrder order = GetChangeOrder(lost);
   const ChangeOrder current_order = GetChangeOrder(current);
   // Without times, the positions after the base cannot be compared.
-  if (order > current_order && (order.first > 0 || current_order.second <= merge.base_position)) {
+  if (IsLaterChange(lost, current) &&
+      (order.first > 0 || current_order.second <= merge.base_position)) {
     return AreVersionsOfLog(lost, merge, response);
   }
   internal::LogPoint point = lost.GetTable().log_point();
@@ -179,7 +203,7 @@ void CopyAlias(const Alias& source, RoutingTable& table) {
 }  // namespace
 
 bool RecordRolloutPositions(const RoutingTable& previous, const internal::LogState& log,
-                            RoutingTable& table) {
+                            bool is_command, RoutingTable& table) {
   std::set<std::string> names;
   AddAliasNames(previous, names);
   AddAliasNames(table, names);
@@ -192,7 +216,9 @@ bool RecordRolloutPositions(const RoutingTable& previous, const internal::LogSta
       change_log::GetOrigin(log.history(), position, log.time_ms()).order_time_ms(), position + 1};
   table.set_rollout_position(position + 1);
   for (const std::string& name : names) {
-    SetChangeOrder(name, is_changed(name) ? order : GetChangeOrder({previous, name}), table);
+    const bool has_new_order =
+        is_changed(name) && (is_command || !IsAutomaticActivation({previous, name}, {table, name}));
+    SetChangeOrder(name, has_new_order ? order : GetChangeOrder({previous, name}), table);
   }
   return true;
 }
@@ -208,7 +234,7 @@ absl::StatusOr<RoutingTable> MergeAliases(const RoutingTable& current, const Ali
   for (const std::string& name : names) {
     Alias lost(newest, name);
     for (const cluster::TablePointer& table : merge.lost_tables) {
-      if (GetChangeOrder({*table, name}) > GetChangeOrder(lost)) lost = {*table, name};
+      if (IsLaterChange({*table, name}, lost)) lost = {*table, name};
     }
     const Alias own(current, name);
     LOCKSTEP_ASSIGN_OR_RETURN(const bool is_chosen, ChooseLostAlias(own, lost, merge, response));

@@ -12,9 +12,10 @@
 namespace lockstep::controller {
 
 // Records in `table` which aliases it changes, compared with `previous`, at the end of `log`.
-// Returns whether an active or a staged version differs.
+// Returns whether an active or a staged version differs. Unless `is_command`, an activation keeps
+// the order of the command that staged the version.
 bool RecordRolloutPositions(const internal::RoutingTable& previous, const internal::LogState& log,
-                            internal::RoutingTable& table);
+                            bool is_command, internal::RoutingTable& table);
 
 struct AliasMerge {
   // Ascending by number, and not empty.

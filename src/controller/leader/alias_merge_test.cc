@@ -15,7 +15,7 @@ internal::RoutingTable MakeTable(const std::string& name, uint64_t position, int
   internal::VersionEntry& version = *table.add_active_versions();
   version.set_name(name);
   version.mutable_manifest()->set_digest(name);
-  EXPECT_TRUE(RecordRolloutPositions({}, log, table));
+  EXPECT_TRUE(RecordRolloutPositions({}, log, /*is_command=*/true, table));
   return table;
 }
 

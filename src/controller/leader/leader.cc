@@ -465,8 +465,9 @@ absl::Status Leader::CheckEtcdTable(const Step& step) {
 bool Leader::AppendTable(const Step& step, internal::LogCommands commands,
                          internal::RoutingTable& table) {
   DescribeLeader(options_, table);
-  commands.set_changes_versions(
-      RecordRolloutPositions(*step.snapshot.table, *step.snapshot.log, table));
+  commands.set_changes_versions(RecordRolloutPositions(*step.snapshot.table, *step.snapshot.log,
+                                                       /*is_command=*/!commands.receipts().empty(),
+                                                       table));
   table.set_base_number(step.snapshot.table->number());
   commands.set_table(table.SerializeAsString());
   const std::optional<internal::LogPoint> point =
