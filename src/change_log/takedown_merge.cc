@@ -1,7 +1,5 @@
 #include "change_log/takedown_merge.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "change_log/history.h"
@@ -11,7 +9,8 @@ namespace lockstep::change_log {
 namespace {
 
 // A leader that recorded no TermTime wrote checkpoints without origins. The entries have them.
-absl::StatusOr<TakedownLedger> ReadLogLedger(const MergeContext& context) {
+absl::StatusOr<TakedownLedger> ReadLogLedger(const MergeContext& context,
+                                             std::vector<std::string>& warnings) {
   const internal::LogHistory& history = context.log.GetHistory();
   const uint64_t base_position = context.base_position;
   if (context.log.GetCheckpointPosition() <= base_position ||
@@ -29,16 +28,22 @@ absl::StatusOr<TakedownLedger> ReadLogLedger(const MergeContext& context) {
                                     return absl::OkStatus();
                                   }));
   if (is_read) return ledger;
-  spdlog::warn("ids that were unblocked since position {} may be blocked again", base_position);
+  if (history.takedown_position() > base_position) {
+    warnings.push_back(
+        fmt::format("ids that an earlier release unblocked after position {} may be blocked again; "
+                    "check `lockstep blocklist list`",
+                    base_position));
+  }
   return ReadTakedownLedger(context.log);
 }
 
 }  // namespace
 
-absl::StatusOr<TakedownLedger> MergeTakedowns(const MergeContext& context) {
+absl::StatusOr<TakedownLedger> MergeTakedowns(const MergeContext& context,
+                                              std::vector<std::string>& warnings) {
   const internal::LogHistory& fork_history = context.fork.GetHistory();
   if (fork_history.takedown_position() <= context.base_position) return TakedownLedger();
-  LOCKSTEP_ASSIGN_OR_RETURN(const TakedownLedger log, ReadLogLedger(context));
+  LOCKSTEP_ASSIGN_OR_RETURN(const TakedownLedger log, ReadLogLedger(context, warnings));
   LOCKSTEP_ASSIGN_OR_RETURN(const TakedownLedger fork, ReadTakedownLedger(context.fork));
   TakedownLedger merged{.origins = fork.origins};
   const auto last_index = static_cast<uint32_t>(merged.origins.size());

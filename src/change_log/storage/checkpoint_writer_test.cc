@@ -43,7 +43,9 @@ TEST_F(CheckpointWriterTest, SortsAnEntryThatExceedsItsBuffer) {
   EXPECT_THAT(*store_.ListObjects(kPartPrefix), testing::SizeIs(testing::Gt(64)));
   for (const auto replaced = store_.ListReplacedObjects(checkpoint).value();
        const ReplacedObject& object : replaced) {
-    ASSERT_OK(store_.RemoveObject(object));
+    if (object.key.starts_with(kPartPrefix)) {
+      ASSERT_OK(store_.RemoveObject(object));
+    }
   }
   EXPECT_THAT(*store_.ListObjects(kPartPrefix), testing::SizeIs(1));
   const LogReader reader = store_.MakeReader(*store_.LoadLog());

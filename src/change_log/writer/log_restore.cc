@@ -75,7 +75,8 @@ absl::Status MergeFork(TaskScheduler& scheduler, const LogStore& store, StoredLo
   LOCKSTEP_ASSIGN_OR_RETURN(const LogFold fork_fold, fork.ReadFold());
   const MergeContext context{scheduler, store, reader, log.fold, fork, fork_fold, base_position};
   LOCKSTEP_ASSIGN_OR_RETURN(MergedChanges changes, MergeChanges(context, export_position));
-  LOCKSTEP_ASSIGN_OR_RETURN(const TakedownLedger takedowns, MergeTakedowns(context));
+  LOCKSTEP_ASSIGN_OR_RETURN(const TakedownLedger takedowns,
+                            MergeTakedowns(context, result.warnings));
 
   const uint64_t term = scheduler.DrawRandomBits() | 1;
   internal::LogEntry message;
