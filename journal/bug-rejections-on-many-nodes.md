@@ -9,5 +9,12 @@ sub-queries. The recall is 0.965. Repeating without the excess gave only 0.927, 
 Such a query costs a second round trip and search, and counts as a failed plan in the metrics. Other queries carry up to 9 more bytes in a reply. A node
 or a router of the previous release ignores the fields.
 
-Tests: `test_blocked_best_items_on_many_nodes_meet_the_recall` in `tests/test_deep_recall.py`, and two smaller depths in
+A tester of this fix put each query's best 20 items again, unchanged. The replaced rows counted as rejected, so the router repeated 92% of the searches at
+k = 10, which cost 87,000 in place of 10,000. A node now subtracts the deleted rows whose ids are among its hits. No search is repeated, and the cost is
+12,000 (at k = 100: 31,000 in place of 28,000).
+
+**Still open.** With shards assigned by topic, the queries for a deleted topic have a mean recall of 0.92 at k = 300, and a first percentile of 0.59. The
+likely cause is that each node plans for its proportional share of the hits. No fix was tried.
+
+Tests: `test_blocked_best_items_on_many_nodes_meet_the_recall`, `test_replaced_best_items_do_not_repeat_the_search` and an expected failure in `tests/test_deep_recall.py`, and two smaller depths in
 `test_recall_holds_below_excluded_or_blocked_best_items`.

@@ -6,7 +6,7 @@ from harness import wait_until
 from harness.catalog import Catalog
 from harness.known_issues import check_guarantee, mark_known_issue
 from harness.store import read_manifest
-from harness.written_rows import send_changes
+from harness.written_rows import put_vectors, send_changes
 from lockstep import get_default_shards
 
 pytestmark = pytest.mark.slow
@@ -45,6 +45,14 @@ def serve_version(start_cluster, store, version, tmp_path, **flags):
     cluster = start_cluster(store, replicas=1, cluster_name=name, **flags)
     cluster.run_command("rollout", version.name)
     return cluster
+
+
+def wait_for_plans(cluster, query, k):
+    def has_plans():
+        cluster.search(query, k)
+        return cluster.routers[0].get_metric("lockstep_router_plans_total") > 0
+
+    wait_until(has_plans, "the router's quantizer")
 
 
 @pytest.fixture(scope="module")
@@ -117,12 +125,7 @@ def test_partial_answers_meet_the_recall_on_the_answering_shards(
 ):
     cluster = serve_loose_version(nodes=3, routers=1)
     queries = draw_loose_rows(np.random.default_rng(4), 200)
-
-    def has_plans():
-        cluster.search(queries[0], 100)
-        return cluster.routers[0].get_metric("lockstep_router_plans_total") > 0
-
-    wait_until(has_plans, "the router's quantizer")
+    wait_for_plans(cluster, queries[0], 100)
     cluster.nodes[0].kill()
     answers = [cluster.search(query, 100, allow_partial=True) for query in queries]
     scores, shards = (
@@ -159,6 +162,67 @@ def test_blocked_best_items_on_many_nodes_meet_the_recall(serve_loose_version, l
     for k in (10, 30, 100, 300):
         recall = measure_recalls([cluster.search(query, k) for query in queries], scores, k).mean()
         assert recall >= 0.95, k
+
+
+def test_replaced_best_items_do_not_repeat_the_search(serve_loose_version, loose_version):
+    cluster, catalog = serve_loose_version(nodes=8, routers=1), loose_version.catalog
+    cluster.run_command(
+        "space", "create", catalog.space, f"--dimension={DIMENSION}", "--unverified"
+    )
+    queries = draw_loose_rows(np.random.default_rng(8), 50)
+    scores = compute_scores(catalog.vectors, queries)
+    best_ids = np.unique(np.argpartition(scores, -20)[:, -20:])
+    put_vectors(cluster, catalog.space, best_ids.tolist(), catalog.vectors[best_ids])
+    for k in (10, 100):
+        answers = [cluster.search(query, k) for query in queries]
+        assert measure_recalls(answers, scores, k).mean() >= 0.95, k
+    assert cluster.routers[0].get_metric("lockstep_router_failed_plans_total") <= 10
+
+
+@pytest.fixture(scope="module")
+def assigned_version(module_store):
+    """Has 150 topics, each in one of 8 shards. The topic of a row is its id modulo 150."""
+    random, topics = np.random.default_rng(9), np.arange(ITEM_COUNT) % 150
+    vectors = draw_rows(random, topics, random.uniform(0.3, 1.2, ITEM_COUNT))
+    catalog = Catalog(vectors, IDS, metric="cosine", shard_count=8, shards=topics % 8)
+    samples = draw_rows(random, random.integers(150, size=1500), 0.5)
+    return module_store.build_version("assigned", catalog, samples, **IVF_FLAGS)
+
+
+@pytest.fixture
+def assigned_cluster(start_cluster, module_store, assigned_version, tmp_path):
+    cluster = serve_version(
+        start_cluster, module_store, assigned_version, tmp_path, nodes=4, routers=1
+    )
+    wait_for_plans(cluster, draw_rows(np.random.default_rng(12), [0], 0.5)[0], 300)
+    return cluster
+
+
+def test_partial_answers_of_assigned_shards_meet_the_recall(assigned_cluster, assigned_version):
+    catalog = assigned_version.catalog
+    queries = draw_rows(np.random.default_rng(10), np.arange(300) % 150, 0.5)
+    scores = compute_scores(catalog.vectors, queries)
+    assigned_cluster.nodes[0].kill()
+    missing_shards = assigned_cluster.search(queries[0], 10, allow_partial=True).missing_shards
+    assert missing_shards
+    scores[:, np.isin(catalog.shards, missing_shards)] = -np.inf
+    for k in (10, 300):
+        answers = [assigned_cluster.search(query, k, allow_partial=True) for query in queries]
+        recalls = measure_recalls(answers, scores, k)
+        assert recalls.mean() >= 0.95, k
+        assert np.percentile(recalls, 1) >= 0.8, k
+
+
+@mark_known_issue("a node with assigned shards plans for its proportional share of the hits")
+def test_deleted_topics_of_assigned_shards_meet_the_recall(assigned_cluster, assigned_version):
+    deleted_ids = np.arange(0, ITEM_COUNT, 15)
+    send_changes(assigned_cluster, [{"delete": {"id": row}} for row in deleted_ids.tolist()])
+    queries = draw_rows(np.random.default_rng(11), np.arange(200) % 10 * 15, 0.5)
+    scores = compute_scores(assigned_version.catalog.vectors, queries)
+    scores[:, deleted_ids] = -np.inf
+    answers = [assigned_cluster.search(query, 300) for query in queries]
+    recall = np.percentile(measure_recalls(answers, scores, 300), 1)
+    check_guarantee(recall >= 0.8, f"the first percentile is {recall:.2f}, expected 0.8")
 
 
 @mark_known_issue("a group of under 32 rows with a common offset gets no cell")

@@ -125,6 +125,7 @@ void QuerySearch::State::HandleIvfStatus(IvfSearch::Status status, SearchScratch
   partition_mask = needs_pass ? ivf.GetPartitionMask() : 0;
   if (needs_pass) return;
   MergeResults(query, ivf.TakeResult(), result);
+  ivf.SubtractReplacedRows(result);
   if (status == IvfSearch::Status::kDeclined) {
     StartExhaustiveStage(ivf.GetMaxPassingCount(), scratch);
   }

@@ -64,6 +64,7 @@ void Rescorer::StartQuery(const SearchQuery& query, Metric metric, InstructionSe
              .score = query.minimum_score};
   required_count_ = std::max(size_t{query.limit} + 1, min_hit_count);
   hits_.clear();
+  deleted_ids_.clear();
   groups_.clear();
   displaced_ids_.clear();
   selected_count_ = checked_count_ = rejected_count_ = 0;
@@ -104,8 +105,9 @@ void Rescorer::AddScoredRows(std::span<const RowReference> rows, SortKey min_key
                        row.GetLocation()};
       if (!CanChangeResult(hit)) continue;
       ++checked_count_;
-      if ((excluded >> i & 1) != 0 || row.segment->IsDeleted(row.row) ||
-          row.HasBlockedStringId(*query_) ||
+      const bool is_deleted = row.segment->IsDeleted(row.row);
+      if (is_deleted && deleted_ids_.size() < kMaxK) deleted_ids_.push_back(hit.id);
+      if ((excluded >> i & 1) != 0 || is_deleted || row.HasBlockedStringId(*query_) ||
           (query_->max_group_count > 0 && !AddToGroup(row, hit))) {
         ++rejected_count_;
         continue;

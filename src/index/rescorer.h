@@ -55,6 +55,8 @@ class Rescorer {
   // has rejected.
   size_t GetCheckedCount() const { return checked_count_; }
   size_t GetRejectedCount() const { return rejected_count_; }
+  // The ids of the deleted rows among the rejected ones, at most kMaxK.
+  std::span<const uint64_t> GetDeletedIds() const { return deleted_ids_; }
   // No row with a lower score can change the result. Never decreases during a query.
   float GetThreshold() const { return cutoff_.score; }
   // Returns false if neither `hit` nor any that ranks after it can change the result.
@@ -87,6 +89,7 @@ class Rescorer {
   size_t selected_count_ = 0;
   size_t checked_count_ = 0;
   size_t rejected_count_ = 0;
+  std::vector<uint64_t> deleted_ids_;
   // By value of the query's group_attribute: a heap with the group's worst hit on top.
   absl::flat_hash_map<std::string_view, absl::InlinedVector<Hit, 3>> groups_;
   // Of `hits_`, until the next selection.

@@ -41,7 +41,9 @@ absl::StatusOr<std::shared_ptr<const PlanningModel>> LoadPlanningModel(
   LOCKSTEP_RETURN_IF_ERROR(index::CheckQuantizer(loaded->quantizer.get(), loaded->schema));
   LOCKSTEP_ASSIGN_OR_RETURN(const index::CalibratedParameters calibration,
                             index::ParseCalibration(loaded->manifest.calibration()));
-  return std::make_shared<const PlanningModel>(loaded->quantizer, calibration);
+  const bool has_assigned_shards = std::ranges::any_of(
+      loaded->manifest.segments(), &internal::SegmentReference::has_id_overrides);
+  return std::make_shared<const PlanningModel>(loaded->quantizer, calibration, has_assigned_shards);
 }
 
 }  // namespace

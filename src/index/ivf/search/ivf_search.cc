@@ -394,4 +394,14 @@ SearchResult IvfSearch::TakeResult() {
   return result;
 }
 
+void IvfSearch::SubtractReplacedRows(SearchResult& result) const {
+  const std::span<const uint64_t> ids = rescorer_.GetDeletedIds();
+  if (result.rejected_row_count == 0 || ids.empty()) return;
+  absl::flat_hash_set<uint64_t> hit_ids(result.hits.size());
+  for (const Hit& hit : result.hits) hit_ids.insert(hit.id);
+  const auto replaced_count = static_cast<uint32_t>(
+      std::ranges::count_if(ids, [&](uint64_t id) { return hit_ids.contains(id); }));
+  result.rejected_row_count -= std::min(result.rejected_row_count, replaced_count);
+}
+
 }  // namespace lockstep::index

@@ -74,6 +74,9 @@ class IvfSearch {
 
   // After kDeclined, it has only the work.
   SearchResult TakeResult();
+  // A replaced row whose id is among the hits of `result` moves no hit to a lower rank. This
+  // subtracts such rows from its `rejected_row_count`. `result` includes that of TakeResult.
+  void SubtractReplacedRows(SearchResult& result) const;
 
  private:
   const PassPlan& GetPass() const { return is_plan_given_ ? given_pass_ : planner_.GetPass(); }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "router/core/queries/query_planning.h"
 #include "router/core/queries/sub_query.h"
 
 namespace lockstep::router {
@@ -51,6 +52,23 @@ auto GetBatchKey(const AttemptReference& leaf) {
                     query.task.version->entry->activation_epoch(), query.log_position,
                     query.log_term, query.task.is_bulk, query.IsSearch(), leaf.GetShards().front(),
                     leaf.GetShards().size());
+}
+
+// A node plans for all hits of its limit only if that limit reaches the sub-query's k. The deeper k
+// of a partial answer is therefore sent only if each node returns a part of the top k.
+uint32_t ChooseSubQueryK(const AttemptReference& leaf, const ReplicaChoice& choice,
+                         double truncation_margin) {
+  const uint32_t k = leaf.query->GetK();
+  const uint32_t catalog_k = EstimateCatalogK(*leaf.query);
+  if (catalog_k == k || leaf.GetAttempt().round > 0) return k;
+  std::span<const uint32_t> shards = choice.shards;
+  for (const auto& [node, shard_count] : choice.groups) {
+    const double share = EstimateHitShare(*leaf.query->task.version, shards.first(shard_count));
+    // A node searches for one more hit than its limit.
+    if (node != kNoNode && ComputeLimit(k, share, truncation_margin) + 1 >= k) return k;
+    shards = shards.subspan(shard_count);
+  }
+  return catalog_k;
 }
 
 }  // namespace
@@ -117,6 +135,8 @@ size_t Dispatcher::SendBatch(std::span<const AttemptReference> leaves, TimePoint
   size_t size_bytes = 0;
   for (const AttemptReference& leaf : leaves) {
     WriteSubQuery(*leaf.query, leaf.index, now, sub_query_);
+    if (leaf.query->IsSearch())
+      sub_query_.set_k(ChooseSubQueryK(leaf, choice, options_.truncation_margin));
     std::string& encoded = *request_.add_queries();
     sub_query_.SerializeToString(&encoded);
     leaf.query->attempts.SplitLeaf(leaf.index, choice);

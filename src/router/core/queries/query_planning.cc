@@ -68,6 +68,9 @@ bool PlanSearch(Query& query) {
       query.has_failed_plan || NeedsNodePlans(query)) {
     return false;
   }
+  // A plan assumes that each list lacks the same share of its rows. An assigned shard may hold
+  // whole lists, and only the nodes know the sizes of their own.
+  if (model->has_assigned_shards && GetAnsweringFraction(query) < 1) return false;
   if (model->failure_balance.load(std::memory_order_relaxed) > kMaxFailureBalance) {
     AddFailureWeight(*model, kSkippedPlanWeight);
     return false;

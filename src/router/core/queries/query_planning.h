@@ -16,6 +16,7 @@ namespace lockstep::router {
 struct PlanningModel {
   std::shared_ptr<const index::Quantizer> quantizer;
   index::CalibratedParameters calibration;
+  bool has_assigned_shards = false;
   // Positive after recent failures. If written rows or the queries are unlike those of training,
   // most plans fail, and each would cost a pass and a round trip.
   mutable std::atomic<int> failure_balance = 0;

@@ -7,7 +7,6 @@
 #include "query/query_vectors.h"
 #include "router/core/calls/item_read.h"
 #include "router/core/calls/request_checks.h"
-#include "router/core/queries/query_planning.h"
 
 namespace lockstep::router {
 namespace {
@@ -99,7 +98,7 @@ void WriteSubQuery(const Query& query, AttemptIndex leaf, TimePoint now,
   }
   AppendValues(*message.mutable_vector(), task.vector);
   query::AddFurtherVectors(*task.request, task.version->entry->space(), message);
-  message.set_k(EstimateCatalogK(query));
+  message.set_k(query.GetK());
   message.set_is_item_vector(IsItemSearch(*task.request));
   if (query.has_failed_plan) message.mutable_plan()->assign(index::kFailedPlan);
   message.set_rejected_share(query.rejected_share);
