@@ -27,6 +27,10 @@ def test_memory_limit_bounds_calibration_and_the_build_can_be_repeated_with_anot
     log = store.run_build("v1", catalog, queries, memory_limit="4MiB", **flags).stderr
     manifest = read_manifest(store, "v1")
     assert "calibrating on 60000 items, whose vectors are streamed" in log
+    # The vectors that calibration keeps in memory take at most half of the limit.
+    limit = f"{2 * catalog.vectors.nbytes // 1024 - 1}KiB"
+    log = store.run_build("v1", catalog, queries, memory_limit=limit, **flags).stderr
+    assert "calibrating on 60000 items, whose vectors are streamed" in log
 
     log = store.run_build("v1", catalog, queries, **flags).stderr
     assert "calibrating on 60000 items\n" in log
