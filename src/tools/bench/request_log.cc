@@ -1,5 +1,6 @@
 #include "tools/bench/request_log.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "absl/strings/escaping.h"
@@ -13,6 +14,18 @@ std::string EncodeArray(const Array& array) {
       {reinterpret_cast<const char*>(array.data()), array.size() * sizeof(*array.data())});
 }
 
+// Returns the wall time minus the monotonic time. A preemption between the two readings lowers a
+// sample, and would shift every logged time.
+Duration MeasureClockOffset() {
+  constexpr int kSampleCount = 16;
+  Duration offset = Duration::min();
+  for (int sample = 0; sample < kSampleCount; ++sample) {
+    const auto wall_time = std::chrono::system_clock::now().time_since_epoch();
+    offset = std::max<Duration>(offset, wall_time - Clock::now().time_since_epoch());
+  }
+  return offset;
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<RequestLog>> RequestLog::Create(
@@ -23,8 +36,7 @@ absl::StatusOr<std::unique_ptr<RequestLog>> RequestLog::Create(
   log->queries_ = &queries;
   log->router_addresses_ = std::move(router_addresses);
   log->k_ = k;
-  log->clock_offset_ =
-      std::chrono::system_clock::now().time_since_epoch() - Clock::now().time_since_epoch();
+  log->clock_offset_ = MeasureClockOffset();
   const absl::MutexLock lock(&log->mutex_);
   log->stream_.open(path);
   if (!log->stream_) return MakeErrnoStatus(path);
