@@ -51,8 +51,15 @@ MissingVectors CountRemovedItems(const internal::RoutingTable& table, const Repo
   // A write removes the vector from both versions, unless the export of one includes it. So the
   // version with the older export omits all items that the other omits.
   if (version.export_log_position() > active.export_log_position()) return {};
-  const uint64_t active_count = CountMissingVectors(table, reports, active, version).count;
-  return {.count = missing.count - std::min(missing.count, active_count),
+  const auto subtract_counts = [](const MissingVectors& left, const MissingVectors& right) {
+    return left.count - std::min(left.count, right.count);
+  };
+  // With assigned shards, a refresh can move an item without a vector between a shard that it keeps
+  // and one that it replaces. Only the counts of all shards then cancel out.
+  return {.count = std::min(
+              subtract_counts(missing, CountMissingVectors(table, reports, active, version)),
+              subtract_counts(CountMissingVectors(table, reports, version),
+                              CountMissingVectors(table, reports, active))),
           .log_position = missing.log_position};
 }
 

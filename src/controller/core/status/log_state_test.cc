@@ -105,6 +105,17 @@ TEST_F(LogStateTest, RefreshWaitsOnlyForTheVectorsOfTheShardsThatItReplaces) {
   EXPECT_EQ(GetActiveName(), "r1");
 }
 
+TEST_F(LogStateTest, RefreshDoesNotWaitForAMissingVectorThatMovesBetweenShards) {
+  SetMissingVectors("v2", 1, 0);
+  SetMissingVectors("r1", 1, 0);
+  for (auto& [name, node] : cluster_.nodes) {
+    node.missing_vectors["v2"].pop_back();
+    node.missing_vectors["r1"].front().set_count(0);
+  }
+  RunRollout(MakeRefresh("r1", second_, {1, 2}));
+  EXPECT_EQ(GetActiveName(), "r1");
+}
+
 TEST_F(LogStateTest, ActivateKeepsTheHoldWhileVectorsAreMissing) {
   SetMissingVectors("v3", 1, 1);
   // The command arrives while the version is still staging.
