@@ -23,3 +23,10 @@ the unrecorded fields.
 
 **Tests.** `test_cleared_tag_stays_cleared_in_a_new_space_that_derives_its_field`, and the model of
 `CompactionTest`, whose version now derives a field.
+
+## The names multiplied a large write
+
+A tester of this fix wrote the tags of 3.7M items in a catalog with 50 fields. The 75 MB write became an entry of 2.25 GiB, which no process can read,
+and the outage outlasted a restart. A write now records at most 16 MiB of names; its further changes behave like those beyond 512 bytes. The leader also
+refuses a write above 1.75 GiB after validation, a limit that no test reaches. Recording the names once per entry would remove both
+limits, and needs a new format for checkpoints. Test: `test_names_of_tag_fields_do_not_multiply_the_size_of_a_write`.

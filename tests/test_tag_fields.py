@@ -195,3 +195,14 @@ def test_field_of_a_version_or_an_earlier_write_may_be_cleared(store, start_clus
         flags = {"ids": CATALOG.ids, "tags": [tags] * ITEM_COUNT, "tag_field": field}
         run_write(cluster, clear_missing=True, **flags)
         assert len(find_ids(cluster, any_of=[f"{field}=yes"])) == len(tags) * ITEM_COUNT
+
+
+def test_names_of_tag_fields_do_not_multiply_the_size_of_a_write(store, start_cluster):
+    tags = [f"feature_{index:02}=a" for index in range(50)]
+    store.build_version("v1", replace(CATALOG, tags=[tags] * ITEM_COUNT))
+    cluster = activate_version(start_cluster, "v1")
+    row_count = 100_000
+    run_write(cluster, ids=np.arange(row_count), tags=[["feature_00=b"]] * row_count)
+    assert len(find_ids(cluster, all_of=["feature_00=b"], none_of=tags)) == ITEM_COUNT
+    entries = (store.path / "clusters/default/log").glob("[0-9]*")
+    assert max(path.stat().st_size for path in entries) < 25 << 20

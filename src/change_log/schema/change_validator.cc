@@ -24,6 +24,8 @@ using index::ValueType;
 
 // Limits what ListOrdinaryTagFields adds to each `clear_tags`: about 50 names of usual length.
 constexpr size_t kMaxOrdinaryTagFieldBytes = 512;
+// Limits what it adds to one write, whose changes may have a thirtieth of that size.
+constexpr size_t kMaxOrdinaryTagFieldBytesPerWrite = 16 << 20;
 
 template <typename... Arguments>
 absl::Status MakeError(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -472,7 +474,11 @@ void ChangeValidator::SetDerivedTagFields(v1::Change& change) {
   }
   if (!update.clear_tags()) return;
   if (!recorded_ordinary_fields_) recorded_ordinary_fields_ = ListOrdinaryTagFields();
-  if (recorded_ordinary_fields_->fields().empty()) return;
+  recorded_ordinary_bytes_ += recorded_ordinary_fields_->ByteSizeLong();
+  if (recorded_ordinary_fields_->fields().empty() ||
+      recorded_ordinary_bytes_ > kMaxOrdinaryTagFieldBytesPerWrite) {
+    return;
+  }
   *change.add_derived_tag_fields() = *recorded_ordinary_fields_;
 }
 

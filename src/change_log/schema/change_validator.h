@@ -96,6 +96,7 @@ class ChangeValidator {
   NameSet ordinary_fields_;
   // The result of ListOrdinaryTagFields, from the first `clear_tags` on.
   std::optional<v1::DerivedTagFields> recorded_ordinary_fields_;
+  size_t recorded_ordinary_bytes_ = 0;
   std::optional<v1::ChangeError> mismatch_;
 };
 

@@ -4,11 +4,15 @@
 #include <numeric>
 #include <utility>
 
+#include "change_log/entry.h"
 #include "change_log/schema/change_validator.h"
 #include "version/names.h"
 
 namespace lockstep::change_log {
 namespace {
+
+// Validation adds the names of tag fields to changes, and no process can read an entry of 2 GiB.
+constexpr uint64_t kMaxValidatedBytes = kMaxWriteBytes / 4 * 7;
 
 template <typename... Arguments>
 absl::Status MakeError(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -41,6 +45,12 @@ absl::Status ValidateChanges(ValidatedWrite& write, const internal::LogState& st
     return true;
   });
   write.indexes.resize(valid_count);
+  if (write.changes.GetSizeBytes() > kMaxValidatedBytes) {
+    return MakeError(
+        "with the names of the derived tag fields, the write has {} bytes; the limit is {}, so "
+        "split it",
+        write.changes.GetSizeBytes(), kMaxValidatedBytes);
+  }
   LOCKSTEP_RETURN_IF_ERROR(validator.CheckProbes(write.probes));
   if (!write.is_all_or_nothing || write.errors.empty()) return absl::OkStatus();
   return MakeError("change {}: {}; nothing was written, and the number of invalid changes is {}",
