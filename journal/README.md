@@ -39,6 +39,11 @@ describes the code of its time; [the manual](../docs/README.md) describes the pr
 - [The gates beside a log](gates-with-a-log.md)
 - [Migrating a store](migration.md)
 - [Ingesting from Kafka](kafka-ingest.md)
+- [Which checkpoint a log starts at](checkpoint-choice.md)
+- [The schema belongs to the cluster](cluster-schema.md)
+- [The content gate beside writes](content-gate-and-writes.md)
+- [Which stream a Kafka offset belongs to](kafka-offset-identity.md)
+- [The order of a merge](merge-order.md)
 
 ## Indexes
 
@@ -68,6 +73,8 @@ describes the code of its time; [the manual](../docs/README.md) describes the pr
 - [String ids, attributes and group limits](catalog-columns.md)
 - [Several vectors, value filters and `GetItems`](reads.md)
 - [Measuring the recall of real queries](live-recall.md)
+- [A second cell for each written row](ivf-second-cells.md)
+- [Calibration on the whole catalog](ivf-whole-catalog-calibration.md)
 
 ## Builds and the store
 
@@ -127,11 +134,17 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [An aborted rollout ended the protection of a lost or incomplete upsert log](bug-aborted-rollout-discards-log.md)
 - [An aborted validation counted as a full rollout, and hid a held one](bug-aborted-validation-misreported.md)
 - [An acknowledged activation was lost with all disks (L5)](bug-activation-lost-with-all-disks.md)
+- [An activation removed the items that were written in the last minute](bug-activation-omits-recent-writes.md)
 - [Queries for an added topic scanned every list](bug-added-topic-scans-every-list.md)
 - [An address list with a space after the comma had no failover](bug-address-list-with-spaces.md)
 - [The loss of every disk undid upserts, and the advice named an obsolete cluster](bug-all-empty-nodes-start-new-cluster.md)
+- [Five arguments that were ignored without an error](bug-arguments-ignored-silently.md)
+- [A refresh of assigned shards waited for a vector that its base lacked too](bug-assigned-refresh-waits-for-moved-item.md)
 - [Assigned shards with frequent tags counted twice their memory](bug-assigned-shards-overcount-tags.md)
 - [Averaged queries missed the recall](bug-averaged-query-recall.md)
+- [The backfill refused the integer ids that `missing-vectors` lists](bug-backfill-refuses-listed-ids.md)
+- [The documented backup command failed under writes](bug-backup-command-fails-under-writes.md)
+- [A live backup served nothing, and `gc` then deleted the only copy of its writes](bug-backup-lacks-checkpoint-parts.md)
 - [A long batch restarted if its retired version had a delta on a shared segment](bug-batch-loses-delta-of-shared-segment.md)
 - [A batch's error named a later request (Q11)](bug-batch-names-later-request.md)
 - [A running batch returned items whose takedown only the nodes had confirmed](bug-batch-on-router-without-lease.md)
@@ -142,6 +155,8 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Three small faults of the builder](bug-builder-small-refusals.md)
 - [Calibration ignored the memory limit](bug-calibration-memory.md)
 - [`capacity` needed more hosts for a lower rate (N2)](bug-capacity-not-monotonic.md)
+- [A process with an unusable certificate is ready](bug-certificate-without-host.md)
+- [A cleared tag returned in a new space, and replicas disagreed about it](bug-cleared-tag-returns-in-new-space.md)
 - [Clients took the epoch of a router that was cut off](bug-client-stale-epoch.md)
 - [A step of the wall clock freed the previous version](bug-clock-step-ends-retention.md)
 - [New clusters in a few percent of an upsert escaped its measurement](bug-clusters-in-large-upsert-missed.md)
@@ -149,15 +164,22 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Commands acted on a version or a cluster that their caller did not choose](bug-command-acts-on-unchosen-target.md)
 - [Commands before the refill of etcd exited with 0 and did not apply](bug-commands-before-refill.md)
 - [`rollback` and `abort` missed a rollout that was being validated](bug-commands-miss-validating-rollout.md)
+- [Writes stayed refused until a restart, and a tag write exceeded the limit](bug-compaction-cannot-make-progress.md)
 - [The content gate counted dead rows](bug-content-gate-dead-rows.md)
 - [A controller died of SIGSEGV just after it had accepted a rollout](bug-controller-worker-shutdown.md)
+- [One corrupt part stopped takedowns, rollouts and checkpoints](bug-corrupt-checkpoint-part.md)
+- [One corrupt entry deleted a process's whole copy of the log](bug-corrupt-entry-deletes-disk-copy.md)
 - [One client made the queries of others late or shed (O3)](bug-costly-client-delays-others.md)
 - [A rollout at 40% load shed queries (O2)](bug-cutover-sheds-queries.md)
 - [Damaged versions became active (L3)](bug-damaged-versions-pass.md)
 - [A server with the disk of an earlier cluster served that cluster (W12)](bug-data-directory-of-another-cluster.md)
+- [A deleted alias returned, and an aborted rollout kept its space](bug-deleted-alias-returns.md)
+- [With string ids, a deletion by an answer's integer id did nothing](bug-deletion-by-hash-does-nothing.md)
 - [The deltas of small shards leave no memory for a full rollout (open)](bug-deltas-of-small-shards.md)
+- [A version that derived another field dropped written tags](bug-derived-field-drops-written-tags.md)
 - [Logs of 0.2.0 upserts were derived too late, or replaced by incomplete ones](bug-derived-logs-missed-or-replaced.md)
 - [An upsert that a rollback discarded got right exports rejected](bug-discarded-upsert-blocks-exports.md)
+- [A returning server copied every missed entry](bug-disk-copy-never-skips.md)
 - [The documents contradicted each other and the programs (N5)](bug-documents-contradict-programs.md)
 - [`drain-node` waited without an explanation](bug-drain-waits-without-explanation.md)
 - [A drained node made every upsert and rollout fail](bug-drained-node-blocks-rollouts.md)
@@ -172,6 +194,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [An upsert from Parquet without rows dropped the deletions of a config file](bug-empty-parquet-upsert-drops-deletions.md)
 - [An empty group of `any_of_groups` passed every item](bug-empty-tag-group.md)
 - [`encode_and_search` kept a withdrawn space, and Python duplicated calls under overload](bug-encode-and-search-retries.md)
+- [Every process parsed a whole entry twice, and a checkpoint held all its changes](bug-entries-parsed-whole.md)
 - [The skip of epochs discarded an acknowledged upsert](bug-epoch-skip-discards-upsert.md)
 - [Two builds with an equal shard counted as one](bug-equal-shard-counts-as-one-build.md)
 - [`lockstep etcd` never formed a cluster if a member restarted at the wrong moment](bug-etcd-bootstrap-deadlock.md)
@@ -179,10 +202,16 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [`lockstep etcd` removed a healthy member, and could not replace two (O19)](bug-etcd-member-replacement.md)
 - [Replacing an etcd host under a new name lost the quorum (O4)](bug-etcd-new-name-loses-quorum.md)
 - [Refilling or restoring etcd lost commands (L13)](bug-etcd-recovery-loses-commands.md)
+- [An export lost the items that awaited a vector](bug-export-loses-item-awaiting-vector.md)
+- [A version lost items that lacked their vector while its export ran](bug-export-omits-item-beside-writes.md)
 - [A failed hedge ended the running attempt of `encode_and_search`](bug-failed-hedge-ends-encoded-search.md)
 - [`encode_and_search` never saw the rollback of a version whose encoder failed](bug-failing-encoder-misses-rollback.md)
+- [A change of leader listed the whole log](bug-failover-lists-the-whole-log.md)
 - [Long batches, many blocked strings and item queries failed needlessly](bug-failures-on-healthy-cluster.md)
+- [`gc` freed no full store after a change of leader](bug-fence-stops-gc-on-a-full-store.md)
 - [Fetches of attributes failed on nodes of an earlier release (P8)](bug-fetch-from-earlier-release.md)
+- [A Parquet write erased or kept the wrong tags](bug-file-write-changes-wrong-tags.md)
+- [A category filter ended its search early](bug-filter-hides-missing-hits.md)
 - [The first command after the loss of every disk can be refused](bug-first-command-after-loss-of-all-disks.md)
 - [Processes of release 0.1.0 were not refused (W13)](bug-first-release-not-refused.md)
 - [A node of another cluster stopped every router that restarted](bug-foreign-node-stops-routers.md)
@@ -192,19 +221,28 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A version of cells with 60% equal vectors became active](bug-gate-ignores-shard-sizes.md)
 - [`gc` deleted the version before a build that was rolled out twice](bug-gc-after-second-rollout.md)
 - [`gc` deleted a version that was about to be used](bug-gc-deletes-needed-version.md)
+- [`gc` could not free a full store](bug-gc-on-a-full-store.md)
 - [`gc` deleted the active version's segments beside a copy of the store](bug-gc-on-copied-store.md)
 - [`activate` skipped the lost-upsert check for an upsert of a held refresh](bug-held-refresh-skips-upsert-check.md)
 - [Held rollouts reported another version's outcome](bug-held-rollout-status.md)
+- [Every `helm upgrade` fails once the status exceeds 64 KiB](bug-helm-hook-needs-a-file.md)
 - [An id named another item](bug-id-names-other-item.md)
 - [`--inherit-other-blocklists` inherited nothing after a takedown (L15)](bug-inheritance-skipped-after-takedown.md)
 - [An interrupted `gc` left its lock](bug-interrupted-gc-leaves-lock.md)
+- [The Kafka consumer applied a corrupt record](bug-kafka-applies-corrupt-record.md)
+- [The Kafka consumer exited once a transaction's marker had expired](bug-kafka-exits-after-expired-marker.md)
+- [The Kafka consumer skipped messages without an error](bug-kafka-skips-messages-of-another-stream.md)
+- [The Kafka consumer skipped changes that were valid, or would have been](bug-kafka-skips-valid-changes.md)
 - [An upsert of one tag field gave another field two values](bug-kept-tag-field-gets-two-values.md)
 - [A killed `gc` left the active version without its name](bug-killed-gc-loses-name.md)
+- [`write_columns` reported an applied write as not applied](bug-killed-write-reported-as-not-applied.md)
 - [A few rows with large norms multiplied the cost of `ivf` queries](bug-large-norms-multiply-cost.md)
 - [One large reply stalled a router's other queries](bug-large-reply-stalls-loops.md)
 - [The simulation of 1,000 nodes took over 30 minutes](bug-large-simulation-slow.md)
 - [A large upsert from a second model of a clustered catalog became active](bug-large-upsert-of-clustered-model.md)
+- [One large price file killed every server](bug-large-write-kills-all-servers.md)
 - [After a skip of epochs, a late router never delivered its upsert](bug-late-router-never-registers.md)
+- [A new leader acknowledged writes at positions that running servers held](bug-leader-reused-held-positions.md)
 - [A healthy node of another cluster at a dead node's address stopped routers](bug-live-foreign-node-stops-routers.md)
 - [The live recall counted blocked string ids from 2^63 on](bug-live-recall-counts-blocked-numbers.md)
 - [Live recall stopped on a busy host](bug-live-recall-on-busy-host.md)
@@ -218,22 +256,34 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [After a restore, nodes took a router's lost blocklist for their own](bug-lost-list-has-equal-sequence.md)
 - [One lost part of a withdrawn upsert's log blocked `gc`](bug-lost-log-part-blocks-gc.md)
 - [A lost previous version blocked the rollout of an intact one](bug-lost-previous-version-blocks-rollout.md)
+- [A routing table from lost log entries was served, or stopped healthy routers](bug-lost-table-of-diverged-peer.md)
 - [An export undid an upsert of one tag field](bug-lost-tag-field.md)
 - [After a restore of the store, every later full rollout was rejected](bug-lost-upsert-log-blocks-rollouts.md)
 - [A stale export undid upserts that were not in the sample (L1)](bug-lost-upserts-sampled.md)
 - [An older export undid upserts of vectors that moved by far over 1%](bug-lost-vector-upserts.md)
 - [A rollback from a lost full version was refused for lack of memory](bug-lost-version-fills-memory.md)
+- [A merge blocked an id again without a warning](bug-merge-blocked-an-id-without-a-warning.md)
+- [A merge put another model's vectors into a space](bug-merge-mixed-models.md)
+- [`restore` replaced newer writes, exports and unblocks with older ones](bug-merge-preferred-older-changes.md)
 - [Merged lists were larger than a node counted](bug-merged-lists-exceed-estimate.md)
 - [An upsert without vectors took rows out of the outlier cell](bug-metadata-upsert-drops-outliers.md)
+- [After `migrate`, a build could not be withdrawn](bug-migrated-history-has-no-lineage.md)
+- [The new cluster retired a version that clients of the old one used](bug-migration-retires-version-in-use.md)
+- [A minority of another model's rows was activated](bug-minority-of-another-model.md)
+- [A waiting rollout activated on the counts of lagging nodes](bug-missing-vector-gate-ignores-lag.md)
 - [A misspelt `--tag-field` was accepted in silence (open for upserts)](bug-misspelt-tag-field.md)
 - [Processes of the previous release missed tags and takedowns (W13)](bug-mixed-releases.md)
+- [Updates made a narrow range filter 36 times as slow](bug-narrow-range-after-updates.md)
+- [Near duplicates below a probe's threshold were lost](bug-near-duplicates-below-the-threshold.md)
 - [Near duplicates in the outlier cell missed the recall](bug-near-duplicates-in-the-outlier-cell.md)
+- [On NFS, a cut-off server took a cached "no such file" for the end of the log](bug-nfs-lookup-cache-hides-staleness.md)
 - [Nothing was repaired while a version was held](bug-no-repair-while-held.md)
 - [A node exceeded the limit that it had just lowered (O11)](bug-node-exceeds-lowered-limit.md)
 - [A rolling restart while the store hung left the routers unready](bug-node-ready-before-verification.md)
 - [A node with failed replicas was ready](bug-node-ready-with-failed-replicas.md)
 - [A takedown was confirmed by the replacement of a node that a router still used](bug-node-replaced-before-lease-ends.md)
 - [Nodes could not restart without the store or a controller (O18)](bug-node-restart-without-control-plane.md)
+- [A job with last week's model removed its items](bug-old-model-writer-removes-items.md)
 - [An older export undid upserts after an attribute changed its type](bug-old-value-in-another-type.md)
 - [Ties of negative ids, and ids of a pinned version](bug-order-and-id-types.md)
 - [Large upserts of ordinary rows became outliers under `l2`](bug-ordinary-l2-upserts-become-outliers.md)
@@ -247,8 +297,11 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [After SIGTERM, the builder of `lockstep-parquet` ran on and published](bug-parquet-sigterm-leaves-builder.md)
 - [A Parquet upsert of one tag column erased the others (L2)](bug-parquet-upsert-erases-tags.md)
 - [A partial answer omitted the shards of a healthy node](bug-partial-answer-omits-healthy-node.md)
+- [Partial answers missed the recall on the shards that answered](bug-partial-answer-recall.md)
 - [Partial queries time out beside nodes that pause repeatedly (open)](bug-partial-query-outlasts-timeout.md)
 - [A peak during a hold or a failure made the capacity seem ten times higher](bug-peak-without-cpu-time.md)
+- [An activation erased a pending item, or one of its values](bug-pending-item-skips-fit-check.md)
+- [Pending items were loaded past the memory limit](bug-pending-items-exceed-memory-limit.md)
 - [Upserts of release 0.2.0 were protected only by a sample](bug-previous-release-upserts-sampled.md)
 - [The previous version was freed while a client used it](bug-previous-version-freed-in-use.md)
 - [Four documented conditions raised no alert](bug-problems-raise-no-alert.md)
@@ -279,29 +332,43 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A recovered cluster stopped after a later loss of etcd](bug-recovered-cluster-loses-etcd.md)
 - [A recovery drill took over the running cluster (L16)](bug-recovery-drill-takes-over-cluster.md)
 - [A refill of etcd adopted the cluster of one leftover server](bug-refill-adopts-earlier-cluster.md)
+- [After a refresh with the same rows, an item ignored its updates](bug-refresh-inherits-uncreated-ids.md)
+- [A refresh of assigned shards changed items of other shards](bug-refresh-of-assigned-shards.md)
 - [The refresh of cells is calibrated without its outliers](bug-refresh-of-cells-ignores-outliers.md)
 - [A refresh did not measure the vectors that it replaced](bug-refresh-unmeasured-replaced-vectors.md)
 - [Refreshed product variants became outliers](bug-refreshed-variants-become-outliers.md)
 - [A deletion lost its protection after 256 refreshes](bug-refreshes-displace-upsert-logs.md)
+- [Blocked best items lowered the recall on many nodes](bug-rejections-on-many-nodes.md)
 - [A relisted item blocked every return to its space](bug-relisted-item-blocks-return.md)
 - [`remove-node` was refused for a dead router with the name of a live node](bug-remove-node-refused-for-dead-router.md)
 - [A new cluster on a removed host took over the original](bug-removed-host-leads-to-cluster.md)
 - [A node that a 0.2.0 leader removed joined again as draining](bug-removed-node-rejoins-draining.md)
 - [A repeated `publish` did not renew the age of its version](bug-repeated-publish-keeps-age.md)
 - [A repeated `rollout` failed at its own activation](bug-repeated-rollout-at-activation.md)
+- [Repeating the documented rollout job withdraws healthy versions](bug-repeated-rollout-withdraws-versions.md)
+- [A repeated write lost the tags of an iterator](bug-repeated-write-loses-iterator-tags.md)
 - [`blocklist replace` erased a concurrent takedown (L6)](bug-replace-erases-concurrent-takedown.md)
 - [`blocklist replace` unblocked a readable list](bug-replace-ignores-readable-list.md)
+- [An update of an absent item took effect at the next rollout](bug-replay-applies-ignored-update.md)
+- [A replay buffered the stream without a limit](bug-replay-buffers-the-stream.md)
+- [A restarted node could not replay items that were deleted long ago](bug-replay-needs-memory-of-deleted-items.md)
 - [A batch named a later request, and `l2` refused tiny queries](bug-request-errors.md)
+- [The fault suite reports a position that went back, where none did](bug-request-log-clock-offset.md)
 - [One request's strings stalled the event loops](bug-request-strings-stall.md)
 - [An upsert rejected a held rebuild that was still resident](bug-resident-rebuild-rejected.md)
+- [A held version, another alias or a rollback made valid writes invalid](bug-resident-versions-invalidate-writes.md)
 - [The test of resources over 400 cutovers failed without a leak](bug-resource-test-measured-caches.md)
+- [A rolling restart lost every replica](bug-restart-cannot-replay-admitted-writes.md)
 - [A restarted server answered from its old epoch (W4)](bug-restarted-server-old-epoch.md)
+- [`restore` omitted a lost rollout, or activated a lost version](bug-restore-chose-the-wrong-rollouts.md)
 - [A restore lost the drain of a node that had joined after the backup](bug-restore-loses-drain-of-joined-node.md)
 - [A restore of etcd undid `remove-node` of a router](bug-restore-returns-removed-router.md)
 - [A restore of etcd and the store erased a takedown that the servers held](bug-restore-reuses-blocklist-sequence.md)
 - [A restore without the store served blocked items (W2)](bug-restore-serves-old-blocklist.md)
+- [`restore` failed for good if its longest source lacked the newest checkpoint](bug-restore-stops-at-first-source.md)
 - [An epoch repeats if etcd is restored after the empty servers have started](bug-restore-under-empty-servers-repeats-epoch.md)
 - [Servers with new disks answered from the epoch of an etcd snapshot](bug-restored-epoch-served.md)
+- [A resumed rollout replaced its own lost rollback](bug-resumed-rollout-replaced-a-rollback.md)
 - [A retried command acted twice (L7)](bug-retried-command-acts-twice.md)
 - [The documented upsert job failed when it was retried](bug-retried-upsert-job.md)
 - [A returning router served a takedown from after a restore](bug-returning-router-misses-takedown.md)
@@ -315,10 +382,13 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [`rollback` after a timed-out `rollout` withdrew a good upsert](bug-rollback-beside-staging-rollout.md)
 - [A rollback undid changes that only a catch-up had](bug-rollback-drops-catch-up.md)
 - [A rollback dropped an upsert that had been withdrawn and restored](bug-rollback-drops-restored-upsert.md)
+- [The rollback after a refused rollout erases the refusal](bug-rollback-erases-refusal.md)
+- [A rollback or an activation erased written ids and values](bug-rollback-erases-written-value.md)
 - [`rollback --from "" --past-upserts` withdrew whatever was active](bug-rollback-from-empty-name.md)
 - [A rollback from a lost version was refused once its base was retired](bug-rollback-from-lost-version-refused.md)
 - [The rollback guards misjudged returns](bug-rollback-guards-after-return.md)
 - [A rollback to a retired version hung while the store was down](bug-rollback-hangs-without-store.md)
+- [A rollback activates a version that was never active, or misses one that is served](bug-rollback-misreads-the-lineage.md)
 - [The refusal of a rollback waited for the store](bug-rollback-refusal-waits-for-store.md)
 - [The rollback of a version with an exact catch-up was refused](bug-rollback-refused-after-exact-catch-up.md)
 - [The rollback of an exact catch-up was refused if the build encoded its items again](bug-rollback-refused-after-reencoding.md)
@@ -332,12 +402,15 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Routers were unready after a rollback from a lost refresh](bug-routers-unready-for-lost-version.md)
 - [S3: a wrong range crashed `build`, and credentials stalled takedowns (O6)](bug-s3-ranges-and-credentials.md)
 - [A slow completion or an invalid listing failed a build on S3](bug-s3-slow-or-invalid-response.md)
+- [A sample of the shards gave the wrong recall](bug-sampled-calibration.md)
 - [A second cluster took the identity of a running one](bug-second-cluster-resumes-running-one.md)
 - [A second skip of epochs discarded acknowledged upserts](bug-second-epoch-skip-discards-upsert.md)
 - [A replaced server that still served was forgotten](bug-serving-server-forgotten.md)
 - [Searches by the ids of shifted rows miss the recall](bug-shifted-rows-of-a-full-build.md)
 - [3.5 MB of attributes took 21 fetches](bug-short-attributes-take-many-fetches.md)
+- [A short page with `group_limit` was not the last](bug-short-page-with-group-limit.md)
 - [The router skipped shards of cells that held long rows](bug-skipped-shards-with-long-rows.md)
+- [One slow append counted as a loss of etcd](bug-slow-append-counted-as-etcd-loss.md)
 - [A validation of over 60 s never started its rollout beside upserts](bug-slow-validation-never-starts-beside-upserts.md)
 - [A rollout could never start on a slow store](bug-slow-validation-never-starts.md)
 - [Four small faults of the command line](bug-small-command-line-faults.md)
@@ -345,8 +418,10 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A small upsert from another model passed under the base's space name](bug-small-upsert-from-other-model.md)
 - [A small upsert with a false space name passed (partly open)](bug-small-upsert-with-false-space.md)
 - [A smaller `up` after a crash blocked takedowns](bug-smaller-resume-after-crash.md)
+- [`space create` accepted probes of another model than the active version's](bug-space-probes-contradict-version.md)
 - [A split build of an earlier release failed after all of its shards](bug-split-build-across-upgrade.md)
 - [A split build mixed inputs](bug-split-build-mixed-inputs.md)
+- [A split build with a lost log position undid later writes](bug-split-build-with-lost-position.md)
 - [`publish` skipped the sample if no step had ids](bug-split-build-without-ids-skips-sample.md)
 - [The worker of a small shard was refused with the right model](bug-split-worker-of-small-shard-refused.md)
 - [A worker's partly overwritten file mixed two models](bug-split-worker-with-partly-stale-file.md)
@@ -354,8 +429,10 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Workers with disjoint rows mixed two models](bug-split-workers-with-disjoint-rows.md)
 - [A staged rebuild brought back a withdrawn upsert](bug-staged-rebuild-undoes-rollback.md)
 - [A staged rollback target answered with an epoch](bug-staged-rollback-target-has-epoch.md)
+- [A staged version answered before it was warm](bug-staged-version-answers-partially.md)
 - [A starting server told a recovering leader that it had no table](bug-starting-server-answers-empty-table.md)
 - [`status` omitted a stopped router of 0.2.0 that failed takedowns](bug-status-hides-router-of-previous-release.md)
+- [`status` omitted a stopped standby, a cause and a time](bug-status-omits-causes.md)
 - [The status page hid a dead router and a rejected version (N1)](bug-status-page-hides-faults.md)
 - [Stock gRPC clients never left a hung router (O5)](bug-stock-clients-stay-on-hung-router.md)
 - [Stock gRPC clients never left an unready router (O5)](bug-stock-clients-stay-on-unready-router.md)
@@ -363,16 +440,21 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A controller did not exit while its store hung](bug-store-outage-delays-exit.md)
 - [After a restore of the store, no version could be rolled out (O17)](bug-store-restore-blocks-rollouts.md)
 - [A takedown of many similar string ids failed a running batch](bug-string-takedown-fails-batch.md)
+- [STS's throttling ends a build](bug-sts-throttling-ends-a-build.md)
 - [A failed save was never retried, and a hung one kept a server stale (W11)](bug-table-save-not-retried.md)
 - [An upsert or a refresh of one tag field erased other tags](bug-tag-field-erases-other-tags.md)
+- [A removal of absent tags bypassed the tag limit](bug-tag-limit-bypass.md)
 - [Tags of one hashed shard needed more memory than a node counted](bug-tag-memory-undercounted.md)
+- [One removal of tags stopped the log on every node](bug-tag-removal-stalls-every-node.md)
 - [An outdated digest confirmed a takedown (W10)](bug-takedown-confirmed-by-old-digest.md)
 - [A takedown during the restore of an etcd snapshot exited with 0 unconfirmed](bug-takedown-confirmed-by-stale-mirror.md)
 - [A running batch returned a blocked item (W8)](bug-takedown-during-batch.md)
 - [A takedown missed its item under another spelling (W2, W9)](bug-takedown-names-other-id.md)
+- [A takedown succeeded while a process of a node could still return the item](bug-takedown-skips-running-process.md)
 - [`blocklist add` exited with 0 beside a router that returned the item (W3)](bug-takedown-unconfirmed-routers.md)
 - [A takedown before a recovery was lost (L14)](bug-takedown-under-temporary-cluster-id.md)
 - [A series of takedowns kept a large batch from being answered](bug-takedowns-starve-batches.md)
+- [The backup command failed beside a large write](bug-temporary-parts-fail-a-backup.md)
 - [A truncated refresh of cells became active](bug-truncated-refresh-of-cells.md)
 - [Unblocking one id exposed another (W2)](bug-unblock-exposes-other-item.md)
 - [`blocklist remove` returned before the item was back (W7)](bug-unblock-returns-early.md)
@@ -387,6 +469,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A resumed `up` overwrote its saved settings](bug-up-resume-overwrites-settings.md)
 - [Upserts lost their protection across the upgrade from 0.2.0](bug-upgrade-drops-guards.md)
 - [A new leader trusted the upsert checks of release 0.2.0](bug-upgrade-skips-upsert-comparison.md)
+- [After an upgrade, `rollback --to` activated a rejected base](bug-upgraded-cluster-activates-rejected-base.md)
 - [An upsert stored other attribute values than it was given](bug-upsert-changes-attribute-values.md)
 - [An upsert wrote the previous model's vectors into a new space (W1)](bug-upsert-from-previous-model.md)
 - [Release 0.2.0 read a new upsert log as empty](bug-upsert-log-across-releases.md)
@@ -403,3 +486,9 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Values changed their type in refreshes and upserts](bug-values-change-type.md)
 - [Queries timed out while a distant client's flow-control window grew](bug-window-starts-slowly.md)
 - [A discarded upsert log expired early](bug-withdrawn-log-expires-early.md)
+- [A version becomes active after its withdrawal has succeeded](bug-withdrawn-rollout-activates-after-failover.md)
+- [A write was acknowledged and dropped because of its sequence](bug-write-dropped-by-its-sequence.md)
+- [Writers stayed on a cut-off or paused router](bug-writers-stay-on-cut-off-router.md)
+- [Writes switched the content gate off](bug-writes-switch-off-content-gate.md)
+- [Written rows lowered the recall](bug-written-best-hits.md)
+- [A written 19.99 failed `min=19.99`, and integers were rounded](bug-written-number-is-rounded.md)

@@ -15,3 +15,6 @@ followed it and `gc` has deleted one of them.
 
 **Tests.** `test_rollback_withdraws_a_migrated_build_with_its_upserts` and
 `test_rollback_activates_no_migrated_version_by_its_name_alone` in `tests/test_upgrade.py`.
+
+A tester of the fix found that it remains after hourly refreshes and the old `gc`, which deletes the manifests that link them to their
+build. That is open, with `test_rollback_from_a_migrated_build_withdraws_its_refreshes_or_fails`.

@@ -43,3 +43,17 @@ Two more runs, on c8d2eca, had 8 cores without other jobs, on a machine whose ot
 
 All nine failures that the first report lists fell into a run of the builder or the generator, and none into a rollout. So
 the rollouts fail no query; a builder that takes the servers' cores does.
+
+## The recall fixes after 0.4.0
+
+`ivf_benchmark --filters` on 1.5M generated items of the kind `trained`, k = 300, batches of 256, AVX2, on a separate 32-core machine.
+Microseconds per query: the median and the range of three alternating runs. The recall is equal in every case.
+
+| Case | `f977f71b` | `d9af4bc8` |
+|---|---|---|
+| No filter | 193 (190 to 214) | 205 (178 to 275) |
+| A random 10% | 315 (309 to 347) | 316 (295 to 362) |
+| A correlated 10% | 378 (373 to 384) | 373 (363 to 378) |
+| A range of 10% | 379 (319 to 468) | 321 (315 to 350) |
+
+An earlier, quieter run without a filter gave 181 (180 to 183) against 183 (179 to 185) for `04e90c5b`. This measures the index alone, without written rows.

@@ -396,6 +396,26 @@ def test_deleted_string_id_that_no_version_has_stays_deleted(store, start_cluste
     check_guarantee(hit_count == 199, "the deleted item sku-199 is returned")
 
 
+@mark_known_issue("the old gc has deleted the manifests that link a refresh to its build")
+def test_rollback_from_a_migrated_build_withdraws_its_refreshes_or_fails(store, start_cluster):
+    catalog = make_catalog(200, DIMENSION)
+    with use_previous_binary():
+        store.build_version("monday", catalog)
+        version = store.build_version("tuesday", catalog.perturb_shards([0]))
+        for shard in range(1, 5):
+            catalog = version.catalog.perturb_shards([shard])
+            version = store.build_refresh(f"r{shard}", version, catalog, [shard])
+    old = start_previous_cluster(start_cluster, "monday", "tuesday", "r1", "r2", "r3", "r4")
+    run_previous_command(old, "gc", f"--store={store.uri}", "--min-age=0s")
+    old.stop()
+    run_migrate(store)
+
+    new = start_cluster(**SMALL_CLUSTER)
+    assert wait_for_active_version(new, "model-a") == "r4"
+    result = new.run_command("rollback", "--from", "tuesday", expected_status=None)
+    check_guarantee("nothing changed" not in result.stdout, result.stdout)
+
+
 def test_store_of_two_clusters_needs_the_id_of_one(store, start_cluster):
     build_previous_versions(store, "v1", "v2")
     ids = []
