@@ -1,11 +1,15 @@
 #include "cluster/log_dispatcher.h"
 
+#include "common/memory_headroom.h"
+
 namespace lockstep::cluster {
 
 absl::Status LogDispatcher::LoadBlocklist(const internal::LogHistory& history,
                                           const change_log::TakedownReader& read_takedowns) {
   BlocklistPointer blocklist = std::make_shared<Blocklist>();
   LOCKSTEP_RETURN_IF_ERROR(read_takedowns([&](const internal::Takedown& takedown) {
+    // Otherwise the freed buffers and lists of all earlier takedowns add to the peak memory.
+    ReleaseFreeMemory();
     blocklist = blocklist->ApplyTakedown(takedown, history.takedown_position());
   }));
   blocklist_ = std::move(blocklist);
