@@ -104,3 +104,13 @@ without them. The test ran beside 16 fault scenarios, and now runs after them, w
 The 1,000-node simulation crashed in a `stop_callback`, in two of two runs. The first guess was a TBB worker that runs the scheduler, since
 the process had new threads. A guard page showed an overflow of the leader's 256 KiB fiber stack into its neighbour: the solver's
 displacement search had recursed over 600 nodes. Threads have 8 MiB, so only the simulation was affected. Fibers now have 1 MiB.
+
+## Three tests that failed in one full run
+
+- `test_router_starts_with_a_large_list_of_strings_in_little_memory` measured 201 MiB against a limit of 200. The allocator keeps freed
+  pages for a second, so the peak depended on how fast the takedowns were read: 165 to 201 MiB. The load of a blocklist now returns
+  the pages before each takedown, and eight runs measured 146 to 148 MiB.
+- `test_written_hits.py` waited for a search that costs less than a scan of the written rows. With these rows that holds before the
+  compaction and not after it, so the tests passed or timed out by a race. They now wait for the count of compactions to settle.
+- `test_killed_servers_restart_with_only_the_store_after_an_earlier_stop` killed a server 30 ms after its restart. By a reading of the code,
+  its saved table did not yet list it as serving, and it waited for a controller. The test now waits for the saved table.

@@ -7,6 +7,8 @@ import time
 
 import pytest
 from faults.network import can_create_namespaces
+from google.protobuf.empty_pb2 import Empty
+from google.protobuf.unknown_fields import UnknownFieldSet
 from harness import wait_until
 from harness.backups import copy_disk, replace_disk
 from harness.binary import skip_outside_ci
@@ -68,6 +70,19 @@ def check_takedown_waits_for(cluster, name):
     assert name in result.stderr
 
 
+def are_all_replicas_serving(status):
+    return all(
+        node["live"] and {replica["state"] for replica in node["replicas"]} == {"serving"}
+        for node in status["nodes"]
+    )
+
+
+def read_saved_table_number(server):
+    """The file holds a digest of 64 characters and a RoutingTable, whose field 2 is `number`."""
+    table = Empty.FromString((server.data_directory / "routing-table").read_bytes()[64:])
+    return next(field.data for field in UnknownFieldSet(table) if field.field_number == 2)
+
+
 def test_takedown_waits_for_a_server_whose_lease_ends_while_it_drains(cluster):
     server = cluster.servers[2]
     restart_with_long_drain(cluster, server)
@@ -122,9 +137,12 @@ def test_killed_servers_restart_with_only_the_store_after_an_earlier_stop(cluste
     for server in cluster.servers:
         server.terminate()
         server.restart()
+    server = cluster.servers[2]
+    # A server is ready before it has saved a table in which its replicas serve again.
+    status = cluster.wait_for_status(are_all_replicas_serving)
+    wait_until(lambda: read_saved_table_number(server) >= int(status["table_number"]), "the table")
     for process in cluster.processes.values():
         process.kill()
-    server = cluster.servers[2]
     server.restart(wait_until_ready=False)
     assert not is_item_returned(cluster, server, 1)
 

@@ -14,6 +14,7 @@ pytestmark = pytest.mark.slow
 
 DIMENSION = 48
 ITEM_COUNT = 60_000
+COMPACTION_IDLE_S = 3
 TOPICS = np.random.default_rng(0).standard_normal((250, DIMENSION), dtype=np.float32)
 
 
@@ -52,19 +53,16 @@ def start_serving(start_cluster, module_store, build_base, tmp_path):
     return start
 
 
-def wait_for_cells(cluster, query, written_count):
-    """Waits until a search for query costs less than a scan of all written rows."""
-
-    def get_total_cost():
-        servers = cluster.list_processes("server")
-        return sum(server.get_metric("lockstep_node_search_cost_total") for server in servers)
+def wait_for_compaction(cluster):
+    """Waits until each server has compacted, and no count has changed for COMPACTION_IDLE_S."""
+    servers, previous_counts = cluster.list_processes("server"), []
 
     def is_compacted():
-        cost = get_total_cost()
-        cluster.search(query, 10)
-        return get_total_cost() - cost < written_count
+        counts = [server.get_metric("lockstep_node_compactions_total") for server in servers]
+        previous_counts.append(counts)
+        return min(counts) > 0 and previous_counts[-2:] == [counts, counts]
 
-    wait_until(is_compacted, "the compaction of the written rows")
+    wait_until(is_compacted, "the compaction of the written rows", interval_s=COMPACTION_IDLE_S)
 
 
 def measure_recalls(cluster, catalog, queries, k):
@@ -88,7 +86,7 @@ def measure_mixed_row_recalls(cluster, base, other_topic_count, norm):
         rows += 0.8 * normalize_rows(random.choice(TOPICS, len(rows)))
     rows = np.vstack([norm * normalize_rows(rows), draw_rows(random, 24_000)])
     version = add_rows(cluster, base, random.permutation(rows))
-    wait_for_cells(cluster, queries[0], len(rows))
+    wait_for_compaction(cluster)
     return measure_recalls(cluster, version.catalog, queries, 10)
 
 
@@ -118,6 +116,6 @@ def test_written_rows_without_hits_keep_the_recall(start_serving, server_count, 
         catalog, vectors=catalog.vectors[deleted_count:], ids=catalog.ids[deleted_count:]
     )
     queries = draw_rows(random, 200)
-    wait_for_cells(cluster, queries[0], len(rows))
+    wait_for_compaction(cluster)
     for k in (100, 300):
         assert measure_recalls(cluster, catalog, queries, k).mean() >= 0.95, k
