@@ -112,5 +112,9 @@ displacement search had recursed over 600 nodes. Threads have 8 MiB, so only the
   the pages before each takedown, and eight runs measured 146 to 148 MiB.
 - `test_written_hits.py` waited for a search that costs less than a scan of the written rows. With these rows that holds before the
   compaction and not after it, so the tests passed or timed out by a race. They now wait for the count of compactions to settle.
+  No metric shows that cells exist; under an exact scan the strict expected failure with three topics would pass, and so fail the run.
 - `test_killed_servers_restart_with_only_the_store_after_an_earlier_stop` killed a server 30 ms after its restart. By a reading of the code,
-  its saved table did not yet list it as serving, and it waited for a controller. The test now waits for the saved table.
+  its saved table did not yet list it as serving, and it waited for a controller. The first guess was a wrong test, which got a wait for the saved
+  table. A reviewer of the tests rejected that: a restart with only the store is promised. The bug is open, and
+  `test_server_killed_right_after_a_restart_answers_with_only_the_store` shows it in each run. A fix would make readiness wait for a saved table
+  that lists the node as serving.

@@ -138,13 +138,33 @@ def test_killed_servers_restart_with_only_the_store_after_an_earlier_stop(cluste
         server.terminate()
         server.restart()
     server = cluster.servers[2]
-    # A server is ready before it has saved a table in which its replicas serve again.
+    # The next test covers a kill before this table is saved.
     status = cluster.wait_for_status(are_all_replicas_serving)
     wait_until(lambda: read_saved_table_number(server) >= int(status["table_number"]), "the table")
     for process in cluster.processes.values():
         process.kill()
     server.restart(wait_until_ready=False)
     assert not is_item_returned(cluster, server, 1)
+
+
+@mark_known_issue("a server is ready before it has saved a table that lists it as serving")
+def test_server_killed_right_after_a_restart_answers_with_only_the_store(cluster):
+    server = cluster.servers[2]
+    server.terminate()
+    wait_for_live_nodes(cluster, 2)
+    table_path = server.data_directory / "routing-table"
+    table_bytes = table_path.read_bytes()
+    server.restart()
+    for process in cluster.processes.values():
+        process.kill()
+    # The file as a kill leaves it before the background save of the next table.
+    table_path.write_bytes(table_bytes)
+    server.restart(wait_until_ready=False)
+    deadline, result = time.monotonic() + 10, None
+    while result is None and time.monotonic() < deadline:
+        result = cluster.try_search(CATALOG.vectors[2], 10, server, timeout_ms=500)
+        time.sleep(0.1)
+    check_guarantee(result is not None, f"{server} has not answered within 10 s")
 
 
 def test_takedown_waits_for_a_server_whose_address_has_moved_to_another_host(

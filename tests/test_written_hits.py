@@ -14,6 +14,7 @@ pytestmark = pytest.mark.slow
 
 DIMENSION = 48
 ITEM_COUNT = 60_000
+COMPACTIONS = "lockstep_node_compactions_total"
 COMPACTION_IDLE_S = 3
 TOPICS = np.random.default_rng(0).standard_normal((250, DIMENSION), dtype=np.float32)
 
@@ -58,7 +59,8 @@ def wait_for_compaction(cluster):
     servers, previous_counts = cluster.list_processes("server"), []
 
     def is_compacted():
-        counts = [server.get_metric("lockstep_node_compactions_total") for server in servers]
+        assert not any(server.get_metric(COMPACTIONS, outcome="failed") for server in servers)
+        counts = [server.get_metric(COMPACTIONS, outcome="compacted") for server in servers]
         previous_counts.append(counts)
         return min(counts) > 0 and previous_counts[-2:] == [counts, counts]
 
