@@ -118,3 +118,9 @@ displacement search had recursed over 600 nodes. Threads have 8 MiB, so only the
   table. A reviewer of the tests rejected that: a restart with only the store is promised. The bug is open, and
   `test_server_killed_right_after_a_restart_answers_with_only_the_store` shows it in each run. A fix would make readiness wait for a saved table
   that lists the node as serving.
+
+## A status from before the refill of etcd
+
+`test_one_stale_server_does_not_refill_etcd_during_a_store_outage` once read `staging` in place of `aborted`. While a recovery is blocked, the
+status shows the newest copy of the table, here the stale server's. The leader counted the refill one step before it published the refilled
+table, and the test reads the status as soon as the count rises. The leader now counts the refill after it has published the table.

@@ -425,8 +425,7 @@ absl::StatusOr<bool> Leader::RefillEtcd(const Step& step) {
   LOCKSTEP_RETURN_IF_ERROR(CommitTable(step.view, table));
   spdlog::warn("etcd was behind the log: adopted epoch {} of cluster {} in place of epoch {}",
                table.epoch(), table.cluster_id(), current.epoch());
-  GetCounter("lockstep_controller_adopted_tables_total", "Tables that etcd got from the log.")
-      .Increment();
+  ++unpublished_refill_count_;
   return true;
 }
 
@@ -518,6 +517,10 @@ absl::Status Leader::FinishStep(Step step, Decision decision) {
   PublishState(std::make_shared<LeaderState>(term_->id, std::move(step.snapshot),
                                              std::move(decision.progress), has_writer,
                                              has_all_commands));
+  for (; unpublished_refill_count_ > 0; --unpublished_refill_count_) {
+    GetCounter("lockstep_controller_adopted_tables_total", "Tables that etcd got from the log.")
+        .Increment();
+  }
   for (const std::string& router : decision.expired_routers) {
     spdlog::warn("router {} has not confirmed the epoch; revoking its lease", router);
     GetCounter("lockstep_controller_revoked_leases_total", "Router leases revoked.").Increment();

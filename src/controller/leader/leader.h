@@ -168,6 +168,8 @@ class Leader {
 
   TaskMutex step_mutex_{scheduler_};
   std::optional<Term> term_ ABSL_GUARDED_BY(step_mutex_);
+  // The metric counts a refill once the status shows its table in place of a stale copy.
+  int unpublished_refill_count_ ABSL_GUARDED_BY(step_mutex_) = 0;
 
   mutable absl::Mutex state_mutex_;
   const std::unique_ptr<TaskCondition> state_changed_ = scheduler_.CreateCondition();
