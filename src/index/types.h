@@ -91,6 +91,10 @@ struct ValueRange {
   std::string attribute;
   std::string min;
   std::string max;
+  // Both or neither are empty. A value then passes only if it is within them, or equals one of the
+  // bounds above, which are these rounded outward to the attribute's type.
+  std::string exact_min;
+  std::string exact_max;
 };
 
 // Passes an item whose value of `attribute` is one of `values`, or with `is_negated` any other

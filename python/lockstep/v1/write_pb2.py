@@ -14,7 +14,7 @@ _sym_db = _symbol_database.Default()
 from lockstep.v1 import search_pb2 as lockstep_dot_v1_dot_search__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17lockstep/v1/write.proto\x12\x0blockstep.v1\x1a\x18lockstep/v1/search.proto\"9\n\nItemVector\x12\r\n\x05space\x18\x01 \x01(\t\x12\x0e\n\x06values\x18\x02 \x03(\x02\x12\x0c\n\x04tags\x18\x03 \x03(\t\"\xd7\x01\n\x07PutItem\x12\n\n\x02id\x18\x01 \x01(\t\x12(\n\x07vectors\x18\x02 \x03(\x0b\x32\x17.lockstep.v1.ItemVector\x12\x0c\n\x04tags\x18\x03 \x03(\t\x12\x38\n\nattributes\x18\x04 \x03(\x0b\x32$.lockstep.v1.PutItem.AttributesEntry\x1aN\n\x0f\x41ttributesEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12*\n\x05value\x18\x02 \x01(\x0b\x32\x1b.lockstep.v1.AttributeValue:\x02\x38\x01\"\x93\x03\n\nUpdateItem\x12\n\n\x02id\x18\x01 \x01(\t\x12(\n\x07vectors\x18\x02 \x03(\x0b\x32\x17.lockstep.v1.ItemVector\x12\x18\n\x10\x63reate_if_absent\x18\x03 \x01(\x08\x12;\n\nattributes\x18\x04 \x03(\x0b\x32\'.lockstep.v1.UpdateItem.AttributesEntry\x12\x18\n\x10\x63lear_attributes\x18\x05 \x03(\t\x12\x12\n\nclear_tags\x18\x06 \x01(\x08\x12\x18\n\x10\x63lear_tag_fields\x18\x07 \x03(\t\x12\x13\n\x0bremove_tags\x18\x08 \x03(\t\x12\x10\n\x08\x61\x64\x64_tags\x18\t \x03(\t\x12\x17\n\x0fkeep_tag_fields\x18\x46 \x03(\t\x12 \n\x18keep_declared_tag_fields\x18G \x01(\x08\x1aN\n\x0f\x41ttributesEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12*\n\x05value\x18\x02 \x01(\x0b\x32\x1b.lockstep.v1.AttributeValue:\x02\x38\x01\"x\n\tAddVector\x12\n\n\x02id\x18\x01 \x01(\t\x12\'\n\x06vector\x18\x02 \x01(\x0b\x32\x17.lockstep.v1.ItemVector\x12\x1f\n\x12if_unchanged_since\x18\x03 \x01(\x04H\x00\x88\x01\x01\x42\x15\n\x13_if_unchanged_since\"\x18\n\nDeleteItem\x12\n\n\x02id\x18\x01 \x01(\t\"1\n\x10\x44\x65rivedTagFields\x12\r\n\x05space\x18\x01 \x01(\t\x12\x0e\n\x06\x66ields\x18\x02 \x03(\t\"\x91\x02\n\x06\x43hange\x12#\n\x03put\x18\x01 \x01(\x0b\x32\x14.lockstep.v1.PutItemH\x00\x12)\n\x06update\x18\x02 \x01(\x0b\x32\x17.lockstep.v1.UpdateItemH\x00\x12,\n\nadd_vector\x18\x03 \x01(\x0b\x32\x16.lockstep.v1.AddVectorH\x00\x12)\n\x06\x64\x65lete\x18\x04 \x01(\x0b\x32\x17.lockstep.v1.DeleteItemH\x00\x12\x39\n\x12\x64\x65rived_tag_fields\x18\x1e \x03(\x0b\x32\x1d.lockstep.v1.DerivedTagFields\x12\x16\n\x0ehas_integer_id\x18\x1f \x01(\x08\x42\x0b\n\toperation\"\'\n\x06Probes\x12\r\n\x05space\x18\x01 \x01(\t\x12\x0e\n\x06values\x18\x02 \x03(\x02\"=\n\tWritePart\x12\x10\n\x08write_id\x18\x01 \x01(\x06\x12\r\n\x05index\x18\x02 \x01(\r\x12\x0f\n\x07is_last\x18\x03 \x01(\x08\"6\n\x0cWriteMessage\x12\x10\n\x08sequence\x18\x01 \x01(\x04\x12\x14\n\x0c\x63hange_count\x18\x02 \x01(\r\"\x85\x03\n\x0cWriteRequest\x12$\n\x07\x63hanges\x18\x01 \x03(\x0b\x32\x13.lockstep.v1.Change\x12#\n\x06probes\x18\x02 \x03(\x0b\x32\x13.lockstep.v1.Probes\x12\x13\n\x0bproducer_id\x18\x03 \x01(\t\x12\x10\n\x08sequence\x18\x04 \x01(\x04\x12\x1a\n\x12wait_until_visible\x18\x05 \x01(\x08\x12$\n\x04part\x18\x06 \x01(\x0b\x32\x16.lockstep.v1.WritePart\x12\x16\n\x0e\x61ll_or_nothing\x18\x07 \x01(\x08\x12\x15\n\rreturn_schema\x18\x08 \x01(\x08\x12\x1d\n\x10if_last_sequence\x18\x14 \x01(\x04H\x00\x88\x01\x01\x12+\n\x08messages\x18\x15 \x03(\x0b\x32\x19.lockstep.v1.WriteMessage\x12\x16\n\x0eproducer_state\x18\x46 \x01(\t\x12\x19\n\x11leader_timeout_ms\x18G \x01(\rB\x13\n\x11_if_last_sequence\"Y\n\x0b\x43hangeError\x12\r\n\x05index\x18\x01 \x01(\r\x12\x0f\n\x07message\x18\x02 \x01(\t\x12*\n\x04kind\x18\x1e \x01(\x0e\x32\x1c.lockstep.v1.ChangeErrorKind\"\xe3\x02\n\rCatalogSchema\x12$\n\x07id_type\x18\x01 \x01(\x0e\x32\x13.lockstep.v1.IdType\x12>\n\nattributes\x18\x02 \x03(\x0b\x32*.lockstep.v1.CatalogSchema.AttributesEntry\x12\x12\n\ntag_fields\x18\x03 \x03(\t\x12\x1a\n\x12\x64\x65rived_tag_fields\x18\x04 \x03(\t\x12\x37\n\x10space_tag_fields\x18\x1e \x03(\x0b\x32\x1d.lockstep.v1.DerivedTagFields\x12\x1b\n\x13\x64\x65\x63lared_tag_fields\x18\x05 \x03(\t\x12\x1f\n\x17\x64\x65\x66\x61ult_type_attributes\x18\x06 \x03(\t\x12\x12\n\ncluster_id\x18\x14 \x01(\t\x1a\x31\n\x0f\x41ttributesEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\t:\x02\x38\x01\"\xbb\x01\n\rWriteResponse\x12\x14\n\x0clog_position\x18\x01 \x01(\x04\x12\x15\n\rlast_sequence\x18\x02 \x01(\x04\x12(\n\x06\x65rrors\x18\x03 \x03(\x0b\x32\x18.lockstep.v1.ChangeError\x12*\n\x06schema\x18\x04 \x01(\x0b\x32\x1a.lockstep.v1.CatalogSchema\x12\x0f\n\x07skipped\x18\x14 \x01(\x08\x12\x16\n\x0eproducer_state\x18\x46 \x01(\t*|\n\x0f\x43hangeErrorKind\x12\x1d\n\x19\x43HANGE_ERROR_KIND_INVALID\x10\x00\x12%\n!CHANGE_ERROR_KIND_SCHEMA_MISMATCH\x10\x01\x12#\n\x1f\x43HANGE_ERROR_KIND_RETIRED_SPACE\x10\x02\x32N\n\x0cWriteService\x12>\n\x05Write\x12\x19.lockstep.v1.WriteRequest\x1a\x1a.lockstep.v1.WriteResponseB\x18Z\x16lockstep/v1;lockstepv1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17lockstep/v1/write.proto\x12\x0blockstep.v1\x1a\x18lockstep/v1/search.proto\"9\n\nItemVector\x12\r\n\x05space\x18\x01 \x01(\t\x12\x0e\n\x06values\x18\x02 \x03(\x02\x12\x0c\n\x04tags\x18\x03 \x03(\t\"\xd7\x01\n\x07PutItem\x12\n\n\x02id\x18\x01 \x01(\t\x12(\n\x07vectors\x18\x02 \x03(\x0b\x32\x17.lockstep.v1.ItemVector\x12\x0c\n\x04tags\x18\x03 \x03(\t\x12\x38\n\nattributes\x18\x04 \x03(\x0b\x32$.lockstep.v1.PutItem.AttributesEntry\x1aN\n\x0f\x41ttributesEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12*\n\x05value\x18\x02 \x01(\x0b\x32\x1b.lockstep.v1.AttributeValue:\x02\x38\x01\"\xa8\x03\n\nUpdateItem\x12\n\n\x02id\x18\x01 \x01(\t\x12(\n\x07vectors\x18\x02 \x03(\x0b\x32\x17.lockstep.v1.ItemVector\x12\x18\n\x10\x63reate_if_absent\x18\x03 \x01(\x08\x12;\n\nattributes\x18\x04 \x03(\x0b\x32\'.lockstep.v1.UpdateItem.AttributesEntry\x12\x18\n\x10\x63lear_attributes\x18\x05 \x03(\t\x12\x12\n\nclear_tags\x18\x06 \x01(\x08\x12\x18\n\x10\x63lear_tag_fields\x18\x07 \x03(\t\x12\x13\n\x0bremove_tags\x18\x08 \x03(\t\x12\x10\n\x08\x61\x64\x64_tags\x18\t \x03(\t\x12\x17\n\x0fkeep_tag_fields\x18\x46 \x03(\t\x12 \n\x18keep_declared_tag_fields\x18G \x01(\x08\x12\x13\n\x0btag_columns\x18\x1e \x03(\t\x1aN\n\x0f\x41ttributesEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12*\n\x05value\x18\x02 \x01(\x0b\x32\x1b.lockstep.v1.AttributeValue:\x02\x38\x01\"x\n\tAddVector\x12\n\n\x02id\x18\x01 \x01(\t\x12\'\n\x06vector\x18\x02 \x01(\x0b\x32\x17.lockstep.v1.ItemVector\x12\x1f\n\x12if_unchanged_since\x18\x03 \x01(\x04H\x00\x88\x01\x01\x42\x15\n\x13_if_unchanged_since\"\x18\n\nDeleteItem\x12\n\n\x02id\x18\x01 \x01(\t\"1\n\x10\x44\x65rivedTagFields\x12\r\n\x05space\x18\x01 \x01(\t\x12\x0e\n\x06\x66ields\x18\x02 \x03(\t\"\xf1\x02\n\x06\x43hange\x12#\n\x03put\x18\x01 \x01(\x0b\x32\x14.lockstep.v1.PutItemH\x00\x12)\n\x06update\x18\x02 \x01(\x0b\x32\x17.lockstep.v1.UpdateItemH\x00\x12,\n\nadd_vector\x18\x03 \x01(\x0b\x32\x16.lockstep.v1.AddVectorH\x00\x12)\n\x06\x64\x65lete\x18\x04 \x01(\x0b\x32\x17.lockstep.v1.DeleteItemH\x00\x12\x39\n\x12\x64\x65rived_tag_fields\x18\x1e \x03(\x0b\x32\x1d.lockstep.v1.DerivedTagFields\x12\x16\n\x0ehas_integer_id\x18\x1f \x01(\x08\x12\r\n\x05\x65poch\x18  \x01(\x04\x12\x34\n\x0fmerge_condition\x18\x14 \x01(\x0b\x32\x1b.lockstep.v1.MergeCondition\x12\x19\n\x11\x64\x65leted_id_hashes\x18\x15 \x03(\x06\x42\x0b\n\toperation\"u\n\x0eMergeCondition\x12\x16\n\x0eorder_position\x18\x01 \x01(\x04\x12\x15\n\rrequires_item\x18\x02 \x01(\x08\x12\x19\n\x11\x63reation_position\x18\x03 \x01(\x04\x12\x19\n\x11\x64\x65letion_position\x18\x04 \x01(\x04\"\'\n\x06Probes\x12\r\n\x05space\x18\x01 \x01(\t\x12\x0e\n\x06values\x18\x02 \x03(\x02\"=\n\tWritePart\x12\x10\n\x08write_id\x18\x01 \x01(\x06\x12\r\n\x05index\x18\x02 \x01(\r\x12\x0f\n\x07is_last\x18\x03 \x01(\x08\"6\n\x0cWriteMessage\x12\x10\n\x08sequence\x18\x01 \x01(\x04\x12\x14\n\x0c\x63hange_count\x18\x02 \x01(\r\"\x85\x03\n\x0cWriteRequest\x12$\n\x07\x63hanges\x18\x01 \x03(\x0b\x32\x13.lockstep.v1.Change\x12#\n\x06probes\x18\x02 \x03(\x0b\x32\x13.lockstep.v1.Probes\x12\x13\n\x0bproducer_id\x18\x03 \x01(\t\x12\x10\n\x08sequence\x18\x04 \x01(\x04\x12\x1a\n\x12wait_until_visible\x18\x05 \x01(\x08\x12$\n\x04part\x18\x06 \x01(\x0b\x32\x16.lockstep.v1.WritePart\x12\x16\n\x0e\x61ll_or_nothing\x18\x07 \x01(\x08\x12\x15\n\rreturn_schema\x18\x08 \x01(\x08\x12\x1d\n\x10if_last_sequence\x18\x14 \x01(\x04H\x00\x88\x01\x01\x12+\n\x08messages\x18\x15 \x03(\x0b\x32\x19.lockstep.v1.WriteMessage\x12\x16\n\x0eproducer_state\x18\x46 \x01(\t\x12\x19\n\x11leader_timeout_ms\x18G \x01(\rB\x13\n\x11_if_last_sequence\"Y\n\x0b\x43hangeError\x12\r\n\x05index\x18\x01 \x01(\r\x12\x0f\n\x07message\x18\x02 \x01(\t\x12*\n\x04kind\x18\x1e \x01(\x0e\x32\x1c.lockstep.v1.ChangeErrorKind\"\xe3\x02\n\rCatalogSchema\x12$\n\x07id_type\x18\x01 \x01(\x0e\x32\x13.lockstep.v1.IdType\x12>\n\nattributes\x18\x02 \x03(\x0b\x32*.lockstep.v1.CatalogSchema.AttributesEntry\x12\x12\n\ntag_fields\x18\x03 \x03(\t\x12\x1a\n\x12\x64\x65rived_tag_fields\x18\x04 \x03(\t\x12\x37\n\x10space_tag_fields\x18\x1e \x03(\x0b\x32\x1d.lockstep.v1.DerivedTagFields\x12\x1b\n\x13\x64\x65\x63lared_tag_fields\x18\x05 \x03(\t\x12\x1f\n\x17\x64\x65\x66\x61ult_type_attributes\x18\x06 \x03(\t\x12\x12\n\ncluster_id\x18\x14 \x01(\t\x1a\x31\n\x0f\x41ttributesEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\t:\x02\x38\x01\"\xbb\x01\n\rWriteResponse\x12\x14\n\x0clog_position\x18\x01 \x01(\x04\x12\x15\n\rlast_sequence\x18\x02 \x01(\x04\x12(\n\x06\x65rrors\x18\x03 \x03(\x0b\x32\x18.lockstep.v1.ChangeError\x12*\n\x06schema\x18\x04 \x01(\x0b\x32\x1a.lockstep.v1.CatalogSchema\x12\x0f\n\x07skipped\x18\x14 \x01(\x08\x12\x16\n\x0eproducer_state\x18\x46 \x01(\t*|\n\x0f\x43hangeErrorKind\x12\x1d\n\x19\x43HANGE_ERROR_KIND_INVALID\x10\x00\x12%\n!CHANGE_ERROR_KIND_SCHEMA_MISMATCH\x10\x01\x12#\n\x1f\x43HANGE_ERROR_KIND_RETIRED_SPACE\x10\x02\x32N\n\x0cWriteService\x12>\n\x05Write\x12\x19.lockstep.v1.WriteRequest\x1a\x1a.lockstep.v1.WriteResponseB\x18Z\x16lockstep/v1;lockstepv1b\x06proto3')
 
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, globals())
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'lockstep.v1.write_pb2', globals())
@@ -28,8 +28,8 @@ if _descriptor._USE_C_DESCRIPTORS == False:
   _UPDATEITEM_ATTRIBUTESENTRY._serialized_options = b'8\001'
   _CATALOGSCHEMA_ATTRIBUTESENTRY._options = None
   _CATALOGSCHEMA_ATTRIBUTESENTRY._serialized_options = b'8\001'
-  _CHANGEERRORKIND._serialized_start=2415
-  _CHANGEERRORKIND._serialized_end=2539
+  _CHANGEERRORKIND._serialized_start=2651
+  _CHANGEERRORKIND._serialized_end=2775
   _ITEMVECTOR._serialized_start=66
   _ITEMVECTOR._serialized_end=123
   _PUTITEM._serialized_start=126
@@ -37,33 +37,35 @@ if _descriptor._USE_C_DESCRIPTORS == False:
   _PUTITEM_ATTRIBUTESENTRY._serialized_start=263
   _PUTITEM_ATTRIBUTESENTRY._serialized_end=341
   _UPDATEITEM._serialized_start=344
-  _UPDATEITEM._serialized_end=747
+  _UPDATEITEM._serialized_end=768
   _UPDATEITEM_ATTRIBUTESENTRY._serialized_start=263
   _UPDATEITEM_ATTRIBUTESENTRY._serialized_end=341
-  _ADDVECTOR._serialized_start=749
-  _ADDVECTOR._serialized_end=869
-  _DELETEITEM._serialized_start=871
-  _DELETEITEM._serialized_end=895
-  _DERIVEDTAGFIELDS._serialized_start=897
-  _DERIVEDTAGFIELDS._serialized_end=946
-  _CHANGE._serialized_start=949
-  _CHANGE._serialized_end=1222
-  _PROBES._serialized_start=1224
-  _PROBES._serialized_end=1263
-  _WRITEPART._serialized_start=1265
-  _WRITEPART._serialized_end=1326
-  _WRITEMESSAGE._serialized_start=1328
-  _WRITEMESSAGE._serialized_end=1382
-  _WRITEREQUEST._serialized_start=1385
-  _WRITEREQUEST._serialized_end=1774
-  _CHANGEERROR._serialized_start=1776
-  _CHANGEERROR._serialized_end=1865
-  _CATALOGSCHEMA._serialized_start=1868
-  _CATALOGSCHEMA._serialized_end=2223
-  _CATALOGSCHEMA_ATTRIBUTESENTRY._serialized_start=2174
-  _CATALOGSCHEMA_ATTRIBUTESENTRY._serialized_end=2223
-  _WRITERESPONSE._serialized_start=2226
-  _WRITERESPONSE._serialized_end=2413
-  _WRITESERVICE._serialized_start=2541
-  _WRITESERVICE._serialized_end=2619
+  _ADDVECTOR._serialized_start=770
+  _ADDVECTOR._serialized_end=890
+  _DELETEITEM._serialized_start=892
+  _DELETEITEM._serialized_end=916
+  _DERIVEDTAGFIELDS._serialized_start=918
+  _DERIVEDTAGFIELDS._serialized_end=967
+  _CHANGE._serialized_start=970
+  _CHANGE._serialized_end=1339
+  _MERGECONDITION._serialized_start=1341
+  _MERGECONDITION._serialized_end=1458
+  _PROBES._serialized_start=1460
+  _PROBES._serialized_end=1499
+  _WRITEPART._serialized_start=1501
+  _WRITEPART._serialized_end=1562
+  _WRITEMESSAGE._serialized_start=1564
+  _WRITEMESSAGE._serialized_end=1618
+  _WRITEREQUEST._serialized_start=1621
+  _WRITEREQUEST._serialized_end=2010
+  _CHANGEERROR._serialized_start=2012
+  _CHANGEERROR._serialized_end=2101
+  _CATALOGSCHEMA._serialized_start=2104
+  _CATALOGSCHEMA._serialized_end=2459
+  _CATALOGSCHEMA_ATTRIBUTESENTRY._serialized_start=2410
+  _CATALOGSCHEMA_ATTRIBUTESENTRY._serialized_end=2459
+  _WRITERESPONSE._serialized_start=2462
+  _WRITERESPONSE._serialized_end=2649
+  _WRITESERVICE._serialized_start=2777
+  _WRITESERVICE._serialized_end=2855
 # @@protoc_insertion_point(module_scope)

@@ -137,6 +137,7 @@ class UpdateItem(google.protobuf.message.Message):
     ADD_TAGS_FIELD_NUMBER: builtins.int
     KEEP_TAG_FIELDS_FIELD_NUMBER: builtins.int
     KEEP_DECLARED_TAG_FIELDS_FIELD_NUMBER: builtins.int
+    TAG_COLUMNS_FIELD_NUMBER: builtins.int
     id: typing.Text
     @property
     def vectors(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___ItemVector]:
@@ -169,6 +170,12 @@ class UpdateItem(google.protobuf.message.Message):
     keep_declared_tag_fields: builtins.bool
     """The same for the fields that the build of each version has declared with `--tag-field`."""
 
+    @property
+    def tag_columns(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[typing.Text]:
+        """With `keep_declared_tag_fields`: the columns *COLUMN whose tags `clear_tags` replaces. A version
+        whose build has added another such column keeps the tags that came with it.
+        """
+        pass
     def __init__(self,
         *,
         id: typing.Text = ...,
@@ -182,8 +189,9 @@ class UpdateItem(google.protobuf.message.Message):
         add_tags: typing.Optional[typing.Iterable[typing.Text]] = ...,
         keep_tag_fields: typing.Optional[typing.Iterable[typing.Text]] = ...,
         keep_declared_tag_fields: builtins.bool = ...,
+        tag_columns: typing.Optional[typing.Iterable[typing.Text]] = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["add_tags",b"add_tags","attributes",b"attributes","clear_attributes",b"clear_attributes","clear_tag_fields",b"clear_tag_fields","clear_tags",b"clear_tags","create_if_absent",b"create_if_absent","id",b"id","keep_declared_tag_fields",b"keep_declared_tag_fields","keep_tag_fields",b"keep_tag_fields","remove_tags",b"remove_tags","vectors",b"vectors"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["add_tags",b"add_tags","attributes",b"attributes","clear_attributes",b"clear_attributes","clear_tag_fields",b"clear_tag_fields","clear_tags",b"clear_tags","create_if_absent",b"create_if_absent","id",b"id","keep_declared_tag_fields",b"keep_declared_tag_fields","keep_tag_fields",b"keep_tag_fields","remove_tags",b"remove_tags","tag_columns",b"tag_columns","vectors",b"vectors"]) -> None: ...
 global___UpdateItem = UpdateItem
 
 class AddVector(google.protobuf.message.Message):
@@ -244,6 +252,9 @@ class Change(google.protobuf.message.Message):
     DELETE_FIELD_NUMBER: builtins.int
     DERIVED_TAG_FIELDS_FIELD_NUMBER: builtins.int
     HAS_INTEGER_ID_FIELD_NUMBER: builtins.int
+    EPOCH_FIELD_NUMBER: builtins.int
+    MERGE_CONDITION_FIELD_NUMBER: builtins.int
+    DELETED_ID_HASHES_FIELD_NUMBER: builtins.int
     @property
     def put(self) -> global___PutItem: ...
     @property
@@ -263,6 +274,19 @@ class Change(google.protobuf.message.Message):
     because it may be the hash that SearchResponse.ids has for a string.
     """
 
+    epoch: builtins.int
+    """Set by the cluster in an update with `create_if_absent`: the epoch at which it was accepted."""
+
+    @property
+    def merge_condition(self) -> global___MergeCondition:
+        """Set by `restore`. The cluster ignores a client's value."""
+        pass
+    @property
+    def deleted_id_hashes(self) -> google.protobuf.internal.containers.RepeatedScalarFieldContainer[builtins.int]:
+        """Set by `migrate` in a deletion of the empty id: the hashes of deleted string ids whose text is
+        unknown. The cluster ignores a client's value.
+        """
+        pass
     def __init__(self,
         *,
         put: typing.Optional[global___PutItem] = ...,
@@ -271,11 +295,43 @@ class Change(google.protobuf.message.Message):
         delete: typing.Optional[global___DeleteItem] = ...,
         derived_tag_fields: typing.Optional[typing.Iterable[global___DerivedTagFields]] = ...,
         has_integer_id: builtins.bool = ...,
+        epoch: builtins.int = ...,
+        merge_condition: typing.Optional[global___MergeCondition] = ...,
+        deleted_id_hashes: typing.Optional[typing.Iterable[builtins.int]] = ...,
         ) -> None: ...
-    def HasField(self, field_name: typing_extensions.Literal["add_vector",b"add_vector","delete",b"delete","operation",b"operation","put",b"put","update",b"update"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["add_vector",b"add_vector","delete",b"delete","derived_tag_fields",b"derived_tag_fields","has_integer_id",b"has_integer_id","operation",b"operation","put",b"put","update",b"update"]) -> None: ...
+    def HasField(self, field_name: typing_extensions.Literal["add_vector",b"add_vector","delete",b"delete","merge_condition",b"merge_condition","operation",b"operation","put",b"put","update",b"update"]) -> builtins.bool: ...
+    def ClearField(self, field_name: typing_extensions.Literal["add_vector",b"add_vector","delete",b"delete","deleted_id_hashes",b"deleted_id_hashes","derived_tag_fields",b"derived_tag_fields","epoch",b"epoch","has_integer_id",b"has_integer_id","merge_condition",b"merge_condition","operation",b"operation","put",b"put","update",b"update"]) -> None: ...
     def WhichOneof(self, oneof_group: typing_extensions.Literal["operation",b"operation"]) -> typing.Optional[typing_extensions.Literal["put","update","add_vector","delete"]]: ...
 global___Change = Change
+
+class MergeCondition(google.protobuf.message.Message):
+    """Selects the exports to which a change applies that `restore` has appended to the log."""
+    DESCRIPTOR: google.protobuf.descriptor.Descriptor
+    ORDER_POSITION_FIELD_NUMBER: builtins.int
+    REQUIRES_ITEM_FIELD_NUMBER: builtins.int
+    CREATION_POSITION_FIELD_NUMBER: builtins.int
+    DELETION_POSITION_FIELD_NUMBER: builtins.int
+    order_position: builtins.int
+    """The change applies only to an export with a lower log position."""
+
+    requires_item: builtins.bool
+    """The change applies only if its item existed when it was first written. For an export that
+    precedes one of the two positions, that position decides; otherwise the export's content does.
+    """
+
+    creation_position: builtins.int
+    """The `order_position` of the item's last earlier creation or deletion. At most one is positive."""
+
+    deletion_position: builtins.int
+    def __init__(self,
+        *,
+        order_position: builtins.int = ...,
+        requires_item: builtins.bool = ...,
+        creation_position: builtins.int = ...,
+        deletion_position: builtins.int = ...,
+        ) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["creation_position",b"creation_position","deletion_position",b"deletion_position","order_position",b"order_position","requires_item",b"requires_item"]) -> None: ...
+global___MergeCondition = MergeCondition
 
 class Probes(google.protobuf.message.Message):
     """The output of the encoder that produced a request's vectors, for the space's probe inputs."""
