@@ -1,6 +1,5 @@
 // The recall and the cost of `ivf` searches of several shards with changes.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -292,10 +291,13 @@ TEST_F(LiveIvfSearchTest, GroupLimitReadsChangedValues) {
   EXPECT_EQ(limited_hits[1], hits[5]);
 }
 
-// An expected failure; see docs/known-issues.md.
 TEST_F(LiveIvfSearchTest, RowsOfALargeWriteAreIndexedOnceTheyAreVisible) {
   SearchQuery query = PrepareQuery(queries_[0].vector);
   AddItems(MakeTopicItems(kItemCount, 4));
+  std::vector<LiveShard*> shards;
+  shards.reserve(shards_.size());
+  for (const auto& shard : shards_) shards.push_back(shard.get());
+  ASSERT_TRUE(LiveShard::IndexUncommittedChanges(shards, [] { return UINT64_MAX; }).ok());
   segments_.clear();
   std::vector<std::shared_ptr<const void>> snapshots;
   for (const auto& shard : shards_) {
@@ -306,7 +308,7 @@ TEST_F(LiveIvfSearchTest, RowsOfALargeWriteAreIndexedOnceTheyAreVisible) {
   }
   query.segments = segments_;
   const uint64_t scanned_row_count = Search(query).value().scanned_row_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(scanned_row_count, kItemCount), "scanned_row_count");
+  EXPECT_LT(scanned_row_count, kItemCount);
 }
 
 }  // namespace

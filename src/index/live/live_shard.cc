@@ -14,6 +14,10 @@
 namespace lockstep::index {
 namespace {
 
+// A search needs about 0.2 ms to score this many written rows one by one. A stream's entries have
+// far fewer changes, so they never wait for a compaction.
+constexpr uint64_t kMaxUnindexedChangeCount = 8192;
+
 // Keeps everything that its segments refer to.
 class PinnedSnapshot : public ShardSnapshot {
  public:
@@ -100,7 +104,7 @@ class LiveShard::State {
   absl::Mutex writer_mutex ABSL_ACQUIRED_BEFORE(history_mutex);
   ItemTable items ABSL_GUARDED_BY(writer_mutex);
   uint64_t last_position ABSL_GUARDED_BY(writer_mutex) = 0;
-  bool has_uncommitted_changes ABSL_GUARDED_BY(writer_mutex) = false;
+  uint64_t uncommitted_change_count ABSL_GUARDED_BY(writer_mutex) = 0;
   bool is_compacting ABSL_GUARDED_BY(writer_mutex) = false;
 
   absl::Mutex history_mutex;
@@ -111,10 +115,14 @@ class LiveShard::State {
 // One call of CompactShards. It holds at most one shard's lock, and none while it builds segments.
 class LiveShard::Compactor {
  public:
-  Compactor(std::span<LiveShard* const> shards, uint64_t max_bytes) : free_bytes_(max_bytes) {
+  Compactor(std::span<LiveShard* const> shards, bool waits_for_shards) {
     states_.reserve(shards.size());
     for (const LiveShard* shard : shards) {
       const absl::MutexLock lock(&shard->state_->writer_mutex);
+      if (waits_for_shards) {
+        shard->state_->writer_mutex.Await(absl::Condition(
+            +[](bool* is_compacting) { return !*is_compacting; }, &shard->state_->is_compacting));
+      }
       if (!std::exchange(shard->state_->is_compacting, true))
         states_.push_back(shard->state_.get());
     }
@@ -129,7 +137,8 @@ class LiveShard::Compactor {
     }
   }
 
-  absl::StatusOr<bool> CompactAll() {
+  absl::StatusOr<bool> CompactAll(uint64_t max_bytes) {
+    free_bytes_ = max_bytes;
     std::vector<State*> remaining = states_;
     while (!remaining.empty()) {
       const State* const last = remaining.back();
@@ -168,7 +177,7 @@ class LiveShard::Compactor {
     state.items.ReplaceSegments(selection.first_index, selection.snapshot->segments.size(),
                                 compacted);
     // Otherwise the next commit publishes the result.
-    if (!state.has_uncommitted_changes) state.PublishSnapshot();
+    if (state.uncommitted_change_count == 0) state.PublishSnapshot();
     free_bytes_ -= std::min(free_bytes_, compacted.size_bytes);
     has_compacted_ = true;
   }
@@ -217,7 +226,7 @@ class LiveShard::Compactor {
   }
 
   std::vector<State*> states_;
-  uint64_t free_bytes_;
+  uint64_t free_bytes_ = 0;
   bool has_compacted_ = false;
 };
 
@@ -229,13 +238,13 @@ LiveShard::~LiveShard() = default;
 absl::Status LiveShard::ApplyChange(const ItemChange& change) {
   const absl::MutexLock lock(&state_->writer_mutex);
   LOCKSTEP_ASSIGN_OR_RETURN(const bool is_applied, state_->items.ApplyChange(change));
-  state_->has_uncommitted_changes |= is_applied;
+  if (is_applied) ++state_->uncommitted_change_count;
   return absl::OkStatus();
 }
 
 void LiveShard::Commit(uint64_t position) {
   const absl::MutexLock lock(&state_->writer_mutex);
-  if (!std::exchange(state_->has_uncommitted_changes, false)) return;
+  if (std::exchange(state_->uncommitted_change_count, 0) == 0) return;
   LOCKSTEP_CHECK(position >= state_->last_position);
   state_->last_position = position;
   state_->PublishSnapshot();
@@ -264,7 +273,22 @@ void LiveShard::ReleaseBefore(uint64_t position) {
 
 absl::StatusOr<bool> LiveShard::CompactShards(std::span<LiveShard* const> shards,
                                               uint64_t max_bytes) {
-  return Compactor(shards, max_bytes).CompactAll();
+  return Compactor(shards, /*waits_for_shards=*/false).CompactAll(max_bytes);
+}
+
+absl::StatusOr<bool> LiveShard::IndexUncommittedChanges(
+    std::span<LiveShard* const> shards, absl::FunctionRef<uint64_t()> get_max_bytes) {
+  uint64_t change_count = 0;
+  for (const LiveShard* shard : shards) {
+    const absl::MutexLock lock(&shard->state_->writer_mutex);
+    change_count += shard->state_->uncommitted_change_count;
+  }
+  if (change_count <= kMaxUnindexedChangeCount) return false;
+  for (bool has_compacted = false;; has_compacted = true) {
+    Compactor compactor(shards, /*waits_for_shards=*/true);
+    LOCKSTEP_ASSIGN_OR_RETURN(const bool was_due, compactor.CompactAll(get_max_bytes()));
+    if (!was_due) return has_compacted;
+  }
 }
 
 uint64_t LiveShard::CountMissingVectors(int64_t max_time_ms) const {

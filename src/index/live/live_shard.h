@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "common/status.h"
 #include "index/columns/value.h"
 #include "index/live/item_change.h"
@@ -90,6 +91,12 @@ class LiveShard {
   // than `max_bytes`, it compacts a part, and a later call continues.
   static absl::StatusOr<bool> CompactShards(std::span<LiveShard* const> shards,
                                             uint64_t max_bytes = UINT64_MAX);
+
+  // Call it before Commit for shards that serve. If they have so many uncommitted changes that
+  // searches would be slow, it waits for a running compaction, and compacts until nothing is due
+  // that fits in `get_max_bytes()`. Returns whether it has compacted.
+  static absl::StatusOr<bool> IndexUncommittedChanges(std::span<LiveShard* const> shards,
+                                                      absl::FunctionRef<uint64_t()> get_max_bytes);
 
   // These two include uncommitted changes. The count is of those with a time up to `max_time_ms`.
   uint64_t CountMissingVectors(int64_t max_time_ms = INT64_MAX) const;

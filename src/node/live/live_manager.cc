@@ -64,6 +64,7 @@ void LiveManager::ResetLog(const internal::LogHistory& history) {
   std::optional<LiveReplicaSet> replicas = applier_.BeginSkip(history);
   begin_lock.Release();
   const bool has_skipped = replicas && ReplaySkippedChanges(*replicas, end.position());
+  if (has_skipped) IndexUncommittedChanges(*replicas);
   {
     const absl::MutexLock lock(&mutex_);
     if (has_skipped) {
@@ -97,7 +98,9 @@ void LiveManager::ApplyEntry(const change_log::EntryPointer& entry) {
   const std::shared_ptr<const LiveReplicaSet> replicas = applier_.GetReplicaSet();
   begin_lock.Release();
   // Queries see none of the changes until the published window includes the entry.
-  replicas->ApplyEntry(*entry);
+  replicas->ApplyChanges(*entry);
+  IndexUncommittedChanges(*replicas);
+  replicas->CommitChanges();
   const absl::MutexLock lock(&mutex_);
   applier_.FinishEntry(entry, Clock::now());
   PublishSnapshot();

@@ -112,6 +112,8 @@ class LiveManager {
   // Returns whether anything was compacted.
   bool CompactReplicas(std::span<const LiveReplicaPointer> replicas, uint64_t max_bytes) const
       ABSL_LOCKS_EXCLUDED(mutex_);
+  // Keeps a large write from slowing all searches until the compaction thread has indexed it.
+  void IndexUncommittedChanges(const LiveReplicaSet& replicas) const ABSL_LOCKS_EXCLUDED(mutex_);
   void RecordFailure(const PendingReplica& pending, const absl::Status& status);
   void RunCompactionThread(const std::stop_token& stop_token);
 

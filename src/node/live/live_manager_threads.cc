@@ -49,6 +49,30 @@ uint64_t CountHeadroomBytes(const LiveUsage& usage) {
          (usage.replaying_bytes / kReplayedBytesPerSlackByte);
 }
 
+// Returns whether `compact_shards` has compacted anything.
+bool RunCompaction(
+    std::span<const LiveReplicaPointer> replicas,
+    absl::FunctionRef<absl::StatusOr<bool>(std::span<index::LiveShard* const>)> compact_shards) {
+  std::vector<index::LiveShard*> shards;
+  for (const LiveReplicaPointer& replica : replicas) shards.push_back(&replica->GetLiveShard());
+  absl::StatusOr<bool> has_compacted;
+  try {
+    has_compacted = compact_shards(shards);
+  } catch (const std::bad_alloc&) {
+    has_compacted = absl::ResourceExhaustedError("out of memory: an allocation failed");
+  }
+  if (!has_compacted.ok()) {
+    spdlog::warn("cannot compact the changes of {} replicas: {}", replicas.size(),
+                 has_compacted.status());
+  } else if (!*has_compacted) {
+    return false;
+  }
+  GetCounter("lockstep_node_compactions_total", "Compactions of replicas' changes, by outcome.",
+             {{"outcome", has_compacted.ok() ? "compacted" : "failed"}})
+      .Increment();
+  return has_compacted.ok();
+}
+
 }  // namespace
 
 // A compaction may be what frees memory, so it can use the whole margin that writes leave.
@@ -68,24 +92,17 @@ uint64_t LiveManager::CountFreeBytes() const {
 
 bool LiveManager::CompactReplicas(std::span<const LiveReplicaPointer> replicas,
                                   uint64_t max_bytes) const {
-  std::vector<index::LiveShard*> shards;
-  for (const LiveReplicaPointer& replica : replicas) shards.push_back(&replica->GetLiveShard());
-  absl::StatusOr<bool> has_compacted;
-  try {
-    has_compacted = index::LiveShard::CompactShards(shards, max_bytes);
-  } catch (const std::bad_alloc&) {
-    has_compacted = absl::ResourceExhaustedError("out of memory: an allocation failed");
-  }
-  if (!has_compacted.ok()) {
-    spdlog::warn("cannot compact the changes of {} replicas: {}", replicas.size(),
-                 has_compacted.status());
-  } else if (!*has_compacted) {
-    return false;
-  }
-  GetCounter("lockstep_node_compactions_total", "Compactions of replicas' changes, by outcome.",
-             {{"outcome", has_compacted.ok() ? "compacted" : "failed"}})
-      .Increment();
-  return has_compacted.ok();
+  return RunCompaction(replicas, [&](std::span<index::LiveShard* const> shards) {
+    return index::LiveShard::CompactShards(shards, max_bytes);
+  });
+}
+
+void LiveManager::IndexUncommittedChanges(const LiveReplicaSet& replicas) const {
+  RunCompaction(ListReplicas(replicas.GetReplicas()),
+                [&](std::span<index::LiveShard* const> shards) {
+                  return index::LiveShard::IndexUncommittedChanges(
+                      shards, [&] { return CountCompactionBytes(); });
+                });
 }
 
 std::vector<LiveManager::PendingReplica> LiveManager::ChooseBatch(TimePoint now) const {

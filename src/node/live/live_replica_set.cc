@@ -50,11 +50,19 @@ uint64_t LiveReplicaSet::ApplyChange(uint64_t position, int64_t time_ms,
   return grown_bytes;
 }
 
-void LiveReplicaSet::ApplyEntry(const change_log::Entry& entry) const {
+void LiveReplicaSet::ApplyChanges(const change_log::Entry& entry) const {
   entry.ForEachChange([&](const v1::Change& change) {
     ApplyChange(entry.GetPosition(), entry.header.time_ms(), change);
   });
+}
+
+void LiveReplicaSet::CommitChanges() const {
   for (const auto& [key, replica] : replicas_) replica->CommitChanges();
+}
+
+void LiveReplicaSet::ApplyEntry(const change_log::Entry& entry) const {
+  ApplyChanges(entry);
+  CommitChanges();
 }
 
 }  // namespace lockstep::node

@@ -26,6 +26,9 @@ class LiveReplicaSet {
   uint64_t CountSetupBytes(uint64_t position, const v1::Change& change) const;
   // The change stays uncommitted. Returns the memory by which the replicas have grown.
   uint64_t ApplyChange(uint64_t position, int64_t time_ms, const v1::Change& change) const;
+  // The changes stay uncommitted.
+  void ApplyChanges(const change_log::Entry& entry) const;
+  void CommitChanges() const;
   // Applies and commits the changes of `entry`.
   void ApplyEntry(const change_log::Entry& entry) const;
 
