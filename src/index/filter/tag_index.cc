@@ -10,6 +10,9 @@ namespace {
 
 static_assert(sizeof(TagIndex::Entry) == 24);
 
+// A binary search costs about as much as testing the bits of this many rows.
+constexpr size_t kSearchCostInRows = 32;
+
 // A tag is stored in the smaller form: 1 bit per row of the segment, or 32 bits per tagged row.
 bool UsesBitmap(size_t tagged_row_count, size_t row_count) {
   return tagged_row_count * 32 >= row_count;
@@ -179,8 +182,6 @@ RowTags TagIndex::DecodeTags() const {
 }
 
 std::vector<std::vector<std::string>> TagIndex::FindRowTags(std::span<const uint32_t> rows) const {
-  // A binary search costs about as much as testing the bits of this many rows.
-  constexpr size_t kSearchCostInRows = 32;
   std::vector<std::vector<std::string>> names(rows.size());
   // The index of a buffer of written rows has neither tags nor rows.
   if (rows.empty() || GetTagCount() == 0) return names;
@@ -211,6 +212,10 @@ std::vector<std::vector<std::string>> TagIndex::FindRowTags(std::span<const uint
     }
   }
   return names;
+}
+
+size_t TagIndex::EstimateRowTagsCost(size_t row_count) const {
+  return GetTagCount() + std::min(rows_.size(), GetTagCount() * row_count * kSearchCostInRows);
 }
 
 }  // namespace lockstep::index

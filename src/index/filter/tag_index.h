@@ -88,6 +88,8 @@ class TagIndex {
   // The same for some distinct, ascending rows, in time at least proportional to the number of
   // tags.
   std::vector<std::vector<std::string>> FindRowTags(std::span<const uint32_t> rows) const;
+  // About how many tags and listed rows FindRowTags visits for `row_count` rows.
+  size_t EstimateRowTagsCost(size_t row_count) const;
 
  private:
   absl::Status ValidateEntry(size_t index) const;

@@ -47,6 +47,16 @@ bool IsItemQueryValid(const SearchTarget& target, const internal::ItemQuery& que
          query.string_ids_size() == (target.HasIdType(v1::ID_TYPE_STRING) ? query.ids_size() : 0);
 }
 
+bool IsItemQueryCostly(const SearchTarget& target, const internal::ItemQuery& query) {
+  // About a millisecond.
+  constexpr size_t kMaxOrdinaryCost = 250'000;
+  const size_t shard_id_count = 1 + (query.ids_size() / std::max<size_t>(target.shards.size(), 1));
+  size_t cost = 0;
+  for (const index::Segment* segment : target.segments)
+    cost += segment->GetTags().EstimateRowTagsCost(shard_id_count);
+  return cost > kMaxOrdinaryCost;
+}
+
 internal::SubReply AnswerItemQuery(const SearchTarget& target, const internal::ItemQuery& query) {
   const cluster::Blocklist& blocklist = *target.replica_snapshot->blocklist;
   internal::SubReply reply;

@@ -157,10 +157,11 @@ void PrepareTask(SearchTask& task, TargetPointer target, TimePoint now) {
       now + (timeout_microseconds == 0 ? kDefaultTimeout
                                        : std::chrono::microseconds(timeout_microseconds));
   task.cancelled.store(false, std::memory_order_relaxed);
-  task.is_costly = false;
   task.pass_count = 0;
   task.result = {};
   task.code = ClassifyTask(task);
+  task.is_costly = !task.IsFinished() && task.query.has_item_query() &&
+                   IsItemQueryCostly(*task.target, task.query.item_query());
 }
 
 bool FinishIfAbandoned(SearchTask& task, TimePoint now) {
