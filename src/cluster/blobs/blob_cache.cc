@@ -25,6 +25,10 @@ constexpr size_t kJoinedStoreStreamCount = 2;
 // One stream from a saturated peer carries about 10 MB/s.
 constexpr uint32_t kConnectionsPerPeer = 4;
 constexpr Duration kStorePause = 1min;
+// Peers continue the range of a store that has joined them, and sends nothing for this long.
+constexpr Duration kJoinedStoreStallTimeout = 1s;
+// Beyond the timeout and the retries of an S3 request. The next attempt asks the peers again.
+constexpr Duration kStoreStallTimeout = 30s;
 
 RangeReader CountBytes(const std::string& source, RangeReader read_range) {
   prometheus::Counter& received_bytes = GetCounter(
@@ -126,7 +130,7 @@ absl::Status BlobCache::FillBuffer(const BlobRequest& request, LoadedBlob& blob)
   absl::Status status;
   if (!FetchFromAllSources(request, receiver) && !FetchFromPeers(request, receiver) &&
       receiver.GetCancellation().ok()) {
-    status = FetchFromStore(digest, receiver);
+    status = FetchFromStore(request, receiver);
   }
   LOCKSTEP_RETURN_IF_ERROR(check_cancellation(receiver));
   if (status.ok()) receiver.CommitCacheFile();
@@ -143,13 +147,21 @@ RangeReader BlobCache::MakePeerStream(const std::string& address,
   });
 }
 
-RangeReader BlobCache::MakeStoreStream(const std::string& digest) {
-  return CountBytes(
-      "store", [=, this](store::ByteRange range, const store::ChunkConsumer& consume) {
-        const absl::Status status = store_.ReadObject(store::GetBlobKey(digest), range, consume);
-        if (absl::IsUnavailable(status)) store_pause_end_ = Clock::now() + kStorePause;
-        return status;
-      });
+RangeReader BlobCache::MakeStoreStream(const BlobRequest& request, Duration stall_timeout) {
+  return CountBytes("store", [&request, stall_timeout, this](store::ByteRange range,
+                                                             const store::ChunkConsumer& consume) {
+    const auto wait_for_turn = [&] {
+      return request.on_store_read ? request.on_store_read() : absl::OkStatus();
+    };
+    LOCKSTEP_RETURN_IF_ERROR(wait_for_turn());
+    absl::Status status = store_reader_.ReadObject(store::GetBlobKey(request.blob.digest()), range,
+                                                   stall_timeout, [&](std::string_view chunk) {
+                                                     LOCKSTEP_RETURN_IF_ERROR(wait_for_turn());
+                                                     return consume(chunk);
+                                                   });
+    if (absl::IsUnavailable(status)) store_pause_end_ = Clock::now() + kStorePause;
+    return status;
+  });
 }
 
 // Reads from several hosts at once, because one path is often slower than the network interface.
@@ -162,7 +174,8 @@ bool BlobCache::FetchFromAllSources(const BlobRequest& request, BlobReceiver& re
     streams[index] = MakePeerStream(request.peer_addresses[index], request.blob);
   }
   if (request.adds_store_to_peers && Clock::now() >= store_pause_end_.load()) {
-    streams.insert(streams.end(), kJoinedStoreStreamCount, MakeStoreStream(request.blob.digest()));
+    streams.insert(streams.end(), kJoinedStoreStreamCount,
+                   MakeStoreStream(request, kJoinedStoreStallTimeout));
   }
   return ReceiveFromSource("peer", streams, receiver).ok();
 }
@@ -185,8 +198,9 @@ bool BlobCache::FetchFromPeers(const BlobRequest& request, BlobReceiver& receive
   return false;
 }
 
-absl::Status BlobCache::FetchFromStore(const std::string& digest, BlobReceiver& receiver) {
-  const std::vector<RangeReader> streams(kStoreStreamCount, MakeStoreStream(digest));
+absl::Status BlobCache::FetchFromStore(const BlobRequest& request, BlobReceiver& receiver) {
+  const std::vector<RangeReader> streams(kStoreStreamCount,
+                                         MakeStoreStream(request, kStoreStallTimeout));
   const bool has_peer_bytes = receiver.HasBytes();
   absl::Status status = ReceiveFromSource("store", streams, receiver);
   // The store's copy is at fault only if all the bytes came from it.
@@ -194,7 +208,7 @@ absl::Status BlobCache::FetchFromStore(const std::string& digest, BlobReceiver& 
     status = ReceiveFromSource("store", streams, receiver);
   }
   if (absl::IsNotFound(status)) {
-    status = absl::DataLossError(fmt::format("blob {} is missing", digest));
+    status = absl::DataLossError(fmt::format("blob {} is missing", request.blob.digest()));
   }
   return AddContext(status, "store " + store_.GetUri());
 }

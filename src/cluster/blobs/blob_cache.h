@@ -12,6 +12,7 @@
 #include "absl/synchronization/mutex.h"
 #include "cluster/blobs/peer_blob_reader.h"
 #include "cluster/blobs/resident_blob.h"
+#include "cluster/blobs/timed_store_reader.h"
 #include "common/file.h"
 #include "common/page_buffer.h"
 #include "common/shared_values.h"
@@ -36,6 +37,8 @@ struct BlobRequest {
   // The calls come from several threads at once. It may sleep to limit the rate; an error cancels
   // the load. Optional.
   std::function<absl::Status(size_t chunk_bytes)> on_chunk;
+  // Called like `on_chunk`, before each request to the store and each chunk of its response.
+  std::function<absl::Status()> on_store_read;
   // Supplies the memory, all of which the load overwrites.
   std::function<absl::StatusOr<PageBuffer>(size_t size_bytes)> allocate_buffer =
       PageBuffer::Allocate;
@@ -95,14 +98,15 @@ class BlobCache {
   std::unique_ptr<BlobOffer> OfferMemory(const std::string& digest,
                                          std::span<const std::byte> bytes);
   RangeReader MakePeerStream(const std::string& address, const internal::BlobReference& blob);
-  RangeReader MakeStoreStream(const std::string& digest);
+  RangeReader MakeStoreStream(const BlobRequest& request, Duration stall_timeout);
   absl::Status FillBuffer(const BlobRequest& request, LoadedBlob& blob);
   bool FetchFromAllSources(const BlobRequest& request, BlobReceiver& receiver);
   bool FetchFromPeers(const BlobRequest& request, BlobReceiver& receiver);
-  absl::Status FetchFromStore(const std::string& digest, BlobReceiver& receiver);
+  absl::Status FetchFromStore(const BlobRequest& request, BlobReceiver& receiver);
 
   const std::filesystem::path directory_;
   store::Store& store_;
+  TimedStoreReader store_reader_{store_};
   PeerBlobReader peer_reader_;
   SharedValues<index::Quantizer> quantizers_;
   std::atomic<uint32_t> peer_stream_count_ = 0;

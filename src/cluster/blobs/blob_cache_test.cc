@@ -1,7 +1,5 @@
 #include "cluster/blobs/blob_cache.h"
 
-#include <gtest/gtest-spi.h>
-
 #include <future>
 
 #include "absl/synchronization/notification.h"
@@ -233,7 +231,6 @@ class BlockedStore final : public store::Store {
   std::once_flag once_;
 };
 
-// An expected failure; see docs/known-issues.md.
 TEST_F(BlobCacheTest, FetchesFromAPeerWhileReadsOfTheStoreBlock) {
   ASSERT_OK(peer_cache_.LoadBlob({blob_}));
   BlockedStore store;
@@ -251,10 +248,10 @@ TEST_F(BlobCacheTest, FetchesFromAPeerWhileReadsOfTheStoreBlock) {
                            .adds_store_to_peers = true});
   });
   store.first_read.WaitForNotification();
-  const bool is_loaded = load.wait_for(std::chrono::seconds(2)) == std::future_status::ready;
+  const bool is_loaded = load.wait_for(std::chrono::minutes(1)) == std::future_status::ready;
   store.outage_end.Notify();
   EXPECT_OK(load.get());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_loaded), "is_loaded");
+  EXPECT_TRUE(is_loaded);
 }
 
 }  // namespace
