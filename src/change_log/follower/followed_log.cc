@@ -11,6 +11,8 @@ namespace {
 
 // Far more than the entries by which a pinned position trails the end.
 constexpr size_t kMaxConfirmationCount = 128;
+// Longer than the interval of a leader's confirmations.
+constexpr Duration kAppendDelayLifetime = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -18,6 +20,11 @@ std::optional<TimePoint> FollowerStatus::FindConfirmationTime(uint64_t position)
   const auto later = std::ranges::upper_bound(confirmations, position, {}, &Confirmation::position);
   if (later == confirmations.begin()) return std::nullopt;
   return std::prev(later)->time;
+}
+
+TimePoint FollowerStatus::GetAppendDelayEnd() const {
+  if (confirmations.empty() || !confirmations.back().is_append_delayed) return TimePoint::min();
+  return confirmations.back().time + kAppendDelayLifetime;
 }
 
 internal::LogReport FollowerStatus::MakeReport() const {

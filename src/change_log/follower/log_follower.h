@@ -19,6 +19,8 @@ namespace lockstep::change_log {
 struct Confirmation {
   uint64_t position = 0;
   TimePoint time;
+  // The leader had long been waiting for the store to take the next entry.
+  bool is_append_delayed = false;
 };
 
 struct FollowerStatus {
@@ -37,6 +39,8 @@ struct FollowerStatus {
   bool CanAnswer() const { return is_caught_up && !is_diverged; }
   // Returns the last time at which the log is known to have had no entry after `position`.
   std::optional<TimePoint> FindConfirmationTime(uint64_t position) const;
+  // Returns until when the leader counts as waiting for the store, by the last confirmation.
+  TimePoint GetAppendDelayEnd() const;
   internal::LogReport MakeReport() const;
 };
 using FollowerStatusPointer = std::shared_ptr<const FollowerStatus>;

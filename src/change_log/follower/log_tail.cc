@@ -15,6 +15,8 @@ constexpr uint64_t kMaxUnsavedBytes = 128 << 20;
 // A caller's short timeout covers a response of this size.
 constexpr size_t kMaxResponseBytes = 2 << 20;
 constexpr Duration kMaxWait = 1s;
+// Several times the usual latency of a write to S3, and less than the interval of followers' polls.
+constexpr Duration kMaxAppendTime = 150ms;
 
 bool IsLogKey(std::string_view key) {
   for (const std::string_view prefix : {kEntryPrefix, kCheckpointPrefix, kPartPrefix}) {
@@ -76,6 +78,11 @@ void LogTail::SetConfirmation(std::optional<Confirmation> confirmation) {
   const absl::MutexLock lock(&mutex_);
   confirmation_ = confirmation;
   changed_->NotifyAll();
+}
+
+void LogTail::SetAppendStartTime(TimePoint time) {
+  const absl::MutexLock lock(&mutex_);
+  append_start_time_ = time;
 }
 
 void LogTail::HoldEntry(const EntryPointer& entry) {
@@ -196,10 +203,12 @@ absl::StatusOr<internal::ReadLogResponse> LogTail::ReadLog(
     response.set_checkpoint_position(GetCheckpointPosition());
     sent_position = end_position;
   }
+  const bool is_append_delayed = append_start_time_ < now - kMaxAppendTime;
   const std::optional<Confirmation> confirmation =
-      response.is_leader() ? Confirmation{end_position, now} : confirmation_;
+      response.is_leader() ? Confirmation{end_position, now, is_append_delayed} : confirmation_;
   if (confirmation && sent_position == end_position) {
     response.set_confirmed_position(confirmation->position);
+    response.set_is_append_delayed(confirmation->is_append_delayed);
     response.set_confirmation_offset_microseconds(
         std::chrono::floor<std::chrono::microseconds>(confirmation->time - start_time).count());
   }

@@ -35,6 +35,8 @@ class LogTail {
   void SetRemoteCheckpointPosition(uint64_t position);
   // Unset while the process has not caught up.
   void SetConfirmation(std::optional<Confirmation> confirmation);
+  // For the leader: when it began to store the next entry, or TimePoint::max() if it stores none.
+  void SetAppendStartTime(TimePoint time);
 
   internal::LogHistory GetHistory() const;
   // Returns once the log no longer ends at `end`.
@@ -81,6 +83,7 @@ class LogTail {
   uint64_t remote_checkpoint_position_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t saved_position_ ABSL_GUARDED_BY(mutex_) = 0;
   std::optional<Confirmation> confirmation_ ABSL_GUARDED_BY(mutex_);
+  TimePoint append_start_time_ ABSL_GUARDED_BY(mutex_) = TimePoint::max();
 };
 
 }  // namespace lockstep::change_log

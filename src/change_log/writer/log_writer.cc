@@ -478,7 +478,9 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
     const TimePoint start_time = scheduler_.GetTime();
     const auto history = std::make_shared<const internal::LogHistory>(tail_.GetHistory());
     for (Backoff backoff(20ms, 500ms);;) {
+      tail_.SetAppendStartTime(scheduler_.GetTime());
       const absl::Status status = StoreEntry(*entry, history);
+      tail_.SetAppendStartTime(TimePoint::max());
       SetHealth(status);
       if (status.ok()) break;
       if (IsFinal(status) || !scheduler_.SleepFor(backoff.TakeDelay(), stop_token)) return false;

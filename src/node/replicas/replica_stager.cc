@@ -84,6 +84,7 @@ class ReplicaStager {
         .blob = *blob,
         .peer_addresses = std::move(sources.peer_addresses),
         .on_chunk = [this](size_t chunk_bytes) { return PaceChunk(chunk_bytes); },
+        .on_store_read = [this] { return YieldToAppend(); },
         .allocate_buffer = std::bind_front(&PagePool::AllocateBuffer, &environment_.page_pool),
         .release_buffer = std::bind_front(&PagePool::RecycleBuffer, &environment_.page_pool),
         .store_delay = sources.store_delay,
@@ -106,6 +107,16 @@ class ReplicaStager {
   absl::Status PauseThread(Duration pause) const {
     return SleepFor(pause, stop_token_) ? absl::OkStatus()
                                         : absl::CancelledError("the load was cancelled");
+  }
+
+  // A repair is exempt.
+  absl::Status YieldToAppend() const {
+    while (!action_.repair) {
+      const Duration pause = environment_.pacer.YieldToAppend(Clock::now());
+      if (pause == Duration()) break;
+      LOCKSTEP_RETURN_IF_ERROR(PauseThread(pause));
+    }
+    return absl::OkStatus();
   }
 
   // Called by every thread of the fetch, each of which ends with the load.

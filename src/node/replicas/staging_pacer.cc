@@ -20,6 +20,11 @@ constexpr Duration kStarvationHoldTime = std::chrono::minutes(1);
 // About the CPU time that a node spends on a version's manifest and samples.
 constexpr Duration kStartInterval = std::chrono::milliseconds(100);
 constexpr Duration kMaxStartDelay = std::chrono::seconds(15);
+// Fetches yield to the log in steps of this length, each of which uses kAppendPauseCost of a token
+// bucket that holds kAppendPauseCapacity.
+constexpr Duration kAppendPause = std::chrono::milliseconds(30);
+constexpr Duration kAppendPauseCost = kAppendPause * 4 / 3;
+constexpr Duration kAppendPauseCapacity = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -47,6 +52,20 @@ Duration StagingPacer::ChargeWork(Resource resource, double amount, TimePoint no
   TimePoint& refill_time = refill_times_[resource];
   refill_time = std::max(refill_time, now - kBurstDuration) + FromSeconds(amount / rate);
   return std::max(Duration(), refill_time - now);
+}
+
+void StagingPacer::SetAppendDelayEnd(TimePoint end_time) {
+  const absl::MutexLock lock(&mutex_);
+  append_delay_end_ = end_time;
+}
+
+Duration StagingPacer::YieldToAppend(TimePoint now) {
+  const absl::MutexLock lock(&mutex_);
+  if (now < pause_end_) return pause_end_ - now;
+  if (now >= append_delay_end_ || pause_refill_time_ > now + kAppendPauseCapacity) return {};
+  pause_refill_time_ = std::max(pause_refill_time_, now) + kAppendPauseCost;
+  pause_end_ = now + kAppendPause;
+  return kAppendPause;
 }
 
 Duration StagingPacer::GetStartDelay(size_t node_index, size_t node_count) const {

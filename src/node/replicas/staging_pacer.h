@@ -35,6 +35,13 @@ class StagingPacer {
   // Accounts for work that was just done, and returns how long its thread must now sleep.
   Duration ChargeWork(Resource resource, double amount, TimePoint now);
 
+  // The change log's leader is waiting for the store, and counts as doing so until `end_time`.
+  void SetAppendDelayEnd(TimePoint end_time);
+  // Returns how long a fetch from the store must sleep before it asks again, or 0 if it may read.
+  // Fetches yield to a delayed append, but keep a quarter of the time, since the store may be slow
+  // without them.
+  Duration YieldToAppend(TimePoint now);
+
   // Returns how long the node at `node_index` of the table's `node_count` waits before it first
   // loads a new version. A hedge can avoid one disturbed node, but not all nodes at once.
   Duration GetStartDelay(size_t node_index, size_t node_count) const;
@@ -59,6 +66,10 @@ class StagingPacer {
   bool has_queries_ ABSL_GUARDED_BY(mutex_) = false;
   // By resource: when its bucket is out of deficit.
   std::array<TimePoint, 4> refill_times_ ABSL_GUARDED_BY(mutex_);
+  TimePoint append_delay_end_ ABSL_GUARDED_BY(mutex_);
+  // Of the current pause of all fetches, and when the token bucket of pauses is full again.
+  TimePoint pause_end_ ABSL_GUARDED_BY(mutex_);
+  TimePoint pause_refill_time_ ABSL_GUARDED_BY(mutex_);
   TimePoint starvation_end_ ABSL_GUARDED_BY(mutex_);
   QueryTotals totals_ ABSL_GUARDED_BY(mutex_);
   TimePoint observation_time_ ABSL_GUARDED_BY(mutex_);

@@ -24,6 +24,23 @@ class StagingPacerTest : public testing::Test {
   TimePoint now_;
 };
 
+TEST_F(StagingPacerTest, FetchesYieldToADelayedAppendForThreeQuartersOfTheTime) {
+  EXPECT_EQ(pacer_.YieldToAppend(now_), Duration());
+  const TimePoint start_time = now_;
+  pacer_.SetAppendDelayEnd(start_time + 1000s);
+  Duration paused_time{};
+  while (now_ < start_time + 1000s) {
+    const Duration pause = pacer_.YieldToAppend(now_);
+    if (now_ < start_time + 5s) ASSERT_GT(pause, Duration());
+    // Other fetches share the pause.
+    ASSERT_EQ(pacer_.YieldToAppend(now_), pause);
+    paused_time += pause;
+    now_ += std::max<Duration>(pause, 1ms);
+  }
+  EXPECT_NEAR(ToSeconds(paused_time), 750, 5);
+  EXPECT_EQ(pacer_.YieldToAppend(now_ + 1s), Duration());
+}
+
 TEST_F(StagingPacerTest, NearlyIdleNodeStagesFasterAndWithoutACpuLimit) {
   RunTick(1000);
   EXPECT_EQ(pacer_.GetBytesPerSecond(), kRate);
