@@ -225,7 +225,6 @@ def test_corrupt_part_is_repaired_from_a_server_or_reported(tmp_path):
         check_released_store(cluster)
 
 
-@mark_known_issue("a directory cannot be listed from a start key")
 def test_leader_reads_no_name_of_an_entry_that_the_checkpoint_replaces(tmp_path):
     store = extract_released_store(tmp_path)[0]
     checkpoint_name = max(store.path.glob(f"{LOG_PATH}/checkpoints/0*")).name

@@ -89,6 +89,8 @@ class DirectoryStore final : public Store {
     return files;
   }
 
+  bool ScansAllKeys() const override { return true; }
+
   absl::Status DeleteObject(const std::string& key) override {
     const std::filesystem::path path = root_ / key;
     // Otherwise a power loss could restore the name of a version whose blobs are deleted.

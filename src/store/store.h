@@ -19,6 +19,7 @@
 namespace lockstep::store {
 
 inline constexpr size_t kMaxChunkBytes = 1 << 20;
+inline constexpr size_t kPageKeyCount = 1000;
 inline constexpr std::string_view kBlobPrefix = "objects/";
 // The blobs that `migrate` converts.
 inline constexpr std::string_view kUnmigratedBlobPrefix = "blobs/";
@@ -78,6 +79,15 @@ class Store {
   // omitted keys cost far less than listed ones.
   virtual absl::StatusOr<std::vector<ObjectInfo>> ListObjectsAfter(const std::string& prefix,
                                                                    const std::string& start_key);
+
+  // ListObjectsAfter, which may end after exactly kPageKeyCount objects.
+  virtual absl::StatusOr<std::vector<ObjectInfo>> ListPage(const std::string& prefix,
+                                                           const std::string& start_key) {
+    return ListObjectsAfter(prefix, start_key);
+  }
+
+  // Returns whether a listing reads the names up to its start key too, as that of a directory does.
+  virtual bool ScansAllKeys() const { return false; }
 
   // Succeeds if the key is absent.
   virtual absl::Status DeleteObject(const std::string& key) = 0;

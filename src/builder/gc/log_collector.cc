@@ -4,6 +4,7 @@
 
 #include "absl/strings/numbers.h"
 #include "change_log/log_keys.h"
+#include "change_log/storage/concurrent_calls.h"
 #include "change_log/storage/log_garbage.h"
 
 namespace lockstep::builder {
@@ -17,6 +18,32 @@ absl::Status RemoveGarbageObject(store::Store& store, const change_log::Replaced
   // S3 servers have no common error for a full bucket.
   if (status.ok() || !object.starts_term) return status;
   return store.PutObject(object.key, "", store::PutMode::kReplace);
+}
+
+std::string_view GetDirectory(const change_log::ReplacedObject& object) {
+  return std::string_view(object.key).substr(0, object.key.rfind('/'));
+}
+
+// One request at a time would remove fewer entries than a stream of writes adds. Each batch has one
+// kind of object, and ends before the next one starts.
+absl::Status RemoveGarbage(store::Store& store, std::span<const change_log::ReplacedObject> garbage,
+                           const std::stop_token& stop_token) {
+  constexpr size_t kMaxBatchSize = 128;
+  while (!garbage.empty()) {
+    if (stop_token.stop_requested()) return absl::CancelledError("interrupted");
+    // A fence may need the space that the objects before it free.
+    size_t count = 1;
+    while (count < std::min(garbage.size(), kMaxBatchSize) && !garbage[0].starts_term &&
+           !garbage[count].starts_term &&
+           GetDirectory(garbage[count]) == GetDirectory(garbage[0])) {
+      ++count;
+    }
+    LOCKSTEP_RETURN_IF_ERROR(change_log::CallConcurrently(
+        GetThreadScheduler(), count,
+        [&](size_t index) { return RemoveGarbageObject(store, garbage[index]); }));
+    garbage = garbage.subspan(count);
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -48,11 +75,7 @@ absl::StatusOr<std::vector<store::ObjectInfo>> CollectLogGarbage(
   std::ranges::stable_partition(garbage, [&](const change_log::ReplacedObject& object) {
     return !object.key.starts_with(entry_prefix);
   });
-  for (const change_log::ReplacedObject& object : garbage) {
-    if (dry_run) break;
-    if (stop_token.stop_requested()) return absl::CancelledError("interrupted");
-    LOCKSTEP_RETURN_IF_ERROR(RemoveGarbageObject(store, object));
-  }
+  if (!dry_run) LOCKSTEP_RETURN_IF_ERROR(RemoveGarbage(store, garbage, stop_token));
   return std::vector<store::ObjectInfo>(garbage.begin(), garbage.end());
 }
 

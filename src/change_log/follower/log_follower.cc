@@ -272,7 +272,8 @@ class TreeLogFollower final : public LogFollower {
     }
     if (!response->has_confirmed_position()) return !entries.empty();
     const TimePoint time = send_time + response->confirmation_offset_microseconds() * 1us;
-    log_.ConfirmEnd({response->confirmed_position(), time}, response->is_leader());
+    log_.ConfirmEnd({response->confirmed_position(), time, response->is_append_delayed()},
+                    response->is_leader());
     return !GetStatus()->is_diverged &&
            (!entries.empty() || scheduler_.GetTime() < time + kMaxConfirmationAge);
   }
@@ -326,12 +327,16 @@ class TreeLogFollower final : public LogFollower {
     if (!has_later_entry && !absl::IsNotFound(next)) return next;
     LOCKSTEP_ASSIGN_OR_RETURN(const bool holds_end, store_.HoldsEnd(own));
     uint64_t end_position = own.end().position();
+    if (!has_later_entry) {
+      // gc may have freed the next key before that of the end.
+      LOCKSTEP_ASSIGN_OR_RETURN(const auto positions,
+                                store_.ListPositions(kCheckpointPrefix, end_position));
+      has_later_entry = !positions.empty();
+    }
     if (!has_later_entry && !HasReachedEnd()) {
-      // Only a listing shows the objects beyond a gap, which may hold takedowns.
-      for (const std::string_view prefix : {kEntryPrefix, kCheckpointPrefix}) {
-        LOCKSTEP_ASSIGN_OR_RETURN(const auto positions, store_.ListPositions(prefix, end_position));
-        has_later_entry |= !positions.empty();
-      }
+      // The entries beyond a gap may hold takedowns.
+      LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t last_position, store_.FindLastEntryPosition(own));
+      has_later_entry = last_position > 0;
     }
     if (has_later_entry || !holds_end) {
       LOCKSTEP_ASSIGN_OR_RETURN(end_position, JoinStore(own, holds_end));

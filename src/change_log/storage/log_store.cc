@@ -187,7 +187,16 @@ absl::Status LogStore::PutEntry(const Entry& entry) const {
 absl::Status LogStore::AppendEntry(const Entry& entry, const internal::LogHistory& history) const {
   LOCKSTEP_RETURN_IF_ERROR(PutEntry(entry));
   // The write also succeeds on a key that gc has freed, and in a store that was restored.
-  return CheckEnd(history);
+  LOCKSTEP_RETURN_IF_ERROR(CheckEnd(history));
+  return CheckNoLaterCheckpoint(entry.GetPosition());
+}
+
+absl::Status LogStore::CheckNoLaterCheckpoint(uint64_t position) const {
+  const auto later_checkpoints = ListPositions(kCheckpointPrefix, position);
+  if (!later_checkpoints.ok()) return absl::UnavailableError(later_checkpoints.status().message());
+  if (later_checkpoints->empty()) return absl::OkStatus();
+  return absl::AbortedError(
+      fmt::format("another leader has appended after log entry {}", position));
 }
 
 absl::Status LogStore::AppendEntryInTerm(const Entry& entry, const internal::LogHistory& history,
@@ -216,12 +225,7 @@ absl::Status LogStore::CheckEnd(const internal::LogHistory& history) const {
   if (!holds_end.ok()) return absl::UnavailableError(holds_end.status().message());
   if (*holds_end) return absl::OkStatus();
   const uint64_t position = history.end().position();
-  const auto later_checkpoints = ListPositions(kCheckpointPrefix, position);
-  if (!later_checkpoints.ok()) return absl::UnavailableError(later_checkpoints.status().message());
-  if (!later_checkpoints->empty()) {
-    return absl::AbortedError(
-        fmt::format("another leader has appended after log entry {}", position));
-  }
+  LOCKSTEP_RETURN_IF_ERROR(CheckNoLaterCheckpoint(position));
   return absl::DataLossError(fmt::format("store {} has lost log entry {}; run `lockstep restore`",
                                          store_.GetUri(), position));
 }

@@ -85,6 +85,13 @@ class LogStore {
   absl::StatusOr<std::vector<uint64_t>> ListPositions(std::string_view prefix,
                                                       uint64_t position = 0) const;
 
+  // Returns the last of the objects below kCheckpointPrefix, at least one if there is any. The
+  // number of requests is logarithmic in that of the checkpoints.
+  absl::StatusOr<std::vector<store::ObjectInfo>> ListLastCheckpoints() const;
+  // Returns the highest position of an entry after `history`, also beyond a gap, or 0 if there is
+  // none. Its cost does not depend on the entries of `history`.
+  absl::StatusOr<uint64_t> FindLastEntryPosition(const internal::LogHistory& history) const;
+
   // Fails with NOT_FOUND or DATA_LOSS if the part is damaged.
   absl::Status CheckPart(const PartReference& part, PartCheck check) const;
   // Returns whether, since the last call, a source of this store has been asked for a part or a
@@ -107,8 +114,8 @@ class LogStore {
   // gap or a corrupt entry.
   absl::Status ReadLaterEntries(internal::LogHistory& history, const EntryVisitor& visitor) const;
 
-  // Returns whether the store still has the last entry of `history`. gc deletes in ascending order,
-  // so it had then freed no later key before this call.
+  // Returns whether the store still has the last entry of `history`. gc deletes in ascending
+  // batches, so it may have freed the next keys all the same, but only below a later checkpoint.
   absl::StatusOr<bool> HoldsEnd(const internal::LogHistory& history) const;
 
   // Stores `entry`, which follows `history`, unless the store has it already. Fails with ABORTED if
@@ -141,6 +148,11 @@ class LogStore {
   // Returns the first bytes of the entry or the fence at `position`.
   absl::StatusOr<std::string> ReadEntryDigest(uint64_t position) const;
   absl::Status PutEntry(const Entry& entry) const;
+  // Fails with ABORTED if the store has a checkpoint after `position`.
+  absl::Status CheckNoLaterCheckpoint(uint64_t position) const;
+  // Returns the highest of a sample of the positions from `first_position` on that has an object,
+  // or 0.
+  absl::StatusOr<uint64_t> ProbeEntryPositions(uint64_t first_position) const;
 
   TaskScheduler& scheduler_;
   store::Store& store_;

@@ -52,13 +52,12 @@ absl::StatusOr<std::optional<DamagedCheckpoint>> FindDamage(
   return std::nullopt;
 }
 
-}  // namespace
-
-absl::StatusOr<CheckpointChoice> ChooseCheckpoint(const LogStore& store,
-                                                  const CheckpointFilter& filter) {
+// ChooseCheckpoint among `objects`.
+absl::StatusOr<CheckpointChoice> ChooseListedCheckpoint(const LogStore& store,
+                                                        const CheckpointFilter& filter,
+                                                        std::span<const store::ObjectInfo> objects,
+                                                        PartStatuses& statuses) {
   CheckpointChoice choice;
-  PartStatuses statuses;
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto objects, store.ListObjects(kCheckpointPrefix));
   for (const store::ObjectInfo& object : std::views::reverse(objects)) {
     const std::optional<uint64_t> position = ParsePosition(object.key, kCheckpointPrefix);
     if (!position || *position > filter.max_position ||
@@ -80,6 +79,19 @@ absl::StatusOr<CheckpointChoice> ChooseCheckpoint(const LogStore& store,
     choice.damaged_checkpoints.push_back(*std::move(damaged));
   }
   return choice;
+}
+
+}  // namespace
+
+absl::StatusOr<CheckpointChoice> ChooseCheckpoint(const LogStore& store,
+                                                  const CheckpointFilter& filter) {
+  PartStatuses statuses;
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto last_objects, store.ListLastCheckpoints());
+  LOCKSTEP_ASSIGN_OR_RETURN(CheckpointChoice choice,
+                            ChooseListedCheckpoint(store, filter, last_objects, statuses));
+  if (choice.GetPosition() > 0 || last_objects.empty()) return choice;
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto objects, store.ListObjects(kCheckpointPrefix));
+  return ChooseListedCheckpoint(store, filter, objects, statuses);
 }
 
 absl::Status CheckCheckpoint(const LogStore& store, uint64_t position) {

@@ -68,10 +68,8 @@ absl::StatusOr<EntryPointer> LogStore::ReadEntry(uint64_t position, uint64_t max
 
 absl::Status LogStore::ReadLaterEntries(internal::LogHistory& history,
                                         const EntryVisitor& visitor) const {
-  // Only a listing shows the entries beyond a gap.
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto positions,
-                            ListPositions(kEntryPrefix, history.end().position()));
-  const uint64_t last_position = positions.empty() ? 0 : positions.back();
+  const uint64_t start_position = history.end().position();
+  LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t last_position, FindLastEntryPosition(history));
   EntryPrefetcher prefetcher(scheduler_, std::bind_front(&LogStore::ReadEntry, this),
                              last_position);
   while (GetNextPosition(history) <= last_position) {
@@ -82,7 +80,10 @@ absl::Status LogStore::ReadLaterEntries(internal::LogHistory& history,
     LOCKSTEP_RETURN_IF_ERROR(status);
     LOCKSTEP_RETURN_IF_ERROR(visitor(*entry));
   }
-  return absl::OkStatus();
+  // The entry of a merge skips the positions of its fork, which the search has taken for a gap.
+  const bool ends_with_skip = history.end().position() > start_position &&
+                              GetNextPosition(history) > history.end().position() + 1;
+  return ends_with_skip ? ReadLaterEntries(history, visitor) : absl::OkStatus();
 }
 
 }  // namespace lockstep::change_log

@@ -35,6 +35,7 @@ class FaultyStore final : public store::Store {
     return store_.GetObjectInfo(key);
   }
   absl::StatusOr<std::vector<store::ObjectInfo>> ListObjects(const std::string& prefix) override;
+  bool ScansAllKeys() const override { return store_.ScansAllKeys(); }
   absl::Status DeleteObject(const std::string& key) override { return store_.DeleteObject(key); }
   absl::Status DeleteAbandonedWrites(std::chrono::system_clock::time_point time) override {
     return store_.DeleteAbandonedWrites(time);

@@ -23,7 +23,6 @@ namespace {
 
 constexpr size_t kMaxPartCount = 10'000;
 constexpr size_t kMaxConcurrentPartCount = 5;
-constexpr size_t kMaxPageKeyCount = 1000;
 constexpr Duration kMinStallTimeout = std::chrono::seconds(10);
 constexpr Duration kFirstRetryDelay = std::chrono::milliseconds(100);
 constexpr Duration kMaxRetryDelay = std::chrono::seconds(5);
@@ -165,6 +164,16 @@ class S3Store final : public Store {
     return ListFirstObjects(prefix, std::numeric_limits<size_t>::max(), start_key);
   }
 
+  absl::StatusOr<std::vector<ObjectInfo>> ListPage(const std::string& prefix,
+                                                   const std::string& start_key) override {
+    LOCKSTEP_ASSIGN_OR_RETURN(auto objects, ListFirstObjects(prefix, kPageKeyCount, start_key));
+    if (objects.size() > kPageKeyCount) objects.resize(kPageKeyCount);
+    // A server that ignores the start key would return its first page each time.
+    if (objects.size() == kPageKeyCount && objects.front().key <= start_key)
+      return Store::ListObjectsAfter(prefix, start_key);
+    return objects;
+  }
+
   absl::Status DeleteObject(const std::string& key) override {
     const absl::Status status =
         SendWithRetries({.method = "DELETE", .key = prefix_ + key}).status();
@@ -284,7 +293,7 @@ class S3Store final : public Store {
                                                            const std::string& start_key = "") {
     S3Request request{.method = "GET",
                       .query = {{"list-type", "2"},
-                                {"max-keys", std::to_string(std::min(max_count, kMaxPageKeyCount))},
+                                {"max-keys", std::to_string(std::min(max_count, kPageKeyCount))},
                                 {"prefix", prefix_ + prefix}}};
     if (!start_key.empty()) request.query["start-after"] = prefix_ + start_key;
     std::vector<ObjectInfo> objects;
