@@ -148,7 +148,7 @@ def test_pending_items_load_within_the_index_memory_limit(store, start_cluster):
     model = make_item_model()
     cluster = start_with_two_spaces(store, start_cluster, model)
     ids = [str(row) for row in range(10**6, 10**6 + 4000)]
-    tags = [f"region={index}" for index in range(40)]
+    tags = [f"region={index:026}" for index in range(40)]
     model.write_changes(cluster, *(make_put(item_id, 1, tags=tags) for item_id in ids))
     omit_items(model, *ids).build_export(store, "v2", SPACE)
     roll_out(cluster, "v2")
@@ -172,7 +172,7 @@ def test_rollout_whose_pending_items_fit_only_once_ends(store, start_cluster):
     cluster = start_with_two_spaces(store, start_cluster, model, index_memory_limit=12 << 20)
     [node] = cluster.nodes
     ids = []
-    tags = [f"region={index}" for index in range(40)]
+    tags = [f"region={index:026}" for index in range(40)]
 
     def try_write(changes):
         try:

@@ -5,6 +5,7 @@ from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
+import pytest
 from harness import wait_until
 from harness.item_model import make_item_model, make_put, make_update
 from harness.known_issues import check_guarantee, mark_known_issue
@@ -48,19 +49,21 @@ def test_tags_are_limited_per_change_and_per_item(store, start_cluster):
     wait_until(lambda: not list_errors(cluster, make_update("SKU-1", add_tags=["a"])))
 
 
-@mark_known_issue("a node rewrites all tags of an item for each change")
-def test_work_of_a_tag_update_does_not_grow_with_the_tags_of_its_item(store, start_cluster):
+@pytest.mark.parametrize(
+    "fields", [{"remove_tags": ["absent"]}, {"clear_tag_fields": ["size"], "add_tags": ["size=1"]}]
+)
+def test_work_of_a_tag_update_does_not_grow_with_the_tags_of_its_item(store, start_cluster, fields):
     model = make_item_model()
     model.build_export(store, "v1")
     cluster = start_cluster(nodes=1, replicas=1)
     cluster.run_command("rollout", "v1", "--wait-for=complete")
-    tags = [f"viewer={index}" for index in range(MAX_TAG_COUNT - 1)]
+    tags = [f"viewer={index}" for index in range(MAX_TAG_COUNT - 10)]
     model.write_changes(cluster, make_update(1, add_tags=tags))
     [node] = cluster.nodes
 
     def measure_cpu_ticks(item_id):
         start_ticks = read_cpu_ticks(node)
-        changes = [make_update(item_id, remove_tags=["absent"])] * 2000
+        changes = [make_update(item_id, **fields)] * 2000
         model.write_changes(cluster, *changes, wait_until_visible=False)
         cluster.wait_for_status(
             lambda status: int(status["nodes"][0]["log_position"]) >= model.log_position
@@ -68,7 +71,7 @@ def test_work_of_a_tag_update_does_not_grow_with_the_tags_of_its_item(store, sta
         return read_cpu_ticks(node) - start_ticks
 
     small_ticks, large_ticks = measure_cpu_ticks(2), measure_cpu_ticks(1)
-    check_guarantee(large_ticks <= 3 * small_ticks + 5, f"{small_ticks=}, {large_ticks=}")
+    assert large_ticks <= 3 * small_ticks + 5
 
 
 def test_no_process_holds_a_large_write_parsed(store, start_cluster, tmp_path):
@@ -115,7 +118,6 @@ def test_node_that_returns_without_a_restart_stays_within_its_limit(store, start
     check_guarantee(peak_bytes <= limit_bytes, f"{peak_bytes} bytes exceed {limit_bytes}")
 
 
-@mark_known_issue("a node needs memory for all tags of each changed item until it indexes them")
 def test_one_tag_for_every_item_is_applied_if_its_indexed_result_fits(store, start_cluster):
     model = make_item_model(5000)
     tags = frozenset(f"ships_to=region-{index:04}" for index in range(40))
@@ -126,5 +128,8 @@ def test_one_tag_for_every_item_is_applied_if_its_indexed_result_fits(store, sta
     cluster.run_command("rollout", "v1", "--wait-for=complete")
     changes = [make_update(item_id, add_tags=["sale"]) for item_id in model.items]
     response = cluster.routers[0].request_http("POST", "/v1/write", json={"changes": changes})
-    assert response.ok or "index memory" in response.text
-    check_guarantee(response.ok, response.text)
+    assert response.ok, response.text
+    model.apply_changes(changes)
+    model.write_changes(cluster, make_update(1, remove_tags=["sale"]))
+    model.check_cluster(cluster, "v1")
+    assert cluster.nodes[0].get_metric("lockstep_node_peak_index_bytes") <= limit_bytes

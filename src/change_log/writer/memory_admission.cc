@@ -4,6 +4,7 @@
 
 #include "change_log/change_values.h"
 #include "common/units.h"
+#include "index/live/tag_list.h"
 #include "version/id_hash.h"
 
 namespace lockstep::change_log {
@@ -26,13 +27,24 @@ uint64_t CountValueBytes(const v1::AttributeValue& value) {
 
 uint64_t CountTagBytes(const google::protobuf::RepeatedPtrField<std::string>& tags) {
   uint64_t size_bytes = 0;
-  for (const std::string& tag : tags) size_bytes += sizeof(std::string) + tag.size();
+  for (const std::string& tag : tags) size_bytes += sizeof(index::TagHeader) + tag.size();
   return size_bytes;
 }
 
 bool HasTagChanges(const v1::UpdateItem& update) {
   return update.clear_tags() || !update.clear_tag_fields().empty() ||
          !update.remove_tags().empty() || !update.add_tags().empty();
+}
+
+// Returns the mean size of the stored tags that a node lists for the change's item: all for a new
+// vector, which moves the item to another row, and otherwise those that the change may clear.
+uint64_t CountListedTagBytes(const v1::Change& change, const TagSizes& sizes) {
+  if (!ReadsTags(change)) return 0;
+  if (HasVectors(change) || change.update().clear_tags()) return sizes.row_bytes;
+  uint64_t size_bytes = 0;
+  for (const std::string& field : change.update().clear_tag_fields())
+    size_bytes += sizes.GetFieldBytes(field);
+  return std::min(size_bytes, sizes.row_bytes);
 }
 
 absl::Status CheckHeadroom(const NodeCost& cost, const ClusterMemory& memory) {
@@ -68,7 +80,7 @@ struct CostEstimator::ShardCost {
     ++block_count;
   }
 
-  void AddChange(const v1::Change& change, const VersionLayout& version, uint64_t row_tag_bytes) {
+  void AddChange(const v1::Change& change, const VersionLayout& version, uint64_t listed_bytes) {
     const v1::UpdateItem& update = change.update();
     const auto& attributes = change.has_put() ? change.put().attributes() : update.attributes();
     const uint64_t tag_bytes =
@@ -80,13 +92,11 @@ struct CostEstimator::ShardCost {
     } else {
       for (const auto& [name, value] : attributes) AddValue(CountValueBytes(value));
       for (int i = 0; i < update.clear_attributes_size(); ++i) AddValue(index::kNumberBytes);
-      if (HasTagChanges(update)) AddValue(sizeof(std::string) + tag_bytes);
+      if (HasTagChanges(update))
+        AddValue(sizeof(uint32_t) + tag_bytes + CountTagBytes(update.remove_tags()));
     }
-    // A node stores all tags of a changed row, and not only the added ones.
-    if (ReadsTags(change)) {
-      size_bytes += 2 * row_tag_bytes;
-      block_bytes += kChangedRowsPerBlock * row_tag_bytes;
-    }
+    size_bytes += 2 * listed_bytes;
+    block_bytes += kChangedRowsPerBlock * listed_bytes;
     // The mark of the deleted or replaced row.
     if (HasVectors(change) || change.has_delete_()) AddValue(0);
   }
@@ -103,6 +113,11 @@ struct CostEstimator::ShardCost {
   uint64_t block_bytes = 0;
   uint64_t block_count = 0;
 };
+
+uint64_t TagSizes::GetFieldBytes(const std::string& field) const {
+  const auto found = field_bytes.find(field);
+  return std::max(found != field_bytes.end() ? found->second : 0, other_field_bytes);
+}
 
 uint64_t EstimateRowBytes(uint32_t dimension, v1::IdType id_type) {
   const uint64_t string_bytes =
@@ -132,12 +147,12 @@ void CostEstimator::AddChange(const v1::Change& change) {
   encoded_bytes_ += change.ByteSizeLong();
   reads_tags_ |= ReadsTags(change);
   has_vectors_ |= HasVectors(change);
+  const uint64_t listed_bytes = CountListedTagBytes(change, memory_.tag_sizes);
   for (size_t index = 0; index < shard_costs_.size(); ++index) {
     const VersionLayout& version = memory_.versions[index];
     std::vector<ShardCost>& costs = shard_costs_[index];
     if (const auto id = ConvertId(GetChangeId(change), version.id_type)) {
-      costs[version::GetDefaultShard(*id, costs.size())].AddChange(change, version,
-                                                                   memory_.row_tag_bytes);
+      costs[version::GetDefaultShard(*id, costs.size())].AddChange(change, version, listed_bytes);
     }
   }
 }

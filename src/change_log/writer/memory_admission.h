@@ -53,14 +53,23 @@ struct NodeMemory {
   std::vector<std::vector<uint32_t>> shards;
 };
 
+// The highest of the nodes' values of NodeReport.row_tag_bytes and of the fields after it.
+struct TagSizes {
+  uint64_t GetFieldBytes(const std::string& field) const;
+
+  uint64_t row_bytes = 0;
+  std::map<std::string, uint64_t> field_bytes;
+  uint64_t other_field_bytes = 0;
+};
+
 // What the nodes have reported last.
 struct ClusterMemory {
   std::vector<VersionLayout> versions;
   std::map<std::string, NodeMemory> nodes;
   // NodeReport.memory_headroom_bytes, by the name of each node and router that reports it.
   std::map<std::string, uint64_t> headroom_bytes;
-  // The highest NodeReport.row_tag_bytes, and the union of the NodeReport.tag_limit_ids, ascending.
-  uint64_t row_tag_bytes = 0;
+  TagSizes tag_sizes;
+  // The union of the NodeReport.tag_limit_ids, ascending.
   std::vector<uint64_t> tag_limit_ids;
 };
 

@@ -21,12 +21,22 @@ class MemoryAdmissionTest : public testing::Test {
                            .nodes = {{"node-1", {.free_bytes = kMiB, .shards = {{0}}}}}};
 };
 
-TEST_F(MemoryAdmissionTest, ChangeOfOneTagCostsAllTagsOfItsRow) {
+TEST_F(MemoryAdmissionTest, TagChangeCostsOnlyTheTagsThatItCanAffect) {
+  memory_.tag_sizes = {.row_bytes = 1500, .field_bytes = {{"ships_to", 1480}, {"color", 20}}};
   v1::Change change;
-  change.mutable_update()->set_id("1");
-  change.mutable_update()->add_add_tags("sale");
+  v1::UpdateItem& update = *change.mutable_update();
+  update.set_id("1");
+  update.add_add_tags("sale");
+  update.add_clear_tag_fields("color");
+  update.add_clear_tag_fields("absent");
   EXPECT_OK(CheckChanges(change, 1000));
-  memory_.row_tag_bytes = 1500;
+  update.add_clear_tag_fields("ships_to");
+  EXPECT_THAT(CheckChanges(change, 1000), HasError(StatusCode::kResourceExhausted, "node-1"));
+  update.clear_clear_tag_fields();
+  update.set_clear_tags(true);
+  EXPECT_THAT(CheckChanges(change, 1000), HasError(StatusCode::kResourceExhausted, "node-1"));
+  update.set_clear_tags(false);
+  update.add_vectors();
   EXPECT_THAT(CheckChanges(change, 1000), HasError(StatusCode::kResourceExhausted, "node-1"));
 }
 

@@ -1,5 +1,5 @@
-// Limits the tags of a change and of an item. A node rewrites all tags of an item to change one,
-// so these limits bound the work of a change. No I/O.
+// Limits the tags of a change and of an item. A new vector copies all tags of its item, so
+// these limits bound the work of a change. No I/O.
 
 #pragma once
 

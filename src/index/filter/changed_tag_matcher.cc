@@ -1,52 +1,55 @@
 #include "index/filter/changed_tag_matcher.h"
 
 #include <algorithm>
-#include <utility>
-
-#include "absl/container/inlined_vector.h"
-#include "index/live/tag_list.h"
+#include <bit>
 
 namespace lockstep::index {
 
-void ChangedTagMatcher::StartFilter(const TagFilter& filter) {
+void ChangedTagMatcher::ClearTerms() {
   terms_.clear();
   hash_filter_.reset();
-  clause_count_ = 0;
-  for (const std::string& name : filter.all_of) AddClause({&name, 1});
-  AddClause(filter.any_of);
-  for (const std::vector<std::string>& names : filter.any_of_groups) AddClause(names);
-  AddTerms(filter.none_of, kNegatedClause);
-  std::ranges::sort(terms_, {}, &Term::hash);
+  stored_terms_.clear();
 }
 
-void ChangedTagMatcher::AddTerms(std::span<const std::string> names, uint32_t clause) {
-  for (const std::string& name : names) {
-    terms_.push_back({HashTag(name), clause, name});
-    hash_filter_.set(terms_.back().hash % hash_filter_.size());
-  }
+void ChangedTagMatcher::AddTerm(uint32_t clause, std::string_view name) {
+  terms_.push_back({HashTag(name), clause, name});
+  hash_filter_.set(terms_.back().hash % hash_filter_.size());
 }
 
-void ChangedTagMatcher::AddClause(std::span<const std::string> names) {
-  if (names.empty()) return;
-  AddTerms(names, clause_count_++);
+void ChangedTagMatcher::AddStoredRows(const TaggedRows& rows) {
+  stored_terms_.push_back({terms_.back(), rows});
 }
 
-bool ChangedTagMatcher::MatchTags(std::string_view tag_list) const {
-  absl::InlinedVector<bool, 16> is_matched(clause_count_, false);
-  size_t matched_count = 0;
-  bool has_negated_tag = false;
-  VisitTagList(tag_list, [&](std::string_view name, uint32_t hash) {
-    if (!hash_filter_[hash % hash_filter_.size()]) return;
-    for (const Term& term : std::ranges::equal_range(terms_, hash, {}, &Term::hash)) {
-      if (term.name != name) continue;
-      if (term.clause == kNegatedClause) {
-        has_negated_tag = true;
-      } else if (!std::exchange(is_matched[term.clause], true)) {
-        ++matched_count;
+void ChangedTagMatcher::SortTerms() { std::ranges::sort(terms_, {}, &Term::hash); }
+
+bool ChangedTagMatcher::FindChanges(const ValueBlock& block, uint64_t rows,
+                                    std::span<ClauseChanges> changes) const {
+  bool has_changes = false;
+  for (rows &= block.value_mask; rows != 0; rows &= rows - 1) {
+    const int bit = std::countr_zero(rows);
+    const TagList list(block.GetValue(bit));
+    for (size_t i = 0, size = list.GetSize(); i < size; ++i) {
+      const TagHeader header = list.GetHeader(i);
+      if (!hash_filter_[header.hash % hash_filter_.size()]) continue;
+      for (const Term& term : std::ranges::equal_range(terms_, header.hash, {}, &Term::hash)) {
+        if (term.name != list.GetName(i)) continue;
+        ClauseChanges& clause = changes[term.clause];
+        (header.is_removed ? clause.removed_rows : clause.added_rows) |= uint64_t{1} << bit;
+        has_changes = true;
       }
     }
+  }
+  return has_changes;
+}
+
+bool ChangedTagMatcher::KeepsStoredTag(uint32_t clause, uint32_t row, TagList list) const {
+  const auto terms = std::ranges::equal_range(stored_terms_, clause, {}, &Term::clause);
+  return std::ranges::any_of(terms, [&](const StoredTerm& term) {
+    const bool is_stored = term.rows.bitmap.empty()
+                               ? std::ranges::binary_search(term.rows.rows, row)
+                               : HasBit(term.rows.bitmap, row);
+    return is_stored && !list.ContainsName(term.name);
   });
-  return !has_negated_tag && matched_count == clause_count_;
 }
 
 }  // namespace lockstep::index

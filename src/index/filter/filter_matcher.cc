@@ -1,6 +1,7 @@
 #include "index/filter/filter_matcher.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace lockstep::index {
 namespace {
@@ -30,31 +31,34 @@ void FilterMatcher::StartFilter(const FilterIndex& index, const TagFilter* filte
   clauses_.clear();
   merged_bitmaps_.clear();
   if (filter == nullptr) return;
-  for (const std::string& name : filter->all_of) AddClause({&name, 1}, false);
-  AddClause(filter->any_of, false);
-  for (const std::vector<std::string>& names : filter->any_of_groups) AddClause(names, false);
-  AddClause(filter->none_of, true);
   size_t changed_count = 0;
   if (changes != nullptr && changes->tags.row_count > 0 && HasTagConditions(*filter)) {
     changed_tags_ = &changes->tags;
     changed_count = changes->tags.row_count;
-    changed_tag_matcher_.StartFilter(*filter);
+    changed_tag_matcher_.ClearTerms();
   }
+  for (const std::string& name : filter->all_of) AddClause({&name, 1}, false);
+  AddClause(filter->any_of, false);
+  for (const std::vector<std::string>& names : filter->any_of_groups) AddClause(names, false);
+  AddClause(filter->none_of, true);
+  if (changed_tags_ != nullptr) changed_tag_matcher_.SortTerms();
   max_passing_count_ = std::min(max_passing_count_, max_tagged_count_ + changed_count);
 }
 
 void FilterMatcher::AddClause(std::span<const std::string> names, bool is_negated) {
-  if (names.empty() || max_tagged_count_ == 0) return;
+  if (names.empty() || (max_tagged_count_ == 0 && changed_tags_ == nullptr)) return;
   const size_t first_term = terms_.size();
   size_t next_tag = 0;
   size_t total_count = 0;
   size_t max_count = 0;
   const auto add_term = [&](size_t tag) {
     terms_.push_back(index_->tags.GetRows(tag));
+    if (changed_tags_ != nullptr) changed_tag_matcher_.AddStoredRows(terms_.back());
     total_count += terms_.back().row_count;
     max_count = std::max(max_count, terms_.back().row_count);
   };
   for (const std::string& name : names) {
+    if (changed_tags_ != nullptr) changed_tag_matcher_.AddTerm(clauses_.size(), name);
     if (const std::optional<size_t> tag = index_->tags.FindTag(name, next_tag)) add_term(*tag);
     for (const TagIndex::Alias& alias : index_->tags.FindAliases(name)) add_term(alias.tag);
   }
@@ -91,14 +95,36 @@ void FilterMatcher::FillMasks(size_t first_word, std::span<uint64_t> masks) cons
   MaskBuffer candidates;
   if (changed_tags_ != nullptr) candidates.assign(masks.begin(), masks.end());
   ClearMasksByStoredTags(first_word, masks);
-  if (changed_tags_ != nullptr) {
-    changed_tags_->ReplaceMasks(
-        first_word, candidates, masks, [&](const ValueBlock& block, uint64_t rows) {
-          return block.MatchValues(
-              rows, [&](std::string_view tags) { return changed_tag_matcher_.MatchTags(tags); });
-        });
-  }
+  if (changed_tags_ != nullptr) CorrectMasksByChangedTags(first_word, candidates, masks);
   attribute_matcher_.ClearMasks(first_word, masks);
+}
+
+void FilterMatcher::CorrectMasksByChangedTags(size_t first_word,
+                                              std::span<const uint64_t> candidates,
+                                              std::span<uint64_t> masks) const {
+  absl::InlinedVector<ChangedTagMatcher::ClauseChanges, 8> changes(clauses_.size());
+  for (size_t i = 0; i < masks.size(); ++i) {
+    const size_t word = first_word + i;
+    const ValueBlock* const block = changed_tags_->FindBlock(word);
+    if (block == nullptr || !changed_tag_matcher_.FindChanges(*block, candidates[i], changes))
+      continue;
+    masks[i] = candidates[i];
+    for (uint32_t index = 0; index < clauses_.size(); ++index) {
+      const Clause& clause = clauses_[index];
+      const auto [added_rows, removed_rows] = std::exchange(changes[index], {});
+      uint64_t tagged_rows = 0;
+      for (size_t term = clause.first_term; term < clause.end_term; ++term)
+        AddTermMasks(terms_[term], word, {&tagged_rows, 1});
+      tagged_rows = (tagged_rows & ~removed_rows) | added_rows;
+      for (uint64_t rows = masks[i] & removed_rows & ~added_rows; rows != 0; rows &= rows - 1) {
+        const int bit = std::countr_zero(rows);
+        const TagList list(block->GetValue(bit));
+        if (changed_tag_matcher_.KeepsStoredTag(index, (64 * word) + bit, list))
+          tagged_rows |= uint64_t{1} << bit;
+      }
+      masks[i] &= clause.is_negated ? ~tagged_rows : tagged_rows;
+    }
+  }
 }
 
 void FilterMatcher::ClearMasksByStoredTags(size_t first_word, std::span<uint64_t> masks) const {

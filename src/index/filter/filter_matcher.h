@@ -60,6 +60,9 @@ class FilterMatcher {
   void MergeTerms(size_t first_term);
   static void AddTermMasks(const TaggedRows& term, size_t first_word, std::span<uint64_t> masks);
   void ClearMasksByStoredTags(size_t first_word, std::span<uint64_t> masks) const;
+  // `candidates` are the masks from before ClearMasksByStoredTags.
+  void CorrectMasksByChangedTags(size_t first_word, std::span<const uint64_t> candidates,
+                                 std::span<uint64_t> masks) const;
 
   const FilterIndex* index_ = nullptr;
   size_t max_passing_count_ = 0;

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "index/live/tag_list.h"
-
 namespace lockstep::index {
 namespace {
 
@@ -26,17 +24,25 @@ class NameSet {
 
 }  // namespace
 
-std::vector<std::string> ReadTags(const Segment& segment, const RowTags& stored_tags, size_t row) {
+TagList FindTagList(const Segment& segment, size_t row) {
+  const RowChanges* const changes = segment.GetChanges();
+  return changes != nullptr ? TagList(changes->tags.FindValue(row).value_or("")) : TagList();
+}
+
+std::vector<std::string> ReadStoredTags(const Segment& segment, const RowTags& stored_tags,
+                                        size_t row) {
+  if (stored_tags.names.empty())
+    return std::move(segment.GetTags().FindRowTags({{static_cast<uint32_t>(row)}}).front());
   std::vector<std::string> tags;
-  if (const auto list = segment.GetChanges()->tags.FindValue(row)) {
-    VisitTagList(*list, [&](std::string_view name, uint32_t) { tags.emplace_back(name); });
-  } else if (!stored_tags.names.empty()) {
-    for (size_t i = stored_tags.offsets[row]; i < stored_tags.offsets[row + 1]; ++i) {
-      tags.push_back(stored_tags.names[stored_tags.name_indexes[i]]);
-    }
-  } else {
-    tags = std::move(segment.GetTags().FindRowTags({{static_cast<uint32_t>(row)}}).front());
+  for (size_t i = stored_tags.offsets[row]; i < stored_tags.offsets[row + 1]; ++i) {
+    tags.push_back(stored_tags.names[stored_tags.name_indexes[i]]);
   }
+  return tags;
+}
+
+std::vector<std::string> ReadTags(const Segment& segment, const RowTags& stored_tags, size_t row) {
+  std::vector<std::string> tags = ReadStoredTags(segment, stored_tags, row);
+  FindTagList(segment, row).ApplyToTags(tags);
   return tags;
 }
 
@@ -62,10 +68,15 @@ bool HasTagChanges(const ItemChange& change) {
          !change.add_tags.empty();
 }
 
+std::vector<std::string_view> ListDerivedFields(const ItemChange& change,
+                                                const LiveShardOptions& options) {
+  return change.derived_tag_fields.value_or(std::vector<std::string_view>(
+      options.derived_tag_fields.begin(), options.derived_tag_fields.end()));
+}
+
 void ApplyTagChanges(const ItemChange& change, const LiveShardOptions& options,
                      std::vector<std::string>& tags) {
-  const NameSet derived_fields(change.derived_tag_fields.value_or(std::vector<std::string_view>(
-      options.derived_tag_fields.begin(), options.derived_tag_fields.end())));
+  const NameSet derived_fields(ListDerivedFields(change, options));
   const bool sets_vector = change.vector_action == ItemChange::VectorAction::kSet;
   std::vector<std::string_view> field_names = change.clear_tag_fields;
   if (sets_vector) {

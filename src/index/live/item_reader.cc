@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 #include <optional>
+#include <ranges>
 #include <utility>
 
 #include "index/columns/segment_columns.h"
@@ -24,19 +25,16 @@ void ReadRows(const Segment& segment, const LiveShardOptions& options,
     if (row) matches.emplace_back(*row, key_index);
     return row.has_value();
   });
-  const RowChanges* const changes = segment.GetChanges();
-  std::vector<uint32_t> stored_rows;
-  for (const auto& [row, key_index] : matches) {
-    if (changes == nullptr || !changes->tags.FindValue(row)) stored_rows.push_back(row);
-  }
+  std::vector<uint32_t> stored_rows(matches.size());
+  std::ranges::copy(matches | std::views::keys, stored_rows.begin());
   std::ranges::sort(stored_rows);
   stored_rows.erase(std::ranges::unique(stored_rows).begin(), stored_rows.end());
   const auto stored_tags = segment.GetTags().FindRowTags(stored_rows);
   for (const auto& [row, key_index] : matches) {
-    const auto stored = std::ranges::equal_range(stored_rows, row);
-    ItemFields fields = {.tags = stored.empty() ? ReadTags(segment, {}, row)
-                                                : stored_tags[stored.begin() - stored_rows.begin()],
+    const auto stored = std::ranges::lower_bound(stored_rows, row);
+    ItemFields fields = {.tags = stored_tags[stored - stored_rows.begin()],
                          .attributes = ReadAttributes(segment, options, row)};
+    FindTagList(segment, row).ApplyToTags(fields.tags);
     items.push_back({key_index,
                      segment.GetIds()[row],
                      {.fields = std::move(fields), .vector = segment.GetVector(row)}});
@@ -47,9 +45,11 @@ std::optional<FoundItem> FindVectorlessItem(const ShardSnapshot& snapshot, const
   const uint64_t id_count = !key.string_id.empty() && IsHashedId(key.id) ? kMaxCollisionCount : 1;
   for (uint64_t offset = 0; snapshot.vectorless_items != nullptr && offset < id_count; ++offset) {
     const uint64_t id = key.id + offset;
-    std::optional<Item> item = snapshot.vectorless_items->FindItem(id, snapshot.generation);
+    auto item = snapshot.vectorless_items->FindItem(id, snapshot.generation);
     if (item && item->string_id == key.string_id) {
-      return FoundItem{.id = id, .item = {.fields = std::move(item->fields)}};
+      ItemFields fields = {.attributes = std::move(item->attributes)};
+      TagList(item->tag_list).ApplyToTags(fields.tags);
+      return FoundItem{.id = id, .item = {.fields = std::move(fields)}};
     }
   }
   return std::nullopt;

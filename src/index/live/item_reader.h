@@ -23,7 +23,7 @@ struct FoundItem {
   size_t key_index = 0;
   // Differs from the key's id if strings have the same hash.
   uint64_t id = 0;
-  // Its tags are ascending and distinct, and it has no `string_id` and no `missing_time_ms`.
+  // Its tags are ascending and distinct.
   Item item;
 };
 

@@ -71,7 +71,8 @@ absl::StatusOr<bool> ItemTable::ApplyChange(const ItemChange& change) {
   if (!ids.id.has_value()) {
     LOCKSTEP_ASSIGN_OR_RETURN(id, AllocateId(change, ids));
   }
-  Item item = {.string_id = std::string(change.string_id), .missing_time_ms = change.time_ms};
+  DetachedItem item = {.string_id = std::string(change.string_id),
+                       .missing_time_ms = change.time_ms};
   if (exists && is_update) {
     item = TakeItem(id);
   } else if (exists) {
@@ -83,13 +84,13 @@ absl::StatusOr<bool> ItemTable::ApplyChange(const ItemChange& change) {
     item.vector = std::vector<float>();
     item.missing_time_ms = change.time_ms;
   }
-  item.fields.attributes.resize(options.attributes.size());
+  item.attributes.resize(options.attributes.size());
   for (const auto& [name, value] : change.attributes) {
-    if (const auto index = FindAttributeIndex(options, name))
-      item.fields.attributes[*index] = value;
+    if (const auto index = FindAttributeIndex(options, name)) item.attributes[*index] = value;
   }
-  ApplyTagChanges(change, options, item.fields.tags);
-  RecordTagCount(change.id, item.fields.tags.size());
+  if (auto tag_list = EditTagList(change, options, {}, TagList(item.tag_list)))
+    item.tag_list = *std::move(tag_list);
+  RecordTagCount(change.id, TagList(item.tag_list).GetSize());
   InsertItem(id, std::move(item));
   return true;
 }
@@ -119,10 +120,12 @@ void ItemTable::UpdateRow(Location location, const ItemChange& change) {
     }
   }
   if (!HasTagChanges(change)) return;
-  std::vector<std::string> tags = segment->ReadRowTags(row);
-  ApplyTagChanges(change, context_->options, tags);
-  segment->SetTags(row, tags);
-  RecordTagCount(change.id, tags.size());
+  const StoredTags stored = segment->ReadStoredTags(row);
+  const std::optional<std::string> tag_list =
+      EditTagList(change, context_->options, stored, FindTagList(segment->GetNewestState(), row));
+  if (!tag_list) return;
+  segment->SetTagList(row, *tag_list);
+  RecordTagCount(change.id, stored.GetSize() + TagList(*tag_list).CountAddedTags());
 }
 
 void ItemTable::RecordTagCount(uint64_t id, size_t tag_count) {
@@ -147,15 +150,16 @@ void ItemTable::RemoveItem(uint64_t id) {
   context_->vectorless_items.RemoveItem(id, context_->generation);
 }
 
-Item ItemTable::TakeItem(uint64_t id) {
-  Item item;
+DetachedItem ItemTable::TakeItem(uint64_t id) {
+  DetachedItem item;
   if (const std::optional<Location> location = FindRow(id)) {
     const Segment& segment = location->segment->GetNewestState();
     if (context_->options.has_string_ids) {
       item.string_id = segment.GetStringIds().GetValue(location->row);
     }
-    item.fields = {location->segment->ReadRowTags(location->row),
-                   ReadAttributes(segment, context_->options, location->row)};
+    item.tag_list = EncodeAllTags(location->segment->ReadStoredTags(location->row),
+                                  FindTagList(segment, location->row));
+    item.attributes = ReadAttributes(segment, context_->options, location->row);
     item.vector = segment.GetVector(location->row);
   } else {
     item = *context_->vectorless_items.FindNewestItem(id);
@@ -164,7 +168,7 @@ Item ItemTable::TakeItem(uint64_t id) {
   return item;
 }
 
-void ItemTable::InsertItem(uint64_t id, Item item) {
+void ItemTable::InsertItem(uint64_t id, DetachedItem item) {
   if (item.vector.empty()) {
     return context_->vectorless_items.InsertItem(id, std::move(item), context_->generation);
   }
@@ -174,9 +178,9 @@ void ItemTable::InsertItem(uint64_t id, Item item) {
   MutableSegment& buffer = *segments_.back();
   const uint32_t row = buffer.AppendRow(id, item.string_id, item.vector);
   buffered_rows_[id] = {&buffer, row};
-  if (!item.fields.tags.empty()) buffer.SetTags(row, item.fields.tags);
-  for (size_t i = 0; i < item.fields.attributes.size(); ++i) {
-    if (!item.fields.attributes[i].empty()) buffer.SetAttribute(row, i, item.fields.attributes[i]);
+  if (!item.tag_list.empty()) buffer.SetTagList(row, item.tag_list);
+  for (size_t i = 0; i < item.attributes.size(); ++i) {
+    if (!item.attributes[i].empty()) buffer.SetAttribute(row, i, item.attributes[i]);
   }
 }
 
@@ -196,7 +200,7 @@ ItemTable::HashedIds ItemTable::FindHashedIds(const ItemChange& change) const {
     std::string_view string_id;
     if (const std::optional<Location> location = FindRow(id)) {
       string_id = location->segment->GetNewestState().GetStringIds().GetValue(location->row);
-    } else if (const Item* const item = context_->vectorless_items.FindNewestItem(id)) {
+    } else if (const DetachedItem* const item = context_->vectorless_items.FindNewestItem(id)) {
       string_id = item->string_id;
     } else {
       break;

@@ -49,8 +49,8 @@ class ItemTable {
   void RecordTagCount(uint64_t id, size_t tag_count);
   // These two need an item that exists.
   void RemoveItem(uint64_t id);
-  Item TakeItem(uint64_t id);
-  void InsertItem(uint64_t id, Item item);
+  DetachedItem TakeItem(uint64_t id);
+  void InsertItem(uint64_t id, DetachedItem item);
 
   // A string of the base keeps its id. The other items with its hash take the remaining ids in the
   // order of their strings, so the ids depend on the state alone, and not on the order of a replay.

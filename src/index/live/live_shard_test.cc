@@ -85,6 +85,29 @@ TEST_F(LiveShardTest, RemovesAMillionTagsFromOneItem) {
   EXPECT_TRUE(shard_.ListTagLimitIds(10).empty());
 }
 
+TEST_F(LiveShardTest, TagUpdateTakesNoMemoryForTheIndexedTagsOfItsItem) {
+  std::vector<std::string> tags(200);
+  for (size_t i = 0; i < tags.size(); ++i) tags[i] = fmt::format("ships_to=region-{:04}", i);
+  for (uint64_t id = 0; id < kRowCount; ++id)
+    ApplyChange({.id = id, .add_tags = {tags.begin(), tags.end()}});
+  shard_.Commit(1);
+  ASSERT_TRUE(LiveShard::CompactShards({{&shard_}}).value());
+  const uint64_t size_bytes = shard_.GetSizeBytes() + shard_.CountTagTableBytes();
+  for (uint64_t id = 0; id < kRowCount; ++id)
+    ApplyChange({.id = id, .remove_tags = {tags[7]}, .add_tags = {"clearance"}});
+  EXPECT_LT(shard_.GetSizeBytes() - size_bytes, 128 * kRowCount);
+}
+
+TEST_F(LiveShardTest, ReplacedRowsOfABufferKeepNoTags) {
+  std::vector<std::string> tags(5000);
+  for (size_t i = 0; i < tags.size(); ++i) tags[i] = fmt::format("viewer={:09}", i);
+  ApplyChange({.id = 5, .add_tags = {tags.begin(), tags.end()}});
+  const uint64_t size_bytes = shard_.GetSizeBytes();
+  for (int i = 0; i < 1000; ++i)
+    ApplyChange({.id = 5, .vector_action = VectorAction::kSet, .vector = vector_});
+  EXPECT_LT(shard_.GetSizeBytes(), 4 * size_bytes);
+}
+
 TEST_F(LiveShardTest, CompactsInPartsThatFitInTheMemory) {
   constexpr uint64_t kWrittenCount = 40'000;
   for (uint64_t row = 0; row < kWrittenCount; ++row) PutItem(kRowCount + row);

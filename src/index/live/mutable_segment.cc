@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "index/filter/bitmap.h"
-#include "index/live/tag_list.h"
 
 namespace lockstep::index {
 namespace {
@@ -149,7 +148,11 @@ void MutableSegment::SetValue(size_t column, uint32_t row, std::string_view valu
   if (recorded_rows_.has_value()) recorded_rows_->push_back(row);
 }
 
-void MutableSegment::DeleteRow(uint32_t row) { SetValue(kDeletedColumn, row, {}); }
+void MutableSegment::DeleteRow(uint32_t row) {
+  SetValue(kDeletedColumn, row, {});
+  // Each change of an item's vector would otherwise leave a copy of all its tags in a buffer.
+  if (IsBuffer() && FindTagList(newest_state_, row).GetSize() > 0) SetTagList(row, {});
+}
 
 uint64_t MutableSegment::CountTagTableBytes() const {
   // Up to this many, the row is searched in the rows of each tag.
@@ -158,12 +161,15 @@ uint64_t MutableSegment::CountTagTableBytes() const {
   return needs_table && stored_tags_.offsets.empty() ? tag_table_bytes_ : 0;
 }
 
-std::vector<std::string> MutableSegment::ReadRowTags(uint32_t row) {
+StoredTags MutableSegment::ReadStoredTags(uint32_t row) {
+  const auto& [names, offsets, name_indexes] = stored_tags_;
   if (CountTagTableBytes() > 0) {
     stored_tags_ = newest_state_.GetTags().DecodeTags();
+    has_sorted_tags_ = std::ranges::adjacent_find(names, std::greater_equal()) == names.end();
     AddOwnedBytes(static_cast<int64_t>(tag_table_bytes_));
   }
-  return ReadTags(newest_state_, stored_tags_, row);
+  if (!has_sorted_tags_) return StoredTags(index::ReadStoredTags(newest_state_, stored_tags_, row));
+  return {names, std::span(name_indexes).subspan(offsets[row], offsets[row + 1] - offsets[row])};
 }
 
 uint64_t MutableSegment::EstimateCopyBytes(bool has_vectors) const {
@@ -188,16 +194,25 @@ uint64_t MutableSegment::EstimateCopyBytes(bool has_vectors) const {
          (row_count * column_count * kColumnBytes);
 }
 
-void MutableSegment::SetTags(uint32_t row, std::span<const std::string> tags) {
-  SetValue(kTagColumn, row, EncodeTagList(tags));
+void MutableSegment::SetTagList(uint32_t row, std::string_view tag_list) {
+  SetValue(kTagColumn, row, tag_list);
 }
 
 void MutableSegment::SetAttribute(uint32_t row, size_t attribute, std::string_view value) {
   SetValue(kFirstAttributeColumn + attribute, row, value);
 }
 
+void MutableSegment::StartRecording() {
+  recorded_rows_.emplace();
+  recorded_tags_ = changes_.tags;
+  recorded_tags_.generation = context_->generation;
+}
+
 std::vector<uint32_t> MutableSegment::StopRecording() {
-  return std::exchange(recorded_rows_, std::nullopt).value_or(std::vector<uint32_t>());
+  auto rows = std::exchange(recorded_rows_, std::nullopt).value_or(std::vector<uint32_t>());
+  std::ranges::sort(rows);
+  rows.erase(std::ranges::unique(rows).begin(), rows.end());
+  return rows;
 }
 
 void MutableSegment::InheritRows(const MutableSegment& source) {
@@ -216,7 +231,12 @@ void MutableSegment::CopyChanges(uint32_t row, const MutableSegment& source, uin
     if (const auto value = changes.FindValue(source_row)) SetValue(column, row, *value);
   };
   copy_value(kDeletedColumn, source.changes_.deleted_rows);
-  copy_value(kTagColumn, source.changes_.tags);
+  if (!source.newest_state_.IsDeleted(source_row)) {
+    const TagList indexed_list(source.recorded_tags_.FindValue(source_row).value_or(""));
+    const std::string tag_list = FindTagList(source.newest_state_, source_row)
+                                     .EncodeWithEdits(indexed_list.ListInverseEdits());
+    if (!tag_list.empty()) SetTagList(row, tag_list);
+  }
   for (size_t i = 0; i < source.changes_.attributes.size(); ++i) {
     copy_value(kFirstAttributeColumn + i, source.changes_.attributes[i]);
   }

@@ -12,6 +12,7 @@
 #include "index/live/change_memory.h"
 #include "index/live/item_fields.h"
 #include "index/live/live_shard.h"
+#include "index/live/tag_editor.h"
 #include "index/live/vectorless_items.h"
 #include "index/live/versioned_column.h"
 #include "index/segment/segment.h"
@@ -57,21 +58,24 @@ class MutableSegment {
 
   void DeleteRow(uint32_t row);
   // The first call for a segment with many tags takes time in proportion to them.
-  std::vector<std::string> ReadRowTags(uint32_t row);
+  StoredTags ReadStoredTags(uint32_t row);
   // The memory that such a first call would still allocate.
   uint64_t CountTagTableBytes() const;
   // The size of the stored tags of all rows, in the encoding of changed ones.
   uint64_t GetTagListBytes() const { return tag_list_bytes_; }
   // An upper bound on the memory of a compacted copy, or of the base's reindexed columns.
   uint64_t EstimateCopyBytes(bool has_vectors) const;
-  void SetTags(uint32_t row, std::span<const std::string> tags);
+  void SetTagList(uint32_t row, std::string_view tag_list);
   // `attribute` is an index in LiveShardOptions::attributes.
   void SetAttribute(uint32_t row, size_t attribute, std::string_view value);
 
-  // Until StopRecording, no row is appended, and the changed ones are recorded.
-  void StartRecording() { recorded_rows_.emplace(); }
+  // Until StopRecording, no row is appended, and the changed ones are recorded. The caller pins and
+  // ends the current generation, and keeps it pinned for CopyChanges.
+  void StartRecording();
+  // Returns distinct rows.
   std::vector<uint32_t> StopRecording();
-  // Gives `row` the changes that `source_row` of `source` has.
+  // Gives `row` the changes that `source_row` of `source` has. This segment stores the row as it
+  // was at the last StartRecording of `source`.
   void CopyChanges(uint32_t row, const MutableSegment& source, uint32_t source_row);
   // For a segment that has indexed the columns of `source` again: takes its deleted rows.
   void InheritRows(const MutableSegment& source);
@@ -108,10 +112,14 @@ class MutableSegment {
   // Null after a change.
   std::shared_ptr<const Segment> captured_state_;
   RowTags stored_tags_;
+  // Whether its names are ascending and distinct, which TagIndex::Alias can prevent.
+  bool has_sorted_tags_ = false;
   // Of `stored_tags_`, once it is decoded.
   uint64_t tag_table_bytes_ = 0;
   uint64_t tag_list_bytes_ = 0;
   std::optional<std::vector<uint32_t>> recorded_rows_;
+  // As of StartRecording.
+  ColumnChanges recorded_tags_;
 };
 
 }  // namespace lockstep::index

@@ -108,7 +108,7 @@ struct RowChanges {
 
   // Has only empty values. A deleted row is never restored.
   ColumnChanges deleted_rows;
-  // Each value is all tags of its row, in the encoding of tag_list.h.
+  // Each value is a TagList.
   ColumnChanges tags;
   std::vector<ColumnChanges> attributes;
 };

@@ -1,4 +1,5 @@
-// The tags of one row as a byte string, in memory only: for each, a TagHeader and then its name.
+// How the tags of a row differ from those that its segment stores, as a byte string that is in
+// memory only. An item outside the segments has no stored tags, so its list has all its tags.
 
 #pragma once
 
@@ -7,6 +8,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "absl/hash/hash.h"
 
@@ -14,29 +16,58 @@ namespace lockstep::index {
 
 struct TagHeader {
   uint32_t hash;
-  uint32_t size_bytes;
+  // From the start of the list. The name ends at the next offset, or with the list.
+  uint32_t name_offset : 31;
+  // The segment stores a removed tag for the row, and no added one.
+  uint32_t is_removed : 1;
 };
 
 inline uint32_t HashTag(std::string_view name) { return absl::HashOf(name); }
 
-inline std::string EncodeTagList(std::span<const std::string> names) {
-  std::string bytes;
-  for (const std::string& name : names) {
-    const TagHeader header = {HashTag(name), static_cast<uint32_t>(name.size())};
-    bytes.append(reinterpret_cast<const char*>(&header), sizeof(header)).append(name);
-  }
-  return bytes;
-}
+struct TagEdit {
+  std::string_view name;
+  bool is_removed = false;
+};
 
-// Calls `visit(name, hash)` for each tag.
-template <typename Visit>
-void VisitTagList(std::string_view bytes, Visit visit) {
-  for (size_t offset = 0; offset < bytes.size();) {
-    TagHeader header;
-    std::memcpy(&header, bytes.data() + offset, sizeof(header));
-    visit(std::string_view(bytes.data() + offset + sizeof(header), header.size_bytes), header.hash);
-    offset += sizeof(header) + header.size_bytes;
+// A view of the encoding: a TagHeader for each tag, in ascending order of name, and then the names.
+class TagList {
+ public:
+  TagList() = default;
+  explicit TagList(std::string_view bytes) : bytes_(bytes) {}
+
+  size_t GetSize() const {
+    return bytes_.empty() ? 0 : GetHeader(0).name_offset / sizeof(TagHeader);
   }
-}
+  TagHeader GetHeader(size_t index) const {
+    TagHeader header;
+    std::memcpy(&header, bytes_.data() + (index * sizeof(header)), sizeof(header));
+    return header;
+  }
+  std::string_view GetName(size_t index) const { return GetNames(index, index + 1); }
+  // Returns the index of the first name that is not below `name`.
+  size_t FindLowerBound(std::string_view name) const;
+  bool ContainsName(std::string_view name) const;
+  // Returns the number of added tags less that of removed ones.
+  int64_t CountAddedTags() const;
+
+  // Returns the encoding of the list after `edits`, whose names are ascending and distinct. An edit
+  // of a listed name cancels its entry.
+  std::string EncodeWithEdits(std::span<const TagEdit> edits) const;
+  // Returns the edits that cancel all entries.
+  std::vector<TagEdit> ListInverseEdits() const;
+  // Turns the stored tags of a row, in any order, into its tags.
+  void ApplyToTags(std::vector<std::string>& tags) const;
+
+ private:
+  size_t GetNameOffset(size_t index) const {
+    return index < GetSize() ? GetHeader(index).name_offset : bytes_.size();
+  }
+  std::string_view GetNames(size_t first_index, size_t end_index) const {
+    const size_t offset = GetNameOffset(first_index);
+    return bytes_.substr(offset, GetNameOffset(end_index) - offset);
+  }
+
+  std::string_view bytes_;
+};
 
 }  // namespace lockstep::index

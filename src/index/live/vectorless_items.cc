@@ -5,17 +5,15 @@
 namespace lockstep::index {
 namespace {
 
-int64_t CountItemBytes(const Item& item) {
-  size_t size_bytes = sizeof(Item) + item.string_id.size();
-  for (const auto* strings : {&item.fields.tags, &item.fields.attributes}) {
-    for (const std::string& text : *strings) size_bytes += sizeof(std::string) + text.size();
-  }
+int64_t CountItemBytes(const DetachedItem& item) {
+  size_t size_bytes = sizeof(DetachedItem) + item.string_id.size() + item.tag_list.size();
+  for (const std::string& value : item.attributes) size_bytes += sizeof(std::string) + value.size();
   return static_cast<int64_t>(size_bytes);
 }
 
 }  // namespace
 
-void VectorlessItems::InsertItem(uint64_t id, Item item, uint64_t generation) {
+void VectorlessItems::InsertItem(uint64_t id, DetachedItem item, uint64_t generation) {
   ++counts_[item.missing_time_ms];
   memory_.AddBytes(CountItemBytes(item));
   const absl::MutexLock lock(&mutex_);
@@ -30,7 +28,7 @@ void VectorlessItems::RemoveItem(uint64_t id, uint64_t generation) {
   removed_entries_.emplace(removals_.emplace_back(id, generation), std::move(entry));
 }
 
-const Item* VectorlessItems::FindNewestItem(uint64_t id) const {
+const DetachedItem* VectorlessItems::FindNewestItem(uint64_t id) const {
   const auto entry = entries_.find(id);
   return entry != entries_.end() ? &entry->second.item : nullptr;
 }
@@ -47,13 +45,13 @@ std::vector<MissingVector> VectorlessItems::ListItems(uint64_t min_id, size_t ma
   std::vector<MissingVector> items;
   for (auto entry = entries_.lower_bound(min_id);
        entry != entries_.end() && items.size() < max_count; ++entry) {
-    const Item& item = entry->second.item;
+    const DetachedItem& item = entry->second.item;
     items.push_back({entry->first, item.string_id, item.missing_time_ms});
   }
   return items;
 }
 
-std::optional<Item> VectorlessItems::FindItem(uint64_t id, uint64_t generation) const {
+std::optional<DetachedItem> VectorlessItems::FindItem(uint64_t id, uint64_t generation) const {
   const absl::MutexLock lock(&mutex_);
   const Entry* entry = nullptr;
   if (const auto removed = removed_entries_.upper_bound(RemovalKey(id, generation));

@@ -21,22 +21,22 @@ class VectorlessItems {
 
   // `generation` has no reader yet, and never decreases. The first needs an id without an item, and
   // the second one with an item.
-  void InsertItem(uint64_t id, Item item, uint64_t generation);
+  void InsertItem(uint64_t id, DetachedItem item, uint64_t generation);
   void RemoveItem(uint64_t id, uint64_t generation);
 
   // These read the newest state. The first returns null if there is no such item.
-  const Item* FindNewestItem(uint64_t id) const;
+  const DetachedItem* FindNewestItem(uint64_t id) const;
   uint64_t CountItems(int64_t max_time_ms) const;
   std::vector<MissingVector> ListItems(uint64_t min_id, size_t max_count) const;
 
   // `generation` is pinned.
-  std::optional<Item> FindItem(uint64_t id, uint64_t generation) const;
+  std::optional<DetachedItem> FindItem(uint64_t id, uint64_t generation) const;
   // Frees the items that no pinned generation has.
   void FreeRemovedItems();
 
  private:
   struct Entry {
-    Item item;
+    DetachedItem item;
     uint64_t first_generation = 0;
   };
   // An id, and the first generation without its entry.
@@ -46,7 +46,7 @@ class VectorlessItems {
   mutable absl::Mutex mutex_;
   // The writer changes it under the mutex, and reads it without.
   absl::btree_map<uint64_t, Entry> entries_;
-  // The number of those by Item::missing_time_ms.
+  // The number of those by DetachedItem::missing_time_ms.
   absl::btree_map<int64_t, uint64_t> counts_;
   absl::btree_map<RemovalKey, Entry> removed_entries_ ABSL_GUARDED_BY(mutex_);
   // Their keys, in ascending order of generation.

@@ -5,6 +5,13 @@
 #include "index/filter/bitmap.h"
 
 namespace lockstep::index {
+namespace {
+
+// Above the factor by which a string grows, so that changes of a block do not reallocate it in
+// turn.
+constexpr size_t kMaxCapacityFactor = 4;
+
+}  // namespace
 
 VersionedColumn::VersionedColumn(size_t max_row_count, bool has_numbers, ColumnChanges& changes,
                                  ChangeMemory& memory)
@@ -55,6 +62,7 @@ void VersionedColumn::SetValue(size_t row, std::string_view value, uint64_t gene
     }
   }
   block.bytes.replace(block.GetOffset(index), old_size, value);
+  if (block.bytes.capacity() > kMaxCapacityFactor * block.bytes.size()) block.bytes.shrink_to_fit();
   if (!block.offsets.empty()) {
     std::vector<uint32_t>& offsets = block.offsets;
     const auto next_index = static_cast<ptrdiff_t>(index + 1);

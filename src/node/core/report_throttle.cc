@@ -31,6 +31,9 @@ void CopyLogProgress(const internal::NodeReport& published, internal::NodeReport
   report.set_live_log_position(published.live_log_position());
   report.set_tag_table_bytes(published.tag_table_bytes());
   report.set_row_tag_bytes(published.row_tag_bytes());
+  *report.mutable_tag_field_sizes() = published.tag_field_sizes();
+  if (published.has_other_tag_field_bytes())
+    report.set_other_tag_field_bytes(published.other_tag_field_bytes());
   report.set_peak_index_bytes(published.peak_index_bytes());
   for (internal::ManifestReport& manifest : *report.mutable_manifests()) {
     const auto found = std::ranges::find(published.manifests(), manifest.manifest_digest(),

@@ -11,6 +11,18 @@
 #include "controller/core/rollouts/versions.h"
 
 namespace lockstep::controller {
+namespace {
+
+void AddTagSizes(const internal::NodeReport& report, change_log::TagSizes& sizes) {
+  sizes.row_bytes = std::max(sizes.row_bytes, report.row_tag_bytes());
+  for (const internal::TagFieldSize& size : report.tag_field_sizes())
+    sizes.field_bytes[size.field()] = std::max(sizes.field_bytes[size.field()], size.size_bytes());
+  sizes.other_field_bytes = std::max(sizes.other_field_bytes, report.has_other_tag_field_bytes()
+                                                                  ? report.other_tag_field_bytes()
+                                                                  : report.row_tag_bytes());
+}
+
+}  // namespace
 
 MissingVectors CountMissingVectors(const internal::RoutingTable& table, const Reports& reports,
                                    const internal::VersionEntry& version,
@@ -104,7 +116,7 @@ change_log::ClusterMemory DescribeClusterMemory(const Snapshot& snapshot) {
     node.free_bytes = std::max(report->index_memory_limit_bytes(), used_bytes) - used_bytes;
     if (report->has_memory_headroom_bytes())
       memory.headroom_bytes[entry.name()] = report->memory_headroom_bytes();
-    memory.row_tag_bytes = std::max(memory.row_tag_bytes, report->row_tag_bytes());
+    AddTagSizes(*report, memory.tag_sizes);
     tag_limit_ids.insert(report->tag_limit_ids().begin(), report->tag_limit_ids().end());
   }
   memory.tag_limit_ids.assign(tag_limit_ids.begin(), tag_limit_ids.end());
