@@ -40,13 +40,41 @@ def test_tags_are_limited_per_change_and_per_item(store, start_cluster):
         cluster, make_update("SKU-1", add_tags=tags[1:]), make_update("SKU-2", remove_tags=tags)
     )
     assert index == 1 and "remove_tags has 10001 elements" in message
-    # The leader learns from the node's report that the item has reached the limit.
+    # The leader learns from the node's report that the item exceeds the limit.
     [(_, message)] = wait_until(lambda: list_errors(cluster, make_update("SKU-1", add_tags=["a"])))
     assert "the limit is 10000" in message
     for removal in ({"clear_tag_fields": ["unused"]}, {"remove_tags": ["absent"]}):
         assert list_errors(cluster, make_update("SKU-1", add_tags=["a"], **removal))
     assert not list_errors(cluster, make_update("SKU-1", clear_tags=True))
     wait_until(lambda: not list_errors(cluster, make_update("SKU-1", add_tags=["a"])))
+
+
+def start_with_a_full_item(store, start_cluster):
+    """Returns a cluster whose leader has a report from after item 1 got MAX_TAG_COUNT tags."""
+    model = make_item_model()
+    model.build_export(store, "v1")
+    cluster = start_cluster(nodes=1, replicas=1)
+    cluster.run_command("rollout", "v1")
+    tags = [f"viewer={index}" for index in range(MAX_TAG_COUNT)]
+    model.write_changes(cluster, make_put(1, 1, tags=tags))
+    cluster.wait_for_status(
+        lambda status: int(status["nodes"][0]["log_position"]) >= model.log_position
+    )
+    return cluster
+
+
+def test_repeated_tags_are_accepted_up_to_the_limit(store, start_cluster):
+    cluster = start_with_a_full_item(store, start_cluster)
+    tags = [f"viewer={index}" for index in range(20)]
+    for item_id in (1, 2):
+        assert not list_errors(cluster, *[make_update(item_id, add_tags=tags)] * 600)
+
+
+@mark_known_issue("the leader does not know the tags of an item")
+def test_first_addition_beyond_the_tag_limit_is_refused(store, start_cluster):
+    cluster = start_with_a_full_item(store, start_cluster)
+    errors = list_errors(cluster, make_update(1, add_tags=["new"]))
+    check_guarantee(errors, f"the item has more than {MAX_TAG_COUNT} tags")
 
 
 @pytest.mark.parametrize(

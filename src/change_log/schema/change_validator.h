@@ -26,6 +26,8 @@ class ChangeValidator {
 
   // Call it for all changes first: a request may clear a field that it is the first to give.
   void RecordTagFields(const v1::Change& change);
+  // The same holds for this call.
+  void CountAddedTags(const v1::Change& change) { tag_limiter_.CountAdditions(change); }
   // Accepts any name in `clear_tag_fields`, because a later message of a stream may give the field.
   void AllowUnknownTagFields() { allows_unknown_tag_fields_ = true; }
   // Normalizes the tags of `change`, and sets its `derived_tag_fields`. The error has no index.

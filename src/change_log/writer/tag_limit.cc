@@ -28,9 +28,19 @@ absl::Status CheckListSizes(const v1::Change& change) {
   return CheckListSize("tags of a vector", change.add_vector().vector().tags_size());
 }
 
+const auto& GetAddedTags(const v1::Change& change) {
+  return change.has_put() ? change.put().tags() : change.update().add_tags();
+}
+
+int64_t CountTags(const auto& tags_by_field) {
+  int64_t count = 0;
+  for (const auto& [field, tags] : tags_by_field) count += std::ssize(tags);
+  return count;
+}
+
 }  // namespace
 
-bool TagLimiter::HasReachedLimit(const std::string& id) const {
+bool TagLimiter::ExceedsLimit(const std::string& id) const {
   if (tag_limit_ids_.empty()) return false;
   return std::ranges::any_of(
       std::array{v1::ID_TYPE_UNSIGNED, v1::ID_TYPE_SIGNED, v1::ID_TYPE_STRING},
@@ -40,73 +50,74 @@ bool TagLimiter::HasReachedLimit(const std::string& id) const {
       });
 }
 
-int64_t TagLimiter::RecordAddedTags(const v1::UpdateItem& update) {
-  AddedTags& added = added_tags_[update.id()];
-  const auto clear_field = [&](const std::string& field) {
-    if (const auto node = added.fields.extract(field)) added.count -= std::ssize(node.mapped());
+TagLimiter::TagsByField TagLimiter::AddedTags::ExtractClearedFields(const v1::Change& change) {
+  const v1::UpdateItem& update = change.update();
+  TagsByField cleared;
+  if (change.has_put() || change.has_delete_() || update.clear_tags()) {
+    cleared.swap(fields);
+    for (const std::string& field : update.keep_tag_fields()) fields.insert(cleared.extract(field));
+  }
+  for (const std::string& field : update.clear_tag_fields()) cleared.insert(fields.extract(field));
+  return cleared;
+}
+
+int64_t TagLimiter::AddedTags::TryChange(const v1::Change& change) {
+  const auto contains_tag = [this](std::string_view tag) {
+    const auto field = fields.find(GetTagField(tag));
+    return field != fields.end() && field->second.contains(std::string(tag));
   };
-  // Any field may be declared by a version.
-  if (update.clear_tags() && !update.keep_declared_tag_fields()) {
-    AddedTags kept;
-    for (const std::string& field : update.keep_tag_fields()) {
-      if (auto node = added.fields.extract(field)) {
-        kept.count += std::ssize(node.mapped());
-        kept.fields.insert(std::move(node));
-      }
-    }
-    added = std::move(kept);
+  const auto& additions = GetAddedTags(change);
+  const auto& removals = change.update().remove_tags();
+  std::set<std::string_view> added_tags(additions.begin(), additions.end());
+  std::set<std::string_view> removed_tags(removals.begin(), removals.end());
+  TagsByField cleared = ExtractClearedFields(change);
+  std::erase_if(removed_tags, [&](std::string_view tag) {
+    return added_tags.contains(tag) || !contains_tag(tag);
+  });
+  std::erase_if(added_tags, contains_tag);
+  const int64_t new_count =
+      count - CountTags(cleared) - std::ssize(removed_tags) + std::ssize(added_tags);
+  if (new_count > kMaxTagCount) {
+    fields.merge(cleared);
+    return new_count;
   }
-  std::ranges::for_each(update.clear_tag_fields(), clear_field);
-  for (const std::string& tag : update.remove_tags()) {
-    if (const auto found = added.fields.find(GetTagField(tag)); found != added.fields.end())
-      added.count -= static_cast<int64_t>(found->second.erase(tag));
-  }
-  for (const std::string& tag : update.add_tags())
-    added.count += added.fields[std::string(GetTagField(tag))].insert(tag).second ? 1 : 0;
-  return added.count;
+  for (const std::string_view tag : removed_tags)
+    fields[std::string(GetTagField(tag))].erase(std::string(tag));
+  for (const std::string_view tag : added_tags) fields[std::string(GetTagField(tag))].emplace(tag);
+  return count = new_count;
+}
+
+void TagLimiter::CountAdditions(const v1::Change& change) {
+  const int64_t added_count = GetAddedTags(change).size();
+  if (added_count == 0) return;
+  int32_t& count = addition_counts_[GetChangeId(change)];
+  count = static_cast<int32_t>(std::min(count + added_count, kMaxTagCount + 1));
 }
 
 absl::Status TagLimiter::CheckChange(const v1::Change& change) {
   LOCKSTEP_RETURN_IF_ERROR(CheckListSizes(change));
   const v1::UpdateItem& update = change.update();
-  const int64_t added_count = update.add_tags_size() + change.put().tags_size();
-  const int64_t removed_count = update.remove_tags_size();
-  const bool clears_fields = update.clear_tags() || !update.clear_tag_fields().empty();
-  const bool replaces_tags = change.has_put() || change.has_delete_() ||
-                             (update.clear_tags() && update.keep_tag_fields().empty() &&
-                              !update.keep_declared_tag_fields());
-  if (!replaces_tags && !clears_fields && added_count == 0 && removed_count == 0)
-    return absl::OkStatus();
   const std::string& id = GetChangeId(change);
-  const auto known = tag_counts_.find(id);
-  const TagCounts old_counts =
-      known != tag_counts_.end() ? known->second : TagCounts{.is_full = HasReachedLimit(id)};
-  TagCounts counts = replaces_tags ? TagCounts() : old_counts;
-  if (replaces_tags) added_tags_.erase(id);
-  if (counts.is_full && added_count > 0) {
-    return absl::InvalidArgumentError(
-        fmt::format("item {} has too many tags for add_tags, and the limit is {}; remove some in "
-                    "an earlier write, or replace all",
-                    QuoteText(id), kMaxTagCount));
+  if (ExceedsLimit(id) && !replaced_ids_.contains(id)) {
+    if (change.has_put() || change.has_delete_() ||
+        (update.clear_tags() && update.keep_tag_fields().empty() &&
+         !update.keep_declared_tag_fields())) {
+      replaced_ids_.insert(id);
+    } else if (!update.add_tags().empty()) {
+      return absl::InvalidArgumentError(
+          fmt::format("item {} has too many tags for add_tags, and the limit is {}; remove some in "
+                      "an earlier write, or replace all",
+                      QuoteText(id), kMaxTagCount));
+    }
   }
-  // A cleared field may have held all tags.
-  int64_t min_count =
-      (clears_fields ? 0 : std::max<int64_t>(counts.min_count - removed_count, 0)) + added_count;
-  counts.added_count =
-      static_cast<int32_t>(std::min<int64_t>(counts.added_count + added_count, kMaxTagCount + 1));
-  // The tags of a refused change stay recorded, so further additions to the item are refused too.
-  if (min_count <= kMaxTagCount && counts.added_count > kMaxTagCount) {
-    const int64_t recorded_count = RecordAddedTags(update);
-    if (added_count > 0) min_count = std::max(min_count, recorded_count);
-  }
-  if (min_count > kMaxTagCount) {
-    return absl::InvalidArgumentError(
-        fmt::format("add_tags would give item {} at least {} tags, and the limit is {}",
-                    QuoteText(id), min_count, kMaxTagCount));
-  }
-  counts.min_count = static_cast<int32_t>(min_count);
-  if (counts != old_counts) tag_counts_[id] = counts;
-  return absl::OkStatus();
+  const auto addition_count = addition_counts_.find(id);
+  if (addition_count == addition_counts_.end() || addition_count->second <= kMaxTagCount)
+    return absl::OkStatus();
+  const int64_t min_count = added_tags_[id].TryChange(change);
+  if (min_count <= kMaxTagCount) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("add_tags would give item {} at least {} tags, and the limit is {}",
+                  QuoteText(id), min_count, kMaxTagCount));
 }
 
 }  // namespace lockstep::change_log

@@ -8,6 +8,8 @@ namespace {
 
 using absl::StatusCode;
 using index::kMaxTagCount;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
 
 v1::Change MakeUpdate(const std::string& id, int64_t added_count, int64_t removed_count = 0) {
   v1::Change change;
@@ -25,29 +27,50 @@ TEST(TagLimiterTest, RefusesALongListByItsName) {
               HasError(StatusCode::kInvalidArgument, "remove_tags has 10001 elements"));
 }
 
-TEST(TagLimiterTest, CountsTheTagsThatOneWriteAddsToEachItem) {
+// Returns the indexes of the changes that are refused in one write.
+std::vector<size_t> ListRefusedChanges(const std::vector<v1::Change>& changes) {
   TagLimiter limiter;
-  EXPECT_OK(limiter.CheckChange(MakeUpdate("a", kMaxTagCount - 1)));
-  EXPECT_THAT(limiter.CheckChange(MakeUpdate("a", 2)),
-              HasError(StatusCode::kInvalidArgument, "at least 10001 tags"));
-  EXPECT_OK(limiter.CheckChange(MakeUpdate("b", 2)));
-  EXPECT_OK(limiter.CheckChange(MakeUpdate("a", 2, 1)));
+  for (const v1::Change& change : changes) limiter.CountAdditions(change);
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < changes.size(); ++index) {
+    const absl::Status status = limiter.CheckChange(changes[index]);
+    if (status.ok()) continue;
+    EXPECT_THAT(status, HasError(StatusCode::kInvalidArgument, "at least 10001 tags"));
+    indexes.push_back(index);
+  }
+  return indexes;
+}
+
+v1::Change MakeReplacement(const std::string& added_tag, const std::string& removed_tag) {
+  v1::Change change = MakeUpdate("a", 0);
+  change.mutable_update()->add_add_tags(added_tag);
+  change.mutable_update()->add_remove_tags(removed_tag);
+  return change;
+}
+
+TEST(TagLimiterTest, CountsTheDistinctTagsThatOneWriteAddsToEachItem) {
+  EXPECT_THAT(ListRefusedChanges({MakeUpdate("a", kMaxTagCount), MakeReplacement("new", "absent"),
+                                  MakeUpdate("b", 2), MakeUpdate("a", 2),
+                                  MakeReplacement("new", "added-0"), MakeUpdate("a", 2)}),
+              ElementsAre(1, 5));
+}
+
+TEST(TagLimiterTest, RepeatedTagsCountOnce) {
+  EXPECT_THAT(ListRefusedChanges(std::vector(600, MakeUpdate("a", 20))), IsEmpty());
 }
 
 TEST(TagLimiterTest, ClearedFieldOffsetsOnlyTheAdditionsOfThatField) {
-  const auto check_replacements = [](const std::string& cleared_field) -> absl::Status {
-    TagLimiter limiter;
-    for (int64_t i = 0; i <= 2 * kMaxTagCount; ++i) {
-      v1::Change change = MakeUpdate("a", 0);
-      change.mutable_update()->add_clear_tag_fields(cleared_field);
-      change.mutable_update()->add_add_tags(fmt::format("region={}", i));
-      LOCKSTEP_RETURN_IF_ERROR(limiter.CheckChange(change));
+  const auto check_replacements = [](const std::string& cleared_field) {
+    std::vector<v1::Change> changes;
+    for (int64_t i = 0; i <= kMaxTagCount; ++i) {
+      v1::UpdateItem& update = *changes.emplace_back(MakeUpdate("a", 0)).mutable_update();
+      update.add_clear_tag_fields(cleared_field);
+      update.add_add_tags(fmt::format("region={}", i));
     }
-    return absl::OkStatus();
+    return ListRefusedChanges(changes);
   };
-  EXPECT_OK(check_replacements("region"));
-  EXPECT_THAT(check_replacements("promotion"),
-              HasError(StatusCode::kInvalidArgument, "at least 10001 tags"));
+  EXPECT_THAT(check_replacements("region"), IsEmpty());
+  EXPECT_THAT(check_replacements("promotion"), ElementsAre(kMaxTagCount));
 }
 
 TEST(TagLimiterTest, ItemAtTheLimitTakesTagsOnlyInPlaceOfAllOthers) {

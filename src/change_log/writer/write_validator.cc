@@ -28,7 +28,10 @@ absl::Status ValidateChanges(ValidatedWrite& write, const internal::LogState& st
   write.version_position = state.schema().version_position();
   ChangeValidator validator(state, tag_limit_ids);
   if (write.is_from_stream) validator.AllowUnknownTagFields();
-  write.changes.ForEachChange([&](const v1::Change& change) { validator.RecordTagFields(change); });
+  write.changes.ForEachChange([&](const v1::Change& change) {
+    validator.RecordTagFields(change);
+    validator.CountAddedTags(change);
+  });
   size_t valid_count = 0;
   write.changes.RewriteChanges([&](size_t i, v1::Change& change) {
     if (std::optional<v1::ChangeError> error = validator.ValidateChange(change)) {

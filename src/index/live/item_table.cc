@@ -129,7 +129,7 @@ void ItemTable::UpdateRow(Location location, const ItemChange& change) {
 }
 
 void ItemTable::RecordTagCount(uint64_t id, size_t tag_count) {
-  if (std::cmp_less(tag_count, kMaxTagCount)) {
+  if (std::cmp_less_equal(tag_count, kMaxTagCount)) {
     tag_limit_ids_.erase(id);
   } else {
     tag_limit_ids_.insert(id);

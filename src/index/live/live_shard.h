@@ -104,7 +104,7 @@ class LiveShard {
   std::vector<MissingVector> ListMissingVectors(uint64_t min_id = 0,
                                                 size_t max_count = SIZE_MAX) const;
 
-  // The items that have kMaxTagCount tags or more after a change, by ItemChange::id, ascending.
+  // The items that have more than kMaxTagCount tags after a change, by ItemChange::id, ascending.
   std::vector<uint64_t> ListTagLimitIds(size_t max_count) const;
 
   // The memory that changes take, with the superseded values and without the base segment.
