@@ -10,10 +10,12 @@ from harness.item_model import (
     WriteError,
     create_space,
     draw_changes,
+    make_delete,
     make_item_model,
     make_put,
     make_update,
 )
+from harness.recovery import replace_flags
 from harness.replicas import has_replica_count
 from harness.store import count_segment_bytes
 
@@ -56,6 +58,32 @@ def test_full_memory_refuses_writes_until_a_newer_export_frees_it(store, start_c
     wait_until(lambda: not any(n.get_metric("lockstep_node_memory_full") for n in cluster.nodes))
     model.write_changes(cluster, make_put(1, 1))
     model.check_cluster(cluster, "v2")
+
+
+def test_full_memory_accepts_deletions(store, start_cluster):
+    model = make_item_model(6000)
+    model.build_export(store, "v1")
+    cluster = start_cluster(nodes=1, replicas=1)
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    # Too few rows change for a compaction, so the size of the changes is constant.
+    tags = [f"region={index:0200}" for index in range(50)]
+    model.write_changes(cluster, *(make_update(row, add_tags=tags) for row in range(1, 6000, 50)))
+    status = cluster.wait_for_status(
+        lambda status: (
+            int(status["nodes"][0]["log_position"]) >= model.log_position
+            and int(status["nodes"][0]["live_bytes"]) > 0
+        )
+    )["nodes"][0]
+    # The replay fits, but the quarter of the changes that writes leave free does not.
+    limit_bytes = int(status["index_bytes"]) + int(status["live_bytes"]) // 5
+    [node] = cluster.nodes
+    node.argv = replace_flags(node.argv, {"index-memory-limit": limit_bytes})
+    node.restart()
+    cluster.wait_for_status(lambda status: "memory_full" in str(status["problems"]))
+    with pytest.raises(WriteError, match=r"RESOURCE_EXHAUSTED.*memory"):
+        model.write_changes(cluster, make_update(1, price=2.5))
+    model.write_changes(cluster, *map(make_delete, range(0, 6000, 60)))
+    model.check_cluster(cluster, "v1")
 
 
 def test_full_rollout_fits_beside_a_day_of_changes(store, start_cluster):

@@ -126,7 +126,6 @@ def test_no_process_holds_a_large_write_parsed(store, start_cluster, tmp_path):
         assert read_peak_bytes(process) - size_bytes < 400 * row_count, process
 
 
-@mark_known_issue("the leader admits writes without the memory of a node that has no lease")
 def test_node_that_returns_without_a_restart_stays_within_its_limit(store, start_cluster):
     model = make_item_model()
     model.build_export(store, "v1")
@@ -142,11 +141,14 @@ def test_node_that_returns_without_a_restart_stays_within_its_limit(store, start
     node.resume()
     wait_until(lambda: node.get_metric("lockstep_node_log_position") >= model.log_position)
     wait_until(lambda: node.get_metric("lockstep_node_live_bytes") > 0)
-    peak_bytes = node.get_metric("lockstep_node_peak_index_bytes")
-    check_guarantee(peak_bytes <= limit_bytes, f"{peak_bytes} bytes exceed {limit_bytes}")
+    assert node.get_metric("lockstep_node_peak_index_bytes") <= limit_bytes
+    model.check_cluster(cluster, "v1")
 
 
-def test_one_tag_for_every_item_is_applied_if_its_indexed_result_fits(store, start_cluster):
+@pytest.mark.parametrize("cleared_fields", [[], ["stock"]])
+def test_one_tag_for_every_item_is_applied_if_its_indexed_result_fits(
+    store, start_cluster, cleared_fields
+):
     model = make_item_model(5000)
     tags = frozenset(f"ships_to=region-{index:04}" for index in range(40))
     model.items = {name: replace(item, tags=tags) for name, item in model.items.items()}
@@ -154,7 +156,8 @@ def test_one_tag_for_every_item_is_applied_if_its_indexed_result_fits(store, sta
     limit_bytes = 5 * count_segment_bytes(store, "v1")
     cluster = start_cluster(nodes=1, replicas=1, index_memory_limit=limit_bytes)
     cluster.run_command("rollout", "v1", "--wait-for=complete")
-    changes = [make_update(item_id, add_tags=["sale"]) for item_id in model.items]
+    fields = {"clear_tag_fields": cleared_fields, "add_tags": ["sale"]}
+    changes = [make_update(item_id, **fields) for item_id in model.items]
     response = cluster.routers[0].request_http("POST", "/v1/write", json={"changes": changes})
     assert response.ok, response.text
     model.apply_changes(changes)

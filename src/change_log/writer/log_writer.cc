@@ -255,15 +255,15 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
       return absl::OkStatus();
     }
     LOCKSTEP_ASSIGN_OR_RETURN(append->write, std::move(write));
-    if (!append->write.changes.IsEmpty()) LOCKSTEP_RETURN_IF_ERROR(refusal);
+    CostEstimator estimator(*memory);
+    append->write.changes.ForEachChange(
+        [&](const v1::Change& change) { estimator.AddChange(change); });
+    if (!estimator.HasOnlyDeletions()) LOCKSTEP_RETURN_IF_ERROR(refusal);
     LOCKSTEP_RETURN_IF_ERROR(CheckLeaderHeadroom(append->write.changes));
     if (const std::optional<uint64_t> position = append->write.oldest_condition) {
       LOCKSTEP_RETURN_IF_ERROR(LoadVectorPositions(*position));
     }
     append->messages.Swap(request.mutable_messages());
-    CostEstimator estimator(*memory);
-    append->write.changes.ForEachChange(
-        [&](const v1::Change& change) { estimator.AddChange(change); });
     append->costs = estimator.ListCosts();
     LOCKSTEP_ASSIGN_OR_RETURN(const internal::LogPoint point, Append(append));
     response.set_log_position(point.position());
@@ -440,7 +440,13 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
     }
     queue_ = std::move(remaining);
     if (builder.IsEmpty()) return std::nullopt;
-    return builder.FinishEntry(term_, scheduler_.GetWallTimeMs(), state_->history().cluster_id());
+    UnencodedEntry entry =
+        builder.FinishEntry(term_, scheduler_.GetWallTimeMs(), state_->history().cluster_id());
+    if (!entry.changes.IsEmpty()) {
+      const std::vector<std::string>& names = memory_->unchecked_node_names;
+      entry.header.mutable_unchecked_node_names()->Add(names.begin(), names.end());
+    }
+    return entry;
   }
 
   // Returns the end that the store may have lost just before it took the last entry, or null.

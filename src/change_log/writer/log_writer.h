@@ -63,7 +63,8 @@ class LogWriter : public LogSource {
   // Returns the rollout id of a durable receipt among the last 100,000.
   virtual std::optional<uint64_t> FindReceipt(uint64_t request_hash) const = 0;
 
-  // Unless `refusal` is OK, writes fail with it from now on. Commands are unaffected.
+  // Unless `refusal` is OK, writes fail with it from now on. Commands and writes that have only
+  // deletions are unaffected.
   virtual void SetWriteRefusal(absl::Status refusal) = 0;
   // A write that a node has no memory for fails with RESOURCE_EXHAUSTED. One that fits without the
   // writes after the node's report waits for a later report.

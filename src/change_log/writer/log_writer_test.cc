@@ -402,13 +402,15 @@ TEST_F(LogWriterTest, PartsFormOneEntry) {
   EXPECT_THAT(ReplayPrices(*writer_), ElementsAre(Pair("0", 0), Pair("1", 1), Pair("2", 2)));
 }
 
-TEST_F(LogWriterTest, RefusalStopsWritesAndNotCommands) {
+TEST_F(LogWriterTest, RefusalStopsWritesAndNotCommandsOrDeletions) {
   TestLog empty_log;
   EXPECT_THAT((*LogWriter::Open(empty_log.MakeOptions()))->AppendWrite(MakePriceWrite("x", 1)),
               HasError(StatusCode::kFailedPrecondition, "no version is active"));
   writer_->SetWriteRefusal(absl::ResourceExhaustedError("full"));
-  EXPECT_THAT(writer_->AppendWrite(ParseWrite(R"(changes { delete { id: "1" } })")),
-              HasError(StatusCode::kResourceExhausted, "full"));
+  v1::WriteRequest request = ParseWrite(R"(changes { delete { id: "1" } })");
+  EXPECT_OK(writer_->AppendWrite(request));
+  request.MergeFrom(MakePriceWrite("1", 1));
+  EXPECT_THAT(writer_->AppendWrite(request), HasError(StatusCode::kResourceExhausted, "full"));
   EXPECT_OK(writer_->AppendCommands(MakeTakedown(1)));
 }
 

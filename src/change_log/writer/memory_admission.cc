@@ -38,7 +38,7 @@ bool HasTagChanges(const v1::UpdateItem& update) {
 
 // Returns the mean size of the stored tags that a node lists for the change's item: all for a new
 // vector, which moves the item to another row, and otherwise those that the change may clear.
-uint64_t CountListedTagBytes(const v1::Change& change, const TagSizes& sizes) {
+uint64_t CountListedTagBytes(const v1::Change& change, const index::TagSizes& sizes) {
   if (!ReadsTags(change)) return 0;
   if (HasVectors(change) || change.update().clear_tags()) return sizes.row_bytes;
   uint64_t size_bytes = 0;
@@ -114,11 +114,6 @@ struct CostEstimator::ShardCost {
   uint64_t block_count = 0;
 };
 
-uint64_t TagSizes::GetFieldBytes(const std::string& field) const {
-  const auto found = field_bytes.find(field);
-  return std::max(found != field_bytes.end() ? found->second : 0, other_field_bytes);
-}
-
 uint64_t EstimateRowBytes(uint32_t dimension, v1::IdType id_type) {
   const uint64_t string_bytes =
       id_type == v1::ID_TYPE_STRING ? sizeof(uint32_t) + index::kMaxValueBytes : 0;
@@ -147,6 +142,7 @@ void CostEstimator::AddChange(const v1::Change& change) {
   encoded_bytes_ += change.ByteSizeLong();
   reads_tags_ |= ReadsTags(change);
   has_vectors_ |= HasVectors(change);
+  has_only_deletions_ &= change.has_delete_();
   const uint64_t listed_bytes = CountListedTagBytes(change, memory_.tag_sizes);
   for (size_t index = 0; index < shard_costs_.size(); ++index) {
     const VersionLayout& version = memory_.versions[index];
@@ -187,13 +183,14 @@ std::vector<NodeCost> CostEstimator::ListCosts() const {
     shard_costs.push_back(ListShardBytes(index));
   std::vector<NodeCost> costs;
   for (const auto& [name, node] : memory_.nodes) {
-    NodeCost cost = {.node_name = name, .reads_tags = reads_tags_};
+    NodeCost cost = {
+        .node_name = name, .reads_tags = reads_tags_, .has_only_deletions = has_only_deletions_};
     for (size_t index = 0; index < node.shards.size(); ++index) {
       const VersionLayout& version = memory_.versions[index];
       const std::vector<uint64_t>& sizes = shard_costs[index];
       // A pointer for each block of each column, and the first buffer.
       const uint64_t setup_bytes = (version.shard_row_count / kBlockRowCount * sizeof(void*) *
-                                    (version.attribute_count + 2)) +
+                                    (has_only_deletions_ ? 1 : version.attribute_count + 2)) +
                                    (first_row_count * version.row_bytes);
       if (version.has_assigned_shards && !node.shards[index].empty()) {
         cost.size_bytes += sizes.front();
@@ -228,7 +225,8 @@ absl::Status MemoryLedger::CheckCosts(std::span<const NodeCost> costs, const Clu
     LOCKSTEP_RETURN_IF_ERROR(CheckHeadroom(cost, memory));
     const auto node = memory.nodes.find(cost.node_name);
     if (node == memory.nodes.end()) continue;
-    uint64_t free_bytes = node->second.free_bytes;
+    uint64_t free_bytes =
+        node->second.free_bytes + (cost.has_only_deletions ? node->second.deletion_bytes : 0);
     if (const auto pending = pending_costs_.find(cost.node_name);
         counts_pending_costs && pending != pending_costs_.end()) {
       free_bytes -= std::min(free_bytes, pending->second.size_bytes);

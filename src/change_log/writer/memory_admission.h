@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "index/live/tag_sizes.h"
 #include "lockstep/internal/version_entry.pb.h"
 #include "lockstep/v1/write.pb.h"
 
@@ -30,6 +31,12 @@ bool ReadsTags(const v1::Change& change);
 // The memory that writes leave free on a node, for compaction and for the replay after a restart.
 inline uint64_t GetLiveMarginBytes(uint64_t live_bytes) { return live_bytes / 4; }
 
+// The part of that margin which deletions leave too. Their marks take under 2 bytes for each row of
+// a node, and they free written rows.
+inline uint64_t GetDeletionMarginBytes(uint64_t live_bytes) {
+  return GetLiveMarginBytes(live_bytes) / 2;
+}
+
 // What the cost of a change in one version depends on.
 struct VersionLayout {
   explicit VersionLayout(const internal::VersionEntry& version);
@@ -49,17 +56,10 @@ struct NodeMemory {
   uint64_t log_position = 0;
   // As in NodeReport.
   uint64_t tag_table_bytes = 0;
+  // What deletions may take of the margin, beyond `free_bytes`.
+  uint64_t deletion_bytes = 0;
   // For each of ClusterMemory::versions, the shards that are assigned to the node.
   std::vector<std::vector<uint32_t>> shards;
-};
-
-// The highest of the nodes' values of NodeReport.row_tag_bytes and of the fields after it.
-struct TagSizes {
-  uint64_t GetFieldBytes(const std::string& field) const;
-
-  uint64_t row_bytes = 0;
-  std::map<std::string, uint64_t> field_bytes;
-  uint64_t other_field_bytes = 0;
 };
 
 // What the nodes have reported last.
@@ -68,7 +68,10 @@ struct ClusterMemory {
   std::map<std::string, NodeMemory> nodes;
   // NodeReport.memory_headroom_bytes, by the name of each node and router that reports it.
   std::map<std::string, uint64_t> headroom_bytes;
-  TagSizes tag_sizes;
+  // For LogEntry.unchecked_node_names.
+  std::vector<std::string> unchecked_node_names;
+  // The highest that any node reports.
+  index::TagSizes tag_sizes;
   // The union of the NodeReport.tag_limit_ids, ascending.
   std::vector<uint64_t> tag_limit_ids;
 };
@@ -80,6 +83,8 @@ struct NodeCost {
   uint64_t setup_bytes = 0;
   // It also needs NodeMemory::tag_table_bytes.
   bool reads_tags = false;
+  // It may use NodeMemory::deletion_bytes.
+  bool has_only_deletions = false;
   // What the process holds beyond its index memory limit while a large entry passes through it.
   uint64_t entry_bytes = 0;
 };
@@ -92,6 +97,8 @@ class CostEstimator {
   ~CostEstimator();
 
   void AddChange(const v1::Change& change);
+  // True without changes.
+  bool HasOnlyDeletions() const { return has_only_deletions_; }
   // Omits the processes that the write does not affect.
   std::vector<NodeCost> ListCosts() const;
 
@@ -109,6 +116,7 @@ class CostEstimator {
   uint64_t encoded_bytes_ = 0;
   bool reads_tags_ = false;
   bool has_vectors_ = false;
+  bool has_only_deletions_ = true;
 };
 
 // The costs of the admitted writes that the nodes' reports do not include yet. Not thread-safe.

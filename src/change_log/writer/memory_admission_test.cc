@@ -40,6 +40,17 @@ TEST_F(MemoryAdmissionTest, TagChangeCostsOnlyTheTagsThatItCanAffect) {
   EXPECT_THAT(CheckChanges(change, 1000), HasError(StatusCode::kResourceExhausted, "node-1"));
 }
 
+TEST_F(MemoryAdmissionTest, OnlyDeletionsUseTheMargin) {
+  memory_.nodes["node-1"].free_bytes = 0;
+  memory_.nodes["node-1"].deletion_bytes = kMiB;
+  v1::Change change;
+  change.mutable_delete_()->set_id("1");
+  EXPECT_OK(CheckChanges(change, 1000));
+  change.mutable_update()->set_id("1");
+  change.mutable_update()->add_add_tags("sale");
+  EXPECT_THAT(CheckChanges(change, 1), HasError(StatusCode::kResourceExhausted, "node-1"));
+}
+
 TEST_F(MemoryAdmissionTest, LargeEntryNeedsMemoryInProcessesWithoutItsShards) {
   v1::Change change;
   change.mutable_delete_()->set_id(std::string(kMiB, 'x'));

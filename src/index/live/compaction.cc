@@ -26,6 +26,7 @@ constexpr size_t kMaxUnpartitionedRowCount = 8192;
 
 // A column is indexed again when this part of its rows has changed.
 constexpr size_t kReindexingDivisor = 16;
+constexpr size_t kDeferredReindexingDivisor = 4;
 
 class TagCollector {
  public:
@@ -242,10 +243,10 @@ uint64_t CountUnusedListBytes(const Quantizer* quantizer, size_t row_count) {
              : 0;
 }
 
-bool NeedsReindexing(const Segment& segment) {
+bool NeedsReindexing(const Segment& segment, bool is_deferred) {
+  const size_t divisor = is_deferred ? kDeferredReindexingDivisor : kReindexingDivisor;
   const auto is_due = [&](const ColumnChanges& column) {
-    return column.row_count >=
-           std::max(segment.GetRowCount() / kReindexingDivisor, kMinCompactedRowCount);
+    return column.row_count >= std::max(segment.GetRowCount() / divisor, kMinCompactedRowCount);
   };
   return is_due(segment.GetChanges()->tags) ||
          std::ranges::any_of(segment.GetChanges()->attributes, is_due);

@@ -46,7 +46,8 @@ std::vector<size_t> CountDueSegments(std::span<const std::vector<WrittenSegment>
 bool CanShareLists(const LiveShardOptions& left, const LiveShardOptions& right);
 
 // Returns whether so many tags or values of `segment` have changed that filters are slow.
-bool NeedsReindexing(const Segment& segment);
+// `is_deferred` lets them become about four times as slow.
+bool NeedsReindexing(const Segment& segment, bool is_deferred = false);
 
 struct CompactedSegment {
   static constexpr uint32_t kNoRow = UINT32_MAX;

@@ -137,7 +137,7 @@ class LiveShard::Compactor {
     }
   }
 
-  absl::StatusOr<bool> CompactAll(uint64_t max_bytes) {
+  absl::StatusOr<bool> CompactAll(uint64_t max_bytes, bool is_memory_short = false) {
     free_bytes_ = max_bytes;
     std::vector<State*> remaining = states_;
     while (!remaining.empty()) {
@@ -150,7 +150,7 @@ class LiveShard::Compactor {
       remaining.erase(group.begin(), group.end());
     }
     for (State* state : states_) {
-      LOCKSTEP_RETURN_IF_ERROR(ReindexBase(*state));
+      LOCKSTEP_RETURN_IF_ERROR(ReindexBase(*state, is_memory_short));
       state->context->memory.FreeUnreachableBlocks();
     }
     return has_compacted_;
@@ -208,14 +208,14 @@ class LiveShard::Compactor {
     return absl::OkStatus();
   }
 
-  absl::Status ReindexBase(State& state) {
+  absl::Status ReindexBase(State& state, bool is_memory_short) {
     {
       const absl::MutexLock lock(&state.writer_mutex);
       const MutableSegment& base = *state.items.GetSegments().front();
-      if (!NeedsReindexing(base.GetNewestState()) ||
-          base.EstimateCopyBytes(/*has_vectors=*/false) > free_bytes_) {
+      const uint64_t copy_bytes = base.EstimateCopyBytes(/*has_vectors=*/false);
+      const bool is_deferred = is_memory_short && copy_bytes > base.CountChangedValueBytes();
+      if (!NeedsReindexing(base.GetNewestState(), is_deferred) || copy_bytes > free_bytes_)
         return absl::OkStatus();
-      }
     }
     const Selection selection = SelectSegments(state, 0, 1);
     LOCKSTEP_ASSIGN_OR_RETURN(
@@ -272,8 +272,8 @@ void LiveShard::ReleaseBefore(uint64_t position) {
 }
 
 absl::StatusOr<bool> LiveShard::CompactShards(std::span<LiveShard* const> shards,
-                                              uint64_t max_bytes) {
-  return Compactor(shards, /*waits_for_shards=*/false).CompactAll(max_bytes);
+                                              uint64_t max_bytes, bool is_memory_short) {
+  return Compactor(shards, /*waits_for_shards=*/false).CompactAll(max_bytes, is_memory_short);
 }
 
 absl::StatusOr<bool> LiveShard::IndexUncommittedChanges(
@@ -313,16 +313,17 @@ uint64_t LiveShard::CountTagTableBytes(uint64_t id) const {
   return state_->items.CountTagTableBytes(id);
 }
 
-uint64_t LiveShard::GetRowTagBytes() const {
+TagSizes LiveShard::GetMeanTagSizes() const {
   const absl::MutexLock lock(&state_->writer_mutex);
-  uint64_t size_bytes = 0;
+  TagSizes sizes;
   uint64_t row_count = 0;
   for (const auto& segment : state_->items.GetSegments()) {
     if (segment->IsBuffer()) continue;
-    size_bytes += segment->GetTagListBytes();
+    sizes.AddSizes(segment->GetTagSizes());
     row_count += segment->GetNewestState().GetRowCount();
   }
-  return size_bytes / std::max<uint64_t>(row_count, 1);
+  sizes.DivideBy(std::max<uint64_t>(row_count, 1));
+  return sizes;
 }
 
 std::vector<uint64_t> LiveShard::ListTagLimitIds(size_t max_count) const {

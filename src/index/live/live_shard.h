@@ -12,6 +12,7 @@
 #include "common/status.h"
 #include "index/columns/value.h"
 #include "index/live/item_change.h"
+#include "index/live/tag_sizes.h"
 #include "index/segment/segment.h"
 
 namespace lockstep::index {
@@ -88,9 +89,11 @@ class LiveShard {
   //
   // It may take seconds, and blocks the other calls only briefly, so call it on a background
   // thread. It skips the shards of another running call. If the copies that are due would need more
-  // than `max_bytes`, it compacts a part, and a later call continues.
+  // than `max_bytes`, it compacts a part, and a later call continues. With `is_memory_short`,
+  // an index that takes more memory than its changed values waits for more changes.
   static absl::StatusOr<bool> CompactShards(std::span<LiveShard* const> shards,
-                                            uint64_t max_bytes = UINT64_MAX);
+                                            uint64_t max_bytes = UINT64_MAX,
+                                            bool is_memory_short = false);
 
   // Call it before Commit for shards that serve. If they have so many uncommitted changes that
   // searches would be slow, it waits for a running compaction, and compacts until nothing is due
@@ -113,8 +116,9 @@ class LiveShard {
   uint64_t CountTagTableBytes() const;
   // The same for the tags of one item, in whichever segment has it.
   uint64_t CountTagTableBytes(uint64_t id) const;
-  // The mean size of a row's tags, which a change of the tags or of the vector copies.
-  uint64_t GetRowTagBytes() const;
+  // Of one indexed row. A change of its vector copies its tags, and one that clears tags lists
+  // them.
+  TagSizes GetMeanTagSizes() const;
   // What the memory grows by when the buffer of written rows next doubles, or 0 if the buffer has
   // capacity for `appended_row_count` more rows.
   uint64_t CountBufferGrowthBytes(uint64_t appended_row_count) const;

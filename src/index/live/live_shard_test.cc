@@ -63,6 +63,24 @@ TEST_F(LiveShardTest, FieldChangesAddNoRow) {
   EXPECT_EQ(segment.FindColumn("price").stored->GetValue(7), EncodeInteger(1));
 }
 
+TEST_F(LiveShardTest, ShortMemoryDefersOnlyAnIndexThatExceedsItsChanges) {
+  const auto compact_shard = [&] {
+    return LiveShard::CompactShards({{&shard_}}, UINT64_MAX, /*is_memory_short=*/true).value();
+  };
+  for (uint64_t id = 0; id < kRowCount / 8; ++id) SetPrice(id, 1);
+  EXPECT_FALSE(compact_shard());
+  for (uint64_t id = 0; id < kRowCount / 4; ++id) SetPrice(id, 1);
+  EXPECT_TRUE(compact_shard());
+  std::vector<std::string> tags(100);
+  for (size_t i = 0; i < tags.size(); ++i) tags[i] = fmt::format("ships_to=region-{:04}", i);
+  for (uint64_t id = 0; id < kRowCount / 8; ++id)
+    ApplyChange({.id = id, .add_tags = {tags.begin(), tags.end()}});
+  EXPECT_TRUE(compact_shard());
+  const TagSizes sizes = shard_.GetMeanTagSizes();
+  EXPECT_EQ(sizes.GetFieldBytes("ships_to"), tags.size() * (8 + tags[0].size()) / 8);
+  EXPECT_EQ(sizes.GetFieldBytes("absent"), 0);
+}
+
 TEST_F(LiveShardTest, PredictsBufferGrowth) {
   constexpr uint64_t kCapacity = 256;
   for (uint64_t row = 0; row < kCapacity - 1; ++row) PutItem(kRowCount + row);

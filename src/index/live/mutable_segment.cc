@@ -46,8 +46,8 @@ MutableSegment::MutableSegment(std::shared_ptr<ShardContext> context,
   for (size_t tag = 0; tag < tags.GetTagCount(); ++tag) {
     tag_table_bytes_ += sizeof(std::string) + tags.GetName(tag).size() +
                         (tags.GetRows(tag).row_count * sizeof(uint32_t));
-    tag_list_bytes_ += (sizeof(TagHeader) + tags.GetName(tag).size()) * tags.GetRows(tag).row_count;
   }
+  tag_sizes_ = TagSizes::MeasureTags(tags);
 }
 
 MutableSegment::MutableSegment(std::shared_ptr<ShardContext> context, const Segment& base)
@@ -170,6 +170,13 @@ StoredTags MutableSegment::ReadStoredTags(uint32_t row) {
   }
   if (!has_sorted_tags_) return StoredTags(index::ReadStoredTags(newest_state_, stored_tags_, row));
   return {names, std::span(name_indexes).subspan(offsets[row], offsets[row + 1] - offsets[row])};
+}
+
+uint64_t MutableSegment::CountChangedValueBytes() const {
+  uint64_t size_bytes = 0;
+  for (size_t column = kTagColumn; column < columns_.size(); ++column)
+    size_bytes += columns_[column].GetSizeBytes();
+  return size_bytes;
 }
 
 uint64_t MutableSegment::EstimateCopyBytes(bool has_vectors) const {

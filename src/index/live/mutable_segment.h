@@ -13,6 +13,7 @@
 #include "index/live/item_fields.h"
 #include "index/live/live_shard.h"
 #include "index/live/tag_editor.h"
+#include "index/live/tag_sizes.h"
 #include "index/live/vectorless_items.h"
 #include "index/live/versioned_column.h"
 #include "index/segment/segment.h"
@@ -61,8 +62,10 @@ class MutableSegment {
   StoredTags ReadStoredTags(uint32_t row);
   // The memory that such a first call would still allocate.
   uint64_t CountTagTableBytes() const;
-  // The size of the stored tags of all rows, in the encoding of changed ones.
-  uint64_t GetTagListBytes() const { return tag_list_bytes_; }
+  // The sums over the stored tags of all rows.
+  const TagSizes& GetTagSizes() const { return tag_sizes_; }
+  // The memory of the newest changed tags and attributes, which indexing them frees.
+  uint64_t CountChangedValueBytes() const;
   // An upper bound on the memory of a compacted copy, or of the base's reindexed columns.
   uint64_t EstimateCopyBytes(bool has_vectors) const;
   void SetTagList(uint32_t row, std::string_view tag_list);
@@ -116,7 +119,7 @@ class MutableSegment {
   bool has_sorted_tags_ = false;
   // Of `stored_tags_`, once it is decoded.
   uint64_t tag_table_bytes_ = 0;
-  uint64_t tag_list_bytes_ = 0;
+  TagSizes tag_sizes_;
   std::optional<std::vector<uint32_t>> recorded_rows_;
   // As of StartRecording.
   ColumnChanges recorded_tags_;

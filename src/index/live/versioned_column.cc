@@ -23,19 +23,21 @@ VersionedColumn::VersionedColumn(size_t max_row_count, bool has_numbers, ColumnC
 }
 
 VersionedColumn::~VersionedColumn() {
-  uint64_t size_bytes = std::span(newest_blocks_).size_bytes();
-  for (const std::atomic<ValueBlock*>& pointer : newest_blocks_) {
-    const std::unique_ptr<ValueBlock> block(pointer.load(std::memory_order_relaxed));
-    if (block != nullptr) size_bytes += GetBlockMemoryBytes(*block);
-  }
-  memory_.AddBytes(-static_cast<int64_t>(size_bytes));
+  for (const std::atomic<ValueBlock*>& pointer : newest_blocks_)
+    std::default_delete<ValueBlock>()(pointer.load(std::memory_order_relaxed));
+  memory_.AddBytes(-size_bytes_);
+}
+
+void VersionedColumn::AddBytes(int64_t size_bytes) {
+  size_bytes_ += size_bytes;
+  memory_.AddBytes(size_bytes);
 }
 
 ValueBlock& VersionedColumn::GetWritableBlock(size_t word, uint64_t generation) {
   if (newest_blocks_.empty()) {
     newest_blocks_ = std::vector<std::atomic<ValueBlock*>>(word_count_);
     changes_.newest_blocks = newest_blocks_.data();
-    memory_.AddBytes(static_cast<int64_t>(std::span(newest_blocks_).size_bytes()));
+    AddBytes(static_cast<int64_t>(std::span(newest_blocks_).size_bytes()));
   }
   ValueBlock* const previous = newest_blocks_[word].load(std::memory_order_relaxed);
   // Readers pass over this block, and read only its generation and its predecessor.
@@ -44,9 +46,12 @@ ValueBlock& VersionedColumn::GetWritableBlock(size_t word, uint64_t generation) 
   if (previous == nullptr && !has_numbers_) block->offsets = {0};
   block->generation = generation;
   block->previous = previous;
-  memory_.AddBytes(static_cast<int64_t>(GetBlockMemoryBytes(*block)));
+  AddBytes(static_cast<int64_t>(GetBlockMemoryBytes(*block)));
   newest_blocks_[word].store(block, std::memory_order_release);
-  if (previous != nullptr) memory_.RetireBlock(std::unique_ptr<ValueBlock>(previous), generation);
+  if (previous != nullptr) {
+    size_bytes_ -= static_cast<int64_t>(GetBlockMemoryBytes(*previous));
+    memory_.RetireBlock(std::unique_ptr<ValueBlock>(previous), generation);
+  }
   return *block;
 }
 
@@ -75,7 +80,7 @@ void VersionedColumn::SetValue(size_t row, std::string_view value, uint64_t gene
   changes_.row_count += (block.row_mask & bit) == 0 ? 1 : 0;
   block.row_mask |= bit;
   block.value_mask = value.empty() ? block.value_mask & ~bit : block.value_mask | bit;
-  memory_.AddBytes(static_cast<int64_t>(GetBlockMemoryBytes(block) - old_memory_bytes));
+  AddBytes(static_cast<int64_t>(GetBlockMemoryBytes(block) - old_memory_bytes));
 }
 
 }  // namespace lockstep::index

@@ -24,14 +24,18 @@ class VersionedColumn {
 
   // `generation` has no reader yet, and never decreases. Copies at most one block.
   void SetValue(size_t row, std::string_view value, uint64_t generation);
+  // Without the superseded blocks.
+  uint64_t GetSizeBytes() const { return size_bytes_; }
 
  private:
+  void AddBytes(int64_t size_bytes);
   ValueBlock& GetWritableBlock(size_t word, uint64_t generation);
 
   size_t word_count_;
   bool has_numbers_;
   ColumnChanges& changes_;
   ChangeMemory& memory_;
+  int64_t size_bytes_ = 0;
   // Owns the blocks. Empty until the first change.
   std::vector<std::atomic<ValueBlock*>> newest_blocks_;
 };

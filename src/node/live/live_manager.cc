@@ -29,13 +29,22 @@ void ReportMissingVectors(const ServedVersion& version, internal::ManifestReport
 
 void ReportTags(const LiveReplicaSet::ReplicasByKey& replicas, internal::NodeReport& report) {
   std::set<uint64_t> ids;
+  index::TagSizes sizes;
   for (const auto& [key, replica] : replicas) {
     const index::LiveShard& shard = replica->GetLiveShard();
-    report.set_row_tag_bytes(std::max(report.row_tag_bytes(), shard.GetRowTagBytes()));
+    sizes.RaiseTo(shard.GetMeanTagSizes());
     for (const uint64_t id : shard.ListTagLimitIds(kMaxTagLimitIdCount - ids.size()))
       ids.insert(id);
   }
   report.mutable_tag_limit_ids()->Assign(ids.begin(), ids.end());
+  sizes.KeepLargestFields();
+  report.set_row_tag_bytes(sizes.row_bytes);
+  report.set_other_tag_field_bytes(sizes.other_field_bytes);
+  for (const auto& [field, size_bytes] : sizes.field_bytes) {
+    internal::TagFieldSize& size = *report.add_tag_field_sizes();
+    size.set_field(field);
+    size.set_size_bytes(size_bytes);
+  }
 }
 
 internal::ManifestReport& FindManifestReport(const LoadedVersion& version,
@@ -80,11 +89,7 @@ void LiveManager::ResetLog(const internal::LogHistory& history) {
 }
 
 bool LiveManager::ReplaySkippedChanges(LiveReplicaSet& replicas, uint64_t position) const {
-  const auto result = environment_.replay_changes(
-      position, [&](uint64_t change_position, int64_t time_ms, const v1::Change& change) {
-        replicas.ApplyChange(change_position, time_ms, change);
-        return absl::OkStatus();
-      });
+  const auto result = environment_.replay_changes(position, MakeLimitedApplier(replicas));
   if (!result.ok()) {
     spdlog::warn("cannot replay the change log after position {}, so all replicas start again: {}",
                  position, result.status());
@@ -92,19 +97,49 @@ bool LiveManager::ReplaySkippedChanges(LiveReplicaSet& replicas, uint64_t positi
   return result.ok();
 }
 
+bool LiveManager::ApplyChanges(const LiveReplicaSet& replicas,
+                               const change_log::Entry& entry) const {
+  if (replicas.GetReplicas().empty() ||
+      std::ranges::count(entry.header.unchecked_node_names(), environment_.node_name) == 0) {
+    replicas.ApplyChanges(entry);
+    return true;
+  }
+  const change_log::ChangeVisitor apply_change = MakeLimitedApplier(replicas);
+  const absl::Status status = entry.VisitChanges([&](const v1::Change& change) {
+    return apply_change(entry.GetPosition(), entry.header.time_ms(), change);
+  });
+  if (!status.ok()) {
+    spdlog::warn(
+        "cannot apply log entry {}, which was admitted while this node had no lease, so "
+        "all replicas start again: {}",
+        entry.GetPosition(), status);
+  }
+  return status.ok();
+}
+
 void LiveManager::ApplyEntry(const change_log::EntryPointer& entry) {
-  const absl::MutexLock apply_lock(&apply_mutex_);
+  absl::ReleasableMutexLock apply_lock(&apply_mutex_);
   absl::ReleasableMutexLock begin_lock(&mutex_);
   const std::shared_ptr<const LiveReplicaSet> replicas = applier_.GetReplicaSet();
   begin_lock.Release();
   // Queries see none of the changes until the published window includes the entry.
-  replicas->ApplyChanges(*entry);
-  IndexUncommittedChanges(*replicas);
-  replicas->CommitChanges();
-  const absl::MutexLock lock(&mutex_);
-  applier_.FinishEntry(entry, Clock::now());
-  PublishSnapshot();
-  if (!replaying_replicas_.empty()) changed_condition_.NotifyAll();
+  const bool is_applied = ApplyChanges(*replicas, *entry);
+  if (is_applied) {
+    IndexUncommittedChanges(*replicas);
+    replicas->CommitChanges();
+  }
+  {
+    const absl::MutexLock lock(&mutex_);
+    if (!is_applied) {
+      applier_.RetainReplicas({});
+      replica_snapshot_.versions.clear();
+    }
+    applier_.FinishEntry(entry, Clock::now());
+    PublishSnapshot();
+    if (!replaying_replicas_.empty()) changed_condition_.NotifyAll();
+  }
+  apply_lock.Release();
+  if (!is_applied) environment_.request_step();
 }
 
 void LiveManager::UpdateLogStatus(const change_log::FollowerStatusPointer& status) {

@@ -21,6 +21,8 @@ class LiveManager {
  public:
   // The referenced objects outlive the manager.
   struct Environment {
+    std::string node_name;
+    uint64_t index_memory_limit_bytes = 0;
     ReplicaSnapshotHolder& snapshot_holder;
     // Frees dropped replicas, so that no query does.
     boost::asio::thread_pool& unmapper;
@@ -73,6 +75,11 @@ class LiveManager {
     TimePoint retry_time;
   };
 
+  // Returns a visitor that applies changes for which the leader has not checked this node's memory.
+  // It fails with RESOURCE_EXHAUSTED before a change that would exceed the limit.
+  change_log::ChangeVisitor MakeLimitedApplier(const LiveReplicaSet& replicas) const;
+  // Returns false if `replicas` lack some of the entry's changes, because those exceed the limit.
+  bool ApplyChanges(const LiveReplicaSet& replicas, const change_log::Entry& entry) const;
   // Returns whether `replicas` have all changes after `position` now.
   bool ReplaySkippedChanges(LiveReplicaSet& replicas, uint64_t position) const;
   // Replaces the replicas of `version` that have not caught up with nulls. Adds all keys to `keys`.

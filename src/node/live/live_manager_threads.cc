@@ -25,6 +25,9 @@ constexpr Duration kCompactionInterval = 200ms;
 constexpr uint64_t kCheckIntervalChangeCount = 16'384;
 // Snapshots keep the sources of a compaction for seconds, in which writes need memory too.
 constexpr uint64_t kFreeBytesPerCompactionByte = 4;
+// With less free memory, as between the waves of a rationed rollout, writes need it more than
+// filters need an index of changed values.
+constexpr uint64_t kLimitBytesPerAmpleFreeByte = 10;
 // A replay takes at most this part of the free memory between two compactions, so that a copy of
 // its buffers always fits.
 constexpr uint64_t kFreeBytesPerReplayedByte = 4;
@@ -92,9 +95,28 @@ uint64_t LiveManager::CountFreeBytes() const {
 
 bool LiveManager::CompactReplicas(std::span<const LiveReplicaPointer> replicas,
                                   uint64_t max_bytes) const {
+  const bool is_memory_short =
+      CountFreeBytes() < environment_.index_memory_limit_bytes / kLimitBytesPerAmpleFreeByte;
   return RunCompaction(replicas, [&](std::span<index::LiveShard* const> shards) {
-    return index::LiveShard::CompactShards(shards, max_bytes);
+    return index::LiveShard::CompactShards(shards, max_bytes, is_memory_short);
   });
+}
+
+change_log::ChangeVisitor LiveManager::MakeLimitedApplier(const LiveReplicaSet& replicas) const {
+  // `admitted_bytes` is what the replicas may grow by until the next measurement.
+  return [this, &replicas, admitted_bytes = uint64_t{0}](
+             uint64_t position, int64_t time_ms, const v1::Change& change) mutable -> absl::Status {
+    const uint64_t change_bytes =
+        replicas.CountSetupBytes(position, change) + (2 * change.ByteSizeLong());
+    if (change_bytes > admitted_bytes) {
+      const uint64_t free_bytes = CountFreeBytes();
+      if (change_bytes > free_bytes)
+        return absl::ResourceExhaustedError("the changes would exceed the index memory limit");
+      admitted_bytes = free_bytes / kFreeBytesPerReplayedByte;
+    }
+    admitted_bytes -= std::min(admitted_bytes, replicas.ApplyChange(position, time_ms, change));
+    return absl::OkStatus();
+  };
 }
 
 void LiveManager::IndexUncommittedChanges(const LiveReplicaSet& replicas) const {

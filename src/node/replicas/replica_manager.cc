@@ -75,7 +75,9 @@ ReplicaManager::ReplicaManager(const ReplicaManagerOptions& options, cluster::Bl
       list_merger_({options.node_name, reconciler_, page_pool_, unmapper_,
                     std::bind_front(&ReplicaManager::ApplyChange, this),
                     std::bind_front(&StagingPacer::CountMergeThreads, &pacer)}),
-      live_manager_({.snapshot_holder = snapshot_holder,
+      live_manager_({.node_name = options.node_name,
+                     .index_memory_limit_bytes = options.index_memory_limit_bytes,
+                     .snapshot_holder = snapshot_holder,
                      .unmapper = unmapper_,
                      .replay_changes = options.replay_changes,
                      .load_blob =

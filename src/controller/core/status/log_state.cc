@@ -4,8 +4,10 @@
 #include <optional>
 #include <set>
 #include <tuple>
+#include <utility>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "cluster/table.h"
 #include "controller/core/nodes/membership.h"
 #include "controller/core/rollouts/versions.h"
@@ -13,13 +15,37 @@
 namespace lockstep::controller {
 namespace {
 
-void AddTagSizes(const internal::NodeReport& report, change_log::TagSizes& sizes) {
-  sizes.row_bytes = std::max(sizes.row_bytes, report.row_tag_bytes());
+index::TagSizes ReadTagSizes(const internal::NodeReport& report) {
+  index::TagSizes sizes = {.row_bytes = report.row_tag_bytes(),
+                           .other_field_bytes = report.has_other_tag_field_bytes()
+                                                    ? report.other_tag_field_bytes()
+                                                    : report.row_tag_bytes()};
   for (const internal::TagFieldSize& size : report.tag_field_sizes())
-    sizes.field_bytes[size.field()] = std::max(sizes.field_bytes[size.field()], size.size_bytes());
-  sizes.other_field_bytes = std::max(sizes.other_field_bytes, report.has_other_tag_field_bytes()
-                                                                  ? report.other_tag_field_bytes()
-                                                                  : report.row_tag_bytes());
+    sizes.field_bytes[size.field()] = size.size_bytes();
+  return sizes;
+}
+
+// Returns the nodes without a report whose shards in use all have a serving replica elsewhere.
+std::vector<std::string> ListUncheckedNodes(const Snapshot& snapshot) {
+  const internal::RoutingTable& table = *snapshot.table;
+  absl::flat_hash_set<std::string_view> unserved_digests;
+  for (const internal::VersionEntry* version : cluster::ListVersionsInUse(table)) {
+    const std::vector<uint32_t> counts = CountServingReplicas(table, snapshot.reports, *version);
+    for (int shard = 0; shard < version->segments_size(); ++shard) {
+      if (counts[shard] == 0) unserved_digests.insert(version->segments(shard).digest());
+    }
+  }
+  const auto is_unserved = [&](const internal::Assignment& assignment) {
+    return unserved_digests.contains(assignment.segment_digest());
+  };
+  std::vector<std::string> names;
+  for (const internal::NodeEntry& node : table.nodes()) {
+    if (FindLiveReport(snapshot.reports, node.name()) == nullptr && !node.assignments().empty() &&
+        std::ranges::none_of(node.assignments(), is_unserved)) {
+      names.push_back(node.name());
+    }
+  }
+  return names;
 }
 
 }  // namespace
@@ -111,14 +137,21 @@ change_log::ClusterMemory DescribeClusterMemory(const Snapshot& snapshot) {
         node.shards[shard->second.first].push_back(shard->second.second);
     }
     const uint64_t live_bytes = report->live_bytes();
-    const uint64_t used_bytes = std::max(report->index_bytes(), assigned_bytes + live_bytes) +
-                                change_log::GetLiveMarginBytes(live_bytes);
-    node.free_bytes = std::max(report->index_memory_limit_bytes(), used_bytes) - used_bytes;
+    const auto count_free_bytes = [&](uint64_t margin_bytes) {
+      const uint64_t used_bytes =
+          std::max(report->index_bytes(), assigned_bytes + live_bytes) + margin_bytes;
+      return std::max(report->index_memory_limit_bytes(), used_bytes) - used_bytes;
+    };
+    node.free_bytes = count_free_bytes(change_log::GetLiveMarginBytes(live_bytes));
+    node.deletion_bytes =
+        count_free_bytes(change_log::GetDeletionMarginBytes(live_bytes)) - node.free_bytes;
     if (report->has_memory_headroom_bytes())
       memory.headroom_bytes[entry.name()] = report->memory_headroom_bytes();
-    AddTagSizes(*report, memory.tag_sizes);
+    memory.tag_sizes.RaiseTo(ReadTagSizes(*report));
     tag_limit_ids.insert(report->tag_limit_ids().begin(), report->tag_limit_ids().end());
   }
+  if (std::cmp_less(memory.nodes.size(), snapshot.table->nodes_size()))
+    memory.unchecked_node_names = ListUncheckedNodes(snapshot);
   memory.tag_limit_ids.assign(tag_limit_ids.begin(), tag_limit_ids.end());
   // A server's router has the name and the memory of its node.
   for (const auto& [name, report] : snapshot.reports.routers) {

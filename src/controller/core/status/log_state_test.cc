@@ -225,6 +225,18 @@ TEST_F(LogStateTest, ReportsFullMemoryAndANeededRestore) {
               HasError(StatusCode::kResourceExhausted, "node-2"));
 }
 
+TEST_F(LogStateTest, MissingNodeMayDropOnlyReplicasThatOthersServe) {
+  const auto list_unchecked_nodes = [&] {
+    cluster_.RunUntilStable();
+    return DescribeClusterMemory(cluster_.GetSnapshot()).unchecked_node_names;
+  };
+  EXPECT_THAT(list_unchecked_nodes(), IsEmpty());
+  cluster_.GetNode(0).live = false;
+  EXPECT_THAT(list_unchecked_nodes(), ElementsAre("node-0"));
+  for (auto& [name, node] : cluster_.nodes) node.live = false;
+  EXPECT_THAT(list_unchecked_nodes(), IsEmpty());
+}
+
 TEST_F(LogStateTest, WavesLeaveMemoryForChangesUnlessTheRolloutNeedsIt) {
   cluster_.LimitMemory(2.05);
   for (const uint64_t live_bytes : {kTestSegmentBytes, 5 * kTestSegmentBytes}) {
