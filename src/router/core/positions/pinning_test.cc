@@ -1,7 +1,5 @@
 // The choice of a query's log position, through the engine.
 
-#include <gtest/gtest-spi.h>
-
 #include "common/testing/assertions.h"
 #include "router/core/reporting/report_builder.h"
 #include "router/testing/fake_cluster.h"
@@ -325,7 +323,13 @@ TEST(LogReportTest, PositionChangesOnceASecondAndStateAtOnce) {
   EXPECT_TRUE(builder.BuildReport({}, log, start + 1001ms).log().is_diverged());
 }
 
-// An expected failure; see docs/known-issues.md.
+TEST_F(PinningTest, NewRouterAnswersFromTheEndOfItsLog) {
+  status_.is_caught_up = true;
+  ConfirmPosition(8);
+  ReportZones({8, 8, 3});
+  EXPECT_EQ(SearchPosition(), 8);
+}
+
 TEST_F(PinningTest, AnotherVersionDoesNotGoBack) {
   cluster_.ActivateVersion(cluster_.AddVersion("v2", "b"));
   ReportZones({8, 3, 3});
@@ -334,9 +338,11 @@ TEST_F(PinningTest, AnotherVersionDoesNotGoBack) {
   cluster_.KillNode(0);
   cluster_.KillNode(1);
   cluster_.AdvanceTime(100ms);
-  const absl::StatusOr<v1::SearchResponse> response = cluster_.RunSearch(MakeRequest(5, "a"));
-  const uint64_t log_position = response.ok() ? response->log_position() : 8;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(log_position, 8), "actual: 3");
+  EXPECT_EQ(cluster_.RunSearch(MakeRequest(5, "a")).status().code(), StatusCode::kUnavailable);
+  for (NodeIndex node = 2; node < cluster_.nodes.size(); ++node)
+    cluster_.ReportLogPosition(node, 8);
+  cluster_.AdvanceTime(FakeCluster::kRoundTrip);
+  EXPECT_EQ(SearchPosition("a"), 8);
 }
 
 }  // namespace

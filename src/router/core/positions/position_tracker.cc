@@ -33,17 +33,25 @@ void PositionTracker::ExpireReports(TimePoint now) {
 std::optional<LogPin> PositionTracker::GetPin(const VersionRoutes& version, TimePoint now) {
   ExpireReports(now);
   const uint64_t revision = GetReportRevision() + shared_.GetRevision();
-  if (std::exchange(cached_revision_, revision) != revision) cached_pins_.clear();
+  if (std::exchange(cached_revision_, revision) != revision) {
+    cached_pins_.clear();
+    query_position_ = 0;
+  }
   for (const CachedPin& cached : cached_pins_) {
     if (cached.version == &version) return cached.pin;
   }
   std::optional<LogPin> pin;
   if (const NodeState* report = ChooseReport(version, now)) {
-    pin = shared_.RaisePin(*version.entry, version.role == VersionRole::kActive, GetLogEnd(*report),
-                           now);
+    pin = shared_.RaisePin(*version.entry, GetLogEnd(*report), now);
   }
   cached_pins_.push_back({&version, pin});
   return pin;
+}
+
+void PositionTracker::RecordQueryPin(const LogPin& pin, TimePoint now) {
+  if (pin.position <= query_position_) return;
+  query_position_ = pin.position;
+  shared_.RaiseAllPins(pin, now);
 }
 
 const NodeState* PositionTracker::ChooseReport(const VersionRoutes& version, TimePoint now) {
@@ -94,7 +102,14 @@ const NodeState* PositionTracker::ChooseReport(const VersionRoutes& version, Tim
   // If the shards have no position in common, those that are behind are unavailable.
   std::erase_if(shard_reports_,
                 [&](const NodeState* state) { return GetPosition(state) < oldest_position; });
-  return shard_reports_.empty() ? nullptr : std::ranges::min(shard_reports_, {}, GetPosition);
+  if (shard_reports_.empty()) return nullptr;
+  // A query's pin raises those of all versions, so it also waits for the nodes of the others.
+  for (const NodeState* state : usable_nodes_) {
+    if (state != nullptr && GetPosition(state) >= std::max(lag_position_, oldest_position)) {
+      shard_reports_.push_back(state);
+    }
+  }
+  return std::ranges::min(shard_reports_, {}, GetPosition);
 }
 
 std::optional<uint64_t> PositionTracker::FindLaggingPin(const Routes& routes, TimePoint now) {

@@ -13,8 +13,8 @@ namespace lockstep::router {
 // request with the default timeout waits for its `min_log_position`.
 inline constexpr Duration kMaxReplicaLag = std::chrono::milliseconds(150);
 
-// Chooses the log position of each version from the nodes' reports: the highest one that all its
-// replicas have applied, so that a query and its hedges can go to any of them. Replicas that are
+// Chooses the log position of each version from the nodes' reports: the highest one that all
+// nodes have applied, so that a query and its hedges can go to any replica. Nodes that are
 // down or that lag do not count. See journal/log-pinning.md. Not thread-safe.
 class PositionTracker {
  public:
@@ -33,6 +33,8 @@ class PositionTracker {
   // Returns nothing if no replica of the version can answer. It takes constant time unless a
   // report or a pin has changed.
   std::optional<LogPin> GetPin(const VersionRoutes& version, TimePoint now);
+  // From now on, no thread of the router pins a query below `pin`, in any version.
+  void RecordQueryPin(const LogPin& pin, TimePoint now);
   uint64_t GetVisiblePosition() const { return shared_.GetVisiblePosition(); }
   // Returns true once the versions of `routes` are pinned at `position` or later, apart from those
   // that no replica can answer. From then on, no thread of the router answers below `position`.
@@ -64,6 +66,8 @@ class PositionTracker {
   // A node that has not reached this position lags.
   uint64_t lag_position_ = 0;
   uint64_t cached_revision_ = 0;
+  // The highest position that `shared_` has had from RecordQueryPin in `cached_revision_`.
+  uint64_t query_position_ = 0;
   std::vector<CachedPin> cached_pins_;
   // Scratch space of ChooseReport. By NodeIndex: null unless the node can answer.
   std::vector<const NodeState*> usable_nodes_;

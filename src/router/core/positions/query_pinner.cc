@@ -49,6 +49,7 @@ void QueryPinner::PinQuery(Query& query, TimePoint now) {
   if (meets_bounds &&
       (!query.was_position_refused || has_timed_out || pin->position != query.log_position ||
        tracker_.GetReportRevision() != query.report_revision)) {
+    tracker_.RecordQueryPin(*pin, now);
     query.log_position = pin->position;
     query.log_term = pin->term;
     query.staleness_ms = staleness_ms;

@@ -51,8 +51,13 @@ void SharedPins::SetLogStatus(change_log::FollowerStatusPointer status) {
   };
   const absl::MutexLock lock(&mutex_);
   for (auto& [digest, floor] : floors_) reset_if_lost(floor);
-  for (auto& [alias, floor] : active_floors_) reset_if_lost(floor);
+  reset_if_lost(query_floor_);
   if (HasShrunk(*status, visible_position_, visible_raise_time_)) visible_position_ = 0;
+  // An earlier process of this router may have answered at any position of the log.
+  if (status->CanAnswer() && !std::exchange(has_caught_up_, true)) {
+    visible_position_ = std::max(visible_position_.load(), status->history.end().position());
+    if (!status->confirmations.empty()) visible_raise_time_ = status->confirmations.back().time;
+  }
   status_.swap(status);
   ++revision_;
 }
@@ -72,19 +77,26 @@ void SharedPins::RetainVersions(const internal::RoutingTable& table) {
   });
 }
 
-LogPin SharedPins::RaisePin(const internal::VersionEntry& version, bool is_active,
-                            const internal::LogPoint& point, TimePoint now) {
+LogPin SharedPins::RaisePin(const internal::VersionEntry& version, const internal::LogPoint& point,
+                            TimePoint now) {
   const absl::MutexLock lock(&mutex_);
-  Floor& floor = floors_[version.manifest().digest()];
-  Floor& active_floor = active_floors_[std::string(cluster::GetAliasName(version))];
+  Floor& floor = floors_.try_emplace(version.manifest().digest(), query_floor_).first->second;
   if (!IsForeignPoint(status_->history, point)) {
     RaiseFloor(floor, {{point.position(), point.term()}, now});
   }
-  if (is_active) RaiseFloor(floor, active_floor);
   floor.pin.confirmation_time =
       std::max(floor.pin.confirmation_time, status_->FindConfirmationTime(floor.pin.position));
-  if (is_active) RaiseFloor(active_floor, floor);
   return floor.pin;
+}
+
+void SharedPins::RaiseAllPins(const LogPin& pin, TimePoint now) {
+  internal::LogPoint point;
+  point.set_position(pin.position);
+  point.set_term(pin.term);
+  const absl::MutexLock lock(&mutex_);
+  if (pin.position <= query_floor_.pin.position || IsForeignPoint(status_->history, point)) return;
+  query_floor_ = {pin, now};
+  for (auto& [digest, floor] : floors_) RaiseFloor(floor, query_floor_);
 }
 
 void SharedPins::RaiseFloor(Floor& floor, const Floor& candidate) {

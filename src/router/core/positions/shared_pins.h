@@ -37,10 +37,11 @@ class SharedPins {
   // Discards the pins of the versions that `table` does not list.
   void RetainVersions(const internal::RoutingTable& table);
 
-  // Raises the version's pin to `point`, and returns it. The active version's pin is also at least
-  // that of the versions that were active before in its alias.
-  LogPin RaisePin(const internal::VersionEntry& version, bool is_active,
-                  const internal::LogPoint& point, TimePoint now);
+  // Raises the version's pin to `point`, and returns it.
+  LogPin RaisePin(const internal::VersionEntry& version, const internal::LogPoint& point,
+                  TimePoint now);
+  // Raises the pins of all versions, also of future ones, to `pin`, at which a query starts.
+  void RaiseAllPins(const LogPin& pin, TimePoint now);
 
   // No query may be pinned below this position, in any version.
   void RaiseVisiblePosition(uint64_t position, TimePoint now);
@@ -64,8 +65,9 @@ class SharedPins {
       std::make_shared<const change_log::FollowerStatus>();
   // By manifest digest.
   std::map<std::string, Floor> floors_ ABSL_GUARDED_BY(mutex_);
-  // By alias.
-  std::map<std::string, Floor> active_floors_ ABSL_GUARDED_BY(mutex_);
+  // The highest pin of any query.
+  Floor query_floor_ ABSL_GUARDED_BY(mutex_);
+  bool has_caught_up_ ABSL_GUARDED_BY(mutex_) = false;
   TimePoint visible_raise_time_ ABSL_GUARDED_BY(mutex_);
 };
 
