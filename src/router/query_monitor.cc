@@ -6,7 +6,7 @@ namespace lockstep::router {
 namespace {
 
 constexpr size_t kMaxSampleCountPerKind = 256;
-// Each refresh is a new version, so the series of unused versions must be removed.
+// Each model is a new space, so the series of unused spaces must be removed.
 constexpr Duration kSeriesLifetime = std::chrono::minutes(5);
 
 }  // namespace
@@ -38,14 +38,14 @@ void QueryMonitor::ListSamples(const internal::ListQuerySamplesRequest& request,
 void QueryMonitor::ExportVersions(const std::vector<VersionObservations>& versions, TimePoint now) {
   static auto& latencies = prometheus::BuildHistogram()
                                .Name("lockstep_router_version_query_seconds")
-                               .Help("Latency of successful queries, by the version that answered.")
+                               .Help("Latency of successful queries, by alias and space.")
                                .Register(GetMetricRegistry());
   static auto& failures = prometheus::BuildCounter()
                               .Name("lockstep_router_version_failures_total")
                               .Help("Queries that failed after their version was chosen.")
                               .Register(GetMetricRegistry());
   for (const VersionObservations& version : versions) {
-    const prometheus::Labels labels = {{"space", version.space}, {"version", version.version}};
+    const prometheus::Labels labels = {{"alias", version.alias}, {"space", version.space}};
     VersionSeries& series = series_[labels];
     if (series.latency == nullptr) {
       series = {&latencies.Add(labels, GetLatencyBuckets()), &failures.Add(labels)};

@@ -12,7 +12,8 @@
 
 namespace lockstep::router {
 
-// Keeps the recent query samples of a router, and exports its metrics by version. Thread-safe.
+// Keeps the recent query samples of a router, and exports its metrics by alias and space.
+// Thread-safe.
 class QueryMonitor {
  public:
   void AddObservations(const QueryObservations& observations, TimePoint now);

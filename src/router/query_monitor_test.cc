@@ -1,7 +1,5 @@
 #include "router/query_monitor.h"
 
-#include <gtest/gtest-spi.h>
-
 #include <algorithm>
 
 #include "common/testing/assertions.h"
@@ -12,33 +10,33 @@ namespace {
 using namespace std::chrono_literals;
 using testing::HasSubstr;
 
-TEST(QueryMonitorTest, RemovesTheSeriesOfAVersionWithoutQueries) {
+TEST(QueryMonitorTest, RemovesTheSeriesOfASpaceWithoutQueries) {
   QueryMonitor monitor;
-  const auto observe_version = [&](const std::string& name, Duration time) {
+  const auto observe_space = [&](const std::string& name, Duration time) {
     QueryObservations observations;
-    observations.versions.emplace_back().version = name;
+    observations.versions.emplace_back().space = name;
     monitor.AddObservations(observations, TimePoint() + time);
   };
-  observe_version("replaced", 0min);
-  observe_version("active", 4min);
-  EXPECT_THAT(SerializeMetrics(), HasSubstr("version=\"replaced\""));
-  observe_version("active", 5min);
-  EXPECT_THAT(SerializeMetrics(), testing::Not(HasSubstr("version=\"replaced\"")));
-  EXPECT_THAT(SerializeMetrics(), HasSubstr("version=\"active\""));
+  observe_space("replaced", 0min);
+  observe_space("active", 4min);
+  EXPECT_THAT(SerializeMetrics(), HasSubstr("space=\"replaced\""));
+  observe_space("active", 5min);
+  EXPECT_THAT(SerializeMetrics(), testing::Not(HasSubstr("space=\"replaced\"")));
+  EXPECT_THAT(SerializeMetrics(), HasSubstr("space=\"active\""));
 }
 
-// An expected failure; see docs/known-issues.md.
 TEST(QueryMonitorTest, RefreshAddsNoSeries) {
   QueryMonitor monitor;
   const auto count_lines_after_query = [&](const std::string& name) {
     QueryObservations observations;
-    observations.versions.emplace_back().version = name;
+    internal::VersionEntry version;
+    version.set_name(name);
+    observations.RecordAnswer(version, {}, {}, /*latency_seconds=*/0.01);
     monitor.AddObservations(observations, TimePoint());
     return std::ranges::count(SerializeMetrics(), '\n');
   };
   const auto line_count = count_lines_after_query("monday-01");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_lines_after_query("monday-02"), line_count),
-                          "line_count");
+  EXPECT_EQ(count_lines_after_query("monday-02"), line_count);
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 #include "router/core/reporting/query_observations.h"
 
-#include <algorithm>
+#include "cluster/alias.h"
 
 namespace lockstep::router {
 namespace {
@@ -43,8 +43,11 @@ void QueryObservations::RecordError(const internal::VersionEntry* version,
 }
 
 VersionObservations& QueryObservations::GetVersion(const internal::VersionEntry& version) {
-  const auto found = std::ranges::find(versions, version.name(), &VersionObservations::version);
-  return found != versions.end() ? *found : versions.emplace_back(version.name(), version.space());
+  const std::string_view alias = cluster::GetAliasName(version);
+  for (VersionObservations& observations : versions) {
+    if (observations.alias == alias && observations.space == version.space()) return observations;
+  }
+  return versions.emplace_back(std::string(alias), version.space());
 }
 
 bool IsServiceFailure(absl::StatusCode code) {

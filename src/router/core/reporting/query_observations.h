@@ -15,8 +15,9 @@ namespace lockstep::router {
 
 inline constexpr std::array<const char*, 3> kQueryKinds = {"plain", "filtered", "item"};
 
+// Of the versions of one alias and space.
 struct VersionObservations {
-  std::string version;
+  std::string alias;
   std::string space;
   // One per answered query.
   std::vector<float> latency_seconds;
