@@ -3,12 +3,14 @@
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
+import grpc
 import lockstep
 import numpy as np
 import pytest
 from harness import make_catalog, run_lockstep
 from harness.binary import BINARY
 from harness.store import Store
+from lockstep.v1 import write_pb2
 
 CATALOG = make_catalog(100)
 
@@ -53,6 +55,40 @@ def test_write_leaves_a_router_that_cannot_answer(cluster, start_cluster, tmp_pa
     with ThreadPoolExecutor(12) as executor:
         for future in list(map(executor.submit, [write_with_python, write_with_command] * 6)):
             future.result()
+
+
+@pytest.mark.parametrize("interface", ["python", "command"])
+@pytest.mark.parametrize("code", ["INTERNAL", "UNKNOWN", "CANCELLED", "RESOURCE_EXHAUSTED"])
+def test_write_whose_response_is_lost_in_a_stream_reset_is_retried(
+    cluster, tmp_path, interface, code
+):
+    log_positions = []
+
+    def forward_write(payload, context):
+        with grpc.insecure_channel(cluster.routers[0].grpc_address) as channel:
+            response = channel.unary_unary("/lockstep.v1.WriteService/Write")(payload)
+        if write_pb2.WriteRequest.FromString(payload).changes:
+            log_positions.append(write_pb2.WriteResponse.FromString(response).log_position)
+            if len(log_positions) == 1:
+                context.abort(grpc.StatusCode[code], "Received RST_STREAM")
+        return response
+
+    methods = {"Write": grpc.unary_unary_rpc_method_handler(forward_write)}
+    handler = grpc.method_handlers_generic_handler("lockstep.v1.WriteService", methods)
+    proxy = grpc.server(ThreadPoolExecutor(1), [handler])
+    address = f"127.0.0.1:{proxy.add_insecure_port('127.0.0.1:0')}"
+    proxy.start()
+    try:
+        if interface == "python":
+            with lockstep.WriteClient(address) as writer:
+                writer.write([lockstep.Delete(1000)])
+        else:
+            (tmp_path / "ids.txt").write_text("1000\n")
+            flags = [f"--delete-ids={tmp_path / 'ids.txt'}", f"--router-addresses={address}"]
+            run_lockstep("write", *flags)
+    finally:
+        proxy.stop(None).wait()
+    assert len(log_positions) == 2 and log_positions[0] == log_positions[1]
 
 
 def test_change_with_iterators_can_be_written_twice(cluster):

@@ -91,11 +91,15 @@ class WriteSession(Connection):
             reply = yield Wait(None, Call(address, METHOD, payload, deadline - time.monotonic()))
             if not isinstance(error := reply.outcome, LockstepError):
                 return WriteResponse.FromString(reply.outcome)
+            # gRPC reports one kind of stream reset with the code of a router's refusal.
+            is_unanswered = error.code in RETRY_CODES or (
+                error.code == "RESOURCE_EXHAUSTED" and "RST_STREAM" in error.message
+            )
             # Only a request with a sequence applies changes.
-            state.may_be_applied |= request.sequence > 0 and error.code in RETRY_CODES
+            state.may_be_applied |= request.sequence > 0 and is_unanswered
             # A refusal for overload does not tell the outcome of an earlier attempt.
             is_undecided = state.may_be_applied and error.code == "RESOURCE_EXHAUSTED"
-            if error.code not in RETRY_CODES and not is_undecided:
+            if not is_unanswered and not is_undecided:
                 raise error
             self._router_index = (self._router_index + 1) % len(self._addresses)
             if time.monotonic() + delay_s >= deadline:

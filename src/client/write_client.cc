@@ -1,6 +1,7 @@
 #include "client/write_client.h"
 
 #include "absl/random/random.h"
+#include "absl/strings/match.h"
 #include "common/backoff.h"
 #include "common/process.h"
 #include "net/grpc.h"
@@ -19,6 +20,16 @@ constexpr uint32_t kLeaderTimeoutMs = 1000;
 constexpr KeepaliveOptions kKeepalive = {.interval_ms = 1000, .timeout_ms = 2000};
 
 uint64_t DrawRandomId() { return absl::Uniform<uint64_t>(absl::BitGen()); }
+
+// Returns whether `status` says nothing about the outcome of the request. gRPC reports the reset of
+// a stream as INTERNAL, CANCELLED or RESOURCE_EXHAUSTED, and a router's refusal has the last too.
+bool IsUnanswered(const absl::Status& status) {
+  using enum absl::StatusCode;
+  return std::ranges::count(
+             std::array{kUnavailable, kDeadlineExceeded, kCancelled, kInternal, kUnknown},
+             status.code()) > 0 ||
+         (absl::IsResourceExhausted(status) && absl::StrContains(status.message(), "RST_STREAM"));
+}
 
 }  // namespace
 
@@ -142,9 +153,9 @@ absl::StatusOr<v1::WriteResponse> WriteClient::SendRequest(v1::WriteRequest& req
     absl::Status status =
         FromGrpcStatus(stubs_[router_index_]->Write(&context, request, &response));
     if (status.ok()) return response;
-    const bool is_unanswered = absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status);
+    const bool is_unanswered = IsUnanswered(status);
     // Only a request with a sequence applies changes.
-    may_be_applied |= request.sequence() > 0 && (is_unanswered || absl::IsCancelled(status));
+    may_be_applied |= request.sequence() > 0 && is_unanswered;
     // A refusal for overload does not tell the outcome of an earlier attempt.
     if (!is_unanswered && !(may_be_applied && absl::IsResourceExhausted(status))) return status;
     router_index_ = (router_index_ + 1) % stubs_.size();
