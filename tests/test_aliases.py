@@ -60,6 +60,18 @@ def check_both_aliases(model, cluster, default_version, trial_version):
     model.check_cluster(cluster, trial_version, SPACE_B)
 
 
+def test_job_with_a_refused_rollout_withdraws_no_version_of_another_alias(store, start_cluster):
+    cluster = start_two_aliases(store, start_cluster, make_item_model())
+    cluster.run_command("rollout", "b2", "--alias=trial")
+    for _ in range(2):
+        cluster.run_command("rollout", "b2", expected_status=1)
+        result = cluster.run_command("rollback", "--from=b2", expected_status=1)
+        assert "from alias trial" in result.stderr
+        assert list_roles(cluster)["trial"][0] == "b2"
+    cluster.run_command("rollback", "--from=b2")
+    assert list_roles(cluster)["trial"][0] == "b1"
+
+
 def test_each_alias_is_fresh_and_has_its_own_rollouts(store, start_cluster):
     model = make_item_model(has_string_ids=True)
     assignment = {item_id: row % SHARD_COUNT for row, item_id in enumerate(model.items)}

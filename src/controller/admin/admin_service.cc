@@ -368,6 +368,12 @@ absl::Status AdminService::RunRollback(const v1::VersionRequest& request,
   }
   // A repeated request gets its first response, even if the target cannot be read.
   const auto command = [&](TableUpdate& update) -> absl::StatusOr<v1::CommandResponse> {
+    if (const cluster::Alias alias = FindAliasOfVersion(update.table, request.version());
+        direction == RollbackDirection::kFrom && (IsInActiveLineage(alias, request.version()) ||
+                                                  alias.GetStaged().name() == request.version())) {
+      LOCKSTEP_RETURN_IF_ERROR(
+          monitor_.GetCommandLog().CheckRollbackAlias(request.version(), alias));
+    }
     LOCKSTEP_RETURN_IF_ERROR(stored.status());
     LOCKSTEP_ASSIGN_OR_RETURN(
         v1::CommandResponse result,

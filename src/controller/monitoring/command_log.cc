@@ -71,7 +71,7 @@ void CommandLog::RecordOutcome(const std::string& command, const std::string& ve
       // A pipeline rolls back after a refused rollout, which leaves the refusal's cause in place.
       if (command == "rollback")
         return refusal.command() == command && refusal.alias() == alias.GetName();
-      return refusal.alias() == alias.GetName() ||
+      return refusal.alias() == alias.GetName() || refusal.version() == version ||
              !cluster::Alias(alias.GetTable(), refusal.alias()).HasVersions();
     });
     return;
@@ -91,6 +91,21 @@ void CommandLog::RecordOutcome(const std::string& command, const std::string& ve
   refusal.set_version(name);
   refusal.set_time_ms(absl::ToUnixMillis(absl::Now()));
   refusal.set_reason(EscapeControlCharacters({status.message().data(), status.message().size()}));
+}
+
+absl::Status CommandLog::CheckRollbackAlias(const std::string& version,
+                                            const cluster::Alias& alias) const {
+  const absl::MutexLock lock(&mutex_);
+  const auto refusal = std::ranges::find(refusals_.rbegin(), refusals_.rend(), version,
+                                         &v1::RefusedRollout::version);
+  if (refusal == refusals_.rend() || refusal->command() != "rollout" ||
+      refusal->alias() == alias.GetName()) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(fmt::format(
+      "the refused rollout of version {0} was in alias {1}, which needs no rollback; repeat this "
+      "command to withdraw {0} from alias {2}",
+      version, refusal->alias(), alias.GetName()));
 }
 
 void CommandLog::AddRefusedRollouts(v1::ClusterStatus& status) const {

@@ -21,9 +21,13 @@ class CommandLog {
   static rpc::BlockingHandler WrapHandler(const std::string& method, rpc::BlockingHandler handler);
 
   // `command` is as in RefusedRollout. A rollback clears the refused rollbacks of its alias.
-  // Another success clears all of its refusals, and those of the aliases that do not exist.
+  // Another success clears all of its refusals, those of `version`, and those of the aliases that
+  // do not exist.
   void RecordOutcome(const std::string& command, const std::string& version,
                      const cluster::Alias& alias, const absl::Status& status);
+  // Fails if the last refusal of `version` is of its rollout in another alias than `alias`, which
+  // has it. A pipeline's rollback after that rollout must not withdraw it from `alias`.
+  absl::Status CheckRollbackAlias(const std::string& version, const cluster::Alias& alias) const;
   void AddRefusedRollouts(v1::ClusterStatus& status) const;
 
  private:
