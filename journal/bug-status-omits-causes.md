@@ -8,5 +8,4 @@
 | A refused activation kept its count of missing vectors after they were written | The reason was set once | The leader replaces it. It is not cleared, because the refused command may not have read it yet | `LogStateTest.ActivateKeepsTheHoldWhileVectorsAreMissing` |
 | A repair without memory gave no reason | Only staging measured a shortfall | The replica problems name the bytes | `StatusTest.RepairNamesTheMemoryThatItLacks` |
 | A rejected rollout had no time | It was not printed | `status` and the page show its start; the table has no time of the rejection | `test_shows_the_log_and_writes_hide_no_outcome_of_a_rollout` |
-
-A leader that restarts still forgets a dead standby, because no table records controllers.
+| A leader that restarted forgot a dead standby | Only its memory listed controllers | Each controller also has a key under a lease of a day | `test_dead_standby_stays_listed_after_a_restart_of_the_leader` |

@@ -45,12 +45,13 @@ and a reassigned address is not probed, so each takedown exited with 75. A node 
 whose address was reassigned. The disk alone is not enough: a block-level copy has the same id while the original may still answer.
 Test: `NodeProcessTest.SuccessorOnTheSameDiskProvesTheExitOnceTheAddressIsReassigned`.
 
-Two related cases are expected failures:
+Two related cases were fixed later:
 
-- If the old addresses neither refuse connections nor belong to a node, the entries stay until `remove-node`, as in 0.4.0.
+- If the old addresses neither refused connections nor belonged to a node, the entries stayed until `remove-node`. A process now records its
+  incarnation on its disk when it exits, and its successor reports that. The successor deletes the record, so a process that crashes leaves none.
   Test: `test_takedown_succeeds_after_a_whole_cluster_moves_to_new_addresses`.
-- Without a controller, a node's stop takes the whole 5 s, because `HasLeader` also matches the key of the table's copy. An exact match
-  would end the wait after 0.4 s, and a slower election would then lose the record of the exit.
+- Without a controller, a node's stop took the whole 5 s, because the leader's key is a prefix of another. An exact match alone would lose the
+  record of the exit in a slow election, so the node waits while etcd lists any controller.
   Test: `test_server_stops_before_the_exit_timeout_without_a_controller`.
 
 ## Open: a process that no other has seen

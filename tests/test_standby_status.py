@@ -1,7 +1,6 @@
 """What `status` says about controllers that have stopped."""
 
 from harness.etcd import run_etcdctl
-from harness.known_issues import check_guarantee, mark_known_issue
 
 
 def list_problem_names(status):
@@ -24,7 +23,6 @@ def test_shutdown_of_the_last_standby_is_a_problem_until_it_returns(start_cluste
     cluster.wait_for_status(lambda status: "one_controller" not in list_problem_names(status))
 
 
-@mark_known_issue("only the memory of the other controllers lists a dead one")
 def test_dead_standby_stays_listed_after_a_restart_of_the_leader(start_cluster):
     cluster, leader, standby = start_leader_and_standby(start_cluster)
     standby.kill()
@@ -34,4 +32,10 @@ def test_dead_standby_stays_listed_after_a_restart_of_the_leader(start_cluster):
     leader.terminate()
     leader.restart()
     status = cluster.wait_for_status(lambda status: status["controllers"])
-    check_guarantee(status["missing_controllers"], f"status omits the dead {standby.name}")
+    assert [page["name"] for page in status["missing_controllers"]] == [standby.name]
+
+    cluster.run_command("remove-node", standby.name)
+    leader.terminate()
+    leader.restart()
+    status = cluster.wait_for_status(lambda status: status["controllers"])
+    assert not status["missing_controllers"]

@@ -7,8 +7,6 @@ import time
 
 import pytest
 from faults.network import can_create_namespaces
-from google.protobuf.empty_pb2 import Empty
-from google.protobuf.unknown_fields import UnknownFieldSet
 from harness import wait_until
 from harness.backups import copy_disk, replace_disk
 from harness.binary import skip_outside_ci
@@ -70,19 +68,6 @@ def check_takedown_waits_for(cluster, name):
     assert name in result.stderr
 
 
-def are_all_replicas_serving(status):
-    return all(
-        node["live"] and {replica["state"] for replica in node["replicas"]} == {"serving"}
-        for node in status["nodes"]
-    )
-
-
-def read_saved_table_number(server):
-    """The file holds a digest of 64 characters and a RoutingTable, whose field 2 is `number`."""
-    table = Empty.FromString((server.data_directory / "routing-table").read_bytes()[64:])
-    return next(field.data for field in UnknownFieldSet(table) if field.field_number == 2)
-
-
 def test_takedown_waits_for_a_server_whose_lease_ends_while_it_drains(cluster):
     server = cluster.servers[2]
     restart_with_long_drain(cluster, server)
@@ -137,17 +122,13 @@ def test_killed_servers_restart_with_only_the_store_after_an_earlier_stop(cluste
     for server in cluster.servers:
         server.terminate()
         server.restart()
-    server = cluster.servers[2]
-    # The next test covers a kill before this table is saved.
-    status = cluster.wait_for_status(are_all_replicas_serving)
-    wait_until(lambda: read_saved_table_number(server) >= int(status["table_number"]), "the table")
     for process in cluster.processes.values():
         process.kill()
+    server = cluster.servers[2]
     server.restart(wait_until_ready=False)
     assert not is_item_returned(cluster, server, 1)
 
 
-@mark_known_issue("a server is ready before it has saved a table that lists it as serving")
 def test_server_killed_right_after_a_restart_answers_with_only_the_store(cluster):
     server = cluster.servers[2]
     server.terminate()
@@ -164,7 +145,7 @@ def test_server_killed_right_after_a_restart_answers_with_only_the_store(cluster
     while result is None and time.monotonic() < deadline:
         result = cluster.try_search(CATALOG.vectors[2], 10, server, timeout_ms=500)
         time.sleep(0.1)
-    check_guarantee(result is not None, f"{server} has not answered within 10 s")
+    assert result is not None, f"{server} has not answered within 10 s"
 
 
 def test_takedown_waits_for_a_server_whose_address_has_moved_to_another_host(
@@ -237,7 +218,6 @@ def test_takedown_waits_for_an_unregistered_process_between_two_on_one_host(
     )
 
 
-@mark_known_issue("a disk's id does not prove an exit, because a block-level copy has the same one")
 def test_takedown_succeeds_after_a_whole_cluster_moves_to_new_addresses(
     store, start_cluster, unused_address
 ):
@@ -255,12 +235,10 @@ def test_takedown_succeeds_after_a_whole_cluster_moves_to_new_addresses(
         controller.restart()
         server.restart()
         wait_for_live_nodes(cluster, 1)
-        result = cluster.run_command("blocklist", "add", 2, expected_status=None)
-    assert result.returncode == 0 or f"@{unused_address}" in result.stderr
-    check_guarantee(result.returncode == 0, result.stderr)
+        cluster.run_command("blocklist", "add", 2)
+        assert not is_item_returned(cluster, server, 2)
 
 
-@mark_known_issue("the node takes the copy of the table in etcd for the key of a leader")
 def test_server_stops_before_the_exit_timeout_without_a_controller(cluster):
     for controller in cluster.controllers:
         controller.terminate()
@@ -269,4 +247,4 @@ def test_server_stops_before_the_exit_timeout_without_a_controller(cluster):
         start_time = time.monotonic()
         server.terminate()
         duration_s = time.monotonic() - start_time
-        check_guarantee(duration_s < 5, f"the stop of {server} took {duration_s:.1f} s")
+        assert duration_s < 5, f"the stop of {server} took {duration_s:.1f} s"

@@ -14,5 +14,10 @@ inline constexpr const char* kTableCopyKey = "/lockstep/leader-table";
 // Followed by a process name: its serialized NodeReport or RouterReport, under its lease.
 inline constexpr const char* kNodeKeyPrefix = "/lockstep/nodes/";
 inline constexpr const char* kRouterKeyPrefix = "/lockstep/routers/";
+// Followed by a controller's name: the URL of its status page, under a lease of seconds. The value
+// is empty once the controller has stopped in order or was removed.
+inline constexpr const char* kPageKeyPrefix = "/lockstep/pages/";
+// The same under a lease of a day, so that it lists dead controllers too.
+inline constexpr const char* kControllerKeyPrefix = "/lockstep/controllers/";
 
 }  // namespace lockstep::cluster

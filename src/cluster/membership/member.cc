@@ -37,6 +37,17 @@ std::string FindConflict(const internal::RoutingTable& etcd_table,
   return fmt::format("{} ({:?})", etcd_table.cluster_id(), etcd_table.cluster_name());
 }
 
+// The table in which a replica is routable again may not have reached the disk, and only a
+// controller can publish it. A node refuses sub-queries for a replica that is not warm.
+TablePointer MarkRepairsRoutable(internal::RoutingTable table) {
+  for (internal::NodeEntry& node : *table.mutable_nodes()) {
+    for (internal::Assignment& assignment : *node.mutable_assignments()) {
+      if (assignment.repair() && !assignment.draining()) assignment.set_routable(true);
+    }
+  }
+  return std::make_shared<const internal::RoutingTable>(std::move(table));
+}
+
 class CoordinatedMember final : public Member {
  public:
   CoordinatedMember(std::shared_ptr<Coordinator> coordinator, TableStorage storage,
@@ -84,9 +95,15 @@ class CoordinatedMember final : public Member {
 
   bool HasReadEtcd() const override { return has_read_etcd_; }
 
-  absl::StatusOr<bool> HasLeader() const override {
-    LOCKSTEP_ASSIGN_OR_RETURN(const EtcdListing listing, coordinator_->ListPrefix(kLeaderKey));
-    return !listing.entries.empty();
+  absl::StatusOr<bool> HasController() const override {
+    LOCKSTEP_ASSIGN_OR_RETURN(const EtcdListing pages, coordinator_->ListPrefix(kPageKeyPrefix));
+    if (std::ranges::any_of(pages.entries,
+                            [](const EtcdEntry& page) { return !page.value.empty(); })) {
+      return true;
+    }
+    // The prefix also matches kTableCopyKey.
+    LOCKSTEP_ASSIGN_OR_RETURN(const EtcdListing leader, coordinator_->ListPrefix(kLeaderKey));
+    return std::ranges::count(leader.entries, kLeaderKey, &EtcdEntry::key) > 0;
   }
 
   void CatchUpFromPeer(const std::string& peer_address) override {
@@ -111,6 +128,8 @@ class CoordinatedMember final : public Member {
             ChooseTable(std::make_shared<const internal::RoutingTable>(ParseEntry(entry)), table);
       }
       has_read_etcd_ = true;
+    } else {
+      table = MarkRepairsRoutable(*table);
     }
     if (table->number() > 0 || !CheckClusterConflict(*table).ok()) InstallTable(table);
   }

@@ -69,8 +69,8 @@ class Member {
   virtual bool IsRegistered() const = 0;
   // Returns whether `on_table` has had the result of a read of etcd.
   virtual bool HasReadEtcd() const = 0;
-  // Returns whether a controller holds the leader's key. Blocks for one read of etcd.
-  virtual absl::StatusOr<bool> HasLeader() const = 0;
+  // Returns whether etcd lists a leader or a standby. Blocks for two reads of etcd.
+  virtual absl::StatusOr<bool> HasController() const = 0;
 
   // Asks, without blocking, the PeerService at `peer_address` for its table, and adopts that if it
   // is newer. Requests that arrive during a fetch are coalesced.

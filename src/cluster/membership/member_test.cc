@@ -106,6 +106,19 @@ TEST_F(MemberTest, ConditionalWritesAndLeasesFollowTheContract) {
   EXPECT_OK(etcd_.RevokeLease(lease_id));
 }
 
+TEST_F(MemberTest, RepairsOfTheSavedTableAreRoutableOnlyWithoutEtcd) {
+  internal::RoutingTable table = MakeTable(1);
+  internal::NodeEntry& node = *table.add_nodes();
+  node.add_assignments()->set_repair(true);
+  node.add_assignments();
+  ASSERT_OK(etcd_.PutIf({}, {kTableKey, table.SerializeAsString()}));
+  EXPECT_FALSE(StartRouter()->GetTable()->nodes(0).assignments(0).routable());
+  etcd_process_.reset();
+  const TablePointer saved_table = StartRouter()->GetTable();
+  EXPECT_TRUE(saved_table->nodes(0).assignments(0).routable());
+  EXPECT_FALSE(saved_table->nodes(0).assignments(1).routable());
+}
+
 // Two unrelated etcd servers stand for two members, so that a value shows which one was read.
 class EtcdPriorityTest : public MemberTest {
  protected:

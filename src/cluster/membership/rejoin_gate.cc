@@ -23,8 +23,7 @@ constexpr Duration kPollInterval = 10ms;
 constexpr Duration kAnnouncementInterval = 500ms;
 // Outlasts the lease of a leader that has died.
 constexpr Duration kExitTimeout = 5s;
-// A standby is elected within this time after the leader's key has gone.
-constexpr Duration kLeaderCheckInterval = 200ms;
+constexpr Duration kControllerCheckInterval = 200ms;
 
 // Returns null unless `table` lists the node as stopped.
 const internal::NodeEntry* FindStoppedNode(const internal::RoutingTable& table,
@@ -62,6 +61,7 @@ RejoinGate::RejoinGate(const ServerOptions& server, bool has_node, store::Store&
       follow_table_(std::move(follow_table)),
       disk_id_(has_node ? LoadOrCreateDiskId(server.data_directory) : 0),
       network_id_(ReadNetworkId()),
+      exited_incarnations_(TakeExitedIncarnations(server.data_directory)),
       is_open_(!has_node) {
   if (!state_.ParseFromString(ReadFile(state_path_).value_or(""))) state_.Clear();
 }
@@ -79,6 +79,8 @@ void RejoinGate::OfferTable(TablePointer table) {
 void RejoinGate::AdoptStop(const internal::RoutingTable& table) {
   const internal::NodeEntry* node = FindStoppedNode(table, server_.name);
   if (is_open_ || node == nullptr) return;
+  // This disk has recorded that stop, or has rejoined since, and the table may predate that.
+  if (node->stopped_incarnation() == state_.incarnation()) return;
   state_.set_stopping(true);
   state_.set_incarnation(node->stopped_incarnation());
 }
@@ -88,13 +90,9 @@ bool RejoinGate::CheckLoggedTable() {
       change_log::LogStore(GetThreadScheduler(), store_, server_.cluster_name).LoadLog();
   internal::RoutingTable table;
   if (!log.ok() || !table.ParseFromString(log->fold.GetState().table())) return false;
-  const internal::NodeEntry* node = FindStoppedNode(table, server_.name);
   const absl::MutexLock lock(&mutex_);
   // The log does not record restarts, so this disk may be newer than a stop in it.
-  if (node != nullptr && table.number() > table_->number() &&
-      node->stopped_incarnation() != state_.incarnation()) {
-    AdoptStop(table);
-  }
+  if (table.number() > table_->number()) AdoptStop(table);
   return !state_.stopping();
 }
 
@@ -113,7 +111,7 @@ absl::Status RejoinGate::CheckOpen() const {
 
 bool RejoinGate::PrepareDeregistration(const Member& member, uint64_t incarnation) {
   Stop();
-  if (!member.IsRegistered() || !member.HasLeader().ok()) return false;
+  if (!member.IsRegistered() || !member.HasController().ok()) return false;
   const absl::MutexLock lock(&mutex_);
   // No report would name a later announcement.
   accepts_restarts_ = false;
@@ -123,6 +121,13 @@ bool RejoinGate::PrepareDeregistration(const Member& member, uint64_t incarnatio
   const absl::Status status = SaveState(state);
   if (!status.ok()) spdlog::warn("takedowns will wait for this node until it returns: {}", status);
   return status.ok();
+}
+
+void RejoinGate::RecordExit(uint64_t incarnation) const {
+  std::vector<uint64_t> incarnations = exited_incarnations_;
+  incarnations.push_back(incarnation);
+  // Without the record, the leader probes this process's address.
+  SaveExitedIncarnations(server_.data_directory, incarnations).IgnoreError();
 }
 
 absl::Status RejoinGate::RecordRestart(internal::RestartedNode node) {
@@ -152,6 +157,8 @@ absl::Status RejoinGate::RecordRestart(internal::RestartedNode node) {
 void RejoinGate::CompleteReport(internal::NodeReport& report) const {
   report.set_disk_id(disk_id_);
   report.set_network_id(network_id_);
+  report.mutable_exited_incarnations()->Assign(exited_incarnations_.begin(),
+                                               exited_incarnations_.end());
   const absl::MutexLock lock(&mutex_);
   *report.mutable_restarted_nodes() = state_.restarted_nodes();
 }
@@ -187,8 +194,9 @@ void RejoinGate::Rejoin(const Member& member, const std::string& peer_address,
     node.set_stopped_incarnation(has_stopped ? state_.incarnation() : 0);
     lock.Release();
     if (!has_stopped && table->number() == 0) continue;
-    if (has_stopped ? member.IsRegistered() && FindStoppedNode(*table, server_.name) == nullptr
-                    : has_read_etcd || has_read_store) {
+    const bool is_awaited = FindStoppedNode(*table, server_.name) == nullptr;
+    if (has_stopped ? member.IsRegistered() && is_awaited
+                    : (has_read_etcd && is_awaited) || has_read_store) {
       return Open(/*required_position=*/0);
     }
     if (Clock::now() < announcement_time) continue;
@@ -216,8 +224,8 @@ void RejoinGate::Open(uint64_t required_position) {
 void ReportExit(Member& member, internal::NodeReport last_report) {
   last_report.set_has_exited(true);
   const TimePoint deadline = Clock::now() + kExitTimeout;
-  TimePoint check_time = Clock::now() + kLeaderCheckInterval;
-  for (bool had_leader = true; Clock::now() < deadline; SleepFor(kPollInterval, {})) {
+  TimePoint check_time = Clock::now() + kControllerCheckInterval;
+  for (; Clock::now() < deadline; SleepFor(kPollInterval, {})) {
     const TablePointer table = member.GetTable();
     const internal::NodeEntry* node = FindNode(*table, last_report.name());
     if (node == nullptr) return;
@@ -227,10 +235,8 @@ void ReportExit(Member& member, internal::NodeReport last_report) {
         std::max(last_report.table_number(), table->controller().adoption_table_number()));
     member.PublishReport(kNodeKeyPrefix, last_report.SerializeAsString());
     if (Clock::now() < check_time) continue;
-    const absl::StatusOr<bool> has_leader = member.HasLeader();
-    if (!has_leader.ok() || (!*has_leader && !had_leader)) break;
-    had_leader = *has_leader;
-    check_time = Clock::now() + kLeaderCheckInterval;
+    if (!member.HasController().value_or(false)) break;
+    check_time = Clock::now() + kControllerCheckInterval;
   }
   spdlog::warn("no controller has recorded the stop, so takedowns may wait for this node");
 }

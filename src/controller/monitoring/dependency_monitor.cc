@@ -15,17 +15,36 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Followed by a controller's name: the URL of its status page, or nothing once it has stopped in
-// order or was removed.
-constexpr const char* kPageKeyPrefix = "/lockstep/pages/";
+using cluster::kControllerKeyPrefix;
+using cluster::kPageKeyPrefix;
+
 // Outlasts a check that waits for an unreachable etcd member.
 constexpr std::chrono::seconds kPageLeaseTime = 15s;
 constexpr Duration kEtcdCheckInterval = 1s;
-constexpr Duration kMissingControllerRetention = 24h;
+constexpr std::chrono::seconds kMissingControllerRetention = 24h;
 // The shutdown may have been intended, so its warning ends by itself.
 constexpr Duration kStoppedControllerRetention = 1h;
 constexpr Duration kFailedStoreCheckInterval = 2s;
 constexpr Duration kStoreWriteTimeout = 15s;
+
+// Returns the values of the keys with `prefix`, by the rest of the key.
+absl::StatusOr<std::map<std::string, std::string>> ListUrls(cluster::EtcdClient& etcd,
+                                                            const std::string& prefix) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const cluster::EtcdListing listing, etcd.ListPrefix(prefix));
+  std::map<std::string, std::string> urls;
+  for (const cluster::EtcdEntry& entry : listing.entries) {
+    urls[entry.key.substr(prefix.size())] = entry.value;
+  }
+  return urls;
+}
+
+// Renews the lease of `entry`, or writes it under a new one. After a failure, the next call does.
+void PublishUrl(cluster::EtcdClient& etcd, cluster::EtcdEntry& entry, const std::string& listed_url,
+                std::chrono::seconds lease_time) {
+  if (listed_url == entry.value && etcd.RenewLease(entry.lease_id).ok()) return;
+  entry.lease_id = etcd.GrantLease(lease_time).value_or(0);
+  if (entry.lease_id != 0) etcd.PutIf({}, entry).IgnoreError();
+}
 
 }  // namespace
 
@@ -37,6 +56,8 @@ DependencyMonitor::DependencyMonitor(const ServerOptions& server, const Leader& 
       store_(store),
       store_check_interval_(store_check_interval),
       etcd_(server.etcd_endpoints, server.security),
+      page_entry_{.key = kPageKeyPrefix + name_},
+      controller_entry_{.key = kControllerKeyPrefix + name_},
       store_thread_(std::bind_front(&DependencyMonitor::CheckStore, this)),
       etcd_thread_(std::bind_front(&DependencyMonitor::CheckEtcd, this)) {}
 
@@ -83,8 +104,12 @@ bool DependencyMonitor::RemoveController(const std::string& name) {
 }
 
 void DependencyMonitor::AnnounceRemoval(const std::string& name) {
-  if (const absl::StatusOr<int64_t> lease_id = etcd_.GrantLease(kPageLeaseTime); lease_id.ok())
-    etcd_.PutIf({}, {.key = kPageKeyPrefix + name, .lease_id = *lease_id}).IgnoreError();
+  const absl::StatusOr<int64_t> lease_id = etcd_.GrantLease(kPageLeaseTime);
+  if (!lease_id.ok()) return;
+  const std::vector<cluster::EtcdEntry> entries = {
+      {.key = kPageKeyPrefix + name, .lease_id = *lease_id},
+      {.key = kControllerKeyPrefix + name, .lease_id = *lease_id}};
+  etcd_.PutAllIf({}, entries).IgnoreError();
 }
 
 void DependencyMonitor::SetLostVersions(std::vector<std::string> names) {
@@ -175,16 +200,16 @@ void DependencyMonitor::CheckEtcd(const std::stop_token& stop_token) {
 }
 
 absl::StatusOr<LeaderPage> DependencyMonitor::ExchangePages() {
-  LOCKSTEP_ASSIGN_OR_RETURN(const cluster::EtcdListing listing, etcd_.ListPrefix(kPageKeyPrefix));
-  std::map<std::string, std::string> urls;
-  for (const cluster::EtcdEntry& entry : listing.entries) {
-    urls[entry.key.substr(std::strlen(kPageKeyPrefix))] = entry.value;
-  }
+  LOCKSTEP_ASSIGN_OR_RETURN(auto recent_urls, ListUrls(etcd_, kControllerKeyPrefix));
+  LOCKSTEP_ASSIGN_OR_RETURN(auto urls, ListUrls(etcd_, kPageKeyPrefix));
   absl::ReleasableMutexLock lock(&mutex_);
   page_urls_ = urls;
   // This controller runs, even if etcd has just lost its key.
   if (!page_url_.empty()) page_urls_[name_] = page_url_;
   const TimePoint now = Clock::now();
+  for (const auto& [name, url] : recent_urls) {
+    if (!url.empty()) known_controllers_.try_emplace(name, url, now);
+  }
   size_t running_count = 0;
   for (const auto& [name, url] : page_urls_) {
     if (!url.empty()) {
@@ -202,13 +227,10 @@ absl::StatusOr<LeaderPage> DependencyMonitor::ExchangePages() {
   });
   const std::string own_url = page_url_;
   lock.Release();
-  // After a failure, the next check writes the key again.
-  if (!own_url.empty() && (urls[name_] != own_url || !etcd_.RenewLease(page_lease_id_).ok())) {
-    page_lease_id_ = etcd_.GrantLease(kPageLeaseTime).value_or(0);
-    if (page_lease_id_ != 0) {
-      etcd_.PutIf({}, {.key = kPageKeyPrefix + name_, .value = own_url, .lease_id = page_lease_id_})
-          .IgnoreError();
-    }
+  if (!own_url.empty()) {
+    page_entry_.value = controller_entry_.value = own_url;
+    PublishUrl(etcd_, page_entry_, urls[name_], kPageLeaseTime);
+    PublishUrl(etcd_, controller_entry_, recent_urls[name_], kMissingControllerRetention);
   }
   const absl::StatusOr<cluster::EtcdEntry> leader = etcd_.ReadKey(cluster::kLeaderKey);
   if (absl::IsNotFound(leader.status())) return absl::UnavailableError("no controller is elected");

@@ -60,7 +60,8 @@ class DependencyMonitor {
   const Duration store_check_interval_;
   cluster::EtcdClient etcd_;
   // Used by `etcd_thread_` only.
-  int64_t page_lease_id_ = 0;
+  cluster::EtcdEntry page_entry_;
+  cluster::EtcdEntry controller_entry_;
 
   mutable absl::Mutex mutex_;
   std::string page_url_ ABSL_GUARDED_BY(mutex_);
