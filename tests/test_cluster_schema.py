@@ -399,16 +399,27 @@ def test_negative_id_stays_valid_after_a_rollback_to_unsigned_ids(cluster):
     check_guarantee(not errors, errors)
 
 
-@mark_known_issue("a refresh keeps the types of its base")
-def test_refresh_of_whole_prices_takes_an_exported_fraction(store):
-    options = {"binary": BINARY, "ids": INTEGER_IDS, "attributes": {"price": WHOLE_PRICES}}
-    lockstep.build_version(store.uri, "v1", "a", VECTORS, shard_count=1, **options)
-    options |= {"base": "v1", "refresh_shards": [0], "attributes": {"price": WHOLE_PRICES + 0.5}}
-    try:
-        lockstep.build_version(store.uri, "v2", "a", VECTORS, **options)
-    except lockstep.BuildError as error:
-        assert "type int64" in str(error)
-        check_guarantee(False, error)
+@pytest.mark.parametrize("dtype", [np.float32, np.float64])
+def test_refresh_of_whole_prices_takes_an_exported_fraction(cluster, client, dtype):
+    build_export(cluster, "v1", attributes={"price": WHOLE_PRICES})
+    cluster.run_command("rollout", "v1")
+    rows = np.flatnonzero(lockstep.get_default_shards(INTEGER_IDS, 3) == 0)
+    exported_prices = np.resize([19.99, 3, -0.5], len(rows))
+    refresh = {"base": "v1", "refresh_shards": [0], "shard_count": None, "ids": rows}
+    attributes = {"price": exported_prices.astype(dtype)}
+    build_export(cluster, "v2", vectors=VECTORS[rows], attributes=attributes, **refresh)
+    prices = dict(enumerate(WHOLE_PRICES.tolist()))
+    prices |= dict(zip(rows.tolist(), exported_prices.tolist(), strict=True))
+    cluster.store.run_rebuild("v3", "v2")
+    for item_id, name in enumerate(["v2", "v3"]):
+        cluster.run_command("rollout", name)
+        write_changes(cluster, make_update(item_id, price=9.5))
+        prices[item_id] = 9.5
+        for low, high in [(19.99, 19.99), (-1, 3), (3, 19.9), (-1e30, 1e30)]:
+            expected = {key: price for key, price in prices.items() if low <= price <= high}
+            assert search_prices(client, ranges=[lockstep.Range("price", low, high)]) == expected
+        expected = {key: price for key, price in prices.items() if price == 19.99}
+        assert search_prices(client, values=[lockstep.Values("price", any_of=[19.99])]) == expected
 
 
 @mark_known_issue("the leader cannot tell a hash in decimal from a string id")
@@ -422,32 +433,34 @@ def test_deletion_by_a_hash_as_text_is_applied_or_refused(cluster, client):
     check_guarantee(errors or state == lockstep.ItemState.ABSENT, state)
 
 
-@mark_known_issue("`clear_tags` records at most 512 bytes of the names of ordinary fields")
 def test_cleared_tag_stays_cleared_in_a_new_space_with_many_fields(cluster, client):
     other_tags = [f"facet_number_{index}=x" for index in range(50)]
     tags = clear_topic_before_a_change_of_space(cluster, client, other_tags)
-    check_guarantee(tags == ["mood=calm"], tags)
+    assert tags == ["mood=calm"]
 
 
-@mark_known_issue("a request may name a version whose types cannot hold later writes")
 def test_named_previous_version_has_every_write_or_fails(cluster, client):
     build_export(cluster, "v1", attributes={"size": WHOLE_PRICES})
     build_export(cluster, "v2", attributes={"size": ["S"] * ITEM_COUNT})
     run_commands(cluster, "rollout v1", "rollout v2 --accept-content-change --retain=1h")
     write_changes(cluster, make_update(1, size="XL"))
-    try:
-        attributes = client.get_items([1], space="a", version="v1").items[0].attributes
-    except lockstep.LockstepError:
-        return
-    check_guarantee(attributes == {"size": "XL"}, attributes)
+    with pytest.raises(lockstep.LockstepError, match='"v1" lacks an id or a value'):
+        client.get_items([1], space="a", version="v1")
+    with pytest.raises(lockstep.LockstepError, match='"v1" lacks an id or a value'):
+        client.search(VECTORS[0], 1, space="a", version="v1")
+    cluster.run_command("rollback", "--from", "v2", "--drop-unfit-changes")
+    assert client.get_items([1], space="a", version="v1").items[0].attributes == {}
+    assert client.get_items([1], space="a", version="v2").items[0].attributes == {"size": "XL"}
 
 
-@mark_known_issue("a filter on a narrow float type also passes its bound rounded to that type")
 def test_filter_on_float32_tells_written_integers_apart(cluster, client):
     build_export(cluster, "v1", attributes={"price": WHOLE_PRICES.astype(np.float32)})
     run_commands(cluster, "rollout v1", "attribute create price:int64")
     low, high = 2**30 + 1, 2**30 + 50
     write_changes(cluster, make_update(1, price=low), make_update(2, price=high))
     prices = search_prices(client, ranges=[lockstep.Range("price", min=high)])
-    assert prices[2] == high
-    check_guarantee(1 not in prices, prices)
+    assert prices == {2: high}
+    # The type rounds this bound up to 2^30 + 128.
+    write_changes(cluster, make_update(3, price=high + 70), make_update(4, price=high + 60.0))
+    prices = search_prices(client, ranges=[lockstep.Range("price", low + 1, high + 60)])
+    assert set(prices) == {2, 4}

@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 from harness import make_catalog
 from harness.catalog import Catalog
-from harness.known_issues import check_guarantee, mark_known_issue
 from harness.write_calls import write_changes
 from harness.writes import get_log_position, run_write
 from lockstep import get_default_shards
@@ -322,7 +321,6 @@ def test_later_vectors_excuse_absent_items_only_with_all_their_fields(shop):
     shop.check_accepted("truncated")
 
 
-@mark_known_issue("a refresh looks for another model's rows only by comparison with its base")
 @pytest.mark.parametrize("first_written_id", [0, 3000], ids=["edited", "created"])
 def test_refresh_with_another_model_in_written_rows_is_refused(
     store, start_cluster, first_written_id
@@ -346,11 +344,10 @@ def test_refresh_with_another_model_in_written_rows_is_refused(
     )
     if result.returncode == 0:
         result = cluster.run_command("rollout", "mixed", "--dry-run", expected_status=None)
-    check_guarantee(result.returncode != 0, "a refresh with 450 rotated rows is accepted")
+    assert result.returncode != 0, "a refresh with 450 rotated rows is accepted"
     assert "another space" in result.stderr
 
 
-@mark_known_issue("neither a change nor a segment records the column of a tag without a prefix")
 def test_write_of_one_tag_column_keeps_a_new_column_of_an_unstaged_version(store, start_cluster):
     catalog = replace(make_catalog(1000), tags=[["new"]] * 1000)
     store.build_version("v1", catalog, tag_field="*labels")
@@ -366,7 +363,10 @@ def test_write_of_one_tag_column_keeps_a_new_column_of_an_unstaged_version(store
         return list(cluster.search(catalog.vectors[0], 1000, filter={"all_of": [tag]}).ids)
 
     assert list_tagged_ids("sale") == [0] and 2 in list_tagged_ids("adult")
-    check_guarantee(0 in list_tagged_ids("adult"), "item 0 has lost the tag of column warnings")
+    assert 0 in list_tagged_ids("adult"), "item 0 has lost the tag of column warnings"
+    assert 0 not in list_tagged_ids("new")
+    run_write(cluster, ids=np.array([0]), tags=[["sale"]], tag_field=["*labels", "*warnings"])
+    assert 0 not in list_tagged_ids("adult")
 
 
 def test_written_items_keep_the_tags_of_fields_that_no_manifest_lists(store, start_cluster):

@@ -110,10 +110,7 @@ def test_updates_apply_after_a_refresh_with_the_same_rows(store, start_cluster):
     model.check_cluster(cluster, "v3", SPACE)
 
 
-@pytest.mark.parametrize(
-    "is_added_before_build",
-    [True, pytest.param(False, marks=mark_known_issue("no write shows `build` the item's vector"))],
-)
+@pytest.mark.parametrize("is_added_before_build", [True, False])
 def test_first_export_of_a_space_keeps_an_item_that_the_log_lacks(
     store, start_cluster, is_added_before_build
 ):
@@ -130,18 +127,18 @@ def test_first_export_of_a_space_keeps_an_item_that_the_log_lacks(
     export.build_export(store, "b1", SPACE)
     model.write_changes(cluster, make_add_vector(7, 7, SPACE))
     roll_out(cluster, "b1")
-    check_guarantee(is_live(model, cluster, "7"), "item 7 is absent after its add_vector")
+    assert is_live(model, cluster, "7"), "item 7 is absent after its add_vector"
     model.check_cluster(cluster, "b1", SPACE)
 
 
-@mark_known_issue("`build` has ended before the write that explains the omission")
 def test_item_whose_vector_removal_is_written_after_the_build_is_kept(store, start_cluster):
     model = make_item_model()
     cluster = start_with_two_spaces(store, start_cluster, model)
     omit_items(model, "7").build_export(store, "v2", SPACE)
     model.write_changes(cluster, make_update(7, 10**6), make_add_vector(7, 10**6, SPACE))
     roll_out(cluster, "v2")
-    check_guarantee(is_live(model, cluster, "7"), "item 7 is absent after its add_vector")
+    assert is_live(model, cluster, "7"), "item 7 is absent after its add_vector"
+    model.check_cluster(cluster, "v2", SPACE)
 
 
 def test_pending_items_load_within_the_index_memory_limit(store, start_cluster):

@@ -13,7 +13,6 @@ from harness.item_model import (
     make_put,
     make_update,
 )
-from harness.known_issues import check_guarantee, mark_known_issue
 from harness.store import read_manifest
 
 OTHER_SPACE, SPACE = SPACES
@@ -146,7 +145,6 @@ def test_update_of_an_absent_item_does_not_change_the_row_of_a_later_export(
     model.check_cluster(cluster, "v2", SPACE)
 
 
-@mark_known_issue("only the build looks for writes that created an item after the export")
 def test_update_of_an_absent_item_is_void_if_the_item_is_created_after_the_build(
     store, start_cluster
 ):
@@ -167,5 +165,5 @@ def test_update_of_an_absent_item_is_void_if_the_item_is_created_after_the_build
 
     assert list_tagged_ids() == []
     roll_out(cluster, "v2")
-    check_guarantee(list_tagged_ids() == [], "the rollout applied the update of an absent item")
+    assert list_tagged_ids() == [], "the rollout applied the update of an absent item"
     model.check_cluster(cluster, "v2", SPACE)

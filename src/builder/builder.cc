@@ -159,7 +159,11 @@ absl::StatusOr<version::StoredManifest> BuildRefresh(store::Store& store,
                             DeriveManifestBuilder(store, options.version, base));
   LOCKSTEP_RETURN_IF_ERROR(
       RecordExportLog(store, options.version.cluster_name, builder.log_position, builder.manifest));
-  LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadBuildInput(options.files, base.manifest));
+  InputFiles files = options.files;
+  // The base has type int64 as soon as its export had only whole numbers.
+  for (AttributeFile& file : files.attributes)
+    file.allows_fractions = file.type != index::ValueType::kInt64;
+  LOCKSTEP_ASSIGN_OR_RETURN(BuildInput input, LoadBuildInput(files, base.manifest));
   LOCKSTEP_ASSIGN_OR_RETURN(
       const bool has_same_probes,
       VerifyRefreshProbes(options.version.probe_files, input, builder.manifest));
@@ -168,6 +172,7 @@ absl::StatusOr<version::StoredManifest> BuildRefresh(store::Store& store,
   LOCKSTEP_ASSIGN_OR_RETURN(const version::RowLocations base_locations,
                             LocateInputRows(store, base.manifest, input));
   if (input.tags.has_value()) AddFoundTagFields(input.tags->names, builder.manifest);
+  RecordFractions(input, builder.manifest);
   const auto replay_log = std::bind_front(change_log::ReplayStoredChanges, std::ref(store),
                                           options.version.cluster_name);
   LOCKSTEP_RETURN_IF_ERROR(CheckRefresh(store, base.manifest, builder.manifest, input,

@@ -5,47 +5,55 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <ranges>
 #include <set>
-#include <tuple>
 #include <vector>
 
+#include "absl/container/flat_hash_set.h"
+#include "builder/added_columns.h"
 #include "builder/exported_items.h"
+#include "builder/new_rows.h"
+#include "builder/row_difference.h"
+#include "builder/source_versions.h"
+#include "builder/tags/tag_corrections.h"
 #include "builder/uncreated_items.h"
 #include "change_log/change_values.h"
 #include "change_log/compaction.h"
 #include "change_log/storage/log_garbage.h"
+#include "change_log/vector_changes.h"
 #include "lockstep/internal/table.pb.h"
 #include "version/manifest.h"
 
 namespace lockstep::builder {
 namespace {
 
+using change_log::RemovesVector;
+using change_log::UpdatesVector;
 using Records = std::vector<internal::ChangeRecord>;
+using ShardItems = std::vector<internal::PendingItems>;
+
+// Bounds the memory for an export of another catalog, or of a small part of this one. Items that a
+// write has deleted do not count.
+constexpr size_t kMaxOmittedItemCount = 100'000;
+
+// The list of PendingItems that has an item.
+enum class ItemList : uint8_t { kNone, kPending, kOmitted, kUnverified };
+
+auto& GetRecordList(internal::PendingItems& items, ItemList list) {
+  if (list == ItemList::kPending) return *items.mutable_records();
+  return list == ItemList::kOmitted ? *items.mutable_omitted_records()
+                                    : *items.mutable_unverified_records();
+}
 
 // What an earlier version has of one item.
 struct EarlierItem {
   uint64_t log_position = 0;
   // They create the item without a vector. Empty if it does not exist.
   Records records;
-  // It is one of that version's pending items, and not a row.
-  bool is_pending = false;
+  // kNone for a row.
+  ItemList list = ItemList::kNone;
 };
 using EarlierItems = std::map<std::string, EarlierItem>;
-
-const auto& GetVectors(const v1::Change& change) {
-  return change.has_put() ? change.put().vectors() : change.update().vectors();
-}
-
-bool RemovesVector(const v1::Change& change, const std::string& space) {
-  const auto& vectors = GetVectors(change);
-  return !vectors.empty() && std::ranges::count(vectors, space, &v1::ItemVector::space) == 0;
-}
-
-// Returns whether `change` sets or removes the vector in `space` of an item that exists, and keeps
-// the item's other fields.
-bool UpdatesVector(const v1::Change& change, const std::string& space) {
-  return !change.update().vectors().empty() || change.add_vector().vector().space() == space;
-}
 
 bool HasSameItems(const internal::SegmentReference& left, const internal::SegmentReference& right) {
   return left.blob().digest() == right.blob().digest() &&
@@ -54,35 +62,16 @@ bool HasSameItems(const internal::SegmentReference& left, const internal::Segmen
          left.id_overrides().digest() == right.id_overrides().digest();
 }
 
-// Returns the version, among the active and previous ones, that knows most about the vectors of
-// `space` at `position`: one with an export up to `position`, then one of that space, and then the
-// one with the newest export.
-absl::StatusOr<std::optional<internal::Manifest>> ReadEarlierVersion(
-    store::Store& store, const internal::LogState& log, const internal::RoutingTable& table,
-    const std::string& space, uint64_t position) {
-  std::vector<const internal::VersionEntry*> versions;
-  for (const auto* list : {&table.active_versions(), &table.previous_versions()}) {
-    for (const internal::VersionEntry& version : *list) versions.push_back(&version);
-  }
-  std::erase_if(versions, [&](const internal::VersionEntry* version) {
-    return version->export_log_position() < log.history().truncated_position();
-  });
-  if (versions.empty()) return std::nullopt;
-  const auto get_rank = [&](const internal::VersionEntry* version) {
-    return std::tuple(version->export_log_position() <= position, version->space() == space,
-                      version->export_log_position());
-  };
-  return version::ReadManifestBlob(store, std::ranges::max(versions, {}, get_rank)->manifest());
-}
-
 absl::StatusOr<EarlierItems> ReadEarlierPendingItems(store::Store& store,
                                                      const internal::Manifest& earlier) {
   LOCKSTEP_ASSIGN_OR_RETURN(internal::PendingItems pending, ReadPendingItems(store, earlier));
   EarlierItems items;
-  for (internal::ChangeRecord& record : *pending.mutable_records()) {
-    EarlierItem& item = items[change_log::GetChangeId(record.change())];
-    item.is_pending = true;
-    item.records.push_back(std::move(record));
+  for (const ItemList list : {ItemList::kPending, ItemList::kOmitted, ItemList::kUnverified}) {
+    for (internal::ChangeRecord& record : GetRecordList(pending, list)) {
+      EarlierItem& item = items[change_log::GetChangeId(record.change())];
+      item.list = list;
+      item.records.push_back(std::move(record));
+    }
   }
   return items;
 }
@@ -98,19 +87,35 @@ absl::Status ReadEarlierRows(store::Store& store, const internal::Manifest& earl
   return absl::OkStatus();
 }
 
+// The items whose last put, creation or deletion is in the log.
+struct WrittenIds {
+  absl::flat_hash_set<std::string> created_ids;
+  absl::flat_hash_set<std::string> deleted_ids;
+
+  void RecordChange(const v1::Change& change) {
+    if (!change.has_delete_() && !change_log::MayCreateItem(change)) return;
+    const std::string& id = change_log::GetChangeId(change);
+    (change.has_delete_() ? created_ids : deleted_ids).erase(id);
+    (change.has_delete_() ? deleted_ids : created_ids).insert(id);
+  }
+};
+
 // Finds the pending items of one version.
 class PendingItemFinder {
  public:
-  // `earlier` may be null. The arguments outlive this object.
+  // `earlier` may be null. The arguments outlive this object. `may_lose_vectors` says that writes
+  // may omit the space of `manifest`.
   PendingItemFinder(store::Store& store, const std::string& cluster_name,
                     const internal::Manifest& manifest, const internal::Manifest* earlier,
-                    uint64_t truncated_position)
+                    uint64_t truncated_position, bool may_lose_vectors)
       : store_(store),
         cluster_name_(cluster_name),
         manifest_(manifest),
         earlier_(earlier),
+        may_lose_vectors_(may_lose_vectors),
         has_same_space_(earlier != nullptr && earlier->space() == manifest.space()),
-        start_position_(has_same_space_
+        added_columns_(manifest, earlier),
+        start_position_(has_same_space_ && added_columns_.IsEmpty()
                             ? std::clamp(version::GetExportPosition(*earlier), truncated_position,
                                          version::GetExportPosition(manifest))
                             : truncated_position) {}
@@ -136,8 +141,13 @@ class PendingItemFinder {
       LOCKSTEP_RETURN_IF_ERROR(ReadEarlierRows(store_, *earlier_, ids, earlier_items));
     LOCKSTEP_ASSIGN_OR_RETURN(auto changes, ReadChanges(ids));
     for (const auto& [id, item] : omitted) {
-      for (auto& record : FoldChanges(std::move(earlier_items[id]), changes[id], item.log_position))
-        *shards[item.shard].add_records() = std::move(record);
+      EarlierItem& folded = earlier_items[id];
+      const ItemList list = FoldChanges(changes[id], item.log_position, folded);
+      const bool may_return =
+          may_lose_vectors_ && change_log::FitsIdType(id, manifest_.columns().id_type());
+      if (list == ItemList::kNone || (list != ItemList::kPending && !may_return)) continue;
+      for (internal::ChangeRecord& record : folded.records)
+        *GetRecordList(shards[item.shard], list).Add() = std::move(record);
     }
     return shards;
   }
@@ -156,14 +166,52 @@ class PendingItemFinder {
     const uint64_t export_position = version::GetExportPosition(manifest_);
     std::set<std::string> ids;
     for (const auto& [id, item] : pending_items) ids.insert(id);
+    WrittenIds written;
     LOCKSTEP_RETURN_IF_ERROR(ReplayLog([&](uint64_t position, int64_t, const v1::Change& change) {
       if (RemovesVector(change, manifest_.space()) ||
           (position > export_position && UpdatesVector(change, manifest_.space()))) {
         ids.insert(change_log::GetChangeId(change));
       }
+      if (may_lose_vectors_) written.RecordChange(change);
       return absl::OkStatus();
     }));
+    if (may_lose_vectors_) {
+      LOCKSTEP_ASSIGN_OR_RETURN(const auto omitted_ids, ListOmittedIds(written));
+      ids.insert(omitted_ids.begin(), omitted_ids.end());
+    }
     return std::vector(ids.begin(), ids.end());
+  }
+
+  // Returns the items that `manifest_` omits although no write has deleted them.
+  absl::StatusOr<std::vector<std::string>> ListOmittedIds(const WrittenIds& written) const {
+    std::vector<std::string> ids(written.created_ids.begin(), written.created_ids.end());
+    if (earlier_ != nullptr) {
+      LOCKSTEP_ASSIGN_OR_RETURN(const ShardRowIds rows,
+                                ListRowsNotIn(store_, *earlier_, manifest_));
+      if (const auto count = std::ranges::distance(rows | std::views::join);
+          std::cmp_greater(count, kMaxOmittedItemCount + written.deleted_ids.size())) {
+        return SkipOmittedIds();
+      }
+      LOCKSTEP_ASSIGN_OR_RETURN(auto row_ids, FormatRowIds(store_, *earlier_, rows));
+      for (std::string& id : row_ids) {
+        if (!written.deleted_ids.contains(id) && !written.created_ids.contains(id))
+          ids.push_back(std::move(id));
+      }
+    }
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto items, FindExportedItems(store_, manifest_, ids));
+    ids.clear();
+    for (const auto& [id, item] : items) {
+      if (!item.row_id) ids.push_back(id);
+    }
+    return ids.size() > kMaxOmittedItemCount + written.created_ids.size() ? SkipOmittedIds() : ids;
+  }
+
+  std::vector<std::string> SkipOmittedIds() const {
+    spdlog::warn(
+        "the export omits over {} items that no write has deleted; they stay absent even if a "
+        "later write shows that they only lacked a vector in space {:?}",
+        kMaxOmittedItemCount, manifest_.space());
+    return {};
   }
 
   // `ids` is ascending.
@@ -183,11 +231,23 @@ class PendingItemFinder {
     return changes;
   }
 
-  // Returns the records that create the item as it was at `export_position`, or none unless it
-  // existed then and may have lacked its vector when the export read it, at any time since.
-  Records FoldChanges(EarlierItem item, const Records& changes, uint64_t export_position) const {
+  // Returns whether the earlier version serves `item` or lists it as missing, given `changes`.
+  bool IsPresent(const EarlierItem& item, const Records& changes) const {
+    if (item.list == ItemList::kNone || item.list == ItemList::kPending) return true;
+    return std::ranges::any_of(changes, [&](const internal::ChangeRecord& record) {
+      return record.position() > item.log_position &&
+             change_log::ExplainsOmission(record.change(), earlier_->space(),
+                                          item.list == ItemList::kOmitted);
+    });
+  }
+
+  // Makes `item.records` create the item as it was at `export_position`. Returns kNone unless it
+  // existed then, and kPending if it may have lacked its vector when the export read it, at any
+  // time since.
+  ItemList FoldChanges(const Records& changes, uint64_t export_position, EarlierItem& item) const {
+    if (!IsPresent(item, changes)) item = {.log_position = item.log_position};
     bool exists = !item.records.empty();
-    bool lacks_vector = item.is_pending;
+    bool lacks_vector = item.list != ItemList::kNone;
     // A row of another space or of a newer export does not show the vector at `export_position`.
     const bool is_baseline = has_same_space_ && item.log_position <= export_position;
     bool is_vector_known = is_baseline;
@@ -195,24 +255,26 @@ class PendingItemFinder {
     for (const internal::ChangeRecord& record : changes) {
       const v1::Change& change = record.change();
       if (record.position() > export_position) {
-        // A checkpoint keeps only the last update of the vectors, which may hide one that removed
-        // the vector. A kept item takes its vector from these later changes.
+        // A checkpoint of an earlier release keeps only the last update of the vectors, which may
+        // hide one that removed the vector. A kept item takes its vector from these later changes.
         const bool may_hide_removal =
             !change.update().vectors().empty() && record.position() <= first_exact_position_;
-        if (UpdatesVector(change, manifest_.space()) &&
-            (!is_vector_known || may_hide_removal || RemovesVector(change, manifest_.space()))) {
+        if (may_hide_removal ||
+            change_log::ExplainsOmission(change, manifest_.space(), is_vector_known)) {
           lacks_vector = true;
           missing_time_ms = record.time_ms();
         }
         continue;
       }
       const bool is_exported = record.position() <= item.log_position;
+      if (is_exported && exists && item.list == ItemList::kNone && !added_columns_.IsEmpty())
+        *item.records.emplace_back().mutable_change() = added_columns_.SelectFields(change);
       if (is_exported && is_baseline) continue;
       if (change.add_vector().vector().space() == manifest_.space()) {
         lacks_vector = false;
         is_vector_known = true;
       }
-      if (!GetVectors(change).empty()) {
+      if (!change_log::GetReplacingVectors(change).empty()) {
         lacks_vector = RemovesVector(change, manifest_.space());
         is_vector_known = true;
         missing_time_ms = record.time_ms();
@@ -222,7 +284,7 @@ class PendingItemFinder {
                (exists && !change.has_delete_());
       item.records.push_back(record);
     }
-    if (!exists || !lacks_vector) return {};
+    if (!exists) return ItemList::kNone;
     for (internal::ChangeRecord& record : item.records) {
       v1::Change& change = *record.mutable_change();
       if (change.has_put()) change.mutable_put()->clear_vectors();
@@ -230,77 +292,112 @@ class PendingItemFinder {
       record.set_time_ms(missing_time_ms);
     }
     change_log::CompactRecords(item.records);
-    return std::move(item.records);
+    if (lacks_vector) return ItemList::kPending;
+    return is_vector_known ? ItemList::kOmitted : ItemList::kUnverified;
   }
 
   store::Store& store_;
   const std::string& cluster_name_;
   const internal::Manifest& manifest_;
   const internal::Manifest* const earlier_;
+  const bool may_lose_vectors_;
   // The rows of `earlier_` then had their vectors at their export, whatever the log has before it.
   const bool has_same_space_;
+  const AddedColumns added_columns_;
   const uint64_t start_position_;
   uint64_t first_exact_position_ = 0;
 };
 
-absl::StatusOr<std::vector<internal::PendingItems>> FindPendingItems(
-    store::Store& store, const std::string& cluster_name, const internal::LogState& log,
-    const internal::RoutingTable& table, const internal::Manifest* base,
-    const internal::Manifest& manifest) {
-  if (log.spaces().size() == log.spaces().count(manifest.space()))
-    return std::vector<internal::PendingItems>(manifest.segments_size());
+// Returns whether a write may give vectors only in another space than `space`, now or once a staged
+// version is active.
+bool MayLoseVectors(const internal::RoutingTable& table, const std::string& space) {
+  const auto has_other_space = [&](const auto& version) { return version.space() != space; };
+  return std::ranges::any_of(table.active_versions(), has_other_space) ||
+         std::ranges::any_of(table.staged_versions(), has_other_space);
+}
+
+absl::StatusOr<ShardItems> FindPendingItems(store::Store& store, const std::string& cluster_name,
+                                            const internal::LogState& log,
+                                            const internal::RoutingTable& table,
+                                            const internal::Manifest* base,
+                                            const internal::Manifest& manifest) {
   const uint64_t truncated_position = log.history().truncated_position();
-  const auto find_items = [&](const internal::Manifest* earlier) {
-    return PendingItemFinder(store, cluster_name, manifest, earlier, truncated_position)
-        .FindItems();
+  const auto find_items = [&](const internal::Manifest* earlier) -> absl::StatusOr<ShardItems> {
+    ShardItems shards(manifest.segments_size());
+    if (log.spaces().size() > log.spaces().count(manifest.space())) {
+      PendingItemFinder finder(store, cluster_name, manifest, earlier, truncated_position,
+                               MayLoseVectors(table, manifest.space()));
+      LOCKSTEP_ASSIGN_OR_RETURN(shards, finder.FindItems());
+    }
+    if (earlier != nullptr)
+      LOCKSTEP_RETURN_IF_ERROR(SetAddedColumnTags(store, cluster_name, *earlier, manifest, shards));
+    return shards;
   };
   if (base != nullptr && version::GetExportPosition(*base) >= truncated_position)
     return find_items(base);
-  const auto earlier =
-      ReadEarlierVersion(store, log, table, manifest.space(), version::GetExportPosition(manifest));
-  auto shards = earlier.ok() ? find_items(*earlier ? &**earlier : nullptr) : earlier.status();
-  if (!absl::IsDataLoss(shards.status())) return shards;
-  // This build may be what replaces a version that the store has lost.
-  spdlog::warn("items without a vector in space {:?} are taken from the log alone: {}",
-               manifest.space(), shards.status());
+  for (const internal::VersionEntry* source : RankSourceVersions(log, table, manifest)) {
+    const auto earlier = version::ReadManifestBlob(store, source->manifest());
+    auto shards = earlier.ok() ? find_items(&*earlier) : earlier.status();
+    if (!absl::IsDataLoss(shards.status())) return shards;
+    // This build may be what replaces a version that the store has lost.
+    spdlog::warn("version {} cannot supply the items without a vector in space {:?}: {}",
+                 source->name(), manifest.space(), shards.status());
+  }
   return find_items(nullptr);
 }
 
-absl::Status AddUncreatedIds(store::Store& store, const std::string& cluster_name,
-                             const internal::RoutingTable& table,
-                             const internal::Manifest& manifest,
-                             std::vector<internal::PendingItems>& shards) {
-  const auto ids = FindUncreatedIds(store, cluster_name, table, manifest);
-  if (absl::IsDataLoss(ids.status())) {
-    spdlog::warn("all updates after the export position apply to its rows: {}", ids.status());
-    return absl::OkStatus();
+absl::Status AddCreatedRows(store::Store& store, const std::string& cluster_name,
+                            const internal::LogState& log, const internal::RoutingTable& table,
+                            const internal::Manifest& manifest, ShardItems& shards) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto ids,
+                            FindUncreatedIds(store, cluster_name, log, table, manifest));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto rows, FindNewRowIds(store, cluster_name, table, manifest));
+  for (size_t shard = 0; shard < shards.size(); ++shard) {
+    shards[shard].mutable_uncreated_ids()->Add(ids[shard].begin(), ids[shard].end());
+    shards[shard].mutable_new_row_ids()->Add(rows[shard].begin(), rows[shard].end());
+    if (!rows[shard].empty()) shards[shard].set_build_epoch(table.epoch());
   }
-  LOCKSTEP_RETURN_IF_ERROR(
-      AddContext(ids.status(), "cannot find the items that were created during the export"));
-  for (size_t shard = 0; shard < shards.size(); ++shard)
-    shards[shard].mutable_uncreated_ids()->Add((*ids)[shard].begin(), (*ids)[shard].end());
   return absl::OkStatus();
+}
+
+absl::StatusOr<ShardItems> FindShardItems(store::Store& store, const std::string& cluster_name,
+                                          const internal::LogState& log,
+                                          const internal::Manifest* base,
+                                          const internal::Manifest& manifest) {
+  internal::RoutingTable table;
+  if (!table.ParseFromString(log.table())) return absl::DataLossError("the log's table is corrupt");
+  auto shards = FindPendingItems(store, cluster_name, log, table, base, manifest);
+  LOCKSTEP_RETURN_IF_ERROR(
+      AddContext(shards.status(), "cannot find the items whose vectors are missing"));
+  SetOrdinaryTagFields(log, manifest, *shards);
+  if (log.change_position() == 0) return shards;
+  const absl::Status status = AddCreatedRows(store, cluster_name, log, table, manifest, *shards);
+  if (absl::IsDataLoss(status)) {
+    spdlog::warn("all updates after the export position apply to its rows: {}", status);
+  } else if (!status.ok()) {
+    return AddContext(status, "cannot find the items that were created during the export");
+  }
+  return shards;
 }
 
 }  // namespace
 
 absl::Status SetPendingItems(store::Store& store, const std::string& cluster_name,
                              const internal::Manifest* base, internal::Manifest& manifest) {
-  if (manifest.log_cluster_id().empty()) return absl::OkStatus();
-  LOCKSTEP_ASSIGN_OR_RETURN(const internal::LogState log,
-                            change_log::ReadLogState(store, cluster_name));
+  // The version then names no cluster, and its build needs none.
+  const bool is_at_log_start = manifest.log_cluster_id().empty();
+  if (is_at_log_start && !manifest.has_log_position()) return absl::OkStatus();
+  const absl::StatusOr<internal::LogState> log = change_log::ReadLogState(store, cluster_name);
+  if (is_at_log_start && (absl::IsDataLoss(log.status()) || (log.ok() && log->table().empty())))
+    return absl::OkStatus();
+  LOCKSTEP_RETURN_IF_ERROR(log.status());
   // Rollouts refuse a version whose position the log does not reach back to.
-  if (log.history().cluster_id() != manifest.log_cluster_id() ||
-      version::GetExportPosition(manifest) < log.history().truncated_position()) {
+  if ((!is_at_log_start && log->history().cluster_id() != manifest.log_cluster_id()) ||
+      version::GetExportPosition(manifest) < log->history().truncated_position()) {
     return absl::OkStatus();
   }
-  internal::RoutingTable table;
-  if (!table.ParseFromString(log.table())) return absl::DataLossError("the log's table is corrupt");
-  auto found = FindPendingItems(store, cluster_name, log, table, base, manifest);
-  LOCKSTEP_RETURN_IF_ERROR(
-      AddContext(found.status(), "cannot find the items whose vectors are missing"));
-  std::vector<internal::PendingItems>& shards = *found;
-  LOCKSTEP_RETURN_IF_ERROR(AddUncreatedIds(store, cluster_name, table, manifest, shards));
+  LOCKSTEP_ASSIGN_OR_RETURN(const ShardItems shards,
+                            FindShardItems(store, cluster_name, *log, base, manifest));
   for (int shard = 0; shard < manifest.segments_size(); ++shard) {
     internal::SegmentReference& segment = *manifest.mutable_segments(shard);
     // Nodes then share the shard's changes between the refresh and its base.
@@ -311,6 +408,7 @@ absl::Status SetPendingItems(store::Store& store, const std::string& cluster_nam
     }
     segment.clear_pending_items();
     if (shards[shard].ByteSizeLong() == 0) continue;
+    manifest.set_log_cluster_id(log->history().cluster_id());
     LOCKSTEP_ASSIGN_OR_RETURN(*segment.mutable_pending_items(),
                               store::PutBlob(store, shards[shard].SerializeAsString()));
   }

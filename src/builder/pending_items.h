@@ -15,7 +15,7 @@ namespace lockstep::builder {
 // overrides. The items are those that `manifest` omits, that existed at its export position, and
 // that writes show may have lacked a vector in its space then or later. Their fields come from the
 // log of `cluster_name` and from an earlier version: `base` for a refresh, which is otherwise null,
-// or else one that the cluster has activated. It also adds the result of FindUncreatedIds.
+// or else one that the cluster has activated. It also sets the other fields of PendingItems.
 absl::Status SetPendingItems(store::Store& store, const std::string& cluster_name,
                              const internal::Manifest* base, internal::Manifest& manifest);
 

@@ -7,10 +7,13 @@
 #include <ranges>
 #include <set>
 
+#include "absl/container/flat_hash_map.h"
 #include "builder/segment/row_metadata.h"
 #include "builder/tags/tag_field_spelling.h"
+#include "change_log/change_values.h"
 #include "validation/model_check.h"
 #include "validation/space_check.h"
+#include "version/id_hash.h"
 #include "version/id_list.h"
 #include "version/manifest.h"
 #include "version/stored_shard.h"
@@ -18,6 +21,10 @@
 
 namespace lockstep::builder {
 namespace {
+
+// Above the number of pairs that HasPairsFromAnotherModel evaluates, so that it also finds a
+// minority of the written items.
+constexpr size_t kMaxWrittenPairCount = 4096;
 
 // Fails if an id of the input is in a shard of the base that stays.
 absl::Status CheckNoDuplicateIds(const internal::Manifest& base, const BuildInput& input,
@@ -107,6 +114,79 @@ absl::StatusOr<std::vector<std::vector<validation::VectorPair>>> CollectPairs(
   return shard_pairs;
 }
 
+// Returns the last written vectors of a sample of the input's items, by row. It omits a vector that
+// was written after the export position.
+absl::StatusOr<std::map<uint32_t, std::vector<float>>> SampleWrittenVectors(
+    const internal::Manifest& base, const BuildInput& input, uint64_t export_position,
+    const validation::LogReplayer& replay_log) {
+  std::vector<version::IdPosition> rows;
+  // By sampling hash and row.
+  std::map<std::pair<uint64_t, uint32_t>, std::vector<float>> sample;
+  uint64_t max_hash = UINT64_MAX;
+  const auto record_change = [&](uint64_t position, int64_t, const v1::Change& change) {
+    if (!validation::ChangesVector(change, base.space())) return absl::OkStatus();
+    const auto id = change_log::ConvertId(change_log::GetChangeId(change), input.id_type);
+    if (!id || version::GetSamplingHash(*id) > max_hash) return absl::OkStatus();
+    if (rows.empty()) rows = version::SortIds(input.ids);
+    const auto row = std::ranges::lower_bound(rows, *id, {}, &version::IdPosition::id);
+    if (row == rows.end() || row->id != *id) return absl::OkStatus();
+    const std::pair key(version::GetSamplingHash(*id), row->position);
+    const v1::ItemVector* const vector = validation::FindVector(change, base.space());
+    if (vector == nullptr || position > export_position ||
+        std::cmp_not_equal(vector->values_size(), base.dimension())) {
+      sample.erase(key);
+      return absl::OkStatus();
+    }
+    sample[key].assign(vector->values().begin(), vector->values().end());
+    if (sample.size() > kMaxWrittenPairCount) {
+      sample.erase(std::prev(sample.end()));
+      max_hash = sample.rbegin()->first.first;
+    }
+    return absl::OkStatus();
+  };
+  LOCKSTEP_RETURN_IF_ERROR(
+      AddContext(replay_log(version::GetExportPosition(base), record_change).status(),
+                 "cannot read the change log"));
+  std::map<uint32_t, std::vector<float>> vectors;
+  for (auto& [key, vector] : sample) vectors[key.second] = std::move(vector);
+  return vectors;
+}
+
+// The base lacks the current vectors of edited and created items, so this compares their rows with
+// the log's vectors.
+absl::StatusOr<bool> HasWrittenRowsOfAnotherModel(store::Store& store,
+                                                  const internal::Manifest& base,
+                                                  const BuildInput& input,
+                                                  const version::RowLocations& base_locations,
+                                                  uint64_t export_position,
+                                                  const validation::LogReplayer& replay_log) {
+  if (export_position <= version::GetExportPosition(base)) return false;
+  LOCKSTEP_ASSIGN_OR_RETURN(auto written,
+                            SampleWrittenVectors(base, input, export_position, replay_log));
+  const index::Metric metric = version::GetSchema(base).metric;
+  const std::vector rows(std::views::keys(written).begin(), std::views::keys(written).end());
+  if (rows.empty()) return false;
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto values, ReadVectors(input, metric, rows));
+  std::vector<validation::VectorPair> pairs;
+  std::map<uint32_t, std::vector<uint64_t>> base_ids;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const uint32_t row = rows[index];
+    const auto vector = index::MatrixView{values, base.dimension()}.GetRow(index);
+    pairs.push_back({std::move(written[row]), {vector.begin(), vector.end()}, input.ids[row]});
+    if (base_locations[row]) base_ids[base_locations[row]->shard].push_back(input.ids[row]);
+  }
+  if (!validation::HasPairsFromAnotherModel({&pairs, 1}, metric)) return false;
+  // The refresh may repair writes of another model, and then agrees with its base.
+  validation::VectorsById base_vectors;
+  for (const auto& [shard, ids] : base_ids)
+    LOCKSTEP_RETURN_IF_ERROR(AddShardVectors(store, base.segments(shard), ids, base_vectors));
+  for (validation::VectorPair& pair : pairs) {
+    if (const auto vector = base_vectors.find(pair.id); vector != base_vectors.end())
+      validation::KeepCloserReference(vector->second, pair);
+  }
+  return validation::HasPairsFromAnotherModel({&pairs, 1}, metric);
+}
+
 absl::Status CheckRefreshInput(const internal::Manifest& base, const BuildInput& input,
                                std::span<const uint32_t> shards) {
   if (base.has_tags() && !input.tags.has_value() && !input.ids.empty()) {
@@ -160,8 +240,19 @@ absl::Status CheckRefreshSpace(store::Store& store, const internal::Manifest& ba
         "--probes, or pass --trust-space if all vectors come from one model",
         input.files.vectors, base.name()));
   };
-  return validation::CheckPairsWithLog(base, refresh, std::move(shard_pairs), check_pairs,
-                                       replay_log, position);
+  LOCKSTEP_RETURN_IF_ERROR(validation::CheckPairsWithLog(base, refresh, std::move(shard_pairs),
+                                                         check_pairs, replay_log, position));
+  if (trust_space) return absl::OkStatus();
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const bool has_other_model,
+      HasWrittenRowsOfAnotherModel(store, base, input, base_locations,
+                                   refresh.log_point().position(), replay_log));
+  if (!has_other_model) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "a part of {} is in another space than the writes since base \"{}\": written ids have "
+      "unrelated vectors, and are as similar to one another as in the log; give the base and the "
+      "refresh --probes, or pass --trust-space if the export has the base's model",
+      input.files.vectors, base.name()));
 }
 
 }  // namespace

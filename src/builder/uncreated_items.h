@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "lockstep/internal/change_log.pb.h"
 #include "lockstep/internal/manifest.pb.h"
 #include "lockstep/internal/table.pb.h"
 #include "store/store.h"
@@ -14,9 +15,9 @@
 namespace lockstep::builder {
 
 // Returns PendingItems.uncreated_ids by shard: the rows of `manifest` that have such an update in
-// the log of `cluster_name`, and that no active version of `table` had at the export position.
+// the log of `cluster_name`, and that no alias of `table` served before their creation.
 absl::StatusOr<std::vector<std::vector<std::string>>> FindUncreatedIds(
-    store::Store& store, const std::string& cluster_name, const internal::RoutingTable& table,
-    const internal::Manifest& manifest);
+    store::Store& store, const std::string& cluster_name, const internal::LogState& log,
+    const internal::RoutingTable& table, const internal::Manifest& manifest);
 
 }  // namespace lockstep::builder

@@ -38,15 +38,18 @@ class LaterChanges {
       for (const std::string& field : derived.fields()) fields.emplace(derived.space(), field);
     }
     if (std::exchange(derived_fields_, fields) == fields) return;
-    clears_tags_ = has_vectors_ = false;
+    clears_tags_ = false;
+    replacing_spaces_.clear();
     partial_clear_.reset();
     spaces_.clear();
   }
 
   // Each removes the replaced parts of the next older change, and returns whether any remains.
-  bool CompactUpdate(v1::UpdateItem& update) {
-    if (has_vectors_) update.clear_vectors();
-    has_vectors_ |= !update.vectors().empty();
+  bool CompactUpdate(v1::UpdateItem& update, uint64_t epoch) {
+    std::set<std::string> spaces;
+    for (const v1::ItemVector& vector : update.vectors()) spaces.insert(vector.space());
+    if (!spaces.empty() && !replacing_spaces_.insert(std::move(spaces)).second)
+      update.clear_vectors();
     for (auto value = update.mutable_attributes()->begin();
          value != update.mutable_attributes()->end();) {
       value = attributes_.insert(value->first).second ? std::next(value)
@@ -69,14 +72,15 @@ class LaterChanges {
                           update.clear_attributes_size() == 0 && !update.clear_tags() &&
                           update.clear_tag_fields().empty() && update.remove_tags().empty() &&
                           update.add_tags().empty();
-    if (is_empty && (!update.create_if_absent() || next_creates_)) return false;
-    next_creates_ = update.create_if_absent();
+    if (is_empty && (!update.create_if_absent() || next_creation_epoch_ == epoch)) return false;
+    next_creation_epoch_ = update.create_if_absent() ? std::optional(epoch) : std::nullopt;
     return true;
   }
 
   bool CompactAddedVector(const v1::AddVector& addition) {
-    if (has_vectors_ || !spaces_.insert(addition.vector().space()).second) return false;
-    next_creates_ = false;
+    if (!replacing_spaces_.empty() || !spaces_.insert(addition.vector().space()).second)
+      return false;
+    next_creation_epoch_.reset();
     return true;
   }
 
@@ -85,6 +89,8 @@ class LaterChanges {
   struct PartialClear {
     std::set<std::string, std::less<>> kept_fields;
     bool keeps_declared_fields = false;
+    // A version with other columns keeps their tags, which may be any.
+    std::set<std::string> columns;
 
     bool operator==(const PartialClear&) const = default;
   };
@@ -101,11 +107,13 @@ class LaterChanges {
   void CompactClearTags(v1::UpdateItem& update) {
     if (!update.clear_tags()) return;
     PartialClear clear = {{update.keep_tag_fields().begin(), update.keep_tag_fields().end()},
-                          update.keep_declared_tag_fields()};
+                          update.keep_declared_tag_fields(),
+                          {update.tag_columns().begin(), update.tag_columns().end()}};
     if (clears_tags_ || clear == partial_clear_) {
       update.set_clear_tags(false);
       update.clear_keep_tag_fields();
       update.set_keep_declared_tag_fields(false);
+      update.clear_tag_columns();
     } else if (clear == PartialClear()) {
       clears_tags_ = true;
     } else {
@@ -115,7 +123,8 @@ class LaterChanges {
 
   // Any field with a name may be declared by a version.
   bool IsPartiallyCleared(std::string_view field) const {
-    return partial_clear_ && IsOrdinary(field) && !partial_clear_->kept_fields.contains(field) &&
+    return partial_clear_ && partial_clear_->columns.empty() && IsOrdinary(field) &&
+           !partial_clear_->kept_fields.contains(field) &&
            (field == kUnnamedTagField || !partial_clear_->keeps_declared_fields);
   }
 
@@ -135,9 +144,11 @@ class LaterChanges {
   NameSet spaces_;
   bool clears_tags_ = false;
   std::optional<PartialClear> partial_clear_;
-  bool has_vectors_ = false;
-  // The oldest remaining change has `create_if_absent`.
-  bool next_creates_ = false;
+  // The spaces of each update with vectors. One with other spaces remains, because its removal of a
+  // vector can explain why an export omits the item.
+  std::set<std::set<std::string>> replacing_spaces_;
+  // Change.epoch of the oldest remaining change, if that has `create_if_absent`.
+  std::optional<uint64_t> next_creation_epoch_;
 };
 
 }  // namespace
@@ -153,7 +164,7 @@ void CompactRecords(std::vector<internal::ChangeRecord>& records) {
       break;
     }
     later.RecordDerivedTagFields(change);
-    if (change.has_update() ? later.CompactUpdate(*change.mutable_update())
+    if (change.has_update() ? later.CompactUpdate(*change.mutable_update(), change.epoch())
                             : later.CompactAddedVector(change.add_vector())) {
       kept.push_back(std::move(record));
     }

@@ -155,6 +155,7 @@ absl::Status TagReplacer::SetClearedTags(size_t row, v1::UpdateItem& update) con
   update.mutable_keep_tag_fields()->Add(declared_fields_.begin(), declared_fields_.end());
   // A version that is built later may have further prefixed columns, and still replay this change.
   update.set_keep_declared_tag_fields(true);
+  update.mutable_tag_columns()->Add(columns_.begin(), columns_.end());
   return absl::OkStatus();
 }
 

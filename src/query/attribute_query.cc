@@ -36,6 +36,12 @@ void EncodeBounds(Bound min, Bound max, ValueType type, internal::AttributeQuery
   if (type != ValueType::kInt64) {
     range.set_min(EncodeFloatBound(static_cast<double>(min), type, /*is_upper=*/false));
     range.set_max(EncodeFloatBound(static_cast<double>(max), type, /*is_upper=*/true));
+    // Rounding may have passed integers, which a write stores exactly.
+    if (std::ceil(index::DecodeFloat(range.min())) < min ||
+        std::floor(index::DecodeFloat(range.max())) > max) {
+      range.set_exact_min(index::EncodeFloat(static_cast<double>(min), ValueType::kFloat64));
+      range.set_exact_max(index::EncodeFloat(static_cast<double>(max), ValueType::kFloat64));
+    }
     return;
   }
   min = std::max<Bound>(min, std::numeric_limits<int64_t>::min());

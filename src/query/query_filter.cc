@@ -41,7 +41,8 @@ index::TagFilter NormalizeFilterTags(const v1::TagFilter& tags) {
 index::TagFilter MakeIndexFilter(index::TagFilter filter,
                                  const internal::AttributeQuery& attributes) {
   for (const internal::AttributeQuery::Range& range : attributes.ranges()) {
-    filter.ranges.push_back({range.attribute(), range.min(), range.max()});
+    filter.ranges.push_back(
+        {range.attribute(), range.min(), range.max(), range.exact_min(), range.exact_max()});
   }
   const auto add_value_set = [&](const std::string& name, const auto& values, bool is_negated) {
     filter.value_sets.push_back({name, {values.begin(), values.end()}, is_negated});

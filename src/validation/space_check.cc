@@ -30,13 +30,6 @@ const WrittenItem* FindWrittenVector(const WrittenItems& written, uint64_t id) {
   return is_written ? &entry->second : nullptr;
 }
 
-void KeepCloserReference(const std::vector<float>& reference, VectorPair& pair) {
-  if (index::ComputeScore(index::Metric::kL2, pair.candidate, reference) >
-      index::ComputeScore(index::Metric::kL2, pair.candidate, pair.reference)) {
-    pair.reference = reference;
-  }
-}
-
 void AddReferenceRows(const internal::Manifest& reference, uint32_t shard,
                       const internal::VectorSample& vector_sample, PairsById& rows) {
   VectorsById vectors;
@@ -77,6 +70,13 @@ absl::Status CompareRows(store::Store& store, const internal::Manifest& referenc
 }
 
 }  // namespace
+
+void KeepCloserReference(const std::vector<float>& reference, VectorPair& pair) {
+  if (index::ComputeScore(index::Metric::kL2, pair.candidate, reference) >
+      index::ComputeScore(index::Metric::kL2, pair.candidate, pair.reference)) {
+    pair.reference = reference;
+  }
+}
 
 absl::Status CheckPairsWithLog(const internal::Manifest& reference,
                                const internal::Manifest& candidate, ShardPairs shard_pairs,

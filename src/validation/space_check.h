@@ -16,6 +16,9 @@ namespace lockstep::validation {
 // Indexed by shard.
 using ShardPairs = std::vector<std::vector<VectorPair>>;
 
+// Makes `reference` that of `pair` if it is closer to the candidate vector.
+void KeepCloserReference(const std::vector<float>& reference, VectorPair& pair);
+
 // Returns the result of `check_pairs`. Before a FAILED_PRECONDITION, it reads the vectors that the
 // log has written after `position`, and checks again. Each serves as the reference of its pair if
 // it is the closer one. A pair is dropped if the log has removed its vector, or has replaced it

@@ -20,7 +20,7 @@ using index::ValueType;
 // `is_integer` is false for a fraction, and for a float that may be a rounded integer.
 // `has_integer_form` is true for digits alone, and in an array of integers.
 absl::StatusOr<std::string> EncodeNumber(long double number, bool is_integer, bool has_integer_form,
-                                         ValueType type) {
+                                         ValueType type, bool allows_fractions) {
   if (std::isnan(number)) return "";
   const auto rounded = static_cast<double>(number);
   if (type == ValueType::kString) {
@@ -35,6 +35,8 @@ absl::StatusOr<std::string> EncodeNumber(long double number, bool is_integer, bo
       return absl::InvalidArgumentError(fmt::format(
           "the float {} may be a rounded integer; type int64 needs all of its digits", rounded));
     }
+    if (allows_fractions && std::isfinite(number) && rounded != std::floor(rounded))
+      return index::EncodeIntegerOrFraction(rounded);
   } else if (is_integer && std::isfinite(index::RoundFloat(rounded, type)) &&
              (has_integer_form ? index::RoundFloat(rounded, type) : rounded) != number) {
     return absl::InvalidArgumentError(
@@ -48,11 +50,13 @@ absl::StatusOr<std::string> EncodeNumber(long double number, bool is_integer, bo
       fmt::format("{} is not a finite value of type {}", rounded, index::GetValueTypeName(type)));
 }
 
-absl::StatusOr<std::string> EncodeNumberText(std::string_view text, size_t row, ValueType type) {
+absl::StatusOr<std::string> EncodeNumberText(std::string_view text, size_t row, ValueType type,
+                                             bool allows_fractions) {
   if (text.empty()) return "";
   if (const auto number = ParseNumber(text)) {
     const bool has_integer_form = text.find_first_of(".eE") == std::string_view::npos;
-    return EncodeNumber(*number, IsExactInteger(*number, text), has_integer_form, type);
+    return EncodeNumber(*number, IsExactInteger(*number, text), has_integer_form, type,
+                        allows_fractions);
   }
   return absl::InvalidArgumentError(
       fmt::format("{} is not a number, but the attribute has type {}; in line {}, write a number "
@@ -105,7 +109,8 @@ absl::StatusOr<ConvertedAttribute> ReadTextAttribute(const AttributeFile& file,
       file_type == ValueType::kString && (file.type || type == ValueType::kInt64);
   const auto encode_row = [&](size_t row) -> absl::StatusOr<std::string> {
     const std::string_view text = lines.GetValue(row);
-    LOCKSTEP_ASSIGN_OR_RETURN(std::string value, EncodeNumberText(text, row, type));
+    LOCKSTEP_ASSIGN_OR_RETURN(std::string value,
+                              EncodeNumberText(text, row, type, file.allows_fractions));
     if (!may_have_codes || value.empty() || !IsCode(text)) return value;
     return absl::InvalidArgumentError(fmt::format(
         "{0} is a string, but the attribute has type {1}; only a full build changes the type, and "
@@ -134,8 +139,9 @@ absl::StatusOr<ConvertedAttribute> ReadArrayAttribute(const AttributeFile& file,
   LOCKSTEP_ASSIGN_OR_RETURN(const NumberArray array, ReadNumberFile(file.path));
   const ValueType file_type = file.type.value_or(GetArrayType(array));
   index::Attribute attribute = {file.name, stored_type.value_or(file_type)};
-  const bool widens_fractions =
-      GetArrayType(array) == ValueType::kFloat32 && attribute.type == ValueType::kFloat64;
+  const bool widens_fractions = GetArrayType(array) == ValueType::kFloat32 &&
+                                (attribute.type == ValueType::kFloat64 ||
+                                 (attribute.type == ValueType::kInt64 && file.allows_fractions));
   const auto encode_values = [&]<typename Number>(const std::vector<Number>& values) {
     const auto encode_row = [&](size_t row) {
       long double number = values[row];
@@ -144,7 +150,8 @@ absl::StatusOr<ConvertedAttribute> ReadArrayAttribute(const AttributeFile& file,
       }
       const bool is_integer = std::is_integral_v<Number> ||
                               (std::abs(number) < kExactDoubleLimit && number == std::rint(number));
-      return EncodeNumber(number, is_integer, std::is_integral_v<Number>, attribute.type);
+      return EncodeNumber(number, is_integer, std::is_integral_v<Number>, attribute.type,
+                          file.allows_fractions);
     };
     return EncodeRows(file.path, values.size(), encode_row, attribute.values);
   };

@@ -22,6 +22,8 @@ struct AttributeFile {
   std::optional<index::ValueType> type;
   // The file replaces the other one of `name` if the base stores that attribute as strings.
   bool is_string_alternative = false;
+  // An int64 attribute takes numbers with a fraction too. See index::EncodeIntegerOrFraction.
+  bool allows_fractions = false;
 };
 
 // Reads NAME=FILE or NAME:TYPE=FILE.

@@ -9,6 +9,7 @@
 #include "builder/input/vector_file.h"
 #include "common/parallel.h"
 #include "common/text.h"
+#include "index/columns/numbers.h"
 #include "index/columns/string_ids.h"
 #include "index/kernels/score.h"
 #include "version/column_schema.h"
@@ -118,6 +119,14 @@ absl::Status LoadAttribute(BuildInput& input, size_t position, const internal::C
     }
   }
   return CheckRowCount(input, file.path, attribute.values.GetRowCount());
+}
+
+bool HasFractions(const index::Attribute& attribute) {
+  if (attribute.type != index::ValueType::kInt64) return false;
+  for (size_t row = 0; row < attribute.values.GetRowCount(); ++row) {
+    if (attribute.values.GetValue(row).size() == index::kFractionBytes) return true;
+  }
+  return false;
 }
 
 internal::ColumnSchema MakeColumnSchema(const BuildInput& input) {
@@ -240,6 +249,15 @@ absl::StatusOr<BuildInput> LoadBuildInput(const InputFiles& files, const interna
 void SetColumnSchema(const BuildInput& input, internal::Manifest& manifest) {
   if (input.id_type == v1::ID_TYPE_UNSIGNED && input.columns.attributes.empty()) return;
   *manifest.mutable_columns() = MakeColumnSchema(input);
+}
+
+void RecordFractions(const BuildInput& input, internal::Manifest& manifest) {
+  for (const index::Attribute& attribute : input.columns.attributes) {
+    if (!HasFractions(attribute)) continue;
+    std::ranges::find(*manifest.mutable_columns()->mutable_attributes(), attribute.name,
+                      &internal::AttributeSchema::name)
+        ->set_has_fractions(true);
+  }
 }
 
 bool HasValues(const index::Attribute& attribute) {

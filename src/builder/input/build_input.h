@@ -64,6 +64,8 @@ absl::StatusOr<BuildInput> LoadBuildInput(const InputFiles& files, const interna
 
 // Sets `manifest.columns`, unless the input has only unsigned ids.
 void SetColumnSchema(const BuildInput& input, internal::Manifest& manifest);
+// Sets AttributeSchema.has_fractions in `manifest`, which has the attributes of `input`.
+void RecordFractions(const BuildInput& input, internal::Manifest& manifest);
 // Returns whether a row of `attribute` has a value.
 bool HasValues(const index::Attribute& attribute);
 // Fails if `input` has rows, but lacks an attribute of `base`.

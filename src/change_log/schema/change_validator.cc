@@ -187,6 +187,7 @@ std::optional<v1::ChangeError> ChangeValidator::ValidateChange(v1::Change& chang
     mismatch_.emplace().set_message(std::string(status.message()));
   }
   if (!mismatch_) SetDerivedTagFields(change);
+  change.set_epoch(change.update().create_if_absent() ? state_.history().epoch() : 0);
   return std::move(mismatch_);
 }
 
@@ -290,6 +291,8 @@ absl::Status ChangeValidator::ValidateUpdate(v1::UpdateItem& update) {
       (update.keep_declared_tag_fields() || update.keep_tag_fields_size() > 0)) {
     return MakeError("keep_tag_fields and keep_declared_tag_fields need clear_tags");
   }
+  if (!update.keep_declared_tag_fields() && !update.tag_columns().empty())
+    return MakeError("tag_columns needs keep_declared_tag_fields");
   for (std::string& field : *update.mutable_keep_tag_fields()) {
     field = NormalizeText(field);
     LOCKSTEP_RETURN_IF_ERROR(version::ValidateText("the tag field", field, index::kMaxValueBytes));

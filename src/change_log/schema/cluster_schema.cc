@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "change_log/change_values.h"
+#include "change_log/vector_changes.h"
 #include "lockstep/internal/table.pb.h"
 #include "version/column_schema.h"
 
@@ -54,6 +55,8 @@ void RecordActivatedVersion(const internal::VersionEntry& version, internal::Log
   AddIdType(version.columns().id_type(), schema);
   for (const internal::AttributeSchema& attribute : version.columns().attributes()) {
     AddAttributeType(attribute.name(), attribute.type(), schema);
+    if (attribute.has_fractions())
+      AddAttributeType(attribute.name(), index::GetValueTypeName(ValueType::kFloat64), schema);
   }
   internal::NameList& derived = (*schema.mutable_derived_tag_fields())[version.space()];
   for (const std::string& field : version.derived_tag_fields()) AddTagField(field, derived);
@@ -113,6 +116,14 @@ void RecordTable(const std::string& bytes, internal::LogState& state) {
   }
 }
 
+// Any earlier change may have removed a vector of a space that has no count yet.
+void StartCountingRemovals(internal::LogState& state) {
+  auto& removals = *state.mutable_schema()->mutable_vector_removals();
+  for (const auto& [name, space] : state.spaces()) {
+    if (!removals.contains(name)) removals[name].set_last_position(state.change_position());
+  }
+}
+
 }  // namespace
 
 bool ContainsName(const internal::NameList& list, std::string_view name) {
@@ -139,6 +150,8 @@ std::vector<ValueType> ListWritableTypes(const internal::ClusterSchema& schema,
     const internal::AttributeSchema* staged = FindAttribute(version, attribute);
     const auto type = staged != nullptr ? index::ParseValueType(staged->type()) : std::nullopt;
     if (type && std::ranges::count(types, *type) == 0) types.push_back(*type);
+    if (type && staged->has_fractions() && std::ranges::count(types, ValueType::kFloat64) == 0)
+      types.push_back(ValueType::kFloat64);
   }
   return types;
 }
@@ -163,6 +176,12 @@ void SchemaRecorder::RecordChange(uint64_t position, const v1::Change& change) {
     RecordVector(vector);
   }
   if (change.has_add_vector()) RecordVector(change.add_vector().vector());
+  if (GetReplacingVectors(change).empty()) return;
+  for (auto& [space, removals] : *schema_.mutable_vector_removals()) {
+    if (!RemovesVector(change, space)) continue;
+    removals.set_last_position(std::max(removals.last_position(), position));
+    removals.set_count(removals.count() + 1);
+  }
 }
 
 void SchemaRecorder::RecordId(uint64_t position, const v1::Change& change) {
@@ -221,12 +240,15 @@ void RecordSchemaCommands(const internal::LogCommands& commands, internal::LogSt
     AddAttributeType(attribute.name(), attribute.type(), schema);
   }
   RecordTable(commands.table(), state);
+  StartCountingRemovals(state);
 }
 
 void DeriveMissingSchema(internal::LogState& state) {
   const uint64_t position = state.history().end().position();
-  if (state.schema().position() == position) return;
   internal::ClusterSchema& schema = *state.mutable_schema();
+  if (schema.position() != position) schema.clear_vector_removals();
+  StartCountingRemovals(state);
+  if (schema.position() == position) return;
   schema.set_position(position);
   schema.set_unfit_start_position(state.change_position());
   for (auto& [name, space] : *state.mutable_spaces()) space.clear_is_provisional();

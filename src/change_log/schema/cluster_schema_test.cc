@@ -50,6 +50,30 @@ TEST_F(ClusterSchemaTest, ActivationIsRefusedAfterAChangeThatItCannotHold) {
   EXPECT_THAT(writer_->AppendWrite(ParseWrite(kStringPut))->errors(), IsEmpty());
 }
 
+TEST_F(ClusterSchemaTest, ActivationIsRefusedAfterMoreRemovalsOfVectorsThanItAllows) {
+  internal::LogCommands creation;
+  creation.add_spaces()->set_name("new");
+  ASSERT_OK(writer_->AppendCommands(creation));
+  const auto activate_version = [&](uint64_t max_removal_count) {
+    internal::RoutingTable table;
+    internal::VersionEntry& version = *table.add_active_versions();
+    version.set_space("new");
+    version.set_activation_epoch(2);
+    version.mutable_columns()->set_id_type(v1::ID_TYPE_STRING);
+    version.set_max_vector_removal_count(max_removal_count);
+    internal::LogCommands commands;
+    commands.set_table(table.SerializeAsString());
+    commands.set_changes_versions(true);
+    return writer_->AppendCommands(commands);
+  };
+  for (int i = 0; i < 2; ++i)
+    ASSERT_THAT(writer_->AppendWrite(ParseWrite(kStringPut))->errors(), IsEmpty());
+  log_.ReplaceLeader(writer_);
+  EXPECT_THAT(activate_version(1),
+              HasError(StatusCode::kFailedPrecondition, "--max-missing-vectors"));
+  EXPECT_OK(activate_version(2));
+}
+
 TEST_F(ClusterSchemaTest, QueuedWriteIsValidatedAgainAfterAnActivation) {
   v1::WriteRequest request =
       ParseWrite(std::string(kStringPut) + R"(changes { delete { id: "1" } })");

@@ -112,6 +112,19 @@ absl::Status CheckValuesFit(const internal::ClusterSchema& schema,
                   QuoteText(attribute.name()), QuoteText(change->item_id()), attribute.type()));
 }
 
+absl::Status CheckVectorRemovals(const internal::ClusterSchema& schema,
+                                 const internal::VersionEntry& version) {
+  const auto removals = schema.vector_removals().find(version.space());
+  if (!version.has_max_vector_removal_count() || removals == schema.vector_removals().end() ||
+      removals->second.count() <= version.max_vector_removal_count()) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(fmt::format(
+      "the writes up to log position {} may leave more than --max-missing-vectors items without a "
+      "vector in version {}",
+      removals->second.last_position(), version.name()));
+}
+
 using AttributeValues = std::map<std::string, const v1::AttributeValue*>;
 
 // Returns the last values of each item, by id.
@@ -204,6 +217,9 @@ absl::Status CheckActivations(const internal::ClusterSchema& schema,
         std::ranges::find(rollouts, version.activation_epoch(), &v1::Rollout::epoch);
     LOCKSTEP_RETURN_IF_ERROR(CheckRolloutFits(
         schema, version, rollout == rollouts.end() ? v1::Rollout::default_instance() : *rollout));
+    // A later table has the activation as a new one only if it restores a lost entry.
+    if (table.controller().activation_table_number() == table.number())
+      LOCKSTEP_RETURN_IF_ERROR(CheckVectorRemovals(schema, version));
   }
   return absl::OkStatus();
 }

@@ -24,7 +24,8 @@ absl::Status CheckPendingItemsFit(const internal::ClusterSchema& schema,
                                   const internal::VersionEntry& version,
                                   const internal::PendingItems& items);
 
-// Runs CheckRolloutFits for each version that the table of `commands` activates.
+// Runs CheckRolloutFits for each version that the table of `commands` activates, and enforces its
+// `max_vector_removal_count`.
 absl::Status CheckActivations(const internal::ClusterSchema& schema,
                               const internal::LogCommands& commands);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 #include <utility>
 
 #include "controller/core/nodes/membership.h"
@@ -16,8 +17,6 @@ constexpr Duration kTableTimeRetention = 2 * CoreOptions().drain_timeout;
 constexpr Duration kLagTimeout = std::chrono::seconds(10);
 // Above the longest delay of a report.
 constexpr Duration kMaxLogLag = std::chrono::seconds(10);
-// Above the usual delay of a report.
-constexpr Duration kRecentChangeAge = std::chrono::seconds(2);
 constexpr Duration kMinSlowDuration = std::chrono::seconds(5);
 // The shutdown may have been intended, so its warning ends by itself.
 constexpr Duration kStoppedRouterRetention = std::chrono::hours(1);
@@ -138,13 +137,22 @@ void Observations::RecordLogPositions(const Snapshot& snapshot) {
   }
   awaited_positions_ = std::move(awaited_positions);
 
-  const uint64_t change_position = snapshot.log->change_position();
-  if (change_positions_.empty() || change_positions_.back().second != change_position)
-    change_positions_.emplace_back(snapshot.now, change_position);
-  while (change_positions_.size() > 1 &&
-         snapshot.now - change_positions_[1].first >= kRecentChangeAge) {
-    change_positions_.pop_front();
+  for (const auto& [space, removals] : snapshot.log->schema().vector_removals()) {
+    auto& samples = vector_removals_[space];
+    if (samples.empty() || samples.back().second.last_position() != removals.last_position())
+      samples.emplace_back(snapshot.now, removals);
+    while (samples.size() > 1 && snapshot.now - samples[1].first >= kMaxLogLag) samples.pop_front();
   }
+}
+
+std::optional<uint64_t> Observations::FindVectorRemovalCount(const std::string& space,
+                                                             uint64_t position) const {
+  const auto samples = vector_removals_.find(space);
+  if (samples == vector_removals_.end()) return 0;
+  for (const auto& [time, removals] : std::views::reverse(samples->second)) {
+    if (removals.last_position() <= position) return removals.count();
+  }
+  return std::nullopt;
 }
 
 void Observations::RecordLostRouters(const Snapshot& snapshot) {

@@ -41,11 +41,9 @@ class Observations {
   }
   // Returns the live nodes that have long lacked an entry of the log.
   std::vector<std::string> ListStaleNodes(TimePoint now) const;
-  // Returns LogState.change_position of two seconds before the last snapshot, or of the first
-  // snapshot if that is later. The reports of nodes that keep up with the log include it.
-  uint64_t GetRecentChangePosition() const {
-    return change_positions_.empty() ? 0 : change_positions_.front().second;
-  }
+  // Returns a lower bound of VectorRemovals.count of `space` at `position`, or nothing if no recent
+  // snapshot gives one.
+  std::optional<uint64_t> FindVectorRemovalCount(const std::string& space, uint64_t position) const;
   // Returns the routers whose p99 has long been above `slow_p99`.
   std::vector<std::string> ListSlowRouters(TimePoint now) const;
   // Returns the router whose recent shutdown has left only one, or an empty string.
@@ -76,8 +74,9 @@ class Observations {
   // When `loading_names_` last changed.
   TimePoint lag_start_;
   std::map<std::string, AwaitedPosition> awaited_positions_;
-  // Each value of LogState.change_position with the time at which it was first seen, oldest first.
-  std::deque<std::pair<TimePoint, uint64_t>> change_positions_;
+  // By space: each recent value with the time at which it was first seen, oldest first.
+  std::map<std::string, std::deque<std::pair<TimePoint, internal::VectorRemovals>>>
+      vector_removals_;
   std::set<std::string> failed_digests_;
   std::map<std::string, TimePoint> slow_since_;
   std::string stopped_router_;

@@ -111,6 +111,12 @@ uint64_t TestCluster::AppendLogEntry() {
   if (position == 1) *history.add_term_starts() = history.end();
   history.set_takedown_position(position);
   log->set_change_position(position);
+  // The entry removes one vector of each staged version.
+  for (const internal::VersionEntry& version : snapshot_.table->staged_versions()) {
+    auto& removals = (*log->mutable_schema()->mutable_vector_removals())[version.space()];
+    removals.set_last_position(position);
+    removals.set_count(removals.count() + 1);
+  }
   snapshot_.log = std::move(log);
   return position;
 }

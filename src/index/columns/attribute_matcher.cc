@@ -48,6 +48,13 @@ uint64_t LoadNumberKey(const char* bytes) {
 
 // Returns those of the `rows` of `block` whose values are in `range`.
 uint64_t FindValuesInRange(const ValueBlock& block, uint64_t rows, const ValueRange& range) {
+  if (!range.exact_min.empty()) {
+    return block.MatchValues(rows, [&](std::string_view value) {
+      return value >= range.min && value <= range.max &&
+             (value == range.min || value == range.max ||
+              (value >= range.exact_min && value <= range.exact_max));
+    });
+  }
   if (!block.offsets.empty() || range.min.size() != kNumberBytes ||
       range.max.size() != kNumberBytes) {
     return block.MatchValues(
@@ -94,7 +101,16 @@ size_t AttributeMatcher::StartFilter(std::span<const AttributeIndex> attributes,
     Condition& condition = add_condition(range.attribute);
     condition.range = &range;
     if (condition.attribute == nullptr) continue;
-    condition.AddCodes(condition.attribute->FindCodes(range.min, range.max));
+    if (range.exact_min.empty() || range.min > range.max) {
+      condition.AddCodes(condition.attribute->FindCodes(range.min, range.max));
+      continue;
+    }
+    // The first or the last of these is within the second if rounding has not moved that bound.
+    if (range.min < range.exact_min)
+      condition.AddCodes(condition.attribute->FindCodes(range.min, range.min));
+    condition.AddCodes(condition.attribute->FindCodes(range.exact_min, range.exact_max));
+    if (range.max > range.exact_max)
+      condition.AddCodes(condition.attribute->FindCodes(range.max, range.max));
   }
   for (const ValueSet& value_set : filter->value_sets) {
     Condition& condition = add_condition(value_set.attribute);

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -65,6 +66,8 @@ struct ItemChange {
   std::optional<std::vector<std::string_view>> derived_tag_fields;
   // `clear_tags` treats these as ordinary fields, even if they are derived.
   std::vector<std::string_view> ordinary_tag_fields;
+  // Ascending. `clear_tags` keeps these tags too.
+  std::span<const std::string> keep_tags;
 };
 
 }  // namespace lockstep::index

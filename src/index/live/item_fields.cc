@@ -96,7 +96,8 @@ void ApplyTagChanges(const ItemChange& change, const LiveShardOptions& options,
     const bool is_derived = derived_fields.ContainsName(field);
     if (is_derived && change.vector_action != ItemChange::VectorAction::kKeep) return true;
     const bool is_cleared = change.clear_tags && !kept_fields.ContainsName(field) &&
-                            (!is_derived || ordinary_fields.ContainsName(field));
+                            (!is_derived || ordinary_fields.ContainsName(field)) &&
+                            !std::ranges::binary_search(change.keep_tags, tag);
     return is_cleared || cleared_fields.ContainsName(field) || removed_tags.ContainsName(tag);
   });
   tags.insert(tags.end(), change.add_tags.begin(), change.add_tags.end());

@@ -21,6 +21,14 @@ void SetVector(const v1::ItemVector& vector, ItemChange& result) {
   result.vector_tags = ListViews(vector.tags());
 }
 
+// Returns null if the version lacks it.
+const index::LiveShardOptions::Attribute* FindAttribute(
+    std::span<const index::LiveShardOptions::Attribute> attributes, const std::string& name) {
+  const auto attribute =
+      std::ranges::lower_bound(attributes, name, {}, &index::LiveShardOptions::Attribute::name);
+  return attribute == attributes.end() || attribute->name != name ? nullptr : &*attribute;
+}
+
 // `operation` is a PutItem or an UpdateItem.
 void ConvertContent(const auto& operation, const std::string& space,
                     std::span<const index::LiveShardOptions::Attribute> attributes,
@@ -33,15 +41,24 @@ void ConvertContent(const auto& operation, const std::string& space,
     result.vector_action = ItemChange::VectorAction::kRemove;
   }
   for (const auto& [name, value] : operation.attributes()) {
-    const auto attribute =
-        std::ranges::lower_bound(attributes, name, {}, &index::LiveShardOptions::Attribute::name);
-    if (attribute == attributes.end() || attribute->name != name) continue;
+    const auto* attribute = FindAttribute(attributes, name);
+    if (attribute == nullptr) continue;
     values.push_front(change_log::EncodeWrittenValue(value, attribute->type));
     result.attributes.push_back({name, values.front()});
   }
 }
 
 }  // namespace
+
+bool HasUnfitValue(const v1::Change& change,
+                   std::span<const index::LiveShardOptions::Attribute> attributes) {
+  for (const auto& [name, value] :
+       change.has_put() ? change.put().attributes() : change.update().attributes()) {
+    const auto* attribute = FindAttribute(attributes, name);
+    if (attribute != nullptr && !change_log::CanHoldValue(value, attribute->type)) return true;
+  }
+  return false;
+}
 
 std::optional<ItemChange> ConvertChange(
     const v1::Change& change, const std::string& space,

@@ -19,4 +19,8 @@ std::optional<index::ItemChange> ConvertChange(
     std::span<const index::LiveShardOptions::Attribute> attributes,
     std::forward_list<std::string>& values);
 
+// Returns whether `change` gives one of `attributes` a value that its type cannot hold.
+bool HasUnfitValue(const v1::Change& change,
+                   std::span<const index::LiveShardOptions::Attribute> attributes);
+
 }  // namespace lockstep::node

@@ -6,8 +6,10 @@
 #include <utility>
 
 #include "change_log/change_values.h"
+#include "change_log/vector_changes.h"
 #include "change_log/writer/memory_admission.h"
 #include "common/metrics.h"
+#include "index/live/item_reader.h"
 #include "node/live/change_conversion.h"
 
 namespace lockstep::node {
@@ -34,12 +36,15 @@ index::LiveShardOptions MakeOptions(const cluster::LoadedManifest& version) {
 
 std::string MakeLiveReplicaKey(const internal::Manifest& manifest, uint32_t shard) {
   const internal::SegmentReference& segment = manifest.segments(shard);
+  internal::ColumnSchema columns = manifest.columns();
+  for (internal::AttributeSchema& attribute : *columns.mutable_attributes())
+    attribute.clear_has_fractions();
   return fmt::format("{} {} {} {} {} {} {} {:?} {} {} {}", segment.blob().digest(),
                      segment.log_position(), segment.absent_log_position(),
                      segment.id_overrides().digest(), segment.pending_items().digest(),
                      manifest.segments_size(), manifest.quantizer().digest(), manifest.space(),
                      manifest.derived_tag_fields(), manifest.declared_tag_fields(),
-                     manifest.columns().SerializeAsString());
+                     columns.SerializeAsString());
 }
 
 LiveReplica::LiveReplica(const cluster::LoadedManifest& version,
@@ -57,6 +62,17 @@ absl::Status LiveReplica::AddPendingItems(
     const internal::PendingItems& items,
     absl::FunctionRef<absl::Status(const v1::Change&)> admit_change) {
   uncreated_ids_.insert(items.uncreated_ids().begin(), items.uncreated_ids().end());
+  new_rows_ = NewRows(items);
+  tag_corrections_ = TagCorrections(items);
+  CountCorrectionBytes();
+  for (const bool is_vector_known : {true, false}) {
+    for (const auto& record :
+         is_vector_known ? items.omitted_records() : items.unverified_records()) {
+      LOCKSTEP_RETURN_IF_ERROR(admit_change(record.change()));
+      omitted_items_.AddRecord(record, is_vector_known);
+      CountCorrectionBytes();
+    }
+  }
   for (const internal::ChangeRecord& record : items.records()) {
     LOCKSTEP_RETURN_IF_ERROR(admit_change(record.change()));
     if (const auto id = change_log::ConvertId(change_log::GetChangeId(record.change()), id_type_))
@@ -85,14 +101,54 @@ void LiveReplica::ApplyChange(uint64_t position, int64_t time_ms, uint64_t id,
     if (!change.has_put() && !change.has_delete_() && !change.update().create_if_absent()) return;
     uncreated_ids_.erase(change_log::GetChangeId(change));
   }
+  if (correction_bytes_ > 0) {
+    if (new_rows_.RecordChange(id, change)) RevertRow(time_ms, id, change);
+    for (const internal::ChangeRecord& record : omitted_items_.RecordChange(change))
+      ApplyToShard(time_ms, id, record.change());
+    CountCorrectionBytes();
+  }
+  if (HasUnfitValue(change, options_.attributes)) RecordUnfitPosition(position);
   if (ApplyToShard(time_ms, id, change))
     uncommitted_position_ = std::max(uncommitted_position_, position);
+}
+
+void LiveReplica::SkipChange(uint64_t position, const v1::Change& change) {
+  const bool is_served =
+      change_log::MayCreateItem(change) && !change_log::RemovesVector(change, space_);
+  if (is_served && position > export_positions_.GetLowestPosition()) RecordUnfitPosition(position);
+}
+
+void LiveReplica::RecordUnfitPosition(uint64_t position) {
+  unfit_position_ = std::min(unfit_position_.load(), position);
+}
+
+void LiveReplica::CountCorrectionBytes() {
+  correction_bytes_ =
+      omitted_items_.GetSizeBytes() + new_rows_.GetSizeBytes() + tag_corrections_.GetSizeBytes();
+}
+
+void LiveReplica::RevertRow(int64_t time_ms, uint64_t id, const v1::Change& change) {
+  index::ItemKey key = {.id = id};
+  if (options_.has_string_ids) key.string_id = change_log::GetChangeId(change);
+  for (const index::FoundItem& row :
+       index::ReadItems({.segments = {segment_.get()}}, options_, {&key, 1})) {
+    const index::ItemFields& fields = row.item.fields;
+    index::ItemChange put = {.operation = index::ItemChange::Operation::kPut,
+                             .id = id,
+                             .string_id = key.string_id,
+                             .time_ms = time_ms,
+                             .add_tags = {fields.tags.begin(), fields.tags.end()}};
+    for (size_t i = 0; i < options_.attributes.size(); ++i)
+      put.attributes.push_back({options_.attributes[i].name, fields.attributes[i]});
+    live_shard_->ApplyChange(put).IgnoreError();
+  }
 }
 
 bool LiveReplica::ApplyToShard(int64_t time_ms, uint64_t id, const v1::Change& change) {
   std::forward_list<std::string> values;
   auto converted = ConvertChange(change, space_, options_.attributes, values);
   if (!converted) return false;
+  tag_corrections_.CorrectChange(change, *converted);
   converted->id = id;
   if (options_.has_string_ids) converted->string_id = change_log::GetChangeId(change);
   converted->time_ms = time_ms;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <string>
 
@@ -9,6 +10,9 @@
 #include "index/live/live_shard.h"
 #include "lockstep/internal/pending_items.pb.h"
 #include "node/live/export_positions.h"
+#include "node/live/new_rows.h"
+#include "node/live/omitted_items.h"
+#include "node/live/tag_corrections.h"
 
 namespace lockstep::node {
 
@@ -30,7 +34,10 @@ class LiveReplica {
   const index::LiveShardOptions& GetOptions() const { return options_; }
   const ExportPositions& GetExportPositions() const { return export_positions_; }
   index::LiveShard& GetLiveShard() const { return *live_shard_; }
-  uint64_t GetSizeBytes() const { return live_shard_->GetSizeBytes(); }
+  uint64_t GetSizeBytes() const { return live_shard_->GetSizeBytes() + correction_bytes_; }
+  // Returns the lowest position of a change whose id or value the version's types cannot hold, or
+  // UINT64_MAX.
+  uint64_t GetUnfitPosition() const { return unfit_position_; }
 
   // Precedes ApplyChange and CommitReplay. Calls `admit_change` before it applies each record, and
   // stops at its first error.
@@ -42,6 +49,8 @@ class LiveReplica {
   // Does nothing unless the id belongs to this shard and the export precedes `position`. `id` is
   // the result of change_log::ConvertId.
   void ApplyChange(uint64_t position, int64_t time_ms, uint64_t id, const v1::Change& change);
+  // Replaces ApplyChange if the version's id type cannot hold the id.
+  void SkipChange(uint64_t position, const v1::Change& change);
   bool HasUncommittedChanges() const { return uncommitted_position_ > 0; }
   // Makes all applied changes visible at once, at the highest of their positions.
   void CommitChanges();
@@ -56,6 +65,10 @@ class LiveReplica {
  private:
   // Returns false if the change affects only other spaces.
   bool ApplyToShard(int64_t time_ms, uint64_t id, const v1::Change& change);
+  // Gives the item the tags and the attributes of its exported row again, and no vector.
+  void RevertRow(int64_t time_ms, uint64_t id, const v1::Change& change);
+  void RecordUnfitPosition(uint64_t position);
+  void CountCorrectionBytes();
 
   const std::shared_ptr<const index::Segment> segment_;
   const std::string space_;
@@ -66,6 +79,12 @@ class LiveReplica {
   const std::unique_ptr<index::LiveShard> live_shard_;
   // Those of PendingItems that no change has created or deleted yet.
   absl::flat_hash_set<std::string> uncreated_ids_;
+  OmittedItems omitted_items_{space_};
+  NewRows new_rows_;
+  TagCorrections tag_corrections_;
+  // The size of those three.
+  std::atomic<uint64_t> correction_bytes_ = 0;
+  std::atomic<uint64_t> unfit_position_ = UINT64_MAX;
   uint64_t uncommitted_position_ = 0;
   uint64_t first_position_ = 0;
 };

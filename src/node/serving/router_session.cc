@@ -25,6 +25,7 @@ void DescribeBatch(const SearchTask& task, internal::ReplyFrame& frame) {
   frame.mutable_shards()->Add(target.shards.begin(), target.shards.end());
   frame.set_log_position(target.log_position);
   frame.set_log_term(target.log_term);
+  frame.set_unfit_log_position(target.unfit_log_position);
   if (task.start_time == TimePoint()) return;
   constexpr std::chrono::microseconds kUnit(1);
   frame.set_queue_microseconds((task.start_time - task.receive_time) / kUnit);

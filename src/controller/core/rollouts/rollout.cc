@@ -170,23 +170,40 @@ std::string DescribeStagingWait(const TableUpdate& update, const std::string& pl
           : CountReplicasForReturn(update, version));
 }
 
+// Each removal of a vector after `counted_position` may remove one more item. Returns the value of
+// VectorRemovals.count that allows `spare_count` of them, or nothing if the log may have more.
+std::optional<uint64_t> FindMaxRemovalCount(const TableUpdate& update, const std::string& space,
+                                            uint64_t counted_position, uint64_t spare_count) {
+  const auto counted = update.observations.FindVectorRemovalCount(space, counted_position);
+  if (!counted) return std::nullopt;
+  const uint64_t max_count = *counted + std::min(spare_count, UINT64_MAX - *counted);
+  if (update.observations.FindVectorRemovalCount(space, UINT64_MAX) > max_count)
+    return std::nullopt;
+  return max_count;
+}
+
 // Returns what the activation waits for if too many items lack a vector, and otherwise nothing. A
 // rollout that `activate` has released is held again, once the counts include the writes before
-// that command.
-std::string ApplyMissingVectorLimit(TableUpdate& update, v1::Rollout& rollout) {
+// that command. Sets `max_removal_count` as in VersionEntry.
+std::string ApplyMissingVectorLimit(TableUpdate& update, v1::Rollout& rollout,
+                                    std::optional<uint64_t>& max_removal_count) {
   const internal::VersionEntry& version = GetTargetVersion(update.GetAlias());
   if (rollout.rollback()) return "";
   const MissingVectors missing =
       CountRemovedItems(update.table, update.reports, version, update.GetAlias().GetActive());
   const uint64_t max_count = rollout.options().max_missing_vectors();
   const bool is_outdated = missing.log_position < rollout.release_log_position();
-  // In another space, any write that the nodes lag behind may remove items. A stream of writes
-  // would never let them report the very last one.
-  const bool is_lagging = version.space() != update.GetAlias().GetActive().space() &&
-                          missing.log_position < update.observations.GetRecentChangePosition();
-  if (missing.count <= max_count)
+  if (missing.count <= max_count) {
+    // In its own space, a write removes the item from the active version too.
+    bool is_lagging = false;
+    if (version.space() != update.GetAlias().GetActive().space()) {
+      max_removal_count = FindMaxRemovalCount(update, version.space(), missing.log_position,
+                                              max_count - missing.count);
+      is_lagging = !max_removal_count;
+    }
     return is_outdated || is_lagging ? "the nodes to count the missing vectors of the last writes"
                                      : "";
+  }
   const std::string details = fmt::format(
       "{} items in space {}, more than --max-missing-vectors={}; `missing-vectors --space {}` "
       "lists them",
@@ -221,8 +238,11 @@ std::string AdvanceStaging(TableUpdate& update, v1::Rollout& rollout,
     return "the activate command";
   }
   if (!update.is_log_writable) return kStoreWait;
-  if (std::string waiting_for = ApplyMissingVectorLimit(update, rollout); !waiting_for.empty())
+  std::optional<uint64_t> max_removal_count;
+  if (std::string waiting_for = ApplyMissingVectorLimit(update, rollout, max_removal_count);
+      !waiting_for.empty()) {
     return waiting_for;
+  }
   // No router is prepared for a version with a shard that loads only after the activation.
   const internal::VersionEntry& version = GetTargetVersion(update.GetAlias());
   if (std::string waiting_for = DescribeUnpreparedRouters(update, version);
@@ -231,6 +251,9 @@ std::string AdvanceStaging(TableUpdate& update, v1::Rollout& rollout,
     return waiting_for;
   }
   ActivateVersion(update, rollout);
+  auto& active = *cluster::FindByAlias(*update.table.mutable_active_versions(), update.alias_name);
+  active.clear_max_vector_removal_count();
+  if (max_removal_count) active.set_max_vector_removal_count(*max_removal_count);
   return "routers to confirm the epoch";
 }
 

@@ -96,6 +96,25 @@ TEST_F(LogStateTest, RolloutIntoAnotherSpaceIgnoresTheCountsOfLaggingNodes) {
   EXPECT_EQ(GetActiveName(), "v3");
 }
 
+TEST_F(LogStateTest, RolloutIntoAnotherSpaceCountsEachUnreportedRemoval) {
+  v1::RolloutOptions options;
+  options.set_max_missing_vectors(3);
+  SetMissingVectors("v3", 2, 0);
+  RunRollout(MakeCandidate("v3", "b", MakeEvenSizes(12)), options);
+  cluster_.AppendLogEntry();
+  cluster_.RunUntilStable();
+  SetFollowsLog(false);
+  cluster_.AppendLogEntry();
+  cluster_.AppendLogEntry();
+  SetMissingVectors("v3", 1, 0);
+  cluster_.RunUntilStable();
+  EXPECT_THAT(cluster_.GetRollout().waiting_for(), HasSubstr("the nodes to count"));
+  SetMissingVectors("v3", 0, 0);
+  cluster_.RunUntilStable();
+  EXPECT_EQ(GetActiveName(), "v3");
+  EXPECT_EQ(cluster_.GetSnapshot().table->active_versions(0).max_vector_removal_count(), 1 + 3);
+}
+
 TEST_F(LogStateTest, RefreshWaitsOnlyForTheVectorsOfTheShardsThatItReplaces) {
   SetMissingVectors("r1", 1, 1);
   RunRollout(MakeRefresh("r1", second_, {1, 2}));

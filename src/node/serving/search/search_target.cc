@@ -42,7 +42,7 @@ bool HasPlannedItemCount(const SearchTarget& target) {
          item_count <= kMaxPlannedItemRatio * built_count;
 }
 
-// Sets `snapshot`, `segments` and `accepts_plans`.
+// Sets `snapshot`, `segments`, `accepts_plans` and `unfit_log_position`.
 internal::SubReplyCode FindSegments(SearchTarget& target) {
   const LogWindow& log = target.replica_snapshot->log;
   if (!log.can_answer) return internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE;
@@ -62,6 +62,8 @@ internal::SubReplyCode FindSegments(SearchTarget& target) {
     const auto& state = target.snapshot->shards[shard];
     if (state == nullptr) return internal::SUB_REPLY_CODE_POSITION_UNAVAILABLE;
     target.segments.insert(target.segments.end(), state->segments.begin(), state->segments.end());
+    const uint64_t position = target.version->snapshots->GetReplicas()[shard]->GetUnfitPosition();
+    if (position <= target.log_position) target.unfit_log_position = position;
   }
   target.accepts_plans = HasPlannedItemCount(target);
   return internal::SUB_REPLY_CODE_OK;

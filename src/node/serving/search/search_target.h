@@ -26,6 +26,8 @@ struct SearchTarget {
   std::vector<const index::Segment*> segments;
   // The shards have about as many items as their manifest says, which a router's plan assumes.
   bool accepts_plans = false;
+  // See ReplyFrame.unfit_log_position.
+  uint64_t unfit_log_position = 0;
 
   bool IsResident(uint32_t shard) const {
     return version != nullptr && shard < version->replicas.size() && version->replicas[shard];

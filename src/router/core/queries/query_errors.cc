@@ -34,6 +34,13 @@ absl::Status MakeUnreachableError(const Query& query, std::span<const uint32_t> 
              : absl::UnavailableError(fmt::format("no reachable replica of {}", description));
 }
 
+absl::Status MakeUnfitWriteError(const Query& query, uint64_t log_position) {
+  return absl::FailedPreconditionError(
+      fmt::format(R"(version "{}" lacks an id or a value of the write at log position {}, which )"
+                  "its types cannot hold; use the active version",
+                  query.task.version->entry->name(), log_position));
+}
+
 absl::Status MakeNotFoundError(const Query& query) {
   const v1::SearchRequest& request = *query.task.request;
   return absl::NotFoundError(fmt::format(R"(item_id {} is not in version "{}")",

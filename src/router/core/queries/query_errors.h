@@ -15,6 +15,9 @@ absl::Status MakeUnreachableError(const Query& query, std::span<const uint32_t> 
 // DEADLINE_EXCEEDED, with the shards that have not answered.
 absl::Status MakeDeadlineError(const Query& query);
 
+// FAILED_PRECONDITION, for a version that cannot hold the write at `log_position`.
+absl::Status MakeUnfitWriteError(const Query& query, uint64_t log_position);
+
 // For a lookup whose item is absent or blocked.
 absl::Status MakeNotFoundError(const Query& query);
 

@@ -57,6 +57,11 @@ void RoundRunner::AcceptReply(const AttemptReference& answered, const internal::
                               const internal::SubReply& reply, TimePoint now) {
   Query& query = *answered.query;
   const AttemptIndex index = answered.index;
+  // An active version lacks a write only after --drop-unfit-changes.
+  if (frame.unfit_log_position() > 0 && !query.task.request->version().empty() &&
+      query.task.version->role != VersionRole::kActive) {
+    return on_round_end_(query, MakeUnfitWriteError(query, frame.unfit_log_position()), now);
+  }
   if (query.attempts[index].is_hedge) ++statistics_.hedge_win_count;
   RecordReplyTimes(query, query.attempts[index], frame, now);
   if (query.IsFetch()) {

@@ -1,0 +1,184 @@
+"""A write can reach the cluster after the build of an export that already shows its effect."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from harness import wait_until
+from harness.item_model import (
+    SHARD_COUNT,
+    SPACES,
+    create_space,
+    make_add_vector,
+    make_delete,
+    make_item_model,
+    make_put,
+    make_update,
+)
+from harness.store import get_segment_path
+
+OTHER_SPACE, SPACE = SPACES
+CHECKPOINT_ENTRY_COUNT = 500
+
+
+def omit_items(model, *ids):
+    return replace(model, items={key: item for key, item in model.items.items() if key not in ids})
+
+
+def assign_shards(model):
+    return {name: int(name.removeprefix("SKU-")) % SHARD_COUNT for name in model.items}
+
+
+def roll_out(cluster, version, *flags):
+    cluster.run_command("rollout", version, "--retain=0s", "--wait-for=complete", *flags)
+
+
+def make_creation(item_id, **fields):
+    return make_update(item_id, 10**6, SPACES, create_if_absent=True, **fields)
+
+
+@pytest.mark.parametrize("layout", ["hashed", "assigned strings"])
+def test_late_writes_have_one_effect_before_and_after_a_checkpoint(store, start_cluster, layout):
+    model = make_item_model(has_string_ids=layout != "hashed")
+    prefix = "SKU-" if model.has_string_ids else ""
+    ids = [f"{prefix}{row}" for row in (7, 8, 9, 10, 5000, 5001, 5002)]
+    reencoded, awaiting, removed, relisted, put, created, export_only = ids
+
+    def build_version(export, name):
+        export.build_export(store, name, SPACE, layout != "hashed" and assign_shards(export))
+
+    cluster = start_cluster(nodes=2, replicas=2)
+    model.build_export(store, "other", OTHER_SPACE)
+    roll_out(cluster, "other", "--alias=other")
+    build_version(model, "v1")
+    roll_out(cluster, "v1")
+    model.write_changes(cluster, make_put(put, 10**6 + 1, SPACES), make_delete(relisted))
+    creations = [make_creation(name, price=2.5) for name in (created, relisted)]
+    export = omit_items(model, reencoded, awaiting, removed, put)
+    export.apply_changes([*creations, make_creation(export_only, price=4.5)])
+    build_version(export, "v2")
+    cluster.run_command("rollout", "v2", "--hold")
+
+    updated_ids = [reencoded, created, relisted]
+    model.write_changes(cluster, *(make_update(name, add_tags=["sale"]) for name in updated_ids))
+    model.write_changes(cluster, *(make_update(name, 10**6) for name in (reencoded, awaiting, put)))
+    model.write_changes(cluster, *creations)
+    model.write_changes(cluster, *(make_update(name, 10**6, SPACES) for name in (reencoded, put)))
+    # This item always has its vector, so the export removes it.
+    model.write_changes(cluster, make_update(removed, 10**6, SPACES))
+    del model.items[removed]
+    cluster.run_command("activate", "v2")
+    # The active version serves this item, so the write does not create it.
+    model.items[export_only] = export.items[export_only]
+    model.write_changes(cluster, make_update(export_only, add_tags=["sale"]))
+    model.write_changes(cluster, make_creation(export_only), make_creation(created))
+    model.check_cluster(cluster, "v2", SPACE)
+
+    for _ in range(CHECKPOINT_ENTRY_COUNT):
+        model.write_changes(cluster, make_update(removed, price=1.5), wait_until_visible=False)
+    wait_until(lambda: list(store.path.glob("clusters/*/checkpoints/[0-9]*")), "a checkpoint")
+    for node in cluster.nodes:
+        node.restart()
+    model.check_cluster(cluster, "v2", SPACE)
+
+    build_version(omit_items(model, awaiting), "v3")
+    roll_out(cluster, "v3")
+    model.write_changes(cluster, make_add_vector(awaiting, 10**6, SPACE))
+    model.check_cluster(cluster, "v3", SPACE)
+
+
+def test_refreshes_during_an_export_apply_no_update_of_an_absent_item(store, start_cluster):
+    model = make_item_model()
+    model.build_export(store, "v1", SPACE)
+    cluster = start_cluster(nodes=1, replicas=1)
+    roll_out(cluster, "v1")
+    model.write_changes(cluster, make_update(1, price=1.5))
+    position = model.log_position
+    model.write_changes(cluster, *(make_update(row, add_tags=["void"]) for row in (5000, 5001)))
+    for base, name, row in [("v1", "r1", 5000), ("r1", "r2", 5002), ("r2", "r3", 5003)]:
+        model.write_changes(cluster, make_update(row, row, [SPACE], 2.5, create_if_absent=True))
+        model.build_export(store, name, SPACE, base=base, refresh_shards=range(SHARD_COUNT))
+        roll_out(cluster, name)
+    model.write_changes(cluster, make_update(5001, 5001, [SPACE], 2.5, create_if_absent=True))
+    model.write_changes(cluster, make_update(1, add_tags=["void"]))
+    replace(model, log_position=position).build_export(store, "v2", SPACE)
+    roll_out(cluster, "v2")
+    model.check_cluster(cluster, "v2", SPACE)
+
+
+def roll_out_faulty_version(store, cluster, model):
+    faulty = omit_items(model, "7")
+    faulty.items["8"] = replace(faulty.items["8"], price=1000.0)
+    faulty.build_export(store, "faulty", SPACE)
+    cluster.run_command("rollout", "faulty")
+    cluster.run_command("rollback", "--from=faulty")
+
+
+def roll_out_alias_without_columns(store, cluster, model):
+    flags = {"space": "third", "tags": None, "tag_field": None, "attribute": None}
+    items = {
+        key: replace(item, vectors={"third": item.vectors[SPACE]})
+        for key, item in model.items.items()
+    }
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("harness.item_model.SPACES", [*SPACES, "third"])
+        replace(model, items=items).build_export(store, "bare", **flags)
+    roll_out(cluster, "bare", "--alias=bare")
+
+
+@pytest.mark.parametrize("event", [roll_out_faulty_version, roll_out_alias_without_columns])
+def test_items_without_a_vector_come_from_the_served_catalog(store, start_cluster, event):
+    model = make_item_model()
+    model.build_export(store, "a1", OTHER_SPACE)
+    cluster = start_cluster(nodes=1, replicas=1)
+    roll_out(cluster, "a1")
+    create_space(cluster, SPACE)
+    model.write_changes(cluster, make_update(8, price=1.5))
+    event(store, cluster, model)
+    model.write_changes(cluster, make_update(7, 10**6), make_update(8, 10**6 + 1))
+    omit_items(model, "7", "8").build_export(store, "b1", SPACE)
+    roll_out(cluster, "b1", "--max-missing-vectors=2")
+    additions = [make_add_vector(7, 10**6, SPACE), make_add_vector(8, 10**6 + 1, SPACE)]
+    model.write_changes(cluster, *additions)
+    model.check_cluster(cluster, "b1", SPACE)
+
+
+def test_item_without_a_vector_keeps_an_attribute_that_only_the_log_has(store, start_cluster):
+    model = make_item_model()
+    model.build_export(store, "a1", OTHER_SPACE, attribute=None)
+    cluster = start_cluster(nodes=1, replicas=1)
+    roll_out(cluster, "a1")
+    create_space(cluster, SPACE)
+    cluster.run_command("attribute", "create", "price:float32")
+    model.write_changes(cluster, make_update(7, price=1.5))
+    model.build_export(store, "a2", OTHER_SPACE, attribute=None)
+    roll_out(cluster, "a2")
+    model.write_changes(cluster, make_update(7, 10**6))
+    omit_items(model, "7").build_export(store, "b1", SPACE)
+    roll_out(cluster, "b1", "--max-missing-vectors=1")
+    model.write_changes(cluster, make_add_vector(7, 10**6, SPACE))
+    model.check_cluster(cluster, "b1", SPACE)
+
+
+@pytest.mark.parametrize("has_lost_version", [False, True], ids=["position_zero", "lost_version"])
+def test_item_without_a_vector_is_found_from_an_older_export(
+    store, start_cluster, has_lost_version
+):
+    model = make_item_model()
+    model.build_export(store, "a1", OTHER_SPACE)
+    cluster = start_cluster(nodes=1, replicas=1)
+    roll_out(cluster, "a1")
+    create_space(cluster, SPACE)
+    model.write_changes(cluster, make_update(7, 10**6))
+    export = omit_items(model, "7")
+    if has_lost_version:
+        model.build_export(store, "a2", OTHER_SPACE, price_type=np.float64)
+        roll_out(cluster, "a2")
+        for shard in range(SHARD_COUNT):
+            get_segment_path(store, "a2", shard).unlink()
+    else:
+        export.log_position = 0
+    export.build_export(store, "b1", SPACE)
+    roll_out(cluster, "b1", "--max-missing-vectors=1", "--accept-content-change")
+    model.write_changes(cluster, make_add_vector(7, 10**6, SPACE))
+    model.check_cluster(cluster, "b1", SPACE)
