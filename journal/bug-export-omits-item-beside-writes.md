@@ -13,9 +13,8 @@ as proof of a vector, even from a newer export.
 or if its vector at the position is unknown and a later change writes one. Only a row of the same space whose position is not later, or a change in the log, makes it known.
 An export still removes an item that had its vector throughout.
 
-**Still open.** `build` sees no write after its own end. Keeping every omitted row of the other space would close the third case, but each item that left the
-catalog would then block the first rollout of a space as a missing vector. That needs items that a version carries without counting them.
+`build` sees no write after its own end. [Nodes decide those cases](late-writes.md).
 
 **Cost.** In a cluster with a second space, `build` also looks up the ids that have an `add_vector` after the export position.
 
-**Test.** `tests/test_omitted_items.py`, with two expected failures.
+**Test.** `tests/test_omitted_items.py`.

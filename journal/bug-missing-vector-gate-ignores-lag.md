@@ -6,6 +6,6 @@ Found by a tester of the missing-vector limit. Slow entries delayed the nodes. A
 
 **Fix.** A rollout into another space waits until the counts include the writes that the leader saw two seconds earlier. Requiring the very last write would never end beside a stream.
 
-**Cost.** Such a rollout waits while all replicas of a shard lag by more than that. Writes of the last two seconds can still be uncounted; closing that needs the log to record the last write that lacks a space.
+**Cost.** Such a rollout waits while all replicas of a shard lag by more than that. [A count in the log](bug-missing-vector-gate-races-with-writes.md) has since replaced the two seconds.
 
 **Test.** `LogStateTest.RolloutIntoAnotherSpaceIgnoresTheCountsOfLaggingNodes`.

@@ -11,6 +11,6 @@ no active version had at the export position and that have such a pair of update
 
 Deleting those rows before the replay needs no new field, but loses the values that only the export has. A position per id cannot separate two changes of one entry.
 
-**Cost.** Every build with a log position reads the log after it. If the creation is written only after the build has ended, the earlier update still applies.
+**Cost.** Every build with a log position reads the log after it. [Nodes handle](late-writes.md) a creation that follows the build.
 
 **Test.** `test_update_of_an_absent_item_does_not_change_the_row_of_a_later_export`.

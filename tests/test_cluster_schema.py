@@ -389,6 +389,20 @@ def test_alias_delete_aborts_a_rollout_that_is_being_validated(cluster, is_first
     assert [alias["alias"] for alias in cluster.get_status()["aliases"]] == ["default"]
 
 
+def test_export_without_a_negative_id_keeps_signed_ids(cluster, client):
+    build_export(cluster, "v1", ids=[-1, *INTEGER_IDS[1:]])
+    cluster.run_command("rollout", "v1")
+    build_export(cluster, "v2")
+    write_changes(cluster, make_put(-41))
+    cluster.run_command("rollout", "v2")
+    write_changes(cluster, make_put(-42))
+    ids = client.search(VECTORS[0], 1000, space="a").ids
+    assert sorted(ids) == [-42, -41, *INTEGER_IDS]
+    build_export(cluster, "v3", ids=[2**63, *INTEGER_IDS[1:]])
+    cluster.run_command("rollout", "v3")
+    assert read_item(client, 2**63).state == lockstep.ItemState.LIVE
+
+
 @mark_known_issue("a version with unsigned ids cannot serve a negative one")
 def test_negative_id_stays_valid_after_a_rollback_to_unsigned_ids(cluster):
     build_export(cluster, "v1")

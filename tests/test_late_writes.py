@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from harness import wait_until
+from harness import run_lockstep, wait_until
 from harness.item_model import (
     SHARD_COUNT,
     SPACES,
@@ -15,7 +15,7 @@ from harness.item_model import (
     make_put,
     make_update,
 )
-from harness.store import get_segment_path
+from harness.store import get_segment_path, read_manifest
 
 OTHER_SPACE, SPACE = SPACES
 CHECKPOINT_ENTRY_COUNT = 500
@@ -182,3 +182,38 @@ def test_item_without_a_vector_is_found_from_an_older_export(
     roll_out(cluster, "b1", "--max-missing-vectors=1", "--accept-content-change")
     model.write_changes(cluster, make_add_vector(7, 10**6, SPACE))
     model.check_cluster(cluster, "b1", SPACE)
+
+
+def test_publish_reads_the_log_of_the_cluster_that_prepare_has_named(store, start_cluster):
+    model = make_item_model()
+    model.build_export(store, "a1", OTHER_SPACE, log_position=None)
+    cluster = start_cluster(nodes=1, replicas=1, cluster_name="eu")
+    roll_out(cluster, "a1")
+    create_space(cluster, SPACE)
+    model.write_changes(cluster, make_update(7, 10**6))
+    export = omit_items(model, "7")
+    export.build_export(store, "b1", SPACE, step="prepare", cluster_name="eu")
+    flags = {"only_shards": f"0-{SHARD_COUNT - 1}", "log_position": None}
+    export.build_export(store, "b1", SPACE, step="shards", **flags)
+    run_lockstep("build", f"--store={store.uri}", "--version=b1", "--step=publish")
+    roll_out(cluster, "b1", "--max-missing-vectors=1")
+    model.write_changes(cluster, make_add_vector(7, 10**6, SPACE))
+    model.check_cluster(cluster, "b1", SPACE)
+
+
+def test_repeated_build_with_new_rows_gives_the_same_manifest(store, start_cluster):
+    model = make_item_model()
+    omit_items(model, "7").build_export(store, "v1", SPACE)
+    cluster = start_cluster(nodes=1, replicas=1)
+    roll_out(cluster, "v1")
+    model.write_changes(cluster, make_update(1, price=1.5))
+    export = model.copy()
+    export.build_export(store, "v2", SPACE)
+    manifest = read_manifest(store, "v2")
+    assert any("pending_items" in segment for segment in manifest["segments"])
+    roll_out(cluster, "v2")
+    model.write_changes(cluster, make_delete(8))
+    export.build_export(store, "v2", SPACE)
+    (store.path / "manifests" / "v2.json").unlink()
+    export.build_export(store, "v2", SPACE)
+    assert read_manifest(store, "v2") == manifest

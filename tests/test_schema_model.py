@@ -1,6 +1,7 @@
 """Versions and aliases with different schemas serve every acknowledged change whole.
 
-LOCKSTEP_SCHEMA_MODEL_SEEDS=N runs the long form: N seeds of 120 steps each.
+LOCKSTEP_SCHEMA_MODEL_SEEDS=N runs the long form: N seeds of 120 steps each. It also runs each
+seed with `ivf` on three nodes.
 """
 
 import copy
@@ -22,6 +23,9 @@ STEP_COUNT = 120 if SEED_COUNT else 40
 ITEM_COUNT = 300
 SHARD_COUNT = 3
 VECTORS = make_catalog(ITEM_COUNT).vectors
+# `ivf` needs this many more rows. No change names them, and no price range includes them.
+PADDING_IDS = list(map(str, range(10**6, 10**6 + 20_000)))
+PADDING_PRICE = 10**5
 SPACES = {"default": "a", "trial": "b"}
 CHANGED_IDS = [*map(str, range(12)), "1000", "1001", "-5", "sku"]
 STREAM_IDS = list(map(str, range(100, 110)))
@@ -119,8 +123,9 @@ def apply_change(items, change, space, derived_fields):
 
 
 class Model:
-    def __init__(self, cluster, client, seed):
-        self.cluster, self.client = cluster, client
+    def __init__(self, cluster, client, seed, index):
+        self.cluster, self.client, self.index = cluster, client, index
+        self.padding_vectors = make_catalog(len(PADDING_IDS), dimension=VECTORS.shape[1]).vectors
         self.random = random.Random(seed)
         self.aliases = {name: Alias() for name in SPACES}
         self.version_count = 0
@@ -205,7 +210,26 @@ class Model:
         expected_ids = {key for key, price in prices.items() if low <= price <= low + 6}
         assert set(answer.string_ids or map(str, answer.ids.tolist())) == expected_ids
 
+    def list_padding_rows(self, version, refresh_shards):
+        if self.index != "ivf":
+            return []
+        if refresh_shards is None or version.has_assigned_shards:
+            return list(range(len(PADDING_IDS)))
+        ids = PADDING_IDS if version.id_type == "string" else list(map(int, PADDING_IDS))
+        shards = lockstep.get_default_shards(ids, SHARD_COUNT)
+        return np.flatnonzero(np.isin(shards, refresh_shards)).tolist()
+
     def build_version(self, version, items, position, **options):
+        vectors = VECTORS[[int(key) % ITEM_COUNT if key.isdigit() else 0 for key in items]]
+        rows = self.list_padding_rows(version, options.get("refresh_shards"))
+        if version.has_assigned_shards:
+            shards = [self.random.randrange(SHARD_COUNT) for _ in items]
+            options["shard_assignment"] = shards + [row % SHARD_COUNT for row in rows]
+        padding = {PADDING_IDS[row]: Item(set(), {"price": PADDING_PRICE}) for row in rows}
+        items = items | self.convert_export(version, padding)
+        if self.index == "ivf" and "base" not in options:
+            queries = self.padding_vectors[:200]
+            options |= {"index": "ivf", "queries": queries, "require_index": True}
         attributes = {}
         for name, value_type in version.attribute_types.items():
             values = [item.attributes[name] for item in items.values()]
@@ -215,7 +239,7 @@ class Model:
             self.cluster.store.uri,
             version.name,
             SPACES[version.alias],
-            VECTORS[[int(key) % ITEM_COUNT if key.isdigit() else 0 for key in items]],
+            np.concatenate([vectors, self.padding_vectors[rows]]),
             ids=list(items if version.id_type == "string" else map(int, items)),
             attributes=attributes,
             tags=[sorted(item.tags) for item in items.values()],
@@ -246,10 +270,13 @@ class Model:
         position, change_count, items = export
         choose = self.random.choice
         types = {"price": choose(price_types), "size": choose(["int64", "string"])}
+        id_type = choose(ID_TYPES)
+        if id_type == "unsigned" and "signed" in [v.id_type for v in self.list_active_versions()]:
+            id_type = "signed"
         version = Version(
             self.make_name(),
             alias,
-            choose(ID_TYPES),
+            id_type,
             types | choose([{}, {"brand": "string"}]),
             frozenset(choose([[], ["topic"]])),
             choose([False, True]),
@@ -263,9 +290,7 @@ class Model:
         if choose([False, True]):
             for item in items.values():
                 item.tags = {tag for tag in item.tags if get_field(tag) != "color"}
-        shards = [self.random.randrange(SHARD_COUNT) for _ in items]
-        options = {"shard_assignment": shards} if version.has_assigned_shards else {}
-        self.build_version(version, items, position, shard_count=SHARD_COUNT, **options)
+        self.build_version(version, items, position, shard_count=SHARD_COUNT)
         return replace(version, items=items)
 
     def has_conflict(self, version):
@@ -315,21 +340,23 @@ class Model:
 
     def run_refresh(self, alias_name):
         base = self.aliases[alias_name].active
-        if base is None or base.has_assigned_shards:
+        if base is None:
             return
         position, change_count, items = self.draw_export()
         shard = self.random.randrange(SHARD_COUNT)
         if change_count <= max(base.change_counts):
             return
-        counts = [*base.change_counts[:shard], change_count, *base.change_counts[shard + 1 :]]
+        # Such a refresh moves items between all shards.
+        shards = list(range(SHARD_COUNT)) if base.has_assigned_shards else [shard]
+        counts = [change_count if i in shards else old for i, old in enumerate(base.change_counts)]
         derived_fields = base.derived_fields | frozenset(self.random.choice([[], ["topic"]]))
         version = replace(
             base, name=self.make_name(), change_counts=tuple(counts), derived_fields=derived_fields
         )
         items = self.convert_export(version, items)
-        items = {key: item for key, item in items.items() if self.get_shard(version, key) == shard}
-        self.build_version(version, items, position, base=base.name, refresh_shards=[shard])
-        kept = {k: item for k, item in base.items.items() if self.get_shard(version, k) != shard}
+        items = {key: item for key, item in items.items() if self.get_shard(version, key) in shards}
+        self.build_version(version, items, position, base=base.name, refresh_shards=shards)
+        kept = {k: v for k, v in base.items.items() if self.get_shard(version, k) not in shards}
         self.roll_out_version(replace(version, items=kept | items))
 
     def run_rollback(self, alias_name):
@@ -412,9 +439,11 @@ def run_model(model):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("seed", range(SEED_COUNT or 2))
-def test_random_schemas_keep_every_write(start_cluster, seed):
-    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+@pytest.mark.parametrize("index", ["exact", "ivf"] if SEED_COUNT else ["exact"])
+def test_random_schemas_keep_every_write(start_cluster, seed, index):
+    node_count, replica_count = (3, 2) if index == "ivf" else (1, 1)
+    cluster = start_cluster(nodes=node_count, replicas=replica_count, routers=1)
     with lockstep.Client([cluster.routers[0].grpc_address], timeout_s=30) as client:
-        model = Model(cluster, client, seed)
+        model = Model(cluster, client, seed, index)
         run_model(model)
     assert len(model.aliases["default"].activated) > 2

@@ -1,9 +1,10 @@
 #include "builder/new_rows.h"
 
 #include <algorithm>
+#include <optional>
+#include <ranges>
 
 #include "absl/container/flat_hash_map.h"
-#include "absl/container/flat_hash_set.h"
 #include "builder/exported_items.h"
 #include "change_log/change_values.h"
 #include "change_log/storage/log_garbage.h"
@@ -41,16 +42,16 @@ absl::StatusOr<RowShards> FindAbsentRows(store::Store& store, const std::string&
   const uint64_t newest_position =
       std::ranges::max(active.segments(), {}, &internal::SegmentReference::log_position)
           .log_position();
-  absl::flat_hash_set<uint64_t> deleted;
+  absl::flat_hash_map<uint64_t, uint64_t> deletion_positions;
   const auto record_change = [&](uint64_t position, int64_t, const v1::Change& change) {
     // An export may have an item again that a write before it has deleted.
     const bool is_deletion = change.has_delete_() && position > newest_position;
     if (!is_deletion && !change_log::MayCreateItem(change)) return absl::OkStatus();
     const auto key = change_log::ConvertId(change_log::GetChangeId(change), id_type);
     if (key && is_deletion) {
-      deleted.insert(*key);
+      deletion_positions[*key] = position;
     } else if (key) {
-      deleted.erase(*key);
+      deletion_positions.erase(*key);
       rows.erase(*key);
     }
     return absl::OkStatus();
@@ -59,11 +60,16 @@ absl::StatusOr<RowShards> FindAbsentRows(store::Store& store, const std::string&
                                                            version::GetExportPosition(active),
                                                            record_change)
                                .status());
-  const std::vector deleted_keys(deleted.begin(), deleted.end());
+  const auto keys = std::views::keys(deletion_positions);
+  const std::vector deleted_keys(keys.begin(), keys.end());
   LOCKSTEP_ASSIGN_OR_RETURN(const version::RowLocations locations,
                             version::LocateRows(store, manifest, deleted_keys));
   for (size_t i = 0; i < deleted_keys.size(); ++i) {
-    if (locations[i]) rows[deleted_keys[i]] = locations[i]->shard;
+    // A node applies a later deletion to the row.
+    if (locations[i] && deletion_positions.at(deleted_keys[i]) <=
+                            manifest.segments(locations[i]->shard).log_position()) {
+      rows[deleted_keys[i]] = locations[i]->shard;
+    }
   }
   return rows;
 }

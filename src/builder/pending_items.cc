@@ -7,12 +7,14 @@
 #include <optional>
 #include <ranges>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "absl/container/flat_hash_set.h"
 #include "builder/added_columns.h"
 #include "builder/exported_items.h"
 #include "builder/new_rows.h"
+#include "builder/repeated_build.h"
 #include "builder/row_difference.h"
 #include "builder/source_versions.h"
 #include "builder/tags/tag_corrections.h"
@@ -22,6 +24,7 @@
 #include "change_log/storage/log_garbage.h"
 #include "change_log/vector_changes.h"
 #include "lockstep/internal/table.pb.h"
+#include "version/id_list.h"
 #include "version/manifest.h"
 
 namespace lockstep::builder {
@@ -54,13 +57,6 @@ struct EarlierItem {
   ItemList list = ItemList::kNone;
 };
 using EarlierItems = std::map<std::string, EarlierItem>;
-
-bool HasSameItems(const internal::SegmentReference& left, const internal::SegmentReference& right) {
-  return left.blob().digest() == right.blob().digest() &&
-         left.log_position() == right.log_position() &&
-         left.absent_log_position() == right.absent_log_position() &&
-         left.id_overrides().digest() == right.id_overrides().digest();
-}
 
 absl::StatusOr<EarlierItems> ReadEarlierPendingItems(store::Store& store,
                                                      const internal::Manifest& earlier) {
@@ -360,17 +356,41 @@ absl::Status AddCreatedRows(store::Store& store, const std::string& cluster_name
   return absl::OkStatus();
 }
 
+// An export without a negative id must not make the writes of such ids invalid. Both integer types
+// store an id below 2^63 alike.
+absl::Status KeepSignedIds(store::Store& store, const internal::LogState& log,
+                           internal::Manifest& manifest) {
+  const auto has_signed_ids = [](const auto& version) {
+    return version.columns().id_type() == v1::ID_TYPE_SIGNED;
+  };
+  if (manifest.columns().id_type() != v1::ID_TYPE_UNSIGNED ||
+      std::ranges::none_of(log.schema().active_versions(), has_signed_ids)) {
+    return absl::OkStatus();
+  }
+  for (const internal::SegmentReference& segment : manifest.segments()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto ids, version::ReadSegmentIds(store, segment));
+    if (!ids.empty() && !std::in_range<int64_t>(ids.back())) return absl::OkStatus();
+  }
+  manifest.mutable_columns()->set_id_type(v1::ID_TYPE_SIGNED);
+  return absl::OkStatus();
+}
+
 absl::StatusOr<ShardItems> FindShardItems(store::Store& store, const std::string& cluster_name,
                                           const internal::LogState& log,
                                           const internal::Manifest* base,
                                           const internal::Manifest& manifest) {
   internal::RoutingTable table;
   if (!table.ParseFromString(log.table())) return absl::DataLossError("the log's table is corrupt");
+  RevertActivation(manifest.name(), table);
   auto shards = FindPendingItems(store, cluster_name, log, table, base, manifest);
   LOCKSTEP_RETURN_IF_ERROR(
       AddContext(shards.status(), "cannot find the items whose vectors are missing"));
   SetOrdinaryTagFields(log, manifest, *shards);
-  if (log.change_position() == 0) return shards;
+  // The versions after it do not show which of its rows were new.
+  const bool was_replaced = std::ranges::any_of(
+      table.controller().rollback_targets(),
+      [&](const auto& target) { return target.version().name() == manifest.name(); });
+  if (log.change_position() == 0 || was_replaced) return shards;
   const absl::Status status = AddCreatedRows(store, cluster_name, log, table, manifest, *shards);
   if (absl::IsDataLoss(status)) {
     spdlog::warn("all updates after the export position apply to its rows: {}", status);
@@ -391,11 +411,18 @@ absl::Status SetPendingItems(store::Store& store, const std::string& cluster_nam
   if (is_at_log_start && (absl::IsDataLoss(log.status()) || (log.ok() && log->table().empty())))
     return absl::OkStatus();
   LOCKSTEP_RETURN_IF_ERROR(log.status());
-  // Rollouts refuse a version whose position the log does not reach back to.
-  if ((!is_at_log_start && log->history().cluster_id() != manifest.log_cluster_id()) ||
-      version::GetExportPosition(manifest) < log->history().truncated_position()) {
-    return absl::OkStatus();
+  if (!is_at_log_start && log->history().cluster_id() != manifest.log_cluster_id()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the version has log positions of cluster {}, but --cluster-name {:?} has another log; "
+        "pass the name of that cluster",
+        manifest.log_cluster_id(), cluster_name));
   }
+  // Rollouts refuse a version whose position the log does not reach back to.
+  if (version::GetExportPosition(manifest) < log->history().truncated_position())
+    return absl::OkStatus();
+  LOCKSTEP_ASSIGN_OR_RETURN(const bool is_repeated, CopyPublishedPendingItems(store, manifest));
+  if (is_repeated) return absl::OkStatus();
+  if (base == nullptr) LOCKSTEP_RETURN_IF_ERROR(KeepSignedIds(store, *log, manifest));
   LOCKSTEP_ASSIGN_OR_RETURN(const ShardItems shards,
                             FindShardItems(store, cluster_name, *log, base, manifest));
   for (int shard = 0; shard < manifest.segments_size(); ++shard) {

@@ -15,7 +15,8 @@ namespace lockstep::builder {
 // overrides. The items are those that `manifest` omits, that existed at its export position, and
 // that writes show may have lacked a vector in its space then or later. Their fields come from the
 // log of `cluster_name` and from an earlier version: `base` for a refresh, which is otherwise null,
-// or else one that the cluster has activated. It also sets the other fields of PendingItems.
+// or else one that the cluster has activated. It also sets the other fields of PendingItems, and
+// gives a full build signed ids if an active version has them.
 absl::Status SetPendingItems(store::Store& store, const std::string& cluster_name,
                              const internal::Manifest* base, internal::Manifest& manifest);
 

@@ -31,6 +31,8 @@ struct LoadedPlan {
   uint64_t total_row_count = 0;
   ManifestBuilder builder;
   internal::StepInput input;
+  // See BuildPlan.
+  std::string cluster_name;
 };
 
 std::string GetBuildDirectory(const std::string& name) {
@@ -77,7 +79,7 @@ absl::StatusOr<LoadedPlan> LoadPlan(store::Store& store, const std::string& name
   LOCKSTEP_ASSIGN_OR_RETURN(ManifestBuilder builder, LoadManifestBuilder(store, plan.manifest()));
   builder.log_position = version::GetExportPosition(plan.manifest());
   return LoadedPlan{ComputeDigest(plan.SerializeAsString()), plan.total_row_count(),
-                    std::move(builder), plan.input()};
+                    std::move(builder), plan.input(), plan.cluster_name()};
 }
 
 // `shard_positions` has the export position of each shard, from any step.
@@ -157,10 +159,12 @@ absl::Status AddParts(store::Store& store, const VersionOptions& options, bool t
   if (has_assigned_shards) LOCKSTEP_RETURN_IF_ERROR(CheckCollidingIdsShareShard(store, manifest));
   LOCKSTEP_RETURN_IF_ERROR(AddStoredTagFields(store, manifest));
   LOCKSTEP_RETURN_IF_ERROR(SetShardPositions(options.log_position, shard_positions, manifest));
-  LOCKSTEP_RETURN_IF_ERROR(
-      RecordShardExports(store, options.cluster_name, export_points, manifest));
+  const bool has_default_name = options.cluster_name == VersionOptions().cluster_name;
+  const std::string& cluster_name =
+      has_default_name && !plan.cluster_name.empty() ? plan.cluster_name : options.cluster_name;
+  LOCKSTEP_RETURN_IF_ERROR(RecordShardExports(store, cluster_name, export_points, manifest));
   LOCKSTEP_RETURN_IF_ERROR(version::SetIdOverrides(store, has_assigned_shards, manifest));
-  return SetPendingItems(store, options.cluster_name, nullptr, manifest);
+  return SetPendingItems(store, cluster_name, nullptr, manifest);
 }
 
 // A column without values gets the type string, which the rest of the catalog may not have.
@@ -224,6 +228,8 @@ absl::Status PrepareSplitBuild(store::Store& store, const BuildOptions& options,
     segment.set_absent_log_position(builder.log_position);
   }
   *plan.mutable_manifest() = builder.manifest;
+  if (options.version.cluster_name != VersionOptions().cluster_name)
+    plan.set_cluster_name(options.version.cluster_name);
   LOCKSTEP_ASSIGN_OR_RETURN(*plan.mutable_input(),
                             DescribePreparedInput(store, options, input, is_sample));
   LOCKSTEP_RETURN_IF_ERROR(DeleteBuildRecords(store, options.version.name));
