@@ -30,10 +30,15 @@ Router::Router(const RouterOptions& options, cluster::Runtime& runtime, bool tri
     : options_(options),
       runtime_(runtime),
       routes_source_(runtime.GetBlobCache(), trims_blob_cache, [this] { NotifyRoutesChange(); }),
-      write_forwarder_(std::make_unique<WriteForwarder>(runtime.GetServerOptions(), [this] {
-        const RoutesPointer routes = routes_source_.GetSnapshot().routes;
-        return routes != nullptr ? routes->table->leader_address() : "";
-      })) {}
+      write_forwarder_(std::make_unique<WriteForwarder>(
+          runtime.GetServerOptions(),
+          [this] {
+            const RoutesPointer routes = routes_source_.GetSnapshot().routes;
+            return routes != nullptr ? routes->table->leader_address() : "";
+          },
+          [this](std::weak_ptr<PositionWatch> watch) {
+            workers_.front()->WatchPosition(std::move(watch));
+          })) {}
 
 absl::Status Router::StartWorkers() {
   NodeConnectionOptions connections = {

@@ -9,6 +9,7 @@ namespace {
 // Each write in flight also takes one of the leader's threads.
 constexpr size_t kMaxThreadCount = 64;
 constexpr size_t kMaxQueuedJobCount = 1024;
+constexpr Duration kPacingPollInterval = std::chrono::milliseconds(2);
 
 prometheus::Counter& GetWriteCounter(absl::StatusCode code) {
   return GetCounter("lockstep_router_writes_total", "Finished write requests, by status code.",
@@ -33,11 +34,13 @@ void SendResponse(const WriteJob& job, absl::StatusOr<v1::WriteResponse> respons
 
 // A router that refuses writes has a search token, so anonymous clients cannot make it buffer one.
 WriteForwarder::WriteForwarder(const ServerOptions& server,
-                               std::function<std::string()> get_leader_address)
+                               std::function<std::string()> get_leader_address,
+                               WritePacer::WatchFunction watch_position)
     : accepts_writes_(!server.security.write_token.empty() || server.security.insecure ||
                       IsLoopbackHost(server.listen_host)),
       token_(accepts_writes_ ? server.security.write_token : server.security.search_token),
-      leader_(server.security, std::move(get_leader_address)) {
+      leader_(server.security, std::move(get_leader_address)),
+      pacer_(std::move(watch_position)) {
   // A rate omits the first increment of a series that did not exist beforehand.
   for (int code = 0; code <= static_cast<int>(absl::StatusCode::kUnauthenticated); ++code) {
     GetWriteCounter(static_cast<absl::StatusCode>(code));
@@ -109,8 +112,29 @@ absl::StatusOr<v1::WriteResponse> WriteForwarder::RunJob(QueuedJob& queued) {
   LOCKSTEP_RETURN_IF_ERROR(
       CountRefusal(job.protocol, RefusalReason::kMemoryLimit,
                    queued.memory.Resize(parsed_bytes + request.ByteSizeLong())));
-  return leader_.AppendWrite(request, job.deadline,
-                             [&] { return is_stopping_ || *job.is_cancelled; });
+  const bool appends_entry =
+      request.has_part() ? request.part().is_last() : !request.changes().empty();
+  if (appends_entry) WaitForNodes(job);
+  LOCKSTEP_ASSIGN_OR_RETURN(v1::WriteResponse response,
+                            leader_.AppendWrite(request, job.deadline,
+                                                [&] { return is_stopping_ || *job.is_cancelled; }));
+  if (appends_entry) pacer_.RecordAcknowledgement(response.log_position(), Clock::now());
+  return response;
+}
+
+void WriteForwarder::WaitForNodes(const WriteJob& job) {
+  static prometheus::Counter& delay_seconds =
+      GetCounter("lockstep_router_write_delay_seconds_total",
+                 "Time for which writes waited until the nodes had applied earlier ones.");
+  const TimePoint start_time = Clock::now();
+  const TimePoint deadline = job.arrival_time + (job.deadline - job.arrival_time) / 2;
+  TimePoint now = start_time;
+  for (;
+       now < deadline && !is_stopping_ && !*job.is_cancelled && pacer_.DelaysWrite(start_time, now);
+       now = Clock::now()) {
+    std::this_thread::sleep_for(kPacingPollInterval);
+  }
+  delay_seconds.Increment(ToSeconds(now - start_time));
 }
 
 }  // namespace lockstep::router

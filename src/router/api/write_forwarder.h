@@ -15,6 +15,7 @@
 #include "net/listener/refusals.h"
 #include "net/server_options.h"
 #include "router/api/leader_client.h"
+#include "router/api/write_pacer.h"
 
 namespace lockstep::router {
 
@@ -37,7 +38,8 @@ struct WriteJob {
 class WriteForwarder {
  public:
   // `get_leader_address` returns an empty string while there is none.
-  WriteForwarder(const ServerOptions& server, std::function<std::string()> get_leader_address);
+  WriteForwarder(const ServerOptions& server, std::function<std::string()> get_leader_address,
+                 WritePacer::WatchFunction watch_position);
   ~WriteForwarder();
 
   // The bearer token that a call needs to reach StartJob.
@@ -55,10 +57,13 @@ class WriteForwarder {
   absl::Status EnqueueJob(std::unique_ptr<QueuedJob>& queued);
   void RunJobs();
   absl::StatusOr<v1::WriteResponse> RunJob(QueuedJob& queued);
+  // Leaves at least half of the job's time to the leader.
+  void WaitForNodes(const WriteJob& job);
 
   const bool accepts_writes_;
   const std::string token_;
   LeaderClient leader_;
+  WritePacer pacer_;
   std::atomic<bool> is_stopping_ = false;
   absl::Mutex mutex_;
   absl::CondVar has_job_;

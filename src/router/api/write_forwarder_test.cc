@@ -59,10 +59,13 @@ class WriteForwarderTest : public ::testing::Test {
   }
 
   void StartForwarder(const ServerOptions& server) {
-    forwarder_.emplace(server, [this] {
-      const absl::MutexLock lock(&mutex_);
-      return leader_address_;
-    });
+    forwarder_.emplace(
+        server,
+        [this] {
+          const absl::MutexLock lock(&mutex_);
+          return leader_address_;
+        },
+        [](const auto& /*watch*/) {});
   }
 
   Result StartWrite(const std::string& producer_id = "", Duration timeout = 30s) {
@@ -74,6 +77,7 @@ class WriteForwarderTest : public ::testing::Test {
              [this, producer_id](v1::WriteRequest& request, MemoryReservation&) {
                ++dequeued_count_;
                request.set_producer_id(producer_id);
+               if (has_changes_) request.add_changes();
                return size_t{0};
              },
          .deadline = Clock::now() + timeout,
@@ -85,6 +89,7 @@ class WriteForwarderTest : public ::testing::Test {
   absl::Mutex mutex_;
   std::string leader_address_ ABSL_GUARDED_BY(mutex_);
   std::atomic<size_t> dequeued_count_ = 0;
+  bool has_changes_ = false;
   FakeController leader_{grpc::OK};
   std::optional<WriteForwarder> forwarder_;
 };
@@ -123,6 +128,16 @@ TEST_F(WriteForwarderTest, LeavesAStalledLeaderOnlyWithAProducerId) {
   stalled.ReleaseCalls();
   EXPECT_OK(anonymous_result.get());
   EXPECT_EQ(leader_.GetCallCount(), 1);
+}
+
+TEST_F(WriteForwarderTest, DelaysAWriteWhileAnEarlierOneIsNotVisible) {
+  SetLeader(leader_);
+  has_changes_ = true;
+  const TimePoint start_time = Clock::now();
+  EXPECT_OK(StartWrite().get());
+  std::this_thread::sleep_for(300ms);
+  EXPECT_OK(StartWrite().get());
+  EXPECT_GE(Clock::now() - start_time, 5s);
 }
 
 TEST_F(WriteForwarderTest, PassesARefusalToTheClient) {

@@ -359,9 +359,11 @@ void Engine::CheckPositionWatches(TimePoint now) {
   std::erase_if(position_watches_, [&](const std::weak_ptr<PositionWatch>& reference) {
     const std::shared_ptr<PositionWatch> watch = reference.lock();
     if (watch == nullptr) return true;
-    if (routes_ == nullptr || !positions_.MakePositionVisible(*routes_, watch->position, now)) {
+    if (routes_ == nullptr || !positions_.HasReachedPosition(*routes_, watch->position, now)) {
       return false;
     }
+    if (watch->is_lower_bound) positions_.RaiseVisiblePosition(watch->position, now);
+    watch->visibility_time = now;
     watch->visibility.Notify();
     return true;
   });

@@ -6,7 +6,6 @@
 #include <string>
 #include <vector>
 
-#include "absl/synchronization/notification.h"
 #include "router/core/calls/admission_control.h"
 #include "router/core/calls/bulk_window.h"
 #include "router/core/calls/reply_window.h"
@@ -14,6 +13,7 @@
 #include "router/core/dispatch/node_monitor.h"
 #include "router/core/dispatch/outbox.h"
 #include "router/core/options.h"
+#include "router/core/positions/position_watch.h"
 #include "router/core/queries/query_runner.h"
 
 namespace lockstep::router {
@@ -27,12 +27,6 @@ struct EngineStatus {
   bool has_reachable_node = false;
 
   bool operator==(const EngineStatus&) const = default;
-};
-
-// Lets another thread wait for Engine::WatchPosition.
-struct PositionWatch {
-  uint64_t position = 0;
-  absl::Notification visibility;
 };
 
 // The query path of one router thread, without I/O or a clock. The owner passes in tables, calls

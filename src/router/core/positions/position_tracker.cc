@@ -121,12 +121,11 @@ std::optional<uint64_t> PositionTracker::FindLaggingPin(const Routes& routes, Ti
   return position;
 }
 
-bool PositionTracker::MakePositionVisible(const Routes& routes, uint64_t position, TimePoint now) {
+bool PositionTracker::HasReachedPosition(const Routes& routes, uint64_t position, TimePoint now) {
   for (const VersionRoutes& version : routes.versions) {
     const std::optional<LogPin> pin = GetPin(version, now);
     if (pin && pin->position < position) return false;
   }
-  shared_.RaiseVisiblePosition(position, now);
   return true;
 }
 

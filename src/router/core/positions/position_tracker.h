@@ -37,8 +37,12 @@ class PositionTracker {
   void RecordQueryPin(const LogPin& pin, TimePoint now);
   uint64_t GetVisiblePosition() const { return shared_.GetVisiblePosition(); }
   // Returns true once the versions of `routes` are pinned at `position` or later, apart from those
-  // that no replica can answer. From then on, no thread of the router answers below `position`.
-  bool MakePositionVisible(const Routes& routes, uint64_t position, TimePoint now);
+  // that no replica can answer.
+  bool HasReachedPosition(const Routes& routes, uint64_t position, TimePoint now);
+  // From now on, no thread of the router answers below `position`.
+  void RaiseVisiblePosition(uint64_t position, TimePoint now) {
+    shared_.RaiseVisiblePosition(position, now);
+  }
   // Returns the lowest pin among the versions of `routes` that a lagging shard holds back.
   std::optional<uint64_t> FindLaggingPin(const Routes& routes, TimePoint now);
   // Changes when a node's report or reachability does.
