@@ -9,6 +9,11 @@ namespace {
 // Of all producers, for each of: the errors of the first and last records, and the other records.
 constexpr size_t kMaxRecordBytes = 2 << 20;
 
+// A client without a producer id draws 32 hexadecimal digits, and uses them only while it lives.
+bool IsGeneratedId(const std::string& id) {
+  return id.size() == 32 && id.find_first_not_of("0123456789abcdef") == std::string::npos;
+}
+
 }  // namespace
 
 void ProducerTable::AddRecords(internal::ProducerSequence record, uint64_t position) {
@@ -70,14 +75,15 @@ internal::ProducerSequence ProducerTable::DescribeProducer(const std::string& pr
 }
 
 void ProducerTable::EvictRecords() {
-  size_t producer_count = 0;
+  size_t named_count = 0;
+  size_t generated_count = 0;
   size_t error_bytes = 0;
   size_t record_bytes = 0;
   std::vector<std::string> ids = ListProducerIds();
   std::ranges::stable_partition(
       ids, [&](const std::string& id) { return GetRecords(id).back().state().empty(); });
   for (const std::string& id : std::views::reverse(ids)) {
-    if (++producer_count > kMaxProducerCount) {
+    if (++(IsGeneratedId(id) ? generated_count : named_count) > kMaxProducerCount) {
       producers_.erase(id);
       continue;
     }

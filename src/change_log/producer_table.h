@@ -8,7 +8,8 @@
 
 namespace lockstep::change_log {
 
-// A checkpoint keeps the sequences of this many producers, those that wrote last.
+// A checkpoint keeps the sequences of this many named producers, those that wrote last, and of as
+// many whose id a client has generated.
 inline constexpr size_t kMaxProducerCount = 100'000;
 // Of one producer: the record of its first write, and those of its latest ones.
 inline constexpr size_t kMaxWriteRecordCount = 1024;
