@@ -181,10 +181,10 @@ def test_peak_hour_scenario_on_one_machine(tmp_path):
     report = json.loads((tmp_path / "report.json").read_text())
     # Latency depends on the machine, and the initial version gets too few samples for a mean.
     failures = {name for name, passed in report["criteria"].items() if not passed}
-    assert failures <= {"window_p99", "p999", "staleness", "recall"}
+    assert failures <= {"window_p99", "p999", "recall"}
     assert result.returncode == (1 if failures else 0)
     assert report["load"]["recall"]["at_recall"]
-    assert report["load"]["acknowledged_change_count"] == 2250
+    assert report["load"]["acknowledged_change_count"] == 9000
     assert (tmp_path / "chart.png").exists()
 
 

@@ -15,7 +15,6 @@ from harness.item_model import (
     make_put,
     make_update,
 )
-from harness.known_issues import check_guarantee, mark_known_issue
 from harness.recovery import replace_flags
 
 OTHER_SPACE, SPACE = SPACES
@@ -163,8 +162,8 @@ def test_pending_items_load_within_the_index_memory_limit(store, start_cluster):
     assert node.get_metric("lockstep_node_peak_index_bytes") <= limit_bytes
 
 
-@mark_known_issue("the planner has no size for pending items")
-def test_rollout_whose_pending_items_fit_only_once_ends(store, start_cluster):
+@pytest.mark.parametrize("shares_segments", [True, False])
+def test_rollout_whose_pending_items_fit_only_once_ends(store, start_cluster, shares_segments):
     model = make_item_model()
     cluster = start_with_two_spaces(store, start_cluster, model, index_memory_limit=12 << 20)
     [node] = cluster.nodes
@@ -179,14 +178,13 @@ def test_rollout_whose_pending_items_fit_only_once_ends(store, start_cluster):
             return False
         return True
 
+    if not shares_segments:
+        model.write_changes(cluster, *(make_update(row, price=0.5) for row in range(100)))
     for first_row in range(10**6, 10**6 + 3400, 100):
         ids += map(str, range(first_row, first_row + 100))
         wait_until(partial(try_write, [make_put(item_id, 1, tags=tags) for item_id in ids[-100:]]))
     omit_items(model, *ids).build_export(store, "v2", SPACE)
-    rollout = cluster.start_command("rollout", "v2")
-    try:
-        wait_until(lambda: rollout.poll() is not None or "cannot replay" in node.read_log())
-        check_guarantee(rollout.poll() is not None, "the rollout neither activates nor is refused")
-    finally:
-        rollout.kill()
-        rollout.communicate()
+    result = cluster.run_command("rollout", "v2", expected_status=1)
+    assert "does not fit in index memory" in result.stderr
+    assert node.get_metric("lockstep_node_peak_index_bytes") <= 12 << 20
+    wait_until(partial(try_write, [make_update(1, price=2.5)]))

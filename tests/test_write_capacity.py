@@ -1,6 +1,7 @@
 """The memory of written items, and the capacity gate beside writes."""
 
 import re
+from functools import partial
 
 import numpy as np
 import pytest
@@ -86,18 +87,59 @@ def test_full_memory_accepts_deletions(store, start_cluster):
     model.check_cluster(cluster, "v1")
 
 
-def test_full_rollout_fits_beside_a_day_of_changes(store, start_cluster):
+def write_day_of_changes(store, start_cluster, changed_fraction, memory_factor):
+    """Returns a model and its cluster, which has three nodes with a whole copy each."""
     model = make_item_model(40_000)
     model.build_export(store, "v1")
-    cluster = start_cluster(index_memory_limit=int(1.4 * count_segment_bytes(store, "v1")))
+    limit_bytes = int(memory_factor * count_segment_bytes(store, "v1"))
+    cluster = start_cluster(index_memory_limit=limit_bytes)
     cluster.run_command("rollout", "v1", "--wait-for=complete")
     create_space(cluster, SPACES[1])
     random = np.random.default_rng(1)
-    for _ in range(10):
-        model.write_changes(cluster, *draw_changes(model, random, 100, SPACES))
+
+    def try_write(changes):
+        """Superseded values take memory for some seconds, in which a write may be refused."""
+        try:
+            model.write_changes(cluster, *changes)
+        except WriteError as error:
+            assert "RESOURCE_EXHAUSTED" in str(error)
+            return False
+        return True
+
+    for _ in range(round(changed_fraction * len(model.items) / 100)):
+        wait_until(partial(try_write, draw_changes(model, random, 100, SPACES)))
+    return model, cluster
+
+
+def check_peak_memory(cluster):
+    for node in cluster.get_status()["nodes"]:
+        assert int(node["peak_index_bytes"]) <= int(node["index_memory_limit_bytes"])
+
+
+# Changes of 23% of the items take 0.18 times the segments' memory, which docs/operations/sizing.md
+# adds to the factor of 1.4.
+@pytest.mark.parametrize(("changed_fraction", "memory_factor"), [(0.025, 1.4), (0.23, 1.58)])
+def test_full_rollout_fits_beside_a_day_of_changes(
+    store, start_cluster, changed_fraction, memory_factor
+):
+    model, cluster = write_day_of_changes(store, start_cluster, changed_fraction, memory_factor)
     model.build_export(store, "v2", SPACES[1])
-    model.write_changes(cluster, *draw_changes(model, random, 100, SPACES))
+    model.write_changes(cluster, *draw_changes(model, np.random.default_rng(2), 100, SPACES))
     cluster.run_command("rollout", "v2")
     model.check_cluster(cluster, "v2", SPACES[1], routers=cluster.routers[:1])
-    for node in cluster.get_status()["nodes"]:
-        assert node["peak_index_bytes"] <= node["index_memory_limit_bytes"]
+    check_peak_memory(cluster)
+
+
+def test_refreshes_free_the_changes_that_leave_no_memory_for_a_full_rollout(store, start_cluster):
+    model, cluster = write_day_of_changes(store, start_cluster, 0.23, 1.4)
+    model.build_export(store, "v2", SPACES[1])
+    assert "does not fit" in cluster.run_command("rollout", "v2", expected_status=1).stderr
+    base = "v1"
+    for shards in ([0, 1], [2, 3], [4, 5]):
+        name = f"refresh-{shards[0]}"
+        model.build_export(store, name, base=base, refresh_shards=shards)
+        cluster.run_command("rollout", name, "--retain=0s", "--wait-for=complete")
+        base = name
+    cluster.run_command("rollout", "v2")
+    model.check_cluster(cluster, "v2", SPACES[1], routers=cluster.routers[:1])
+    check_peak_memory(cluster)

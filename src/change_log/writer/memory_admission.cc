@@ -18,6 +18,8 @@ constexpr uint64_t kFirstBufferRowCount = 4;
 constexpr uint64_t kBlockRowCount = 64;
 constexpr uint64_t kEmptyBlockBytes = 128;
 constexpr uint64_t kSnapshotBytes = 2048;
+// An item with more is no sample of the other items of its block.
+constexpr uint64_t kMaxTypicalTagBytes = 4096;
 // A column is indexed again once this many rows of its mean block have changed.
 constexpr uint64_t kChangedRowsPerBlock = 4;
 
@@ -89,6 +91,7 @@ struct CostEstimator::ShardCost {
       size_bytes +=
           version.row_bytes + (2 * (tag_bytes + (version.attribute_count * sizeof(std::string))));
       for (const auto& [name, value] : attributes) size_bytes += 2 * CountValueBytes(value);
+      max_row_tag_bytes = std::max(max_row_tag_bytes, tag_bytes + listed_bytes);
     } else {
       for (const auto& [name, value] : attributes) AddValue(CountValueBytes(value));
       for (int i = 0; i < update.clear_attributes_size(); ++i) AddValue(index::kNumberBytes);
@@ -105,13 +108,17 @@ struct CostEstimator::ShardCost {
   uint64_t CountBytes(uint64_t max_block_count) const {
     if (block_count == 0) return 0;
     const uint64_t mean_block_bytes = block_bytes / block_count;
+    // The first appended row copies the tags of the last block of the buffer, which is half full on
+    // average.
     return kSnapshotBytes + size_bytes +
+           (kBlockRowCount / 2 * std::min(max_row_tag_bytes, kMaxTypicalTagBytes)) +
            (mean_block_bytes * std::min(block_count, max_block_count));
   }
 
   uint64_t size_bytes = 0;
   uint64_t block_bytes = 0;
   uint64_t block_count = 0;
+  uint64_t max_row_tag_bytes = 0;
 };
 
 uint64_t EstimateRowBytes(uint32_t dimension, v1::IdType id_type) {

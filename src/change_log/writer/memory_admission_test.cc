@@ -40,6 +40,15 @@ TEST_F(MemoryAdmissionTest, TagChangeCostsOnlyTheTagsThatItCanAffect) {
   EXPECT_THAT(CheckChanges(change, 1000), HasError(StatusCode::kResourceExhausted, "node-1"));
 }
 
+TEST_F(MemoryAdmissionTest, PutCostsTheCopyOfABlockOfTags) {
+  memory_.nodes["node-1"].free_bytes = 32'000;
+  v1::Change change;
+  change.mutable_put()->set_id("1");
+  EXPECT_OK(CheckChanges(change, 1));
+  for (int i = 0; i < 40; ++i) change.mutable_put()->add_tags(fmt::format("region={:026}", i));
+  EXPECT_THAT(CheckChanges(change, 1), HasError(StatusCode::kResourceExhausted, "node-1"));
+}
+
 TEST_F(MemoryAdmissionTest, OnlyDeletionsUseTheMargin) {
   memory_.nodes["node-1"].free_bytes = 0;
   memory_.nodes["node-1"].deletion_bytes = kMiB;

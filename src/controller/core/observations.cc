@@ -20,6 +20,7 @@ constexpr Duration kMaxLogLag = std::chrono::seconds(10);
 constexpr Duration kMinSlowDuration = std::chrono::seconds(5);
 // The shutdown may have been intended, so its warning ends by itself.
 constexpr Duration kStoppedRouterRetention = std::chrono::hours(1);
+constexpr double kMinShortageGrowth = 1.1;
 constexpr double kFallbackHalfLifeSeconds = 10;
 
 // Returns whether a shard of `version` has replicas on live nodes, and all of them
@@ -50,6 +51,7 @@ void Observations::RecordSnapshot(const Snapshot& snapshot) {
   RecordLogPositions(snapshot);
   RecordLostRouters(snapshot);
   RecordFailedSegments(snapshot);
+  RecordShortages(snapshot);
   for (const internal::VersionEntry& previous : table.previous_versions()) {
     if (IsVersionLoading(snapshot, previous))
       previous_loading_times_[std::string(cluster::GetAliasName(previous))] = now;
@@ -78,6 +80,19 @@ void Observations::RecordSnapshot(const Snapshot& snapshot) {
          now - std::next(table_times_.begin())->second > kTableTimeRetention) {
     table_times_.erase(table_times_.begin());
   }
+}
+
+void Observations::RecordShortages(const Snapshot& snapshot) {
+  std::map<std::string, uint64_t> sizes;
+  for (const auto& [name, report] : snapshot.reports.nodes) {
+    if (report->required_live_bytes() == 0) continue;
+    // A stream of writes raises the value slightly with each repetition of one shortage.
+    uint64_t& size_bytes = sizes[name] = required_live_bytes_[name];
+    if (report->required_live_bytes() <= kMinShortageGrowth * size_bytes) continue;
+    size_bytes = report->required_live_bytes();
+    shortage_time_ = snapshot.now;
+  }
+  required_live_bytes_ = std::move(sizes);
 }
 
 // A failure outlasts its replica's retries and its eviction.

@@ -39,6 +39,11 @@ class Observations {
   bool HasFailedSegment(const std::string& digest) const {
     return failed_digests_.contains(digest);
   }
+  // Returns for how long nodes have reported a shortage of memory for changes, and no new one. Zero
+  // without a shortage.
+  Duration GetShortageAge(TimePoint now) const {
+    return required_live_bytes_.empty() ? Duration() : now - shortage_time_;
+  }
   // Returns the live nodes that have long lacked an entry of the log.
   std::vector<std::string> ListStaleNodes(TimePoint now) const;
   // Returns a lower bound of VectorRemovals.count of `space` at `position`, or nothing if no recent
@@ -62,6 +67,7 @@ class Observations {
   void RecordLoadingNodes(const Snapshot& snapshot);
   void RecordLogPositions(const Snapshot& snapshot);
   void RecordFailedSegments(const Snapshot& snapshot);
+  void RecordShortages(const Snapshot& snapshot);
   void RecordLostRouters(const Snapshot& snapshot);
 
   std::map<std::string, TimePoint> absent_since_;
@@ -77,6 +83,9 @@ class Observations {
   // By space: each recent value with the time at which it was first seen, oldest first.
   std::map<std::string, std::deque<std::pair<TimePoint, internal::VectorRemovals>>>
       vector_removals_;
+  // NodeReport.required_live_bytes at the start of each node's shortage, and the latest start.
+  std::map<std::string, uint64_t> required_live_bytes_;
+  TimePoint shortage_time_;
   std::set<std::string> failed_digests_;
   std::map<std::string, TimePoint> slow_since_;
   std::string stopped_router_;

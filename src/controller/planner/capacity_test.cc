@@ -409,6 +409,38 @@ TEST(CapacityTest, ShardsOfSaturatedMirrorsGetAReplicaOnAnIdleNode) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(list_holders(), slow_nodes), "slow_nodes");
 }
 
+// Returns the fewest bytes that a node has free after changes have grown beside a held version.
+uint64_t GrowChangesBesideHeldVersion(TestCluster& cluster) {
+  EXPECT_OK(cluster.BeginRollout(MakeVersion(2), MakeHoldOptions()));
+  cluster.RunUntilStable();
+  for (uint64_t live_bytes = kTestSegmentBytes; live_bytes <= 8 * kTestSegmentBytes;
+       live_bytes += kTestSegmentBytes) {
+    for (auto& [name, node] : cluster.nodes) node.live_bytes = live_bytes;
+    cluster.AdvanceTime(1min);
+  }
+  EXPECT_EQ(cluster.GetRollout().phase(), v1::ROLLOUT_PHASE_STAGED);
+  uint64_t free_bytes = UINT64_MAX;
+  for (const auto& [name, node] : cluster.nodes)
+    free_bytes = std::min(free_bytes, node.limit_bytes - cluster.GetAssignedBytes(name));
+  return free_bytes;
+}
+
+TEST(CapacityTest, ReplicasAboveTheMinimumYieldToGrowingChanges) {
+  TestCluster cluster = StartCluster(6, 3, 0.01, /*memory_factor=*/2.1);
+  EXPECT_GE(GrowChangesBesideHeldVersion(cluster), 10 * kTestSegmentBytes);
+  EXPECT_GE(CountFewestReplicas(cluster, GetActive(cluster.GetTable())), 2);
+  ASSERT_OK(cluster.ApplyCommand(MakeActivateCommand("v2")));
+  cluster.AdvanceTime(1h);
+  EXPECT_EQ(cluster.GetRollout().phase(), v1::ROLLOUT_PHASE_COMPLETE);
+  EXPECT_EQ(CountFewestReplicas(cluster, GetActive(cluster.GetTable())), 3);
+}
+
+TEST(CapacityTest, ReplicasThatThePeakNeedsDoNotYieldToChanges) {
+  TestCluster cluster = StartCluster(6, 3, 0.6, /*memory_factor=*/2.1);
+  GrowChangesBesideHeldVersion(cluster);
+  EXPECT_EQ(CountFewestReplicas(cluster, GetActive(cluster.GetTable())), 3);
+}
+
 // An expected failure; see docs/known-issues.md.
 TEST(CapacityTest, RolloutFreesTheChangesThatFillTheSpareMemory) {
   TestCluster cluster = StartCluster(6, 3, 0.01);

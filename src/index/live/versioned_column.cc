@@ -7,9 +7,21 @@
 namespace lockstep::index {
 namespace {
 
-// Above the factor by which a string grows, so that changes of a block do not reallocate it in
-// turn.
-constexpr size_t kMaxCapacityFactor = 4;
+// Each superseded block keeps its capacity for seconds, so a block grows by only this part.
+constexpr size_t kBytesPerSpareByte = 8;
+
+// Replaces `old_size` bytes at `offset`, and keeps the capacity below twice the size.
+void ReplaceBytes(std::string& bytes, size_t offset, size_t old_size, std::string_view value) {
+  const size_t size = bytes.size() - old_size + value.size();
+  if (size <= bytes.capacity() && (value.size() >= old_size || 2 * size >= bytes.capacity())) {
+    bytes.replace(offset, old_size, value);
+    return;
+  }
+  std::string result;
+  result.reserve(size + (size / kBytesPerSpareByte));
+  result.append(bytes, 0, offset).append(value).append(bytes, offset + old_size);
+  bytes.swap(result);
+}
 
 }  // namespace
 
@@ -66,8 +78,7 @@ void VersionedColumn::SetValue(size_t row, std::string_view value, uint64_t gene
       block.offsets.push_back(offset);
     }
   }
-  block.bytes.replace(block.GetOffset(index), old_size, value);
-  if (block.bytes.capacity() > kMaxCapacityFactor * block.bytes.size()) block.bytes.shrink_to_fit();
+  ReplaceBytes(block.bytes, block.GetOffset(index), old_size, value);
   if (!block.offsets.empty()) {
     std::vector<uint32_t>& offsets = block.offsets;
     const auto next_index = static_cast<ptrdiff_t>(index + 1);

@@ -6,6 +6,7 @@
 #include "change_log/schema/version_fit.h"
 #include "common/units.h"
 #include "controller/core/nodes/assignments.h"
+#include "controller/core/nodes/live_reserve.h"
 #include "controller/core/nodes/membership.h"
 #include "controller/core/rollouts/capacity_gate.h"
 #include "controller/core/rollouts/served_columns.h"
@@ -348,13 +349,32 @@ std::vector<std::string> OrderAliases(const internal::RoutingTable& table) {
   return names;
 }
 
-// Gives up one of the reserves that may keep a staged version from fitting.
-void ReduceMemoryReserves(TableUpdate& update) {
+// Gives up one of the reserves that may keep a staged version from fitting. Returns false if none
+// is left.
+bool ReduceMemoryReserves(TableUpdate& update) {
   auto* staged = cluster::FindByAlias(*update.table.mutable_staged_versions(), update.alias_name);
-  if (staged != nullptr && staged->memory_share() > 0) return staged->clear_memory_share();
   internal::ControllerState& state = update.GetMutableState();
-  state.live_reserve_bytes() > 0 ? state.set_live_reserve_bytes(0)
-                                 : state.clear_live_reserve_bytes();
+  if (staged != nullptr && staged->memory_share() > 0) {
+    staged->clear_memory_share();
+  } else if (state.live_reserve_bytes() > 0) {
+    state.set_live_reserve_bytes(0);
+  } else if (state.has_live_reserve_bytes()) {
+    state.clear_live_reserve_bytes();
+  } else {
+    return false;
+  }
+  return true;
+}
+
+// A rollback waits, because the active version is the one that its operator distrusts.
+void RejectLastingShortfall(TableUpdate& update, const Shortfall& shortfall) {
+  v1::Rollout* rollout = FindPendingRollout(update);
+  if (rollout == nullptr || rollout->rollback() || rollout->phase() != v1::ROLLOUT_PHASE_STAGING ||
+      !update.is_log_writable) {
+    return;
+  }
+  if (const std::string reason = DescribeLastingShortfall(update, shortfall); !reason.empty())
+    FailRollout(update, *rollout, v1::ROLLOUT_PHASE_REJECTED, reason);
 }
 
 // Plans the replicas of the alias. With `is_queued`, it starts only repairs.
@@ -370,7 +390,10 @@ PlanResult PlanReplicas(TableUpdate& update, CachingPlanner& planner, bool is_qu
   // The shortfall that a missing node causes ends with its return.
   if (plan.shortfall.replica_count > 0 &&
       std::ranges::none_of(update.table.nodes(), &internal::NodeEntry::suspect)) {
-    ReduceMemoryReserves(update);
+    if (!ReduceMemoryReserves(update)) RejectLastingShortfall(update, plan.shortfall);
+  } else if (plan.settled) {
+    RaiseLiveReserve(update, placement);
+    RejectLastingShortfall(update, MeasureReplayShortfall(update, placement));
   }
   if (FindOpenRollout(update) != nullptr) CountProgress(placement, progress);
   if (plan.settled && !placement.HasStagedVersion() && !IsFrozen(update.table)) {
@@ -464,7 +487,8 @@ Progress AdvanceRollouts(TableUpdate& update, AliasPlanners& planners) {
 
   for (const auto& [name, plan_wait] : plan_waits) {
     update.alias_name = name;
-    AdvancePhase(update, *FindOpenRollout(update), plan_wait, progress.rollouts[name]);
+    if (v1::Rollout* rollout = FindOpenRollout(update))
+      AdvancePhase(update, *rollout, plan_wait, progress.rollouts[name]);
   }
   return progress;
 }
