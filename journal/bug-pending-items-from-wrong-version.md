@@ -14,4 +14,4 @@ Found by testers of the core and of the operator's tools. An item that awaited i
 **Cost.** A version at position 0 that takes anything from the log belongs to that cluster. `build` is not told the alias, so the ranking remains a choice: with two aliases
 of different catalogs, the first export of a third space can take the wrong one.
 
-**Tests.** The last four in tests/test_late_writes.py.
+**Tests.** In tests/test_late_writes.py, those with `without_a_vector` or `publish` in their names.

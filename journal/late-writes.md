@@ -35,7 +35,7 @@ One replica sees each change, and another a checkpoint. Three first ideas failed
 
 ## Repeated builds
 
-The first form broke the repetition of a build: once its version was active, no row was new, so the manifest differed. A build now takes the blobs of a published version with the same items.
+The first form broke the repetition of a build: once its version was active, no row was new, so the manifest differed. A tester of the operator's tools found the same for the id overrides of a refresh. A build now takes both kinds of blob from a published version with the same rows and positions.
 If the store has lost the active version, it compares with the version that this one replaced. That restores the same manifest unless the cluster's items or epoch had changed between the build and its
 rollout; otherwise the version needs a new name.
 

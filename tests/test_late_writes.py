@@ -217,3 +217,18 @@ def test_repeated_build_with_new_rows_gives_the_same_manifest(store, start_clust
     (store.path / "manifests" / "v2.json").unlink()
     export.build_export(store, "v2", SPACE)
     assert read_manifest(store, "v2") == manifest
+
+
+def test_repeated_refresh_of_assigned_shards_ignores_later_writes(store, start_cluster):
+    model = make_item_model()
+    model.build_export(store, "v1", SPACE, assign_shards(model))
+    cluster = start_cluster(nodes=1, replicas=1)
+    roll_out(cluster, "v1")
+    model.write_changes(cluster, make_update(1, price=1.5))
+    export = omit_items(model, "0")
+    flags = {"base": "v1", "refresh_shards": [0]}
+    export.build_export(store, "v2", SPACE, assign_shards(export), **flags)
+    manifest = read_manifest(store, "v2")
+    model.write_changes(cluster, make_put(0, 10**6, [SPACE]))
+    export.build_export(store, "v2", SPACE, assign_shards(export), **flags)
+    assert read_manifest(store, "v2") == manifest

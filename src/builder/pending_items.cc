@@ -407,6 +407,8 @@ absl::Status SetPendingItems(store::Store& store, const std::string& cluster_nam
   // The version then names no cluster, and its build needs none.
   const bool is_at_log_start = manifest.log_cluster_id().empty();
   if (is_at_log_start && !manifest.has_log_position()) return absl::OkStatus();
+  LOCKSTEP_ASSIGN_OR_RETURN(const bool is_repeated, CopyPublishedLogBlobs(store, manifest));
+  if (is_repeated) return absl::OkStatus();
   const absl::StatusOr<internal::LogState> log = change_log::ReadLogState(store, cluster_name);
   if (is_at_log_start && (absl::IsDataLoss(log.status()) || (log.ok() && log->table().empty())))
     return absl::OkStatus();
@@ -420,8 +422,6 @@ absl::Status SetPendingItems(store::Store& store, const std::string& cluster_nam
   // Rollouts refuse a version whose position the log does not reach back to.
   if (version::GetExportPosition(manifest) < log->history().truncated_position())
     return absl::OkStatus();
-  LOCKSTEP_ASSIGN_OR_RETURN(const bool is_repeated, CopyPublishedPendingItems(store, manifest));
-  if (is_repeated) return absl::OkStatus();
   if (base == nullptr) LOCKSTEP_RETURN_IF_ERROR(KeepSignedIds(store, *log, manifest));
   LOCKSTEP_ASSIGN_OR_RETURN(const ShardItems shards,
                             FindShardItems(store, cluster_name, *log, base, manifest));

@@ -5,31 +5,46 @@
 #include "version/manifest.h"
 
 namespace lockstep::builder {
+namespace {
 
-bool HasSameItems(const internal::SegmentReference& left, const internal::SegmentReference& right) {
+bool HasSameExport(const internal::SegmentReference& left,
+                   const internal::SegmentReference& right) {
   return left.blob().digest() == right.blob().digest() &&
          left.log_position() == right.log_position() &&
-         left.absent_log_position() == right.absent_log_position() &&
+         left.absent_log_position() == right.absent_log_position();
+}
+
+}  // namespace
+
+bool HasSameItems(const internal::SegmentReference& left, const internal::SegmentReference& right) {
+  return HasSameExport(left, right) &&
          left.id_overrides().digest() == right.id_overrides().digest();
 }
 
-absl::StatusOr<bool> CopyPublishedPendingItems(store::Store& store, internal::Manifest& manifest) {
+absl::StatusOr<bool> CopyPublishedLogBlobs(store::Store& store, internal::Manifest& manifest) {
   const auto stored = version::ReadManifest(store, manifest.name());
   if (absl::IsNotFound(stored.status()) || absl::IsDataLoss(stored.status())) return false;
   LOCKSTEP_RETURN_IF_ERROR(stored.status());
   const internal::Manifest& published = stored->manifest;
-  if (!std::ranges::equal(published.segments(), manifest.segments(), HasSameItems)) return false;
+  if (!std::ranges::equal(published.segments(), manifest.segments(), HasSameExport)) return false;
   for (const internal::SegmentReference& segment : published.segments()) {
-    if (!segment.has_pending_items()) continue;
-    const absl::Status status = store::ReadBlob(store, segment.pending_items()).status();
-    if (absl::IsDataLoss(status)) return false;
-    LOCKSTEP_RETURN_IF_ERROR(status);
+    for (const auto* blob : {&segment.id_overrides(), &segment.pending_items()}) {
+      if (blob->digest().empty()) continue;
+      const absl::Status status = store::ReadBlob(store, *blob).status();
+      if (absl::IsDataLoss(status)) return false;
+      LOCKSTEP_RETURN_IF_ERROR(status);
+    }
   }
   for (int shard = 0; shard < manifest.segments_size(); ++shard) {
     internal::SegmentReference& segment = *manifest.mutable_segments(shard);
+    const internal::SegmentReference& source = published.segments(shard);
+    segment.clear_id_overrides();
+    segment.clear_dropped_log_position();
     segment.clear_pending_items();
-    if (published.segments(shard).has_pending_items())
-      *segment.mutable_pending_items() = published.segments(shard).pending_items();
+    if (source.has_id_overrides()) *segment.mutable_id_overrides() = source.id_overrides();
+    if (source.has_dropped_log_position())
+      segment.set_dropped_log_position(source.dropped_log_position());
+    if (source.has_pending_items()) *segment.mutable_pending_items() = source.pending_items();
   }
   if (manifest.log_cluster_id().empty()) manifest.set_log_cluster_id(published.log_cluster_id());
   if (published.columns().id_type() == v1::ID_TYPE_SIGNED &&

@@ -14,9 +14,10 @@ namespace lockstep::builder {
 // Returns whether the shards of two versions have the same rows and export positions.
 bool HasSameItems(const internal::SegmentReference& left, const internal::SegmentReference& right);
 
-// Returns whether the store has a version with the name and the items of `manifest`, and with its
-// pending items. `manifest` then gets what that build took from the log.
-absl::StatusOr<bool> CopyPublishedPendingItems(store::Store& store, internal::Manifest& manifest);
+// Returns whether the store has a version with the name, the rows and the export positions of
+// `manifest`, and with intact id overrides and pending items. `manifest` then gets what that build
+// took from the log.
+absl::StatusOr<bool> CopyPublishedLogBlobs(store::Store& store, internal::Manifest& manifest);
 
 // If version `name` is active, which the store may have lost, gives `table` the version that it
 // replaced and the epoch before that.
