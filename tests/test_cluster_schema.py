@@ -128,6 +128,22 @@ def test_written_fractions_survive_compaction_and_a_restart_with_ivf(cluster):
             assert search_prices(client, ranges=[price_range]) == expected
 
 
+def test_refresh_with_fractions_is_searched_with_ivf(cluster, client):
+    ids = np.arange(20_000)
+    vectors = make_catalog(len(ids), dimension=DIMENSION).vectors
+    options = {"ids": ids, "index": "ivf", "queries": vectors[:200], "require_index": True}
+    build_export(cluster, "v1", "a", vectors, attributes={"price": ids}, **options)
+    rows = np.flatnonzero(lockstep.get_default_shards(ids, 3) == 1)
+    refresh = {"base": "v1", "refresh_shards": [1], "shard_count": None, "ids": rows}
+    build_export(cluster, "v2", "a", vectors[rows], attributes={"price": rows + 0.25}, **refresh)
+    run_commands(cluster, "rollout v1", "rollout v2")
+    prices = dict(enumerate((ids + 0.25 * np.isin(ids, rows)).tolist()))
+    expected = {key: price for key, price in prices.items() if 500.25 <= price <= 703}
+    assert search_prices(client, ranges=[lockstep.Range("price", 500.25, 703)]) == expected
+    served = search_prices(client)
+    assert served == {key: prices[key] for key in served} and len(served) == 1000
+
+
 def test_held_or_active_export_with_whole_prices_takes_a_fraction(cluster, client):
     build_export(cluster, "v1", attributes={"price": WHOLE_PRICES.astype(float)})
     build_export(cluster, "v2", attributes={"price": WHOLE_PRICES})
@@ -478,3 +494,11 @@ def test_filter_on_float32_tells_written_integers_apart(cluster, client):
     write_changes(cluster, make_update(3, price=high + 70), make_update(4, price=high + 60.0))
     prices = search_prices(client, ranges=[lockstep.Range("price", low + 1, high + 60)])
     assert set(prices) == {2, 4}
+    exported_prices = np.resize(
+        np.float32([2**30 - 64, 2**30, 2**30 + 128, 2**30 + 256]), ITEM_COUNT
+    )
+    build_export(cluster, "v2", attributes={"price": exported_prices})
+    cluster.run_command("rollout", "v2")
+    for bounds, remainders in [((high, high + 60), {1, 2}), ((high, 2**30 + 256), {1, 2, 3})]:
+        prices = search_prices(client, ranges=[lockstep.Range("price", *bounds)])
+        assert set(prices) == {key for key in INTEGER_IDS if key % 4 in remainders}
