@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "absl/cleanup/cleanup.h"
 #include "change_log/follower/followed_log.h"
 #include "change_log/follower/log_mirror.h"
 #include "change_log/follower/log_tree.h"
@@ -29,6 +30,8 @@ constexpr Duration kStorePollInterval = 1s;
 // A checkpoint replaces entries on disk once it is this old, so that a replay stays exact at the
 // positions that routers have pinned.
 constexpr Duration kCheckpointDelay = 6s;
+// After this long, a source that has not delivered its entries no longer excludes the others.
+constexpr Duration kDownloadTimeout = 5s;
 constexpr size_t kMaxConnectionCount = 2 * kTreeFanOut;
 
 void ReportFailedCopy(const absl::Status& status) {
@@ -142,18 +145,30 @@ class TreeLogFollower final : public LogFollower {
     return {read_store, MakeAnyObjectSource(list_nodes, stop_source_.get_token())};
   }
 
-  // Returns the checkpoint to try after `reader` has failed: the store's choice, and if that has
-  // failed, the announced one, which nodes may hold.
-  uint64_t ChooseOtherCheckpoint(const LogReader& reader) const {
-    const auto choice = ChooseCheckpoint(store_, {.history = &reader.GetHistory()});
-    return choice.ok() && choice->GetPosition() != reader.GetCheckpointPosition()
-               ? choice->GetPosition()
-               : reader.GetHistory().checkpoint_position();
+  // Returns the checkpoint to try after `reader` has failed: the first other one among the store's
+  // choice, the announced one, and those of the nodes, which copy a new one only after a delay.
+  uint64_t ChooseOtherCheckpoint(const LogReader& reader) {
+    const internal::LogHistory& history = reader.GetHistory();
+    const uint64_t failed_position = reader.GetCheckpointPosition();
+    const auto choice = ChooseCheckpoint(store_, {.history = &history});
+    if (choice.ok() && choice->GetPosition() != failed_position) return choice->GetPosition();
+    if (history.checkpoint_position() != failed_position) return history.checkpoint_position();
+    internal::ReadLogRequest request;
+    request.set_omits_entries(true);
+    for (const std::string& address : GetSources().nodes) {
+      const auto response = Connect(address)->ReadLog(request, stop_source_.get_token());
+      if (response.ok() && response->checkpoint_position() != failed_position &&
+          response->history().end().position() > 0 &&
+          ContainsPoint(history, GetPoint(response->history(), response->checkpoint_position()))) {
+        return response->checkpoint_position();
+      }
+    }
+    return failed_position;
   }
 
   // Calls `read`, and after an error that another checkpoint may avoid, calls it again with that.
   absl::Status ReadWithFallback(const LogReader& reader,
-                                absl::FunctionRef<absl::Status(const LogReader&)> read) const {
+                                absl::FunctionRef<absl::Status(const LogReader&)> read) {
     absl::Status status = read(reader);
     if (!absl::IsUnavailable(status) || stop_source_.stop_requested()) return status;
     const uint64_t position = ChooseOtherCheckpoint(reader);
@@ -248,6 +263,20 @@ class TreeLogFollower final : public LogFollower {
            scheduler_.GetTime() < status->confirmations.back().time + max_age;
   }
 
+  // Waits for the tasks that read missing entries from other sources, because each would hold a
+  // copy of a large one. The caller counts among them until it destroys the result.
+  [[nodiscard]] auto BeginDownload(const std::stop_token& stop_token) {
+    const absl::MutexLock lock(&mutex_);
+    changed_->WaitUntil(mutex_, download_start_time_ + kDownloadTimeout, stop_token,
+                        [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return download_count_ == 0; });
+    if (download_count_++ == 0) download_start_time_ = scheduler_.GetTime();
+    return absl::Cleanup([this] {
+      const absl::MutexLock end_lock(&mutex_);
+      --download_count_;
+      changed_->NotifyAll();
+    });
+  }
+
   // Returns whether the source is worth another call: it gave entries or a recent confirmation.
   bool PollPeer(const std::string& address, Duration wait, const std::stop_token& stop_token) {
     const std::shared_ptr<LogSource> source = Connect(address);
@@ -265,6 +294,7 @@ class TreeLogFollower final : public LogFollower {
     }
     if (!log_.AppendEntries(entries).ok()) return false;
     if (response->has_history()) {
+      const auto end_download = BeginDownload(stop_token);
       const LogReader reader(scheduler_,
                              {MakeObjectSource(source, stop_token), store_.MakeSource()},
                              response->history(), response->checkpoint_position());
@@ -339,6 +369,9 @@ class TreeLogFollower final : public LogFollower {
       has_later_entry = last_position > 0;
     }
     if (has_later_entry || !holds_end) {
+      const auto end_download = BeginDownload(stop_token);
+      // A peer has delivered the entries meanwhile, and has confirmed the end, or is about to.
+      if (tail_.GetHistory().end().position() != end_position) return absl::OkStatus();
       LOCKSTEP_ASSIGN_OR_RETURN(end_position, JoinStore(own, holds_end));
     }
     // The store and this disk may both be from a backup.
@@ -388,6 +421,8 @@ class TreeLogFollower final : public LogFollower {
   mutable absl::Mutex mutex_;
   const std::unique_ptr<TaskCondition> changed_ = scheduler_.CreateCondition();
   std::shared_ptr<const internal::RoutingTable> table_ ABSL_GUARDED_BY(mutex_);
+  int download_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  TimePoint download_start_time_ ABSL_GUARDED_BY(mutex_);
   bool is_loaded_ ABSL_GUARDED_BY(mutex_) = false;
   std::map<std::string, std::shared_ptr<LogSource>> connections_ ABSL_GUARDED_BY(mutex_);
 

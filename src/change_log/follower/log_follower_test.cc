@@ -55,6 +55,23 @@ TEST(LogFollowerTest, EmptyDiskCatchesUpFromTheStoreOrFromANode) {
   }
 }
 
+TEST(LogFollowerTest, EmptyDiskReplaysFromANodeThatLacksTheAnnouncedCheckpoint) {
+  TestLog log;
+  auto writer = log.StartLeader(/*checkpoint_entry_count=*/5);
+  const TestNode& first = log.StartNode("a");
+  for (int price = 1; writer->GetState()->history().checkpoint_position() == 0; ++price) {
+    ASSERT_OK(writer->AppendWrite(MakePriceWrite("x", price)));
+    ASSERT_TRUE(TestLog::WaitForNode(first, *writer));
+  }
+  ASSERT_TRUE(TestLog::WaitForNode(first, *writer));
+  const auto prices = ReplayPrices(*writer);
+  log.store.is_down = true;
+  log.StopLeader();
+  const TestNode& second = log.StartNode("b");
+  ASSERT_TRUE(TestLog::WaitForNode(second, *writer));
+  EXPECT_EQ(ReplayPrices(*second.follower), prices);
+}
+
 TEST(LogFollowerTest, RestartedNodeAnswersOnlyAfterAConfirmation) {
   TestLog log;
   const auto writer = log.StartLeader();
