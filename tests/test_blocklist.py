@@ -8,7 +8,6 @@ from pathlib import Path
 import numpy as np
 import pytest
 from harness import Catalog, SearchError, check_answer, make_catalog, make_queries, run_lockstep
-from harness.known_issues import check_guarantee, mark_known_issue
 
 K = 100
 QUERY = make_queries(1)[0]
@@ -103,7 +102,6 @@ def test_holds_a_million_ids_from_a_crlf_file(cluster, version, tmp_path):
     check_routers(cluster, version, range(2800))
 
 
-@mark_known_issue("a router keeps several copies of a large takedown")
 def test_million_blocked_strings_take_at_most_100_mib_in_a_router(store, start_cluster, tmp_path):
     path = tmp_path / "ids.txt"
     path.write_text("".join(f"item-{row}\n" for row in range(100)))
@@ -120,7 +118,7 @@ def test_million_blocked_strings_take_at_most_100_mib_in_a_router(store, start_c
     cluster.run_command("blocklist", "add", "--file", path)
     cluster.wait_for_status(lambda status: status["routers"][0]["blocklist_confirmed"])
     growth_mib = read_peak_mib() - initial_mib
-    check_guarantee(growth_mib <= 100, f"the router's peak memory grew by {growth_mib:.0f} MiB")
+    assert growth_mib <= 100, f"the router's peak memory grew by {growth_mib:.0f} MiB"
 
 
 def test_malformed_file_changes_nothing(cluster):

@@ -11,7 +11,47 @@ std::string_view GetBody(const std::string& bytes) {
   return std::string_view(bytes).substr(kEntryDigestBytes);
 }
 
+// Each part has whole fields, and ends once it has `part_bytes`. A takedown applies its fields in
+// the order in which they are serialized.
+void VisitTakedownParts(const Entry& entry, size_t part_bytes, const TakedownVisitor& visitor) {
+  if (!entry.has_takedowns) return;
+  FieldCursor commands(GetBody(entry.bytes), internal::LogEntry::kCommandsFieldNumber);
+  FieldCursor takedowns(commands.ReadValue().value_or(""),
+                        internal::LogCommands::kTakedownsFieldNumber);
+  internal::Takedown part;
+  while (const std::optional<std::string_view> value = takedowns.ReadValue()) {
+    std::string_view remainder = *value;
+    do {
+      const std::string_view start = remainder;
+      while (start.size() - remainder.size() < part_bytes && !remainder.empty())
+        LOCKSTEP_CHECK(ConsumeField(remainder).has_value());
+      LOCKSTEP_CHECK(
+          part.ParseFromArray(start.data(), static_cast<int>(start.size() - remainder.size())));
+      visitor(part);
+    } while (!remainder.empty());
+  }
+}
+
+// Merges the fields of `bytes` into `message`, apart from the length-delimited ones for which
+// `skip_value` returns true. Returns whether `bytes` are well-formed.
+bool MergeFields(std::string_view bytes, google::protobuf::MessageLite& message,
+                 absl::FunctionRef<bool(int number, std::string_view value)> skip_value) {
+  std::string kept_fields;
+  while (const std::optional<SerializedField> field = ConsumeField(bytes)) {
+    if (!field->value || !skip_value(field->number, *field->value)) kept_fields += field->bytes;
+  }
+  return bytes.empty() && message.MergeFromString(kept_fields);
+}
+
 }  // namespace
+
+void Entry::ForEachTakedown(const TakedownVisitor& visitor) const {
+  VisitTakedownParts(*this, SIZE_MAX, visitor);
+}
+
+void Entry::ForEachTakedownPart(const TakedownVisitor& visitor) const {
+  VisitTakedownParts(*this, 256 << 10, visitor);
+}
 
 void Entry::ForEachChange(absl::FunctionRef<void(const v1::Change&)> visitor) const {
   ChangeCursor cursor(*this);
@@ -36,6 +76,13 @@ const v1::Change* ChangeCursor::ReadNext() {
   return &change_;
 }
 
+EntryPointer MakeEntry(internal::LogEntry header, std::string bytes, size_t change_count) {
+  google::protobuf::RepeatedPtrField<internal::Takedown> takedowns;
+  if (header.has_commands()) takedowns.Swap(header.mutable_commands()->mutable_takedowns());
+  return std::make_shared<Entry>(std::move(header), std::move(bytes), change_count,
+                                 !takedowns.empty());
+}
+
 EntryPointer EncodeEntry(internal::LogEntry message) {
   std::string bytes(kEntryDigestBytes, '\0');
   message.AppendToString(&bytes);
@@ -43,7 +90,7 @@ EntryPointer EncodeEntry(internal::LogEntry message) {
   // Clearing the field would keep the memory of its elements.
   google::protobuf::RepeatedPtrField<v1::Change> changes;
   changes.Swap(message.mutable_changes());
-  return std::make_shared<Entry>(std::move(message), std::move(bytes), changes.size());
+  return MakeEntry(std::move(message), std::move(bytes), changes.size());
 }
 
 absl::StatusOr<EntryPointer> DecodeEntry(std::string bytes) {
@@ -57,15 +104,20 @@ absl::StatusOr<EntryPointer> DecodeEntry(std::string bytes) {
                           [](char byte) { return static_cast<unsigned char>(byte); })) {
     return absl::DataLossError("the log entry does not match its digest");
   }
-  // An entry without changes may be a large takedown, which is parsed without a copy.
-  const bool has_changes =
-      FieldCursor(body, internal::LogEntry::kChangesFieldNumber).ReadValue().has_value();
-  std::string other_fields;
-  FieldCursor changes(has_changes ? body : "", internal::LogEntry::kChangesFieldNumber);
-  while (changes.ReadValue(&other_fields)) ++entry->change_count;
-  const std::string_view header = has_changes ? other_fields : body;
-  if (!changes.IsAtEnd() ||
-      !entry->header.ParseFromArray(header.data(), static_cast<int>(header.size()))) {
+  std::optional<std::string_view> commands;
+  const auto skip_entry_value = [&](int number, std::string_view value) {
+    if (number == internal::LogEntry::kCommandsFieldNumber) return (commands = value).has_value();
+    const bool is_change = number == internal::LogEntry::kChangesFieldNumber;
+    if (is_change) ++entry->change_count;
+    return is_change;
+  };
+  const auto skip_takedown = [&](int number, std::string_view) {
+    const bool is_takedown = number == internal::LogCommands::kTakedownsFieldNumber;
+    entry->has_takedowns |= is_takedown;
+    return is_takedown;
+  };
+  if (!MergeFields(body, entry->header, skip_entry_value) ||
+      (commands && !MergeFields(*commands, *entry->header.mutable_commands(), skip_takedown))) {
     return absl::DataLossError("the log entry cannot be parsed");
   }
   return entry;

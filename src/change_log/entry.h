@@ -19,13 +19,17 @@ inline constexpr size_t kEntryDigestBytes = 32;
 // Of one atomic write.
 inline constexpr size_t kMaxWriteBytes = 1 << 30;
 
-// Its changes stay serialized, since a parsed change takes up to 30 times the memory. Immutable.
+using TakedownVisitor = std::function<void(const internal::Takedown&)>;
+
+// Its changes and takedowns stay serialized, since parsed ones take up to 30 times the memory.
+// Immutable.
 struct Entry {
-  // Every field except `changes`.
+  // Every field except `changes` and `commands.takedowns`.
   internal::LogEntry header;
   // The SHA-256 digest of the whole serialized LogEntry, and then that.
   std::string bytes;
   size_t change_count = 0;
+  bool has_takedowns = false;
 
   uint64_t GetPosition() const { return header.point().position(); }
   std::string_view GetDigest() const { return {bytes.data(), kEntryDigestBytes}; }
@@ -33,6 +37,12 @@ struct Entry {
   // Both parse one change at a time, in order. An error of `visitor` ends the call.
   void ForEachChange(absl::FunctionRef<void(const v1::Change&)> visitor) const;
   absl::Status VisitChanges(absl::FunctionRef<absl::Status(const v1::Change&)> visitor) const;
+
+  // Parses one takedown at a time, in order.
+  void ForEachTakedown(const TakedownVisitor& visitor) const;
+  // The same, but divides a large takedown into several small ones with the same effect on a
+  // blocklist. Their origins are unusable.
+  void ForEachTakedownPart(const TakedownVisitor& visitor) const;
 };
 using EntryPointer = std::shared_ptr<const Entry>;
 
@@ -53,11 +63,11 @@ class ChangeCursor {
   size_t read_count_ = 0;
 };
 
+// `bytes` are the stored form of `header` and `change_count` changes.
+EntryPointer MakeEntry(internal::LogEntry header, std::string bytes, size_t change_count);
 EntryPointer EncodeEntry(internal::LogEntry message);
 // Fails with DATA_LOSS.
 absl::StatusOr<EntryPointer> DecodeEntry(std::string bytes);
-
-using TakedownVisitor = std::function<void(const internal::Takedown&)>;
 
 // Receives a change with the position and the time of its entry. An error ends the replay.
 using ChangeVisitor =

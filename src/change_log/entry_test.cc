@@ -22,8 +22,35 @@ TEST(EntryTest, KeepsChangesSerialized) {
     EXPECT_EQ(entry->change_count, 2);
     internal::LogEntry whole = entry->header;
     entry->ForEachChange([&](const v1::Change& change) { *whole.add_changes() = change; });
+    entry->ForEachTakedown([&](const internal::Takedown& takedown) {
+      *whole.mutable_commands()->add_takedowns() = takedown;
+    });
     EXPECT_EQ(whole.SerializeAsString(), message.SerializeAsString());
   }
+}
+
+TEST(EntryTest, PartsOfALargeTakedownHaveItsEffect) {
+  internal::LogEntry message;
+  *message.mutable_commands() = MakeTakedown(5);
+  internal::Takedown& takedown = *message.mutable_commands()->add_takedowns();
+  takedown.set_clears_list(true);
+  for (uint64_t id = 10; id < 100'000; ++id) {
+    takedown.add_added_ids(id);
+    takedown.add_added_string_ids(fmt::format("sku-{}", id));
+    if (id % 2 == 0) takedown.add_removed_ids(id);
+    if (id % 3 == 0) takedown.add_removed_string_ids(fmt::format("sku-{}", id));
+  }
+  BlockedIds expected;
+  expected.ApplyTakedown(takedown);
+  BlockedIds blocked;
+  DecodeEntry(EncodeEntry(message)->bytes)
+      .value()
+      ->ForEachTakedownPart([&](const internal::Takedown& part) {
+        EXPECT_LT(part.added_string_ids_size(), takedown.added_string_ids_size() / 2);
+        blocked.ApplyTakedown(part);
+      });
+  EXPECT_TRUE(blocked.ids == expected.ids);
+  EXPECT_TRUE(blocked.string_ids == expected.string_ids);
 }
 
 TEST(EntryTest, LargeEntryPassesBetweenProcessesInRanges) {

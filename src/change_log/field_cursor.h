@@ -1,7 +1,6 @@
 #pragma once
 
 #include <optional>
-#include <string>
 #include <string_view>
 
 namespace lockstep::change_log {
@@ -15,9 +14,8 @@ class FieldCursor {
   FieldCursor(std::string_view message, int field_number)
       : remainder_(message), field_number_(field_number) {}
 
-  // Returns the next serialized value, or nothing at the end or at malformed bytes. The fields that
-  // it skips are appended to `other_fields`, unless that is null.
-  std::optional<std::string_view> ReadValue(std::string* other_fields = nullptr);
+  // Returns the next serialized value, or nothing at the end or at malformed bytes.
+  std::optional<std::string_view> ReadValue();
   // False while values remain, and after malformed bytes.
   bool IsAtEnd() const { return remainder_.empty(); }
 
@@ -25,5 +23,17 @@ class FieldCursor {
   std::string_view remainder_;
   int field_number_ = 0;
 };
+
+// One field of a serialized message.
+struct SerializedField {
+  int number = 0;
+  // With its tag and its length.
+  std::string_view bytes;
+  // Set if the field is length-delimited.
+  std::optional<std::string_view> value;
+};
+
+// Removes the first field from `message`. Returns nothing at the end or at malformed bytes.
+std::optional<SerializedField> ConsumeField(std::string_view& message);
 
 }  // namespace lockstep::change_log

@@ -36,7 +36,7 @@ absl::Status AdvanceHistory(const Entry& entry, internal::LogHistory& history) {
       !commands.table().empty() && table.ParseFromString(commands.table())) {
     history.set_epoch(table.epoch());
   }
-  if (!commands.takedowns().empty()) history.set_takedown_position(entry.GetPosition());
+  if (entry.has_takedowns) history.set_takedown_position(entry.GetPosition());
   history.set_checkpoint_position(
       std::max(history.checkpoint_position(), commands.checkpoint_position()));
   history.set_truncated_position(

@@ -121,10 +121,10 @@ absl::StatusOr<TakedownLedger> ReadTakedownLedger(const LogReader& reader) {
   }
   LOCKSTEP_RETURN_IF_ERROR(
       reader.ReadEntries(reader.GetCheckpointPosition(), [&](const EntryPointer& entry) {
-        for (const internal::Takedown& takedown : entry->header.commands().takedowns()) {
+        entry->ForEachTakedown([&](const internal::Takedown& takedown) {
           ledger.ApplyTakedown(takedown, GetOrigin(reader.GetHistory(), entry->GetPosition(),
                                                    entry->header.time_ms()));
-        }
+        });
         return absl::OkStatus();
       }));
   return ledger;

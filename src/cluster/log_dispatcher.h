@@ -4,10 +4,12 @@
 
 #include "change_log/follower/log_follower.h"
 #include "cluster/blocklist/blocklist.h"
+#include "cluster/entry_queue.h"
 
 namespace lockstep::cluster {
 
-// A router or a node, as the log reaches it.
+// A router or a node, as the log reaches it. While it applies a large entry, another thread can
+// give it the blocklists and the statuses of later ones.
 class LogConsumer : public change_log::LogSubscriber {
  public:
   // Precedes the ResetLog or the ApplyEntry that changes the list.
@@ -25,9 +27,15 @@ class LogDispatcher : public change_log::LogSubscriber {
   void ApplyEntry(const change_log::EntryPointer& entry) override;
   void UpdateLogStatus(const change_log::FollowerStatusPointer& status) override;
 
+  // Call it once the follower has stopped. The consumers get no call after the return.
+  void StopDispatching() { entry_queue_.DropEntries(); }
+
  private:
   const std::vector<LogConsumer*> consumers_;
   BlocklistPointer blocklist_;
+  EntryQueue entry_queue_{[this](const change_log::EntryPointer& entry) {
+    for (LogConsumer* consumer : consumers_) consumer->ApplyEntry(entry);
+  }};
 };
 
 }  // namespace lockstep::cluster

@@ -77,6 +77,7 @@ absl::Status Runtime::RunRoles(std::vector<Role*> roles, const std::stop_token& 
   http_server_.reset();
   StopPeerService();
   GetLogFollower().StopFollowing();
+  log_dispatcher_->StopDispatching();
   for (Role* role : roles_) role->StopServing();
   rejoin_gate_.Stop();
   {

@@ -172,7 +172,7 @@ absl::Status LogReader::ReadTakedowns(uint64_t position, const TakedownVisitor& 
     position = checkpoint_position_;
   }
   return ReadEntryRange(position, last_position, [&](const EntryPointer& entry) {
-    for (const auto& takedown : entry->header.commands().takedowns()) visitor(takedown);
+    entry->ForEachTakedownPart(visitor);
     return absl::OkStatus();
   });
 }

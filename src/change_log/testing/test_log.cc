@@ -67,9 +67,7 @@ absl::Status TestSubscriber::LoadBlocklist(const internal::LogHistory& history,
 void TestSubscriber::ApplyEntry(const EntryPointer& entry) {
   const absl::MutexLock lock(&mutex_);
   EXPECT_EQ(AdvanceHistory(*entry, history_), absl::OkStatus());
-  for (const auto& takedown : entry->header.commands().takedowns()) {
-    blocked_.ApplyTakedown(takedown);
-  }
+  entry->ForEachTakedownPart(std::bind_front(&BlockedIds::ApplyTakedown, &blocked_));
 }
 
 bool TestSubscriber::IsBlocked(uint64_t id) const {

@@ -85,7 +85,7 @@ EntryPointer ChangeList::EncodeEntry(internal::LogEntry header) && {
   for (; !chunks_.empty(); chunks_.pop_front()) bytes += chunks_.front();
   std::ranges::copy(ComputeBinaryDigest(std::string_view(bytes).substr(kEntryDigestBytes)),
                     bytes.begin());
-  return std::make_shared<Entry>(std::move(header), std::move(bytes), change_count_);
+  return MakeEntry(std::move(header), std::move(bytes), change_count_);
 }
 
 }  // namespace lockstep::change_log

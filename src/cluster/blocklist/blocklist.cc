@@ -50,9 +50,16 @@ void SetRemovals(const google::protobuf::RepeatedField<uint64_t>& ids,
 
 BlocklistPointer Blocklist::ApplyTakedown(const internal::Takedown& takedown,
                                           uint64_t position) const {
-  const auto result =
-      takedown.clears_list() ? std::make_shared<Blocklist>() : std::make_shared<Blocklist>(*this);
-  result->ChangeEntries(takedown);
+  return ApplyTakedowns([&](const TakedownVisitor& visitor) { visitor(takedown); }, position);
+}
+
+BlocklistPointer Blocklist::ApplyTakedowns(
+    absl::FunctionRef<void(const TakedownVisitor&)> visit_takedowns, uint64_t position) const {
+  auto result = std::make_shared<Blocklist>(*this);
+  visit_takedowns([&](const internal::Takedown& takedown) {
+    if (takedown.clears_list()) result = std::make_shared<Blocklist>();
+    result->ChangeEntries(takedown);
+  });
   result->position_ = position;
   return result;
 }

@@ -3,11 +3,13 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "cluster/blocklist/packed_string_set.h"
 #include "common/status.h"
 #include "index/filter/id_set.h"
@@ -30,10 +32,16 @@ using BlocklistPointer = std::shared_ptr<const Blocklist>;
 // id, whichever of them the list holds. Immutable.
 class Blocklist {
  public:
+  using TakedownVisitor = std::function<void(const internal::Takedown&)>;
+
   // Returns the list after `takedown`, which the log's entry at `position` holds. The amortized
   // time and memory are proportional to the size of `takedown`. One thread at a time may call it on
   // the lists that derive from one another.
   BlocklistPointer ApplyTakedown(const internal::Takedown& takedown, uint64_t position) const;
+  // The same for all takedowns that `visit_takedowns` passes to its argument, without a list for
+  // each.
+  BlocklistPointer ApplyTakedowns(absl::FunctionRef<void(const TakedownVisitor&)> visit_takedowns,
+                                  uint64_t position) const;
 
   // Returns the takedown that implements `request` on this list, with each removal expanded to all
   // entries that block its id. Fails with INVALID_ARGUMENT, with FAILED_PRECONDITION if

@@ -6,7 +6,7 @@
 
 namespace lockstep::cluster {
 
-// A set of up to a few thousand strings in two allocations, with 12 bytes of overhead each. A
+// A set of up to a few thousand strings in two allocations, with 9 bytes of overhead each. A
 // lookup takes logarithmic time, and a change linear time. For index::PersistentSet.
 // Thread-compatible.
 class PackedStringSet {
@@ -30,14 +30,11 @@ class PackedStringSet {
  private:
   struct Entry {
     uint32_t hash = 0;
-    // In `bytes_`.
+    // In `bytes_`, of the string's size as a varint, which the string follows.
     uint32_t offset = 0;
-    uint32_t size_bytes = 0;
   };
 
-  std::string_view GetString(const Entry& entry) const {
-    return {bytes_.data() + entry.offset, entry.size_bytes};
-  }
+  std::string_view GetString(const Entry& entry) const;
   std::vector<Entry>::const_iterator FindEntry(std::string_view text) const;
 
   // Ascending by hash.
