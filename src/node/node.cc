@@ -18,6 +18,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kTickInterval = 250ms;
+constexpr int kPausePerStepCpuTime = 3;
 constexpr Duration kDrainTimeout = 5s;
 
 // Wires the parts of a node together. Members are declared in the order of their dependencies.
@@ -165,6 +166,7 @@ class NodeRole final : public Node {
     TimePoint tick_time = Clock::now();
     bool is_disk_full = false;
     for (bool is_last = false; !is_last;) {
+      const Duration start_cpu_time = GetThreadCpuTime();
       internal::NodeReport report = manager_.RunStep(tick_time, stop_token);
       is_last = stop_token.stop_requested();
       cluster::RejoinGate& gate = runtime_.GetRejoinGate();
@@ -186,6 +188,8 @@ class NodeRole final : public Node {
         is_disk_full = !cluster::CheckDiskReserve(server_.data_directory, 0).ok();
         CatchUpIfBehind();
       }
+      // A step takes time in proportion to the replicas, and each of their states would start one.
+      SleepFor(kPausePerStepCpuTime * (GetThreadCpuTime() - start_cpu_time), stop_token);
     }
   }
 

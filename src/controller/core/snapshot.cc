@@ -30,9 +30,14 @@ const internal::NodeReport* FindLiveReport(const Reports& reports, const std::st
 const internal::ReplicaReport* FindReplicaReport(const internal::NodeReport& report,
                                                  const internal::Assignment& assignment) {
   if (report.table_number() < assignment.table_number()) return nullptr;
-  const auto position = std::ranges::find(report.replicas(), assignment.segment_digest(),
-                                          &internal::ReplicaReport::segment_digest);
-  return position == report.replicas().end() ? nullptr : &*position;
+  const auto& replicas = report.replicas();
+  const std::string& digest = assignment.segment_digest();
+  // A node lists all its assigned replicas in ascending order, so the linear search is rare.
+  auto position =
+      std::ranges::lower_bound(replicas, digest, {}, &internal::ReplicaReport::segment_digest);
+  if (position == replicas.end() || position->segment_digest() != digest)
+    position = std::ranges::find(replicas, digest, &internal::ReplicaReport::segment_digest);
+  return position == replicas.end() ? nullptr : &*position;
 }
 
 }  // namespace lockstep::controller

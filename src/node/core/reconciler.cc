@@ -21,6 +21,17 @@ constexpr double kMinLimitGrowth = 1.05;
 constexpr size_t kRedundantReplicaCount = 2;
 // A stream that has just begun soon outgrows any multiple of its changes.
 constexpr uint64_t kLimitBytesPerGrowthByte = 50;
+// A fetch of this size has the buffers and the duration for which it takes a whole slot.
+constexpr double kFetchSlotBytes = 4 << 20;
+constexpr double kMaxStepCountPerSlot = 128;
+
+// Returns the part of a fetch slot that a load takes. Each step of a node takes time in proportion
+// to its `replica_count`, and a slot starts one load per step, so small loads share slots as far as
+// keeps the number of steps constant.
+double CountFetchSlots(uint64_t size_bytes, size_t replica_count) {
+  return std::min(1.0,
+                  std::max(size_bytes / kFetchSlotBytes, kMaxStepCountPerSlot / replica_count));
+}
 
 }  // namespace
 
@@ -114,9 +125,12 @@ void Reconciler::UpdateReservations(const std::vector<LoadAction>& candidates) {
 
 std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidates,
                                                bool is_releasing, TimePoint now) {
-  size_t fetch_count = std::ranges::count_if(replicas_, [](const auto& item) {
-    return item.second.reserved_bytes && item.second.state == internal::REPLICA_STATE_FETCHING;
-  });
+  const size_t replica_count = std::max<size_t>(candidates.size(), 1);
+  double used_slots = 0;
+  for (const auto& [digest, replica] : replicas_) {
+    if (replica.reserved_bytes && replica.state == internal::REPLICA_STATE_FETCHING)
+      used_slots += CountFetchSlots(*replica.reserved_bytes, replica_count);
+  }
   // Segments that could not be fetched go last, so that they do not starve those in the disk cache.
   std::ranges::stable_partition(candidates, [this](const LoadAction& candidate) {
     return !replicas_[candidate.segment.digest()].backoff;
@@ -132,7 +146,7 @@ std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidate
       replica = {.failed_manifest_digests = std::move(replica.failed_manifest_digests)};
     }
     if (replica.reserved_bytes || replica.retry_time > now) continue;
-    if (fetch_count >= fetch_concurrency_) continue;
+    if (used_slots >= static_cast<double>(fetch_concurrency_)) continue;
     const uint64_t size_bytes = candidate.GetIndexBytes();
     const uint64_t merged_bytes = candidate.segment.merged_size_bytes();
     replica.state = internal::REPLICA_STATE_FETCHING;
@@ -169,7 +183,7 @@ std::vector<LoadAction> Reconciler::StartLoads(std::vector<LoadAction> candidate
     reserved_bytes_ += size_bytes;
     merged_share_bytes_ += merged_bytes;
     peak_index_bytes_ = std::max(peak_index_bytes_, CountIndexBytes() + live_.size_bytes);
-    ++fetch_count;
+    used_slots += CountFetchSlots(size_bytes, replica_count);
     loads.push_back(std::move(candidate));
   }
   return loads;

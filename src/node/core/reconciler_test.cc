@@ -56,6 +56,21 @@ TEST_F(ReconcilerTest, ActiveVersionLoadsFirstAndFetchesAreLimited) {
   EXPECT_THAT(StartLoads(), ElementsAre("b0"));
 }
 
+TEST_F(ReconcilerTest, StepsDoNotGrowWithTheNumberOfSmallReplicas) {
+  constexpr size_t kShardCount = 1024;
+  std::vector<std::string> digests(kShardCount);
+  for (size_t shard = 0; shard < kShardCount; ++shard) digests[shard] = fmt::format("a{}", shard);
+  const auto count_first_loads = [&](uint64_t segment_bytes) {
+    EditActive(table_) = MakeVersionEntry("a", std::vector(kShardCount, segment_bytes));
+    AssignSegments(table_, digests);
+    return Reconciler(kTestNodeName, uint64_t{1} << 40)
+        .ReconcileReplicas(table_, now_)
+        .loads.size();
+  };
+  EXPECT_EQ(count_first_loads(100), kShardCount / 64);
+  EXPECT_EQ(count_first_loads(4 << 20), 2);
+}
+
 TEST_F(ReconcilerTest, LoadWaitsUntilUnloadedBytesAreFree) {
   LoadAll({"a0", "a1", "a2"});
   AssignSegments(table_, {"a0", "a1", "b0"});

@@ -340,10 +340,12 @@ bool IsUnloading(const TableUpdate& update) {
 }
 
 bool IsUnloading(const internal::NodeEntry& node, const internal::NodeReport& report) {
+  std::set<std::string_view> assigned_digests;
+  for (const internal::Assignment& assignment : node.assignments())
+    assigned_digests.insert(assignment.segment_digest());
   const auto is_unassigned = [&](const internal::ReplicaReport& replica) {
     return replica.state() != internal::REPLICA_STATE_FAILED &&
-           std::ranges::count(node.assignments(), replica.segment_digest(),
-                              &internal::Assignment::segment_digest) == 0;
+           !assigned_digests.contains(replica.segment_digest());
   };
   return std::ranges::any_of(node.assignments(), &internal::Assignment::draining) ||
          std::ranges::any_of(report.replicas(), is_unassigned);
