@@ -114,6 +114,9 @@ class ReplicaStager {
     while (!action_.repair) {
       const Duration pause = environment_.pacer.YieldToAppend(Clock::now());
       if (pause == Duration()) break;
+      GetCounter("lockstep_node_fetch_pause_seconds_total",
+                 "Time for which streams from the store have yielded to the change log.")
+          .Increment(ToSeconds(pause));
       LOCKSTEP_RETURN_IF_ERROR(PauseThread(pause));
     }
     return absl::OkStatus();

@@ -62,7 +62,10 @@ void StagingPacer::SetAppendDelayEnd(TimePoint end_time) {
 Duration StagingPacer::YieldToAppend(TimePoint now) {
   const absl::MutexLock lock(&mutex_);
   if (now < pause_end_) return pause_end_ - now;
-  if (now >= append_delay_end_ || pause_refill_time_ > now + kAppendPauseCapacity) return {};
+  // A fetch empties its socket's buffer in a moment, so short breaks between pauses would let it
+  // keep its whole rate. An empty bucket therefore refills completely.
+  if (pause_refill_time_ > now + kAppendPauseCapacity) exemption_end_ = pause_refill_time_;
+  if (now >= append_delay_end_ || now < exemption_end_) return {};
   pause_refill_time_ = std::max(pause_refill_time_, now) + kAppendPauseCost;
   pause_end_ = now + kAppendPause;
   return kAppendPause;

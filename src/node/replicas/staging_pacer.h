@@ -70,6 +70,8 @@ class StagingPacer {
   // Of the current pause of all fetches, and when the token bucket of pauses is full again.
   TimePoint pause_end_ ABSL_GUARDED_BY(mutex_);
   TimePoint pause_refill_time_ ABSL_GUARDED_BY(mutex_);
+  // Until then, no fetch pauses.
+  TimePoint exemption_end_ ABSL_GUARDED_BY(mutex_);
   TimePoint starvation_end_ ABSL_GUARDED_BY(mutex_);
   QueryTotals totals_ ABSL_GUARDED_BY(mutex_);
   TimePoint observation_time_ ABSL_GUARDED_BY(mutex_);

@@ -34,6 +34,7 @@ TEST_F(StagingPacerTest, FetchesYieldToADelayedAppendForThreeQuartersOfTheTime) 
     if (now_ < start_time + 5s) ASSERT_GT(pause, Duration());
     // Other fetches share the pause.
     ASSERT_EQ(pacer_.YieldToAppend(now_), pause);
+    if (now_ > start_time + 6500ms && now_ < start_time + 7500ms) ASSERT_EQ(pause, Duration());
     paused_time += pause;
     now_ += std::max<Duration>(pause, 1ms);
   }
