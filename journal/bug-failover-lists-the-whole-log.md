@@ -7,7 +7,8 @@ followers also read and parsed every entry since the checkpoint, at each poll th
 
 **Fix.** Listings start after the checkpoint, or after the follower's end, and a follower reads only what it lacks.
 
-**Cost.** `checkpoints/` is still listed whole, at one key per 500 entries or 64 MiB. A directory store still reads the
-names of all entries, but no longer their attributes.
+A directory cannot be listed from a key, so [its end is probed](log-end-search.md).
+
+**Cost.** In a directory, each search for the end looks up about 2,200 names.
 
 **Test.** `test_start_lists_no_entry_that_the_checkpoint_replaces` in tests/test_live_backups.py.
