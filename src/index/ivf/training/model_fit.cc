@@ -84,12 +84,16 @@ void SetProfile(const TrainingSample& sample, size_t point_count, IvfModel& mode
   model.profile = FitBandProfile(rows, bands);
 }
 
-void SetAssigner(MatrixView centers, IvfModel& model) {
-  model.assigner_vectors = Int8Matrix::RoundRows(centers, kMaxAssignerCode);
+void ExtendAssigner(MatrixView centers, IvfModel& model) {
+  const Int8Matrix added = Int8Matrix::RoundRows(centers, kMaxAssignerCode);
+  Int8Matrix& vectors = model.assigner_vectors;
+  vectors.dimension = added.dimension;
+  std::ranges::copy(added.codes, std::back_inserter(vectors.codes));
+  std::ranges::copy(added.scales, std::back_inserter(vectors.scales));
   // The centres of spherical cells have equal norms.
-  model.assigner_offsets = model.metric == Metric::kL2
-                               ? ComputeHalfSquaredNorms(model.assigner_vectors)
-                               : std::vector<float>(centers.GetRowCount());
+  std::ranges::copy(model.metric == Metric::kL2 ? ComputeHalfSquaredNorms(added)
+                                                : std::vector<float>(centers.GetRowCount()),
+                    std::back_inserter(model.assigner_offsets));
 }
 
 // `members` has the points of each cell, the outlier cell included.
@@ -313,7 +317,7 @@ std::vector<float> GatherRows(MatrixView matrix, std::span<const uint32_t> rows)
 }
 
 IvfModel FitModel(const TrainingSample& sample, size_t point_count, MatrixView centers,
-                  bool is_final) {
+                  MatrixView cluster_centers, bool is_final) {
   const MatrixView points = {sample.GetPoints().values.first(point_count * centers.dimension),
                              centers.dimension};
   IvfModel model = {
@@ -327,11 +331,15 @@ IvfModel FitModel(const TrainingSample& sample, size_t point_count, MatrixView c
       .basis = sample.basis,
       .prior = sample.prior};
   SetProfile(sample, point_count, model);
-  SetAssigner(centers, model);
+  ExtendAssigner(centers, model);
   std::vector<std::vector<uint32_t>> members = AssignPoints(points, model);
   if (is_final && AddGroupCells(points, members, model)) {
     spdlog::info("added {} cells for groups of rows that fit no cell",
                  model.assigner_offsets.size() - members.size());
+    members = AssignPoints(points, model);
+  }
+  if (!cluster_centers.values.empty()) {
+    ExtendAssigner(cluster_centers, model);
     members = AssignPoints(points, model);
   }
   const size_t cell_count = members.size();

@@ -47,9 +47,9 @@ std::vector<uint32_t> DrawLikelyHits(const TrainingSample& sample, size_t begin,
 std::vector<float> GatherRows(MatrixView matrix, std::span<const uint32_t> rows);
 
 // `centers` are those of cells of the sample's points. The statistics come from the first
-// `point_count` points. Only a final model has a codebook and the cells of AddGroupCells. Uses
-// oneTBB.
+// `point_count` points. Only a final model has a codebook and the cells of AddGroupCells. The cells
+// of `cluster_centers` are added after those, because a part of a group would hide it. Uses oneTBB.
 IvfModel FitModel(const TrainingSample& sample, size_t point_count, MatrixView centers,
-                  bool is_final);
+                  MatrixView cluster_centers, bool is_final);
 
 }  // namespace lockstep::index

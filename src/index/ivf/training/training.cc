@@ -11,6 +11,7 @@
 #include "index/ivf/training/cost_estimator.h"
 #include "index/ivf/training/kmeans.h"
 #include "index/ivf/training/model_fit.h"
+#include "index/ivf/training/scattered_clusters.h"
 #include "index/kernels/score.h"
 
 namespace lockstep::index {
@@ -46,6 +47,8 @@ constexpr double kMinScanShare = 0.06;
 constexpr double kMinScannedFraction = 0.01;
 // Unless the last doubling left less of the rows: cells may then still have several clusters.
 constexpr double kMaxSeparatingRowRatio = 0.5;
+// Of the rows that a query scans with and without the cells of scattered clusters.
+constexpr double kMaxClusterRowRatio = 1.1;
 
 absl::Status ValidateRows(const Schema& schema, MatrixView rows, std::string_view role) {
   if (rows.dimension != schema.dimension || rows.values.empty()) {
@@ -84,19 +87,40 @@ class Partitioning {
 
   CostEstimate GrowCells(size_t cell_count) {
     kmeans_.GrowCells(cell_count);
-    const size_t point_count =
-        std::max(kMeasuredPointsPerCell * cell_count, kMinMeasuredPointCount);
-    return estimator_.EstimateCost(FitModel(sample_, std::min(sample_.norms.size(), point_count),
-                                            kmeans_.GetCenters(), /*is_final=*/false));
+    return EstimateCost(cell_count, {});
   }
 
   IvfModel RefineCells() {
     kmeans_.RefineCells();
-    return FitModel(sample_, sample_.norms.size(), kmeans_.GetCenters(),
-                    /*is_final=*/true);
+    const MatrixView centers = kmeans_.GetCenters();
+    const std::vector<float> values =
+        FindScatteredClusters(sample_.GetPoints(), centers, sample_.schema.metric != Metric::kL2);
+    MatrixView clusters = {values, centers.dimension};
+    // Clusters in components that the queries lack would mix the rows of all cells.
+    if (!values.empty() && IncreasesScannedRows(clusters)) clusters.values = {};
+    if (!clusters.values.empty()) {
+      spdlog::info("added {} cells for small clusters that were scattered over other cells",
+                   clusters.GetRowCount());
+    }
+    return FitModel(sample_, sample_.norms.size(), centers, clusters, /*is_final=*/true);
   }
 
  private:
+  // Measures as many points as `cell_count` cells need.
+  CostEstimate EstimateCost(size_t cell_count, MatrixView cluster_centers) const {
+    const size_t point_count =
+        std::max(kMeasuredPointsPerCell * cell_count, kMinMeasuredPointCount);
+    return estimator_.EstimateCost(FitModel(sample_, std::min(sample_.norms.size(), point_count),
+                                            kmeans_.GetCenters(), cluster_centers,
+                                            /*is_final=*/false));
+  }
+
+  bool IncreasesScannedRows(MatrixView cluster_centers) const {
+    const size_t cell_count = kmeans_.GetCenters().GetRowCount();
+    return EstimateCost(cell_count, cluster_centers).scanned_row_count >
+           kMaxClusterRowRatio * EstimateCost(cell_count, {}).scanned_row_count;
+  }
+
   TrainingSample sample_;
   CostEstimator estimator_;
   std::vector<float> points_;
