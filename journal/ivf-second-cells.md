@@ -37,6 +37,22 @@ Rows 1, 5, 6 and 8 were measured before these three additions:
 **What failed.** Scanning all written rows once improbably many hits came only from second slots raised 0.949 to 0.952, and was removed. The two bold
 percentiles miss the gate: a row of three topics is in two of them.
 
+## Third and fourth cells
+
+The two percentiles were fixed later by decomposing a row along centroids. After its first two components are removed, the centroid nearest to the rest gets a
+slot too, as long as each component has a minimum share of the first one's length. A row whose second component is below that needs no further assignment.
+On the 60,000 built and 24,000 written rows of `tests/test_written_hits.py`, the mean and the first percentile at k = 10 are:
+
+| Minimum share | Rows of three topics, `dot` | By the id of a row of two topics, `cosine` |
+|---|---|---|
+| Two cells only | 0.848; 0.6 | 0.979; 0.7 |
+| 0.6 | 0.967; 0.8 | 0.986; 0.8 |
+| **0.45** | 0.998; 0.9 | 0.988; 0.8 |
+| None | 0.999; 1.0 | 0.989; 0.8 |
+
+The last three rows include the [stricter lists of costly searches by id](ivf-scattered-clusters.md). The tests are `test_written_rows_of_three_topics_are_found` and
+`test_written_rows_of_two_topics_are_found_by_id`.
+
 ## Plans without written hits
 
 A check of the written hits' share was considered first. At k = 10 and 5% written, 60% of the ordinary queries have none, and would pay for a second pass.

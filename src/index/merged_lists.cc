@@ -132,13 +132,11 @@ class MergedLists::Writer {
 
   void AddSecondSlots() {
     for (uint32_t i = 0; i < segments_.size(); ++i) {
-      const std::vector<uint32_t> cells =
-          FindSecondCells(quantizer_, *segments_[i], merged_.row_count_);
-      for (uint32_t row = 0; row < cells.size(); ++row) {
-        if (cells[row] == kUnknownCell) continue;
+      for (const auto [row, cell] :
+           FindSecondCells(quantizer_, *segments_[i], merged_.row_count_)) {
         const uint32_t band = segments_[i]->GetLists().FindListKey(row) % kBandCount;
-        second_slots_.push_back({GetListKey(cells[row], band), (i << merged_.source_shift_) + row});
-        List& list = merged_.lists_[cells[row]];
+        second_slots_.push_back({GetListKey(cell, band), (i << merged_.source_shift_) + row});
+        List& list = merged_.lists_[cell];
         for (uint32_t& end : std::span(list.band_ends).subspan(band)) ++end;
         ++list.row_count;
       }
@@ -260,20 +258,25 @@ class MergedLists::Writer {
   }
 
   absl::Status WriteFilterIndex() {
-    // By segment and row, and after all segments the same for the second slots.
+    // By segment and row, and after all segments the same for each further slot of a row.
     std::vector<std::vector<uint32_t>> slots;
     std::vector<MergeSource> sources;
-    for (size_t i = 0; i < (second_slots_.empty() ? 1 : 2) * segments_.size(); ++i) {
-      const Segment& segment = *segments_[i % segments_.size()];
-      sources.push_back(
-          {&segment.GetFilterIndex(), slots.emplace_back(segment.GetRowCount(), kOmittedRow)});
-    }
+    const auto add_sources = [&] {
+      for (const Segment* segment : segments_) {
+        sources.push_back(
+            {&segment->GetFilterIndex(), slots.emplace_back(segment->GetRowCount(), kOmittedRow)});
+      }
+    };
+    add_sources();
     for (const List& list : merged_.lists_) {
       uint32_t slot = list.GetFirstSlot();
       for (const uint32_t source : GetSources(list)) {
-        const auto [segment, row] = merged_.SplitSource(source);
-        const bool is_second = slots[segment][row] != kOmittedRow;
-        slots[segment + (is_second ? segments_.size() : 0)][row] = slot++;
+        auto [index, row] = merged_.SplitSource(source);
+        while (slots[index][row] != kOmittedRow) {
+          index += segments_.size();
+          if (index >= slots.size()) add_sources();
+        }
+        slots[index][row] = slot++;
       }
     }
     const auto slot_count = static_cast<uint32_t>(merged_.row_sources_.size());
