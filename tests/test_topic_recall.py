@@ -7,7 +7,6 @@ import numpy as np
 import pytest
 from harness import measure_recall, run_lockstep
 from harness.catalog import Catalog
-from harness.known_issues import check_guarantee, mark_known_issue
 from harness.written_rows import add_rows
 
 pytestmark = pytest.mark.slow
@@ -69,14 +68,15 @@ def measure_mean_recall(cluster, version, queries, k):
 
 
 def count_catalog_scans(cluster, queries):
-    """Counts the searches that cost more than a scan of the 100,000 rows of the base."""
+    """Counts the searches that cost more than a scan of a third of the base's 100,000 rows."""
     (server,) = cluster.list_processes("server")
     total_costs = [server.get_metric("lockstep_node_search_cost_total")]
     for query in queries:
         cluster.search(query, 10)
         total_costs.append(server.get_metric("lockstep_node_search_cost_total"))
     assert total_costs[-1] > total_costs[0]
-    return np.count_nonzero(np.diff(total_costs) > 100_000)
+    assert server.get_metric("lockstep_node_costly_sub_queries_total") == 0
+    return np.count_nonzero(np.diff(total_costs) > 33_000)
 
 
 def test_queries_for_an_added_topic_do_not_scan_the_catalog(cluster, base):
@@ -150,11 +150,10 @@ def test_small_refresh_of_product_variants_has_few_outliers(measure_refresh_cost
     assert measure_refresh_cost(2000) < 600
 
 
-@mark_known_issue("B4: a few variants that miss their product make outliers of all changed rows")
 @pytest.mark.parametrize("measure_refresh_cost", [2], indirect=True)
 def test_few_missed_variants_do_not_make_outliers_of_all_rows(measure_refresh_cost):
     row_count = measure_refresh_cost(2000)
-    check_guarantee(row_count < 600, f"a query scans {row_count:.0f} more rows, expected under 600")
+    assert row_count < 600, f"a query scans {row_count:.0f} more rows, expected under 600"
 
 
 def test_refresh_that_adds_zero_vectors_keeps_its_cost(store, tmp_path):

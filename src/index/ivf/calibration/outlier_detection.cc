@@ -188,44 +188,84 @@ double GetMaxQueryMissCount(const OutlierDetectionInput& input, double k) {
          (1 + 2 * GetRowFraction(input));
 }
 
-// Judges the rows that are not in `is_outlier`. `queries` are of one kind.
+// Judges the rows that are not in `is_outlier`, at one k. `queries` are of one kind.
 bool MeetsRecall(const OutlierDetectionInput& input, std::span<const TestQuery> queries,
-                 QuerySubset subset, const std::vector<bool>& is_outlier) {
+                 size_t level, QuerySubset subset, const std::vector<bool>& is_outlier) {
   const auto count_rows = [&](const std::vector<uint32_t>& rows) {
     return static_cast<double>(
         std::ranges::count_if(rows, [&](uint32_t row) { return !is_outlier[row]; }));
   };
-  const double row_fraction = GetRowFraction(input);
   const RecallGates gates = RecallGates::ForTarget(input.target_recall);
-  for (size_t level = 0; level < kCalibratedKs.size(); ++level) {
-    double found_count = 0;
-    double missed_count = 0;
-    double query_count = 0;
-    double low_query_count = 0;
-    // A node corrects the prediction by the hits that it finds, so it misses fewer ordinary rows
-    // than the model's lists do. Their share of the hits has the plan's tolerance in addition.
-    const double k = kCalibratedKs[level];
-    const double max_query_miss_count = GetMaxQueryMissCount(input, k);
-    for (size_t i = 0; i < queries.size(); ++i) {
-      if (subset == QuerySubset::kHeldOut && !IsHeldOutQuery(i)) continue;
-      found_count += count_rows(queries[i].levels[level].found_rows);
-      const double query_miss_count = count_rows(queries[i].levels[level].missed_rows);
-      missed_count += query_miss_count;
-      low_query_count += query_miss_count > max_query_miss_count ? 1 : 0;
-      ++query_count;
-    }
-    if (query_count == 0) break;
-    const double proportional_count = row_fraction * k * query_count;
-    const double tolerance =
-        std::max<double>(1 - gates.mean, queries.front().parameters->levels[level].miss_tolerance);
-    const double hit_count = found_count + missed_count;
-    const double allowed_count =
-        (1 - gates.mean) * hit_count + tolerance * std::min(hit_count, proportional_count);
-    if (missed_count - kMinSignificance * std::sqrt(missed_count) > allowed_count ||
-        low_query_count > gates.max_low_fraction * query_count)
-      return false;
+  double found_count = 0;
+  double missed_count = 0;
+  double query_count = 0;
+  double low_query_count = 0;
+  // A node corrects the prediction by the hits that it finds, so it misses fewer ordinary rows
+  // than the model's lists do. Their share of the hits has the plan's tolerance in addition.
+  const double k = kCalibratedKs[level];
+  const double max_query_miss_count = GetMaxQueryMissCount(input, k);
+  for (size_t i = 0; i < queries.size(); ++i) {
+    if (subset == QuerySubset::kHeldOut && !IsHeldOutQuery(i)) continue;
+    found_count += count_rows(queries[i].levels[level].found_rows);
+    const double query_miss_count = count_rows(queries[i].levels[level].missed_rows);
+    missed_count += query_miss_count;
+    low_query_count += query_miss_count > max_query_miss_count ? 1 : 0;
+    ++query_count;
   }
-  return true;
+  if (query_count == 0) return true;
+  const double proportional_count = GetRowFraction(input) * k * query_count;
+  const double tolerance =
+      std::max<double>(1 - gates.mean, queries.front().parameters->levels[level].miss_tolerance);
+  const double hit_count = found_count + missed_count;
+  const double allowed_count =
+      (1 - gates.mean) * hit_count + tolerance * std::min(hit_count, proportional_count);
+  double allowed_low_count = gates.max_low_fraction * query_count;
+  // The held-out queries decide about all rows, which chance must not do.
+  if (subset == QuerySubset::kHeldOut)
+    allowed_low_count += kMinSignificance * std::sqrt(allowed_low_count);
+  return missed_count - kMinSignificance * std::sqrt(missed_count) <= allowed_count &&
+         low_query_count <= allowed_low_count;
+}
+
+// Queries of one kind, at one k.
+struct RecallCheck {
+  std::span<const TestQuery> queries;
+  size_t level = 0;
+};
+
+// Sets those elements of `is_outlier` that the recall of both kinds of query requires.
+void MarkMissedRows(const OutlierDetectionInput& input, std::span<const TestQuery> vector_queries,
+                    std::span<const TestQuery> item_queries, std::vector<bool>& is_outlier) {
+  std::vector<RecallCheck> failed_checks;
+  for (const std::span<const TestQuery> queries : {vector_queries, item_queries}) {
+    for (size_t level = 0; level < kCalibratedKs.size(); ++level) {
+      if (!MeetsRecall(input, queries, level, QuerySubset::kAll, is_outlier))
+        failed_checks.push_back({queries, level});
+    }
+  }
+  double missed_row_count = 0;
+  const auto mark_rows = [&](bool is_held_out) {
+    for (const auto& [queries, level] : failed_checks) {
+      for (size_t i = 0; i < queries.size(); ++i) {
+        if (IsHeldOutQuery(i) != is_held_out) continue;
+        for (const uint32_t row : queries[i].levels[level].missed_rows) {
+          missed_row_count += is_outlier[row] ? 0 : 1;
+          is_outlier[row] = true;
+        }
+      }
+    }
+  };
+  const auto is_corrected = [&](const RecallCheck& check) {
+    return MeetsRecall(input, check.queries, check.level, QuerySubset::kHeldOut, is_outlier);
+  };
+  // A few rows that many queries miss need not make outliers of all others.
+  mark_rows(/*is_held_out=*/false);
+  if (missed_row_count <= kMaxMissedRowFraction * static_cast<double>(input.row_count) &&
+      std::ranges::all_of(failed_checks, is_corrected)) {
+    mark_rows(/*is_held_out=*/true);
+  } else {
+    is_outlier.assign(input.row_count, true);
+  }
 }
 
 // Appends searches by the ids of up to `max_count` rows. Returns the values that they refer to.
@@ -295,27 +335,7 @@ absl::StatusOr<MeasuredRows> MeasureRows(const OutlierDetectionInput& input,
     is_outlier[row] = list_keys[row] / kBandCount == input.quantizer->GetModel().GetOutlierCell();
   DetectedOutliers outliers = {.assigned_count =
                                    static_cast<size_t>(std::ranges::count(is_outlier, true))};
-  const auto meets_recall = [&](QuerySubset subset) {
-    return MeetsRecall(input, vector_queries, subset, is_outlier) &&
-           MeetsRecall(input, item_queries, subset, is_outlier);
-  };
-  if (!meets_recall(QuerySubset::kAll)) {
-    // A few rows that many queries miss need not make outliers of all others.
-    double missed_row_count = 0;
-    for (size_t i = 0; i < queries.size(); ++i) {
-      if (IsHeldOutQuery(i)) continue;
-      for (const HitRows& rows : queries[i].levels) {
-        for (const uint32_t row : rows.missed_rows) {
-          missed_row_count += is_outlier[row] ? 0 : 1;
-          is_outlier[row] = true;
-        }
-      }
-    }
-    if (missed_row_count > kMaxMissedRowFraction * static_cast<double>(input.row_count) ||
-        !meets_recall(QuerySubset::kHeldOut)) {
-      is_outlier.assign(input.row_count, true);
-    }
-  }
+  MarkMissedRows(input, vector_queries, item_queries, is_outlier);
   for (uint32_t row = 0; row < input.row_count; ++row) {
     if (is_outlier[row]) outliers.rows.push_back(row);
   }
