@@ -72,6 +72,10 @@ struct Query {
   float expected_rejected_row_count = 0;
   // Set by CheckRejectedRows.
   float rejected_share = 0;
+  // With allow_partial: the rows of the shards that are expected to answer, over all rows.
+  float answering_fraction = 1;
+  // A round has lacked more rows than that, and set it.
+  bool has_unexpected_missing_shards = false;
   // How often the query was planned again.
   int replan_count = 0;
 

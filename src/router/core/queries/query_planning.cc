@@ -1,6 +1,7 @@
 #include "router/core/queries/query_planning.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "query/query_vectors.h"
 #include "router/core/calls/request_checks.h"
@@ -14,6 +15,10 @@ constexpr int kFailedPlanWeight = 40;
 constexpr int kAcceptedPlanWeight = -10;
 constexpr int kSkippedPlanWeight = -1;
 constexpr int kMaxFailureBalance = 8 * kFailedPlanWeight;
+
+// Of the rows that answered and those that a search was planned for. The misses grow by the rest,
+// which the margin of calibration covers.
+constexpr float kMinAnsweringRatio = 0.96F;
 
 // Rarely writes, because all event loops read the balance. A lost update is harmless.
 void AddFailureWeight(const PlanningModel& model, int weight) {
@@ -34,35 +39,40 @@ bool NeedsNodePlans(const Query& query) {
                               query.selector->GetAttributeQuery().max_group_count() > 0);
 }
 
-float GetAnsweringFraction(const Query& query) {
-  const PlanningModel* const model = query.task.version->prepared->planning_model.get();
-  return model != nullptr && query.task.request->allow_partial()
-             ? model->answering_fraction.load(std::memory_order_relaxed)
-             : 1;
-}
-
 }  // namespace
 
-void RecordMissingShards(const Query& query, std::span<const uint32_t> missing_shards) {
+bool CheckMissingShards(Query& query, std::span<const uint32_t> missing_shards) {
   const VersionRoutes& version = *query.task.version;
   const PlanningModel* const model = version.prepared->planning_model.get();
-  if (model == nullptr || !query.task.request->allow_partial()) return;
+  if (model == nullptr || !query.task.request->allow_partial()) return true;
   uint64_t row_count = version.row_count;
   for (const uint32_t shard : missing_shards) row_count -= version.prepared->row_counts[shard];
   const float fraction =
       static_cast<float>(row_count + 1) / static_cast<float>(version.row_count + 1);
-  if (fraction != GetAnsweringFraction(query))
+  if (fraction != model->answering_fraction.load(std::memory_order_relaxed))
     model->answering_fraction.store(fraction, std::memory_order_relaxed);
+  if (fraction >= kMinAnsweringRatio * query.answering_fraction ||
+      std::exchange(query.has_unexpected_missing_shards, true)) {
+    return true;
+  }
+  query.answering_fraction = fraction;
+  return false;
 }
 
 uint32_t EstimateCatalogK(const Query& query) {
-  const float k = static_cast<float>(query.GetK()) / GetAnsweringFraction(query);
+  const float k = static_cast<float>(query.GetK()) / query.answering_fraction;
   return std::max(query.GetK(), static_cast<uint32_t>(std::min<float>(k, index::kMaxK)));
 }
 
 bool PlanSearch(Query& query) {
   const VersionRoutes& version = *query.task.version;
   const PlanningModel* const model = version.prepared->planning_model.get();
+  if (!query.has_unexpected_missing_shards) {
+    query.answering_fraction =
+        model != nullptr && query.IsSearch() && query.task.request->allow_partial()
+            ? model->answering_fraction.load(std::memory_order_relaxed)
+            : 1;
+  }
   // A node with all shards checks and widens its search without another round trip.
   if (model == nullptr || version.max_shard_count >= version.replicas.size() || !query.IsSearch() ||
       query.has_failed_plan || NeedsNodePlans(query)) {
@@ -70,7 +80,7 @@ bool PlanSearch(Query& query) {
   }
   // A plan assumes that each list lacks the same share of its rows. An assigned shard may hold
   // whole lists, and only the nodes know the sizes of their own.
-  if (model->has_assigned_shards && GetAnsweringFraction(query) < 1) return false;
+  if (model->has_assigned_shards && query.answering_fraction < 1) return false;
   if (model->failure_balance.load(std::memory_order_relaxed) > kMaxFailureBalance) {
     AddFailureWeight(*model, kSkippedPlanWeight);
     return false;
@@ -82,7 +92,7 @@ bool PlanSearch(Query& query) {
   });
   return query.planner->PlanQuery(
       {.quantizer = model->quantizer.get(),
-       .row_count = static_cast<uint64_t>(double{GetAnsweringFraction(query)} *
+       .row_count = static_cast<uint64_t>(double{query.answering_fraction} *
                                           static_cast<double>(version.row_count)),
        .has_written_rows = query.log_position > 0},
       {.vector = query.task.vector,

@@ -31,9 +31,10 @@ bool CheckPlannedHits(Query& query, std::span<const index::Hit> hits);
 // The same if the nodes together have rejected too many of the best rows. Needs no plan.
 bool CheckRejectedRows(Query& query);
 
-// The top k of a partial answer lie deeper in the catalog. A search that waited for a silent node
-// has no time for a second round, so each is planned for the shards that answered the previous one.
-void RecordMissingShards(const Query& query, std::span<const uint32_t> missing_shards);
+// The top k of a partial answer lie deeper in the catalog, so each search is planned for the shards
+// that answered the previous one. This records them. Returns false, at most once per query, if it
+// was planned for so many more rows that it must be repeated.
+bool CheckMissingShards(Query& query, std::span<const uint32_t> missing_shards);
 // Returns the rank in the whole catalog that the last hit is expected to have.
 uint32_t EstimateCatalogK(const Query& query);
 

@@ -17,6 +17,8 @@ namespace {
 // bulk work.
 constexpr int kMaxOrdinaryReplanCount = 3;
 constexpr Duration kMinPartialHedgeDelay = std::chrono::milliseconds(2);
+// A deeper search takes at most this multiple of the time of the last reply.
+constexpr int kRepeatTimeFactor = 4;
 // Larger arrays are freed when their query ends, so that a burst does not keep its memory.
 constexpr size_t kMaxRetainedHitCount = 2048;
 
@@ -27,6 +29,13 @@ bool WasForwarded(const Query& query, const NodeMonitor& monitor) {
   const NodeIndex local_node = monitor.GetLocalNode().value_or(kNoNode);
   if (local_node >= version.nodes.size() || version.nodes[local_node].shards.empty()) return true;
   return version.max_shard_count == version.replicas.size() && !version.IsWholeOn(local_node);
+}
+
+// A timeout would lose the answer that the query has. Its round may have waited for a silent node
+// until `partial_time`, which a repetition does not.
+bool HasTimeToRepeat(const Query& query, TimePoint now) {
+  const Duration reply_time = query.stages.node_queue + query.stages.search + query.stages.network;
+  return kRepeatTimeFactor * reply_time < query.task.deadline - now;
 }
 
 absl::Status StartItemRead(Query& query) {
@@ -55,7 +64,7 @@ void QueryRunner::StartQuery(const QueryTask& task) {
   query.is_running = true;
   if (!task.is_bulk) ++ordinary_count_;
   query.replan_count = 0;
-  query.has_failed_plan = false;
+  query.has_failed_plan = query.has_unexpected_missing_shards = false;
   query.rejected_share = 0;
   query.was_shed_by_node = false;
   query.was_position_refused = false;
@@ -158,7 +167,10 @@ void QueryRunner::CompleteRound(Query& query, absl::Status status, TimePoint now
     return FinishQuery(query, MakeUnreachableError(query, missing_shards), now);
   }
 
-  RecordMissingShards(query, missing_shards);
+  if (!CheckMissingShards(query, missing_shards) && HasTimeToRepeat(query, now)) {
+    ++statistics_.failed_plan_count;
+    return ReplanQuery(query, now);
+  }
   const bool is_full = merger_.GetHits().size() == query.GetK();
   if (!merger_.GetIncompleteAttempts().empty()) {
     float minimum_score = kNoMinimumScore;
