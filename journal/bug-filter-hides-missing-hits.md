@@ -8,7 +8,7 @@ fits one offset, at the rank of the last observed row. That rank lay beyond the 
 After each complete pass, the search now compares the prediction for its last expected hit with the observed score. If that is over a deviation lower, it
 replaces the prediction, and the query counts as unusual. The mean is 0.960, for 1.9 times the cost. A random filter of 10% costs 1.0 to 1.2 times as much.
 
-**Still open.** With a seventh of the rows far from their centroids, the first percentile is 0.6 to 0.77 and the mean at k = 10 is 0.943. The hits are then such rows,
+**Fixed later** by [wider tails](ivf-uncalibrated-tails.md). With a seventh of the rows far from their centroids, the first percentile was 0.6 to 0.77 and the mean at k = 10 was 0.943. The hits are then such rows,
 in any cell. These attempts failed:
 
 | Attempt | Outcome |
@@ -18,4 +18,4 @@ in any cell. These attempts failed:
 | Widening while a hit lies where the model predicts none | Under 0.01 more |
 | Both | 0.97 at 2.7 times the cost, and nothing for a filter of 2% |
 
-Tests: `test_category_filter_meets_the_mean_recall` and an expected failure in `tests/test_deep_recall.py`.
+Tests: `test_category_filter_meets_the_mean_recall` and `test_category_filter_meets_the_first_percentile` in `tests/test_deep_recall.py`.

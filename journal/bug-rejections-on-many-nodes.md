@@ -13,8 +13,7 @@ A tester of this fix put each query's best 20 items again, unchanged. The replac
 k = 10, which cost 87,000 in place of 10,000. A node now subtracts the deleted rows whose ids are among its hits. No search is repeated, and the cost is
 12,000 (at k = 100: 31,000 in place of 28,000).
 
-**Still open.** With shards assigned by topic, the queries for a deleted topic have a mean recall of 0.92 at k = 300, and a first percentile of 0.59. The
-likely cause is that each node plans for its proportional share of the hits. No fix was tried.
+The low recall for a deleted topic on assigned shards had [another cause](bug-plan-accepted-below-its-prediction.md).
 
-Tests: `test_blocked_best_items_on_many_nodes_meet_the_recall`, `test_replaced_best_items_do_not_repeat_the_search` and an expected failure in `tests/test_deep_recall.py`, and two smaller depths in
+Tests: `test_blocked_best_items_on_many_nodes_meet_the_recall`, `test_replaced_best_items_do_not_repeat_the_search` in `tests/test_deep_recall.py`, and two smaller depths in
 `test_recall_holds_below_excluded_or_blocked_best_items`.

@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 from harness import wait_until
 from harness.catalog import Catalog
-from harness.known_issues import check_guarantee, mark_known_issue
 from harness.store import read_manifest
 from harness.written_rows import put_vectors, send_changes
 from lockstep import get_default_shards
@@ -88,10 +87,9 @@ def test_category_filter_meets_the_mean_recall(measure_category_recalls):
     assert measure_category_recalls(20).mean() >= 0.95
 
 
-@mark_known_issue("a filter that rejects the query's cells misses rows that are far from theirs")
 def test_category_filter_meets_the_first_percentile(measure_category_recalls):
     recall = np.percentile(measure_category_recalls(10), 1)
-    check_guarantee(recall >= 0.8, f"the first percentile is {recall:.2f}, expected 0.8")
+    assert recall >= 0.8, f"the first percentile is {recall:.2f}, expected 0.8"
 
 
 def draw_loose_rows(random, row_count):
@@ -135,6 +133,20 @@ def test_partial_answers_meet_the_recall_on_the_answering_shards(
     for row, answer in zip(scores, answers, strict=True):
         assert answer.missing_shards
         row[np.isin(shards, answer.missing_shards)] = -np.inf
+    assert measure_recalls(answers, scores, 100).mean() >= 0.95
+
+
+def test_first_partial_answers_of_a_router_meet_the_recall(serve_loose_version, loose_version):
+    """The router plans all searches of the batch before any shows the missing shards."""
+    cluster = serve_loose_version(nodes=3, routers=1)
+    queries = draw_loose_rows(np.random.default_rng(4), 100)
+    wait_for_plans(cluster, queries[0], 100)
+    cluster.nodes[0].kill()
+    answers = cluster.search_batch(queries, 100, allow_partial=True)
+    scores = compute_scores(loose_version.catalog.vectors, queries)
+    for row, answer in zip(scores, answers, strict=True):
+        assert answer.missing_shards
+        row[np.isin(get_default_shards(IDS, SHARD_COUNT), answer.missing_shards)] = -np.inf
     assert measure_recalls(answers, scores, 100).mean() >= 0.95
 
 
@@ -213,7 +225,6 @@ def test_partial_answers_of_assigned_shards_meet_the_recall(assigned_cluster, as
         assert np.percentile(recalls, 1) >= 0.8, k
 
 
-@mark_known_issue("a node with assigned shards plans for its proportional share of the hits")
 def test_deleted_topics_of_assigned_shards_meet_the_recall(assigned_cluster, assigned_version):
     deleted_ids = np.arange(0, ITEM_COUNT, 15)
     send_changes(assigned_cluster, [{"delete": {"id": row}} for row in deleted_ids.tolist()])
@@ -222,17 +233,16 @@ def test_deleted_topics_of_assigned_shards_meet_the_recall(assigned_cluster, ass
     scores[:, deleted_ids] = -np.inf
     answers = [assigned_cluster.search(query, 300) for query in queries]
     recall = np.percentile(measure_recalls(answers, scores, 300), 1)
-    check_guarantee(recall >= 0.8, f"the first percentile is {recall:.2f}, expected 0.8")
+    assert recall >= 0.8, f"the first percentile is {recall:.2f}, expected 0.8"
 
 
-@mark_known_issue("a group of under 32 rows with a common offset gets no cell")
 def test_small_shifted_groups_are_found_by_id(serve_loose_version, loose_version):
     cluster, vectors = serve_loose_version(servers=1), loose_version.catalog.vectors
     scores = compute_scores(vectors, vectors[:100])
     np.fill_diagonal(scores, -np.inf)
     answers = [cluster.search(None, 10, item_id=item_id) for item_id in range(100)]
     recall = measure_recalls(answers, scores, 10).mean()
-    check_guarantee(recall >= 0.95, f"the mean recall is {recall:.3f}, expected 0.95")
+    assert recall >= 0.95, f"the mean recall is {recall:.3f}, expected 0.95"
 
 
 def test_groups_of_near_duplicates_keep_the_ivf_index(store):

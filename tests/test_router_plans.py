@@ -11,6 +11,7 @@ import pytest
 from harness import check_answer, measure_recall, run_lockstep
 from harness.blocked_reads import BlockedFile
 from harness.catalog import Catalog
+from harness.known_issues import check_guarantee, mark_known_issue
 from harness.search import make_request, search_over_grpc
 from harness.store import read_manifest
 from harness.waiting import wait_until
@@ -144,6 +145,23 @@ def test_plans_find_hits_that_one_assigned_shard_holds(cluster, arrays):
     assert recall >= 0.9 and plan_share <= 0.3
     _, plan_share, _ = measure_queries(cluster, version, queries)
     assert plan_share >= 0.5
+
+
+@mark_known_issue("a router stops planning all queries of a version while many plans fail")
+def test_failed_plans_of_other_queries_change_no_answer(cluster, arrays):
+    queries = arrays["queries"]
+    activate_version(cluster, "failing", arrays)
+    best_ids = np.argsort(-arrays["vectors"] @ queries[0])[: 5 * K].tolist()
+
+    def search_queries(rows):
+        return [answer.ids for answer in cluster.search_batch(rows, K, space="failing")]
+
+    cluster.run_command("blocklist", "add", *best_ids)
+    expected_ids = search_queries(queries[1:])
+    search_queries(queries[[0] * 40])
+    ids = search_queries(queries[1:])
+    cluster.run_command("blocklist", "remove", *best_ids)
+    check_guarantee(ids == expected_ids, "the answers differ after 40 failed plans")
 
 
 def test_calibration_that_measured_no_plans_gets_none(cluster, arrays):

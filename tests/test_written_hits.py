@@ -7,7 +7,6 @@ import numpy as np
 import pytest
 from harness import wait_until
 from harness.catalog import Catalog
-from harness.known_issues import check_guarantee, mark_known_issue
 from harness.written_rows import add_rows, send_changes
 
 pytestmark = pytest.mark.slow
@@ -15,6 +14,7 @@ pytestmark = pytest.mark.slow
 DIMENSION = 48
 ITEM_COUNT = 60_000
 COMPACTIONS = "lockstep_node_compactions_total"
+SEARCH_COST = "lockstep_node_search_cost_total"
 COMPACTION_IDLE_S = 3
 TOPICS = np.random.default_rng(0).standard_normal((250, DIMENSION), dtype=np.float32)
 
@@ -67,6 +67,15 @@ def wait_for_compaction(cluster):
     wait_until(is_compacted, "the compaction of the written rows", interval_s=COMPACTION_IDLE_S)
 
 
+def check_written_cells(cluster, queries, written_count):
+    """A search scans all written rows unless they are divided into cells."""
+    servers, total_costs = cluster.list_processes("server"), []
+    for query in queries[:16]:
+        cluster.search(query, 10)
+        total_costs.append(sum(server.get_metric(SEARCH_COST) for server in servers))
+    assert 0 < np.diff(total_costs).min() < written_count
+
+
 def measure_recalls(cluster, catalog, queries, k):
     vectors = normalize_rows(catalog.vectors) if catalog.metric == "cosine" else catalog.vectors
     offsets = (vectors**2).sum(axis=1) / 2 if catalog.metric == "l2" else 0
@@ -89,6 +98,7 @@ def measure_mixed_row_recalls(cluster, base, other_topic_count, norm):
     rows = np.vstack([norm * normalize_rows(rows), draw_rows(random, 24_000)])
     version = add_rows(cluster, base, random.permutation(rows))
     wait_for_compaction(cluster)
+    check_written_cells(cluster, queries, len(rows))
     return measure_recalls(cluster, version.catalog, queries, 10)
 
 
@@ -99,10 +109,29 @@ def test_best_hits_that_are_written_into_other_cells_are_found(start_serving, me
     assert np.percentile(recalls, 1) >= 0.8
 
 
-@mark_known_issue("a written row of three topics is listed in two cells")
 def test_written_rows_of_three_topics_are_found(start_serving):
     recalls = measure_mixed_row_recalls(*start_serving("dot", 1), other_topic_count=2, norm=1.15)
-    check_guarantee(recalls.mean() >= 0.95, f"the mean is {recalls.mean():.3f}, expected 0.95")
+    assert recalls.mean() >= 0.95, f"the mean is {recalls.mean():.3f}, expected 0.95"
+    assert np.percentile(recalls, 1) >= 0.8
+
+
+def test_written_rows_of_two_topics_are_found_by_id(start_serving):
+    """Each of 100 items is mixed with 30 others."""
+    cluster, base = start_serving("cosine", 1)
+    random, vectors = np.random.default_rng(4), normalize_rows(base.catalog.vectors)
+    mixed_rows = np.repeat(vectors[:100], 30, axis=0) + random.choice(vectors, 3000)
+    rows = np.vstack([mixed_rows, draw_rows(random, 21_000)])
+    vectors = normalize_rows(add_rows(cluster, base, rows).catalog.vectors)
+    wait_for_compaction(cluster)
+    check_written_cells(cluster, draw_rows(random, 16), len(rows))
+    recalls = []
+    for item_id in range(ITEM_COUNT, ITEM_COUNT + len(mixed_rows), 5):
+        scores = np.einsum("ij,j->i", vectors, vectors[item_id])
+        scores[item_id] = -np.inf
+        ids = cluster.search(None, 10, item_id=item_id).ids
+        recalls.append(np.isin(np.argpartition(scores, -10)[-10:], ids).mean())
+    assert np.mean(recalls) >= 0.95
+    assert np.percentile(recalls, 1) >= 0.8
 
 
 @pytest.mark.parametrize(("server_count", "deleted_count"), [(1, 0), (2, 17_000)])
@@ -119,5 +148,6 @@ def test_written_rows_without_hits_keep_the_recall(start_serving, server_count, 
     )
     queries = draw_rows(random, 200)
     wait_for_compaction(cluster)
+    check_written_cells(cluster, queries, len(rows))
     for k in (100, 300):
         assert measure_recalls(cluster, catalog, queries, k).mean() >= 0.95, k

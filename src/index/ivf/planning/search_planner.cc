@@ -21,6 +21,9 @@ constexpr float kUntrustedCoarseMargin = 2.5F;
 constexpr float kUntrustedFineMargin = 2;
 constexpr float kUntrustedCountError = 4;
 constexpr size_t kUntrustedCellCount = 4;
+// Calibration thins the tails for the typical item. One that needs this many times its rows has its
+// hits in those tails, and so may all items of its group.
+constexpr float kMaxTypicalRowRatio = 2;
 
 // The rows that replace rejected ones have the lowest recall, so a deeper plan needs stricter
 // parameters too. This is the argument of RaiseRecall per logarithm of the depth.
@@ -42,6 +45,11 @@ constexpr float kFloorDeviationCount = 0.55F;
 constexpr float kMinShareAboveThreshold = 0.2F;
 // In deviations: an observed score that is further below its prediction replaces that.
 constexpr float kMaxScoreError = 1;
+// In deviations: calibration says nothing about hits that are further below the k-th score of the
+// catalog. A uniform filter of 2% stays above that, unless the catalog has separate clusters.
+constexpr float kMaxCalibratedScoreGap = 3;
+// The IvfModel::max_residual_ratio of cells whose residuals are normally distributed.
+constexpr float kNormalResidualRatio = 1.2F;
 constexpr float kMinimumScoreMargin = 1.5F;
 // With this share of outliers among its hits, a query says nothing about the cells.
 constexpr float kMinOutlierShare = 0.9F;
@@ -82,6 +90,11 @@ SearchParameters ChooseLevel(const RequestParameters& calibration, uint32_t k) {
 
 const RequestParameters& GetRequestParameters(const PlannerInput& input) {
   return input.is_item_vector ? input.calibration->item_queries : input.calibration->vector_queries;
+}
+
+bool IsFarBelow(float observed_score, const HitModel::Prediction& prediction) {
+  return observed_score > kNoThreshold &&
+         observed_score < prediction.score - kMaxScoreError * prediction.deviation;
 }
 
 }  // namespace
@@ -186,6 +199,7 @@ bool SearchPlanner::NeedsShortFirstPass() const {
 
 void SearchPlanner::StartModel(InstructionSet instruction_set, const PlannerInput& input) {
   input_ = input;
+  instruction_set_ = instruction_set;
   const RequestParameters& calibration = GetRequestParameters(input);
   input_.rejects_best_rows |= input.excluded_share > kMaxPlannedExcludedShare;
   trust_ = 1;
@@ -206,7 +220,8 @@ void SearchPlanner::StartModel(InstructionSet instruction_set, const PlannerInpu
   floor_ = threshold_ = kNoThreshold;
   floor_factor_ = 1;
   pass_count_ = 0;
-  has_scanned_outliers_ = false;
+  min_calibrated_score_ = kInfinity;
+  has_scanned_outliers_ = is_below_calibration_ = false;
 }
 
 void SearchPlanner::LimitTrust(float max_trust) {
@@ -244,6 +259,21 @@ void SearchPlanner::FitOffsets(float score, float row_count) {
   if (score == kNoThreshold || predicted_score == kNoThreshold) return;
   const float offset = score - predicted_score;
   offsets_ = {offset, trust_ < 1 || input_.rejects_best_rows ? std::max(offset, 0.0F) : offset};
+}
+
+// The node's own lists are no reference, because an assigned shard may lack the query's cluster.
+bool SearchPlanner::IsBelowCalibration(float score) {
+  if (score == kNoThreshold) return false;
+  if (min_calibrated_score_ == kInfinity) {
+    thread_local HitModel catalog;
+    const Quantizer& quantizer = *input_.quantizer;
+    catalog.StartQuery(instruction_set_, quantizer, *input_.query, quantizer.GetListSizes(),
+                       quantizer.GetModel().row_count, 1, parameters_.spread_factor);
+    const HitModel::Prediction last_hit =
+        catalog.PredictScore(static_cast<float>(std::min(input_.k, kCalibratedKs.back())), {});
+    min_calibrated_score_ = last_hit.score - kMaxCalibratedScoreGap * last_hit.deviation;
+  }
+  return score < min_calibrated_score_;
 }
 
 bool SearchPlanner::AreMostOutliers(std::span<const uint32_t> list_keys) const {
@@ -288,6 +318,11 @@ bool SearchPlanner::CheckScores(absl::FunctionRef<float(size_t)> find_score,
     LimitTrust(0);
   }
   if (trust_ > 0 && !ExplainsTopScore(find_score)) LimitTrust(0);
+  if (!is_partial_) {
+    evidence.answer_score = find_score(static_cast<size_t>(std::ceil(hit_count_)));
+    // The floor may be far below the predicted last hit, such as beyond the query's cluster.
+    if (IsFarBelow(evidence.answer_score, last_hit_)) LimitTrust(0);
+  }
   return trust_ == 1 && !input_.rejects_best_rows && !is_partial_ && evidence.is_filled &&
          evidence.limit_score > kNoThreshold;
 }
@@ -305,7 +340,11 @@ bool SearchPlanner::PlanNextPass(std::span<float> scores, ListKeyFinder find_lis
   };
   Evidence evidence;
   if (CheckScores(find_score, count_scores, rescored_row_count, evidence)) return false;
-  if (!is_partial_) evidence.answer_score = find_score(static_cast<size_t>(std::ceil(hit_count_)));
+  if (!is_below_calibration_ && !is_partial_ && (input_.has_filter || input_.rejects_best_rows) &&
+      IsBelowCalibration(std::max(evidence.answer_score, input_.minimum_score))) {
+    is_below_calibration_ = true;
+    LimitTrust(0);
+  }
   if (trust_ < 1 && !is_partial_) {
     const std::span<const uint32_t> list_keys = find_list_keys();
     const float count = kMaxOuterShare * GetRequestParameters(input_).allowed_miss / (1 - trust_) *
@@ -325,12 +364,10 @@ HitModel::Prediction SearchPlanner::SelectLists(const Evidence& evidence) {
   const bool is_first = pass_count_ == 0;
   HitModel::Prediction last_hit = model_.PredictScore(hit_count_, offsets_);
   // The offsets fit one rank, and hide a whole cluster of rejected rows above it.
-  const float known_score = std::max(evidence.answer_score, input_.minimum_score);
-  const bool lacks_best_hits = evidence.answer_score > kNoThreshold &&
-                               known_score < last_hit.score - kMaxScoreError * last_hit.deviation;
+  const bool lacks_best_hits = IsFarBelow(evidence.answer_score, last_hit);
   if (lacks_best_hits) {
     LimitTrust(0);
-    last_hit = model_.PredictHits(known_score, offsets_);
+    last_hit = model_.PredictHits(evidence.answer_score, offsets_);
   } else if (evidence.is_outside_cells && last_hit.score < evidence.limit_score) {
     last_hit = model_.PredictHits(evidence.limit_score, offsets_);
   } else if (last_hit.score < input_.minimum_score) {
@@ -338,12 +375,16 @@ HitModel::Prediction SearchPlanner::SelectLists(const Evidence& evidence) {
     if (last_hit.GetHitCount() < kMinHitFraction * hit_count_)
       last_hit = model_.PredictScore(kMinHitFraction * hit_count_, offsets_);
   }
-  const HitModel::Prediction tail =
-      model_.PredictHits(last_hit.score, offsets_, parameters_.tail_factor);
+  HitModel::Prediction tail = model_.PredictHits(last_hit.score, offsets_, parameters_.tail_factor);
   const float allowed_count =
       parameters_.miss_tolerance *
       (lacks_best_hits ? hit_count_
                        : std::max(tail.GetHitCount(), evidence.is_outside_cells ? hit_count_ : 0));
+  if (is_below_calibration_) {
+    const float factor = input_.quantizer->GetModel().max_residual_ratio / kNormalResidualRatio;
+    tail = model_.PredictHits(last_hit.score, offsets_,
+                              std::max(factor, 1.0F) * parameters_.tail_factor);
+  }
   const float row_fraction = GetRowFraction();
   const float scanned_count = model_.GetScannedRowCount();
   const float typical_row_count = parameters_.scanned_fraction * model_.GetRowCount();
@@ -373,6 +414,11 @@ HitModel::Prediction SearchPlanner::SelectLists(const Evidence& evidence) {
   }
   if (!is_short) goal.min_row_count = std::min(goal.min_row_count, goal.max_row_count);
   pass_.row_count = model_.SelectLists(goal);
+  if (input_.is_item_vector && !is_short && pass_.row_count < goal.max_row_count &&
+      model_.GetScannedRowCount() > kMaxTypicalRowRatio * typical_row_count) {
+    pass_.row_count +=
+        SelectTailLists(last_hit.score, goal.max_row_count - pass_.row_count, goal.cell_cost);
+  }
   is_partial_ = is_short || pass_.row_count >= goal.max_row_count;
   // No observation reveals near duplicates of the query in the bands that the model omits.
   if (!is_short) pass_.row_count += model_.SelectEnclosingCell(last_hit.score);
@@ -385,6 +431,18 @@ HitModel::Prediction SearchPlanner::SelectLists(const Evidence& evidence) {
         is_exhaustive ? min_score : std::max(min_score, last_hit.score));
   }
   return last_hit;
+}
+
+float SearchPlanner::SelectTailLists(float score, float max_row_count, float cell_cost) {
+  const float tail_factor =
+      std::max({parameters_.tail_factor, 1 / calibrated_.spread_factor, 1.0F});
+  const HitModel::Prediction tail = model_.PredictHits(score, offsets_, tail_factor);
+  const float allowed_count =
+      kUntrustedTolerance * GetRequestParameters(input_).allowed_miss * tail.GetHitCount();
+  if (tail.unscanned_hit_count <= kToleranceSlack * allowed_count) return 0;
+  return model_.SelectLists({.max_row_count = max_row_count,
+                             .max_missed_hit_count = allowed_count,
+                             .cell_cost = cell_cost});
 }
 
 void SearchPlanner::ChooseThresholds(const HitModel::Prediction& last_hit, float known_score) {

@@ -184,15 +184,21 @@ class SearchPlanner {
   // Returns whether the model predicts `row_count` scanned rows at `score` as precisely as it does
   // for the sample queries.
   bool IsPredicted(float score, float row_count);
+  // Returns whether `score` is far below the k-th score that the model predicts for the whole
+  // catalog, without rejections.
+  bool IsBelowCalibration(float score);
   bool AreMostOutliers(std::span<const uint32_t> list_keys) const;
   void FitOffsets(float score, float row_count);
   // Returns false if no further pass is needed.
   bool PlanPass(const Evidence& evidence);
   // Selects the lists of the next pass, and returns the prediction for the last hit.
   HitModel::Prediction SelectLists(const Evidence& evidence);
+  // Adds the lists that the untrusted tails and tolerance require at `score`. Returns their rows.
+  float SelectTailLists(float score, float max_row_count, float cell_cost);
   void ChooseThresholds(const HitModel::Prediction& last_hit, float known_score);
 
   PlannerInput input_;
+  InstructionSet instruction_set_ = InstructionSet::kPortable;
   HitModel model_;
   SearchParameters calibrated_;
   SearchParameters parameters_;
@@ -217,6 +223,11 @@ class SearchPlanner {
   bool is_partial_ = false;
   // See kMaxDistanceRatio.
   bool is_distant_ = false;
+  // The limit of IsBelowCalibration, or infinity before its first call.
+  float min_calibrated_score_ = 0;
+  // The last hit is below that. Rows with the largest residuals then supply hits from any cell, so
+  // the misses are predicted as if all rows had those (journal/ivf-uncalibrated-tails.md).
+  bool is_below_calibration_ = false;
   PassPlan pass_;
 };
 

@@ -285,7 +285,8 @@ bool IvfSearch::RescoreCandidates(IvfScratch& scratch) {
       rows = rows.first(rescoring_budget_);
     }
     if (rows.empty()) break;
-    float error_sum = 0;
+    // In single precision, the sum would depend on the order of the candidates.
+    double error_sum = 0;
     for (uint32_t& index : rows) {
       keys[index] = kLowestKey;
       error_sum += estimates[index].error;
@@ -293,7 +294,8 @@ bool IvfSearch::RescoreCandidates(IvfScratch& scratch) {
       index = estimates[index].slot;
     }
     if (max_threshold == kInfinity && rows.size() >= step_size) {
-      max_threshold = DecodeSortKey(min_key) - margin * error_sum / static_cast<float>(rows.size());
+      max_threshold = DecodeSortKey(min_key) -
+                      margin * static_cast<float>(error_sum) / static_cast<float>(rows.size());
     }
     const size_t kept_count = rows_.RemoveBlockedRows(rows);
     removed_row_count_ += rows.size() - kept_count;

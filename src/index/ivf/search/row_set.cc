@@ -32,6 +32,13 @@ size_t GetSampleStride(size_t slot_count) {
   return GetWordCount(slot_count) / kSampledWordCount + 1;
 }
 
+// An unused slot repeats the source of the last row of its list, so it passes if that row does.
+uint64_t FindUsedSlots(const MergedLists& merged, size_t word) {
+  const std::span<const uint32_t> sources = merged.GetRowSources().subspan(64 * word, 64);
+  const auto used_count = std::ranges::find(sources, sources.back()) - sources.begin() + 1;
+  return ~uint64_t{0} >> (64 - used_count);
+}
+
 }  // namespace
 
 void RowSet::StartQuery(const SearchQuery& query, const IvfModel& model) {
@@ -212,6 +219,7 @@ size_t RowSet::CountSampledSlots(size_t stride) const {
     for (; word < word_count; word += stride) {
       uint64_t mask = 0;
       FillPassingMasks(table, word, {&mask, 1});
+      if (table.has_changes) mask &= FindUsedSlots(*table.merged, word);
       sampled_count += std::popcount(mask);
     }
     word -= word_count;
