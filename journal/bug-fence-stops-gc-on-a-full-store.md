@@ -15,8 +15,9 @@ the key in use. Its second pass over the log replaces that with the fence. Two o
 The new test also showed that a bucket that refuses empty objects stopped `gc` at its lock: HTTP 507 is `UNAVAILABLE`,
 and `gc` freed the log without the lock only after `RESOURCE_EXHAUSTED`. It now does so after both.
 
-**Cost.** On S3, each refused fence takes one `--retry-period`. A store that also refuses an empty object still stops
-`gc` there, unless the parts and the earlier entries free enough.
+**A store that refuses an empty object too** still stopped `gc` there. Since `gc` deletes in batches, a new writer and a follower look for a
+later checkpoint, and no longer rely on the ascending order. `gc` therefore now skips that entry, and its next pass writes the fence.
 
-**Test.** `test_gc_frees_a_full_store_after_a_change_of_leader`, whose second case is the expected failure, and
-`test_gc_frees_a_full_store[entries-False]`.
+**Cost.** On S3, each refused write takes one `--retry-period`.
+
+**Test.** `test_gc_frees_a_full_store_after_a_change_of_leader` and `test_gc_frees_a_full_store[entries-False]`.

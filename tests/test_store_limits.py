@@ -5,7 +5,6 @@ import time
 
 import pytest
 from harness import make_catalog, wait_until
-from harness.known_issues import check_guarantee, mark_known_issue
 from harness.mock_s3 import make_error
 from harness.recovery import delete_item, wait_for_live_nodes
 
@@ -72,10 +71,7 @@ def test_gc_frees_a_full_store(mock_s3, start_cluster, garbage, accepts_empty_ob
     cluster.run_command("blocklist", "add", 5)
 
 
-@pytest.mark.parametrize(
-    "accepts_empty_objects",
-    [True, pytest.param(False, marks=mark_known_issue("gc must overwrite a term's first entry"))],
-)
+@pytest.mark.parametrize("accepts_empty_objects", [True, False])
 def test_gc_frees_a_full_store_after_a_change_of_leader(
     mock_s3, start_cluster, accepts_empty_objects
 ):
@@ -110,8 +106,7 @@ def test_gc_frees_a_full_store_after_a_change_of_leader(
     mock_s3.intercept_request = intercept_request
     flags = [f"--store={store.uri}", "--min-age=0s", "--retry-period=1s"]
     result = cluster.run_command("gc", *flags, environment=store.environment, expected_status=None)
-    assert result.returncode == 0 or f"{fence_key}: HTTP 507" in result.stderr, result.stderr
-    check_guarantee(result.returncode == 0, result.stderr)
+    assert result.returncode == 0, result.stderr
     assert blocking_key not in mock_s3.objects
     assert mock_s3.objects[fence_key][0] == b"a leader's term started here...\n"
     cluster.run_command("blocklist", "add", 5)

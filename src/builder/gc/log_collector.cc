@@ -1,5 +1,7 @@
 #include "builder/gc/log_collector.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "absl/strings/numbers.h"
@@ -10,14 +12,16 @@
 namespace lockstep::builder {
 namespace {
 
-// A full store may refuse a fence. Skipping the entry would break the ascending order that
-// LogStore::HoldsEnd needs, and deleting it would free its key. An empty object does neither, and
-// the next collection replaces it with the fence.
+// A full store may refuse a fence, and deleting the entry would free its key. An empty object takes
+// its place, or the entry remains. The next collection replaces either with the fence.
 absl::Status RemoveGarbageObject(store::Store& store, const change_log::ReplacedObject& object) {
   absl::Status status = change_log::RemoveLogObject(store, object.key, object.starts_term);
   // S3 servers have no common error for a full bucket.
   if (status.ok() || !object.starts_term) return status;
-  return store.PutObject(object.key, "", store::PutMode::kReplace);
+  status = store.PutObject(object.key, "", store::PutMode::kReplace);
+  if (!absl::IsUnavailable(status) && !absl::IsResourceExhausted(status)) return status;
+  spdlog::warn("keeping {} until the store has space: {}", object.key, status);
+  return absl::OkStatus();
 }
 
 std::string_view GetDirectory(const change_log::ReplacedObject& object) {
