@@ -8,7 +8,7 @@ rule that out.
 
 **Fix.** The copy stays. A damaged part or entry is replaced from the store, if that has the same one.
 
-**Cost.** Entries after a corrupt one that nothing else holds are still lost.
+**Cost.** None. A [later fix](bug-entries-after-a-corrupt-one.md) recovers the entries after a corrupt one that nothing else holds.
 
 **Test.** `NodeKeepsTheEntriesAfterACorruptOneOfItsCopy` and `NodeKeepsTheIntactStartOfItsCopyWithoutTheStore` in
 src/change_log/storage/backup_test.cc.

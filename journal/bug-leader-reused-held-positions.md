@@ -12,7 +12,6 @@ that holds a lease, by the survey or by a new report. It waits at most 10 s for 
 CI then failed once on an older form of the same mistake: a starting node's first report, sent before it had read its copy of the log, counted as heard.
 A report now counts only if it has a log.
 
-**Cost.** A process that dies together with the election of a leader delays writes until its lease ends. Commands do not wait, since they must work
-without any server; `restore` merges what they fork.
+**Cost.** A process that dies together with the election of a leader delays writes until its lease ends. Commands [wait too](bug-command-forked-a-restored-log.md).
 
 **Tests.** `test_write_takes_no_position_that_a_paused_server_holds` and `LeaderThreadsTest.FirstEntryWaitsForANodeThatHasReadItsLog`.

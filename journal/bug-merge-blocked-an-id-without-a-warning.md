@@ -6,7 +6,9 @@ a server with lost entries returned, and `restore` blocked the id again without 
 **Cause.** A checkpoint of 0.4.0 lists only the blocked ids, so an id that was unblocked looks like one whose takedown was
 lost. The merge keeps the takedown, and said so only in the controller's log.
 
-**Fix.** `restore` prints the warning. The id is still blocked again: `gc` has deleted the only record of its removal.
+**No merge can be exact.** In the test, the shared first entry blocks id 8, the fork blocks 9, and the log unblocks 8. With 8 and 9 exchanged,
+both checkpoints list the same ids, and the right result is the opposite. Only one-way digests differ.
 
-**Test.** `TakedownMergeTest.IdThatAnEarlierReleaseUnblockedStaysUnblockedAfterGc` checks the warning, and the id as an
-expected failure.
+**Fix.** The takedown wins, as the safer error. `restore` names each id that it blocks in this way, and exits with 1.
+
+**Test.** `TakedownMergeTest.IdThatAnEarlierReleaseMayHaveUnblockedIsNamedAfterGc`.

@@ -32,7 +32,7 @@ The fork's checkpoint may have dropped every change of the first write. It is th
 Kafka, where any higher offset proves it, and otherwise among the first and the last 1,023 writes. The first version took every other write for a new one.
 A review showed that this loses writes: an unrecognized early repetition outranked the lost successor of a recognized one, whose sequence the merge
 then passed. So a change also carries a hash of its producer, and a write that cannot be compared is a repetition if a later one of its producer is.
-The rest are new writes, and their producer replays to its end, which can replace another producer's lost write.
+The rest are new writes, and `restore` names the items in which they replace another producer's change.
 Listing every write in the checkpoint's parts was rejected: a leader of the previous release ends a run at a part without changes.
 
 A producer gets the records of the log in which its last write is later. If it has reused a sequence for other changes, that is the
@@ -41,15 +41,29 @@ restored log, and its sequence is not raised. Nor is it raised if a change is le
 The first design compacted the merged changes. That drops a write which only a repetition replaces, although a further fork may reveal the
 repetition, and the result then depends on the order of the servers. The merge now compacts only within one origin.
 
-**Limit.** A checkpoint does the same to a write X that a repetition R replaces. The merge reads the store's entries up to R to get X back. If `gc`
-has deleted them, or X is only in a server's checkpoint, the item keeps the value of R's producer. That is what the finished replay would give.
-Keeping X would take one value per producer and field in every checkpoint.
+A checkpoint did the same to a write that a repetition replaces. It now
+[compacts each producer's changes apart](bug-checkpoint-dropped-what-a-replay-replaced.md).
 
 ## Exports
 
-A version replays every change after its export position, so an appended change would replace a newer export's value. A change that
-precedes the newest retained export is left out and named. A rollout refuses an export from between that position and the merge.
-Applying a change only to the versions with older exports would need a second position in every replica's replay.
+A version replays every change after its export position, so an appended change would replace a newer export's value. The first design left
+out every change that precedes the newest retained export, which lost it for other aliases, other shards and rollbacks.
+
+Each merged change now has an *order position*: its own position if the log has its entry, and otherwise the start of the log's first later
+term. A replica applies it only if its export of the item precedes that. Compaction keeps a change whose order position is above that of the
+change that replaces it; a replica that replays would otherwise differ from one that has followed. A rollout still refuses an export from
+between the newest retained one and the merge, since `restore` has not named what that export lacks.
+
+The changes apply to the item's current state. That is exact unless an update has created the item, since earlier updates then find it.
+Such an update carries the position of the item's last creation or deletion, from which a replica decides whether the item existed. Appending
+a deletion first would lose the fields that only the export has.
+
+## Memory
+
+The first merge parsed both logs into maps, at up to 30 times their size. A checkpoint's runs are sorted by id, so the merge now reads both
+logs item by item, three times: to index the writes, to find replays, and to append. It holds the serialized entries after each checkpoint,
+one index entry for each write, and the list of omissions. For a fork of a million tag updates, none of them in a checkpoint, the leader's peak
+fell from 982 to 243 MiB, in one run of each.
 
 ## Takedowns and aliases
 

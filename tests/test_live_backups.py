@@ -1,20 +1,24 @@
 """Backups that are copied beside writes, and stores whose log is damaged, long or full."""
 
 import contextlib
-import itertools
 import random
 import re
 import shutil
-import subprocess
 import tarfile
 import threading
 from pathlib import Path
 
 import pytest
-from compatibility.restored_fixture import BLOCKED_IDS, CLUSTER_FLAGS, make_served_model
+from compatibility.restored_fixture import (
+    BLOCKED_IDS,
+    CLUSTER_FLAGS,
+    PRODUCER_ID,
+    make_prefix_model,
+    make_served_model,
+)
 from harness import Cluster, Store, find_tool, wait_until
 from harness.item_model import QUERY, SPACES, list_items, make_item_model, make_update
-from harness.known_issues import check_guarantee, mark_known_issue
+from harness.known_issues import check_guarantee
 from harness.recovery import (
     check_items_are_absent,
     delete_item,
@@ -25,22 +29,19 @@ from harness.recovery import (
     wait_for_live_nodes,
     wait_for_problem,
 )
+from harness.store_copies import SEED_COUNT, copy_paths, list_keys, upload_objects
+from harness.write_calls import send_write
 
 pytestmark = pytest.mark.slow
 ITEM_COUNT = 200
 # Above every exported price.
 FIRST_PRICE = 1000
 LOG_PATH = "clusters/default"
-COPY_COMMANDS = {
-    "cp": 'cp -a "$0/$2" "$1/$(dirname "$2")"',
-    # Status 1 says that a directory has changed while it was read.
-    "tar": '(tar -C "$0" -c "$2"; [ $? -le 1 ]) | tar -C "$1" -x',
-}
 # The command, and what it copies before and after the first checkpoint is written.
 BACKUP_ORDERS = [
-    ("cp", ["log", "parts"], ["checkpoints"]),
+    ("cp -a", ["log", "parts"], ["checkpoints"]),
     ("tar", ["log"], ["checkpoints", "parts"]),
-    ("cp", ["parts"], ["log", "checkpoints"]),
+    ("cp -a", ["parts"], ["log", "checkpoints"]),
 ]
 RELEASED_ARCHIVE = Path(__file__).parent / "compatibility/restored/0.4.0.tar.xz"
 
@@ -68,28 +69,6 @@ def stream_prices(cluster):
     finally:
         stop_event.set()
         thread.join()
-
-
-def copy_paths(command_name, store, target, paths):
-    (target / LOG_PATH).mkdir(parents=True, exist_ok=True)
-    for path in filter(lambda path: (store.path / path).exists(), paths):
-        argv = ["bash", "-o", "pipefail", "-c", COPY_COMMANDS[command_name]]
-        subprocess.run([*argv, store.path, target, path], check=True)
-
-
-def list_keys(directory):
-    paths = directory.glob("*/**/[!.]*")
-    return sorted(str(path.relative_to(directory)) for path in paths if path.is_file())
-
-
-def upload_objects(directory, keys, s3_store):
-    environment = s3_store.environment
-    url = s3_store.uri.replace("s3:/", environment["AWS_ENDPOINT_URL"])
-    argv = ["curl", "--silent", "--fail", "--fail-early", "--aws-sigv4", "aws:amz:us-east-1:s3"]
-    argv += ["--user", "{AWS_ACCESS_KEY_ID}:{AWS_SECRET_ACCESS_KEY}".format(**environment)]
-    argv += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
-    uploads = (["--upload-file", directory / key, f"{url}/{key}"] for key in keys)
-    subprocess.run([*argv, *itertools.chain(*uploads)], check=True)
 
 
 def restart_with_empty_disks(cluster, store):
@@ -132,12 +111,12 @@ def test_backups_in_any_order_restore_to_a_prefix(store, s3_store, start_cluster
         acknowledged_count = len(changes)
         old_keys = list_keys(store.path)
         for backup, (command, names, _) in zip(backups, BACKUP_ORDERS, strict=True):
-            copy_paths(command, store, backup.path, [f"{LOG_PATH}/{name}" for name in names])
+            copy_paths(command, store.path, backup.path, [f"{LOG_PATH}/{name}" for name in names])
         wait_until(lambda: len(changes) > 520, "writes", timeout_s=600)
         wait_until(lambda: any(store.path.glob(f"{LOG_PATH}/checkpoints/0*")), "a checkpoint")
         for backup, (command, _, names) in zip(backups, BACKUP_ORDERS, strict=True):
             paths = [*(f"{LOG_PATH}/{name}" for name in names), "manifests", "objects"]
-            copy_paths(command, store, backup.path, paths)
+            copy_paths(command, store.path, backup.path, paths)
     cluster.stop()
     # A replica of a bucket lacks any of the newer objects.
     generator = random.Random(1)
@@ -148,7 +127,47 @@ def test_backups_in_any_order_restore_to_a_prefix(store, s3_store, start_cluster
     ]
     upload_objects(store.path, replicated_keys, s3_store)
 
-    for backup in [*backups, s3_store]:
+    check_backups(cluster, [*backups, s3_store], acknowledged_count)
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_backups_at_random_times_restore_to_a_prefix(
+    store, s3_store, start_cluster, tmp_path, seed
+):
+    generator = random.Random(seed)
+    make_item_model(ITEM_COUNT, has_string_ids=True).build_export(store, "v1")
+    cluster = start_cluster(servers=1, replicas=1)
+    cluster.run_command("rollout", "v1")
+    cluster.run_command("blocklist", "add", "SKU-7")
+    backups = {name: Store(tmp_path / f"backup-{name[:2]}") for name in ["cp -r", "tar"]}
+    paths = [f"{LOG_PATH}/{name}" for name in ["log", "parts", "checkpoints"]]
+    paths += ["manifests", "objects"]
+    # A checkpoint follows about 500 changes. A bucket's replica gets some of the objects each time.
+    start_count = generator.randrange(400, 500)
+    steps = [(name, path) for name in backups for path in paths] + [("minio", None)] * 4
+    generator.shuffle(steps)
+    change_counts = sorted(generator.randrange(start_count, 560) for _ in steps)
+    with stream_prices(cluster) as changes:
+        wait_until(lambda: len(changes) > start_count, "writes", timeout_s=600)
+        acknowledged_count = len(changes)
+        old_keys = [key for key in list_keys(store.path) if "write-probe" not in key]
+        for (name, path), change_count in zip(steps, change_counts, strict=True):
+            wait_until(lambda count=change_count: len(changes) > count, "writes", timeout_s=600)
+            if name in backups:
+                copy_paths(name, store.path, backups[name].path, [path])
+                continue
+            new_keys = sorted(set(list_keys(store.path)) - set(old_keys))
+            keys = [
+                key for key in new_keys if "write-probe" not in key and generator.random() < 0.5
+            ]
+            upload_objects(store.path, keys, s3_store)
+    generator.shuffle(old_keys)
+    upload_objects(store.path, old_keys, s3_store)
+    check_backups(cluster, [*backups.values(), s3_store], acknowledged_count)
+
+
+def check_backups(cluster, backups, acknowledged_count):
+    for backup in backups:
         restart_with_empty_disks(cluster, backup)
         cluster.run_command("restore")
         change_count = check_prefix(cluster, acknowledged_count)
@@ -188,6 +207,41 @@ def test_released_store_falls_back_to_an_older_checkpoint(tmp_path, damage_part)
         cluster.run_command("gc", f"--store={store.uri}", "--min-age=0s")
         restart_with_empty_disks(cluster, store)
         check_released_store(cluster)
+
+
+@pytest.mark.parametrize(
+    ("missing_positions", "missing_pattern", "end_position"),
+    [
+        (range(700, 2000), None, 1000),
+        (range(700, 2000), "parts/*1000-*", 699),
+        (range(990, 1010), "checkpoints/*1000", 989),
+        (range(1050, 1051), None, 1049),
+    ],
+    ids=["unannounced_checkpoint", "missing_part", "gap_around_checkpoint", "gap"],
+)
+def test_partial_copy_of_a_released_store_restores_to_a_prefix(
+    tmp_path, request, missing_positions, missing_pattern, end_position
+):
+    store = extract_released_store(tmp_path)[0]
+    for position in missing_positions:
+        (store.path / f"{LOG_PATH}/log/{position:020}").unlink(missing_ok=True)
+    if missing_pattern:
+        (path,) = store.path.glob(f"{LOG_PATH}/{missing_pattern}")
+        path.unlink()
+    if end_position == 989:
+        directory, store = store.path, request.getfixturevalue("s3_store")
+        upload_objects(directory, list_keys(directory), store)
+    cluster = Cluster(tmp_path / "cluster", store, **CLUSTER_FLAGS)
+    with cluster:
+        cluster.run_command("restore")
+        flags = [f"--store={store.uri}", "--min-age=0s"]
+        cluster.run_command("gc", *flags, environment=store.environment)
+        restart_with_empty_disks(cluster, store)
+        wait_for_answers(cluster)
+        sequence = send_write(cluster.routers[0], {"producer_id": PRODUCER_ID}).last_sequence
+        # Commands and the announcements of checkpoints have the other positions.
+        assert end_position - 12 <= sequence < end_position
+        make_prefix_model(sequence).check_cluster(cluster, "assigned")
 
 
 def test_start_lists_no_entry_that_the_checkpoint_replaces(tmp_path, mock_s3):
@@ -249,7 +303,6 @@ def test_leader_reads_no_name_of_an_entry_that_the_checkpoint_replaces(tmp_path)
     check_guarantee(not read_names, f"the leader read the names of {len(read_names)} old entries")
 
 
-@mark_known_issue("restore recovers only the entries before the first one without an intact copy")
 def test_restore_recovers_the_entries_after_one_that_is_lost_everywhere(store, start_cluster):
     cluster = start_cluster_with_takedown(store, start_cluster, servers=1, replicas=1)
     (server,) = cluster.servers
@@ -269,6 +322,9 @@ def test_restore_recovers_the_entries_after_one_that_is_lost_everywhere(store, s
     invert_last_byte(path)
     restart_processes(processes)
     wait_for_live_nodes(cluster, 1)
+    wait_for_problem(cluster, "restore_needed")
+    output = cluster.run_command("restore", expected_status=1).stdout
+    assert f"left out: the entry at lost position {positions[1]}," in output
     cluster.run_command("restore")
     check_items_are_absent(cluster, [1, 4])
-    check_guarantee(not is_item_returned(cluster, server, 6), "the delete of item 6 is lost")
+    assert not is_item_returned(cluster, server, 6), "the delete of item 6 is lost"

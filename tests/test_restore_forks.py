@@ -127,7 +127,8 @@ def test_returning_router_does_not_stop_the_running_one(routed_cluster, has_lost
         cluster.run_command("rollout", "v2")
     for item_id in range(100, 140):
         cluster.run_command("blocklist", "add", item_id)
-    delete_item(first, 7)
+    position = delete_item(first, 7)
+    wait_until(lambda: any(late.data_directory.rglob(f"{position:020}")), "the router's copy")
     restore_with_empty_disks(cluster, backup, [*cluster.nodes, first])
     cluster.run_command("blocklist", "add", 3)
     assert not is_item_returned(cluster, first, 3)

@@ -2,7 +2,6 @@
 
 import dataclasses
 import hashlib
-import os
 import random
 import shutil
 from concurrent.futures import ThreadPoolExecutor
@@ -10,14 +9,15 @@ from concurrent.futures import ThreadPoolExecutor
 import lockstep
 import pytest
 from harness import run_lockstep, wait_until
-from harness.backups import ClusterBackup, copy_directory
-from harness.known_issues import check_guarantee, mark_known_issue
+from harness.backups import BucketBackup, ClusterBackup, CommandBackup, copy_directory
 from harness.recovery import (
+    BUSY_EXIT_STATUS,
     CATALOG,
     check_items_are_absent,
     delete_item,
     is_item_returned,
     list_blocked_ids,
+    list_problems,
     merge_processes,
     restart_processes,
     restore_with_empty_disks,
@@ -25,11 +25,11 @@ from harness.recovery import (
     wait_for_answer,
     wait_for_problem,
 )
+from harness.store_copies import SEED_COUNT
 from harness.write_calls import send_write
 
 pytestmark = pytest.mark.slow
 
-SEED_COUNT = int(os.environ.get("LOCKSTEP_RESTORE_SEED_COUNT", "1"))
 ITEM_IDS = range(10, 18)
 
 
@@ -73,9 +73,28 @@ def get_last_sequence(cluster, producer_id):
     return send_write(cluster.servers[0], {"producer_id": producer_id}).last_sequence
 
 
+def write_checkpoint_and_run_gc(cluster):
+    for _ in range(520):
+        send_write(cluster.servers[0], {"changes": [make_tag_change(0, "filler")]})
+
+    def run_gc():
+        flags = [f"--store={cluster.store.uri}", "--min-age=0s"]
+        output = cluster.run_command("gc", *flags, environment=cluster.store.environment).stdout
+        return "deleted 0 objects of the log" not in output
+
+    wait_until(run_gc, "a gc of the entries")
+
+
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
-def test_random_forks_merge_in_the_order_of_acknowledgement(store, start_cluster, seed):
+@pytest.mark.parametrize("medium", ["cp -r", "tar", "minio"])
+def test_random_forks_merge_in_the_order_of_acknowledgement(request, start_cluster, medium, seed):
     generator = random.Random(seed)
+    store = request.getfixturevalue("s3_store" if medium == "minio" else "store")
+    # A checkpoint takes 500 entries, so only one medium of the first seed gets one.
+    checkpoint_generator = random.Random(f"{medium} {seed}")
+    checkpoint_steps = {2} if medium == "tar" else set()
+    if seed > 0:
+        checkpoint_steps = set(checkpoint_generator.sample(range(4), 2))
     cluster = start_cluster_with_takedown(store, start_cluster, servers=4)
     router = cluster.servers[0]
     stream, expected_tags = [], {}
@@ -97,13 +116,17 @@ def test_random_forks_merge_in_the_order_of_acknowledgement(store, start_cluster
             send_write(router, body)
 
     send_write(router, {"changes": [write_new_change(item_id) for item_id in ITEM_IDS]})
-    backup = ClusterBackup(cluster)
-    for server_count, write_count in [(3, 40), (2, 8)]:
+    backup = BucketBackup(cluster) if medium == "minio" else CommandBackup(cluster, medium)
+    for step, (server_count, write_count) in enumerate([(3, 40), (2, 8)]):
         write_changes(write_count)
+        if step in checkpoint_steps:
+            write_checkpoint_and_run_gc(cluster)
         holder = cluster.servers[server_count]
         continue_from_backup(cluster, backup, holder, cluster.servers[:server_count])
     write_changes(6)
-    for holder in generator.sample(cluster.servers[2:], 2):
+    for step, holder in enumerate(generator.sample(cluster.servers[2:], 2), start=2):
+        if step in checkpoint_steps:
+            write_checkpoint_and_run_gc(cluster)
         merge_processes(cluster, [holder])
     for _ in range(2):
         assert read_tags(cluster, ITEM_IDS) == [[expected_tags[item_id]] for item_id in ITEM_IDS]
@@ -228,35 +251,88 @@ def test_resumed_rollout_replaces_no_lost_rollback(cluster):
         wait_until(lambda s=server: wait_for_answer(cluster, s).version == "v1", "v1")
 
 
-@mark_known_issue("a rollback that changes nothing records no order")
-def test_lost_rollout_replaces_no_later_rollback_that_changed_nothing(cluster):
+@pytest.mark.parametrize("command", ["rollback --from=v2", "rollback --to=v1", "rollout v1"])
+def test_lost_rollout_replaces_no_later_rollback_that_changed_nothing(cluster, command):
     *servers, holder = cluster.servers
     backup = ClusterBackup(cluster)
     cluster.run_command("rollout", "v2")
     continue_from_backup(cluster, backup, holder, servers)
     delete_item(servers[0], 6)
-    cluster.run_command("rollback", "--from=v2")
-    merge_processes(cluster, [holder], expected_status=None)
-    version = cluster.get_status()["active"]["version"]
-    check_guarantee(version == "v1", f"the active version is {version}")
+    cluster.run_command(*command.split())
+    output = merge_processes(cluster, [holder], expected_status=1).stdout
+    assert 'to version "v2", which a later command has replaced' in output
+    assert cluster.get_status()["active"]["version"] == "v1"
 
 
-@mark_known_issue("a merge applies an item's changes again, to the item that now exists")
+def test_lost_refresh_returns_after_a_repeated_rollout_of_its_base(cluster, store):
+    *servers, holder = cluster.servers
+    store.build_refresh(
+        "r1", store.versions["v1"], CATALOG.perturb_shards([2]), [2], log_position=0
+    )
+    backup = ClusterBackup(cluster)
+    cluster.run_command("rollout", "r1")
+    continue_from_backup(cluster, backup, holder, servers)
+    cluster.run_command("rollout", "v1")
+    cluster.run_command("rollback", "--from=v3")
+    merge_processes(cluster, [holder])
+    assert cluster.get_status()["active"]["version"] == "r1"
+
+
+def test_export_replaces_only_the_lost_writes_of_its_alias_and_shards(cluster, store):
+    *servers, holder = cluster.servers
+    kept_id, refreshed_id = (
+        next(item_id for item_id in range(2, 100) if CATALOG.shards[item_id] == shard)
+        for shard in (0, 1)
+    )
+    backup = ClusterBackup(cluster)
+    for item_id in (kept_id, refreshed_id):
+        delete_item(holder, item_id)
+    continue_from_backup(cluster, backup, holder, servers)
+    position = get_log_position(cluster)
+    store.build_refresh("r1", store.versions["v1"], CATALOG, [1], log_position=position)
+    cluster.run_command("rollout", "r1")
+    output = merge_processes(cluster, [holder], expected_status=1).stdout
+    assert f'item "{refreshed_id}"' in output and f'item "{kept_id}"' not in output
+    for _ in range(2):
+        check_items_are_absent(cluster, [kept_id])
+        assert is_item_returned(cluster, servers[0], refreshed_id)
+        restart_processes(cluster.servers)
+    cluster.run_command("rollback", "--from=r1")
+    check_items_are_absent(cluster, [kept_id, refreshed_id])
+
+
+def test_export_of_another_alias_replaces_no_lost_write(cluster, store):
+    *servers, holder = cluster.servers
+    backup = ClusterBackup(cluster)
+    delete_item(holder, 5)
+    continue_from_backup(cluster, backup, holder, servers)
+    catalog = dataclasses.replace(CATALOG, space="trial-model")
+    store.build_version("t1", catalog, log_position=get_log_position(cluster))
+    cluster.run_command("rollout", "t1", "--alias=trial")
+    assert 'item "5"' in merge_processes(cluster, [holder], expected_status=1).stdout
+    check_items_are_absent(cluster, [5])
+    assert 5 in wait_for_answer(cluster, servers[0], 5, alias="trial", space="trial-model").ids
+
+
 def test_lost_update_of_an_absent_item_stays_without_effect(cluster):
     *servers, holder = cluster.servers
     item_id = str(10**9)
     dimension = CATALOG.vectors.shape[1]
     cluster.run_command("space", "create", CATALOG.space, "--dimension", dimension, "--unverified")
     backup = ClusterBackup(cluster)
-    assert not send_write(holder, {"changes": [make_tag_change(item_id, "sold")]}).errors
+    changes = [make_tag_change(updated_id, "sold") for updated_id in (item_id, "10")]
+    assert not send_write(holder, {"changes": changes}).errors
     continue_from_backup(cluster, backup, holder, servers)
     vectors = [{"space": CATALOG.space, "values": CATALOG.vectors[0].tolist()}]
     update = {"id": item_id, "vectors": vectors, "add_tags": ["new"], "create_if_absent": True}
-    assert not send_write(servers[0], {"changes": [{"update": update}]}).errors
+    changes = [{"update": update}, {"update": update | {"id": "10"}}]
+    assert not send_write(servers[0], {"changes": changes}).errors
     assert read_tags(cluster, [item_id]) == [["new"]]
     merge_processes(cluster, [holder])
-    (tags,) = read_tags(cluster, [item_id])
-    check_guarantee(tags == ["new"], f"the item has the tags {tags}")
+    for _ in range(2):
+        # The export has item 10.
+        assert list(map(sorted, read_tags(cluster, [item_id, 10]))) == [["new"], ["new", "sold"]]
+        restart_processes(cluster.servers)
 
 
 def test_etcd_backup_of_a_lost_fork_activates_no_lost_version(cluster, store, tmp_path):
@@ -286,6 +362,36 @@ def test_etcd_backup_of_a_lost_fork_activates_no_lost_version(cluster, store, tm
     check_items_are_absent(cluster, [6])
 
 
+def test_status_lists_no_deleted_alias_after_a_restore_of_etcd(cluster, store):
+    *servers, holder = cluster.servers
+    store.build_version("t1", dataclasses.replace(CATALOG, space="trial-model"), log_position=0)
+    cluster.run_command("rollout", "t1", "--alias=trial")
+    backup = ClusterBackup(cluster)
+    cluster.run_command("alias", "delete", "trial")
+    # The lost write keeps the log closed, and no process has a newer table than etcd.
+    later_backup = ClusterBackup(cluster)
+    delete_item(holder, 5)
+    wait_for_log_copy(cluster, holder)
+    for process in [*cluster.controllers, *cluster.servers]:
+        process.kill()
+    for server in cluster.servers:
+        for path in server.data_directory.rglob("routing-table"):
+            path.unlink()
+    later_backup.restore_store()
+    backup.restore_etcd()
+    for server in servers:
+        server.erase_data()
+    restart_processes([*cluster.etcd_members, holder])
+    wait_until(lambda: holder.read_log().count("serves HTTP") > 1, "the start")
+    restart_processes(cluster.controllers)
+
+    def is_restore_needed(status):
+        assert "trial" not in [alias["alias"] for alias in status["aliases"]]
+        return "restore_needed" in list_problems(status)
+
+    cluster.wait_for_status(is_restore_needed)
+
+
 def test_write_takes_no_position_that_a_paused_server_holds(cluster):
     (controller,) = cluster.controllers
     backup = ClusterBackup(cluster)
@@ -305,6 +411,30 @@ def test_write_takes_no_position_that_a_paused_server_holds(cluster):
             server.resume()
         with pytest.raises(lockstep.FailedPreconditionError, match="lockstep restore"):
             write.result()
+
+
+def test_command_takes_no_position_that_a_paused_server_holds(cluster):
+    (controller,) = cluster.controllers
+    backup = ClusterBackup(cluster)
+    delete_item(cluster.servers[0], 5)
+    for server in cluster.servers:
+        server.pause()
+    cluster.wait_for_status(lambda status: not any(node["live"] for node in status["nodes"]))
+    backup.restore_both(spared_processes=cluster.servers)
+    restart_processes([*cluster.etcd_members, controller])
+    wait_until(lambda: cluster.run_command("log-position", expected_status=None).stdout, "a leader")
+    assert "this table may be outdated" in wait_for_problem(cluster, "recovery_blocked")
+    position = get_log_position(cluster)
+    for command in ["blocklist add 6", "attribute create size:int64"]:
+        result = cluster.run_command(*command.split(), expected_status=BUSY_EXIT_STATUS)
+        assert "has not answered the new leader" in result.stderr
+    assert get_log_position(cluster) == position
+    for server in cluster.servers:
+        server.resume()
+    wait_for_problem(cluster, "restore_needed")
+    cluster.run_command("restore")
+    cluster.run_command("blocklist", "add", 6)
+    check_items_are_absent(cluster, [5, 6])
 
 
 def test_split_build_from_a_lost_position_is_refused(cluster, store, tmp_path):

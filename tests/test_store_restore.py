@@ -6,7 +6,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from harness import make_catalog
-from harness.recovery import delete_item, wait_for_problem
+from harness.recovery import delete_item, list_problems, wait_for_problem
+from harness.store import get_segment_path
 
 
 @pytest.mark.parametrize("keeps_first_version", [True, False])
@@ -50,6 +51,18 @@ def test_lost_version_is_reported_and_stops_gc_only_while_it_is_resident(store, 
     cluster.wait_for_status(
         lambda status: "version_lost" not in [problem["name"] for problem in status["problems"]]
     )
+
+
+def test_version_that_lacks_a_segment_is_reported_until_it_is_built_again(store, start_cluster):
+    store.build_version("v1", make_catalog())
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1", "--wait-for=complete")
+    path = get_segment_path(store, "v1", 2)
+    path.unlink()
+    assert f'lacks version "v1": objects/{path.name}' in cluster.run_command("restore").stderr
+    assert "the store lacks version v1" in wait_for_problem(cluster, "version_lost")
+    store.build_version("v1", make_catalog())
+    cluster.wait_for_status(lambda status: "version_lost" not in list_problems(status))
 
 
 @pytest.mark.parametrize("other_shards", [range(6), [4]], ids=["all_shards", "one_shard"])

@@ -1,6 +1,7 @@
 #include "change_log/compaction.h"
 
 #include <algorithm>
+#include <limits>
 #include <optional>
 #include <ranges>
 #include <set>
@@ -8,12 +9,16 @@
 #include <utility>
 
 #include "absl/container/flat_hash_set.h"
+#include "absl/container/inlined_vector.h"
 #include "change_log/change_values.h"
+#include "change_log/merge_condition.h"
 #include "change_log/ordinary_tag_fields.h"
+#include "change_log/origin.h"
 
 namespace lockstep::change_log {
 namespace {
 
+using internal::ChangeRecord;
 using NameSet = absl::flat_hash_set<std::string>;
 
 template <typename Predicate>
@@ -84,6 +89,12 @@ class LaterChanges {
     return true;
   }
 
+  // Takes a change that remains, and that replaces nothing here.
+  void SkipChange(const v1::Change& change) {
+    const bool creates_item = change.update().create_if_absent() && !change.has_merge_condition();
+    next_creation_epoch_ = creates_item ? std::optional(change.epoch()) : std::nullopt;
+  }
+
  private:
   // A `clear_tags` that keeps the tags of some fields.
   struct PartialClear {
@@ -151,24 +162,90 @@ class LaterChanges {
   std::optional<uint64_t> next_creation_epoch_;
 };
 
+// Compacts the records of one item, from the newest to the oldest.
+class RecordCompactor {
+ public:
+  // Removes the replaced parts of the next older record, and returns whether any remains.
+  bool CompactRecord(ChangeRecord& record) {
+    v1::Change& change = *record.mutable_change();
+    const uint64_t position = GetOrderPosition(record.position(), change);
+    if (replacement_position_ && position <= *replacement_position_) return false;
+    // An export between the two positions gets this change, and not the later ones.
+    if (position > lowest_position_) later_ = {};
+    if (change.has_put() || change.has_delete_()) {
+      replacement_position_ = position;
+      later_.SkipChange(change);
+    } else {
+      later_.RecordDerivedTagFields(change);
+      if (!(change.has_update() ? later_.CompactUpdate(*change.mutable_update(), change.epoch())
+                                : later_.CompactAddedVector(change.add_vector()))) {
+        return false;
+      }
+    }
+    lowest_position_ = position;
+    return true;
+  }
+
+  // Both take a record that remains. Only after the first does it replace older records.
+  void AddRecord(ChangeRecord record) { CompactRecord(record); }
+  void SkipRecord(const ChangeRecord& record) { later_.SkipChange(record.change()); }
+
+ private:
+  LaterChanges later_;
+  // The lowest order position in `later_`, and the highest of a put or a delete.
+  uint64_t lowest_position_ = std::numeric_limits<uint64_t>::max();
+  std::optional<uint64_t> replacement_position_;
+};
+
 }  // namespace
 
-void CompactRecords(std::vector<internal::ChangeRecord>& records) {
+void CompactRecords(std::vector<ChangeRecord>& records) {
   if (records.size() < 2) return;
-  std::vector<internal::ChangeRecord> kept;
-  LaterChanges later;
-  for (internal::ChangeRecord& record : std::views::reverse(records)) {
-    v1::Change& change = *record.mutable_change();
-    if (change.has_put() || change.has_delete_()) {
-      kept.push_back(std::move(record));
-      break;
+  std::vector<ChangeRecord> kept;
+  RecordCompactor compactor;
+  for (ChangeRecord& record : std::views::reverse(records)) {
+    if (compactor.CompactRecord(record)) kept.push_back(std::move(record));
+  }
+  std::ranges::reverse(kept);
+  records = std::move(kept);
+}
+
+void CompactRecordsByProducer(std::vector<ChangeRecord>& records) {
+  if (records.size() < 2) return;
+  std::vector<ChangeRecord> kept;
+  // By producer hash. Each also has the records without a producer, whose hash is 0.
+  absl::InlinedVector<std::pair<uint32_t, RecordCompactor>, kMaxSeparateProducerCount + 1>
+      compactors(1);
+  uint64_t dropped_position = 0;
+  for (ChangeRecord& record : records) {
+    dropped_position = std::max(dropped_position, record.dropped_position());
+    record.clear_dropped_position();
+  }
+  auto record = records.rbegin();
+  for (; record != records.rend(); ++record) {
+    const uint32_t producer_hash = GetProducerHash(*record);
+    auto own =
+        std::ranges::find(compactors, producer_hash, [](auto& entry) { return entry.first; });
+    if (own == compactors.end()) {
+      if (compactors.size() > kMaxSeparateProducerCount) break;
+      own = &compactors.emplace_back(producer_hash, compactors.front().second);
     }
-    later.RecordDerivedTagFields(change);
-    if (change.has_update() ? later.CompactUpdate(*change.mutable_update(), change.epoch())
-                            : later.CompactAddedVector(change.add_vector())) {
-      kept.push_back(std::move(record));
+    if (!own->second.CompactRecord(*record)) continue;
+    for (auto& [hash, compactor] : compactors) {
+      if (hash == producer_hash) continue;
+      producer_hash == 0 ? compactor.AddRecord(*record) : compactor.SkipRecord(*record);
+    }
+    kept.push_back(std::move(*record));
+  }
+  if (record != records.rend()) {
+    dropped_position = std::max(dropped_position, record->position());
+    RecordCompactor compactor;
+    for (const ChangeRecord& later : kept) compactor.AddRecord(later);
+    for (; record != records.rend(); ++record) {
+      if (compactor.CompactRecord(*record)) kept.push_back(std::move(*record));
     }
   }
+  if (!kept.empty()) kept.front().set_dropped_position(dropped_position);
   std::ranges::reverse(kept);
   records = std::move(kept);
 }

@@ -9,6 +9,7 @@
 #include <span>
 
 #include "change_log/change_values.h"
+#include "change_log/merge_condition.h"
 #include "change_log/ordinary_tag_fields.h"
 
 namespace lockstep::change_log {
@@ -124,6 +125,49 @@ TEST(CompactionTest, ReplayFromEveryPositionAndStateIsUnchanged) {
             << "seed " << seed << ", position " << position;
       }
     }
+  }
+}
+
+TEST(CompactionTest, ReplayIsUnchangedWithProducersAndMergedChanges) {
+  const Item exported = {{{"a", -1}}, {"c=1", "sale"}, {{"p", -1}}};
+  for (uint32_t seed = 0; seed < 1500; ++seed) {
+    std::mt19937 random(seed);
+    std::vector<internal::ChangeRecord> records(1 + random() % 14);
+    std::vector<internal::ChangeRecord> compacted;
+    for (size_t i = 0; i < records.size(); ++i) {
+      records[i].set_position(1 + i);
+      records[i].set_producer_hash(random() % (1 + seed % 6));
+      v1::Change& change = *records[i].mutable_change() = DrawChange(random);
+      if (seed % 5 == 0 && random() % 3 == 0)
+        change.mutable_merge_condition()->set_order_position(1 + random() % (1 + i));
+      compacted.push_back(records[i]);
+      if (random() % 4 == 0) CompactRecordsByProducer(compacted);
+    }
+    if (seed % 2 == 0) CompactRecords(compacted);
+    for (auto* list : {&records, &compacted}) {
+      for (internal::ChangeRecord& record : *list)
+        record.set_position(GetOrderPosition(record.position(), record.change()));
+    }
+    for (uint64_t position = 0; position <= records.size(); ++position) {
+      for (const std::optional<Item>& item : {std::optional<Item>(), std::optional(exported)}) {
+        ASSERT_EQ(ReplayRecords(compacted, position, item), ReplayRecords(records, position, item))
+            << "seed " << seed << ", position " << position;
+      }
+    }
+  }
+}
+
+TEST(CompactionTest, SizeDoesNotGrowWithTheNumberOfProducers) {
+  for (const uint32_t producer_count : {2, 3, 1000}) {
+    std::vector<internal::ChangeRecord> records(1000);
+    for (size_t i = 0; i < records.size(); ++i) {
+      records[i].set_producer_hash(1 + (i % producer_count));
+      v1::UpdateItem& update = *records[i].mutable_change()->mutable_update();
+      (*update.mutable_attributes())["price"].set_integer_value(static_cast<int64_t>(i));
+      update.set_create_if_absent(true);
+    }
+    CompactRecordsByProducer(records);
+    EXPECT_EQ(records.size(), std::min<size_t>(producer_count, kMaxSeparateProducerCount));
   }
 }
 

@@ -28,6 +28,11 @@ uint64_t ComputeMessageHash(std::string_view producer_id);
 inline uint32_t ComputeProducerHash(std::string_view producer_id) {
   return static_cast<uint32_t>(ComputeMessageHash(producer_id));
 }
+// Returns ComputeProducerHash of the producer of a write or a message, or 0 if it has none.
+inline uint32_t GetProducerHash(const internal::ChangeRecord& record) {
+  return record.message_sequence() > 0 ? static_cast<uint32_t>(record.write_hash())
+                                       : record.producer_hash();
+}
 
 // Visits the changes of `entry` in order, as a checkpoint records them. An error ends the visit.
 absl::Status VisitRecords(const Entry& entry,

@@ -4,13 +4,15 @@
 
 #include "change_log/history.h"
 #include "change_log/origin.h"
+#include "common/text.h"
 
 namespace lockstep::change_log {
 namespace {
 
-// A leader that recorded no TermTime wrote checkpoints without origins. The entries have them.
+// A leader that recorded no TermTime wrote checkpoints without origins, and without the unblocked
+// ids. The entries have them; otherwise this sets `lacks_unblocked_ids`.
 absl::StatusOr<TakedownLedger> ReadLogLedger(const MergeContext& context,
-                                             std::vector<std::string>& warnings) {
+                                             bool& lacks_unblocked_ids) {
   const internal::LogHistory& history = context.log.GetHistory();
   const uint64_t base_position = context.base_position;
   if (context.log.GetCheckpointPosition() <= base_position ||
@@ -28,22 +30,18 @@ absl::StatusOr<TakedownLedger> ReadLogLedger(const MergeContext& context,
                                     return absl::OkStatus();
                                   }));
   if (is_read) return ledger;
-  if (history.takedown_position() > base_position) {
-    warnings.push_back(
-        fmt::format("ids that an earlier release unblocked after position {} may be blocked again; "
-                    "check `lockstep blocklist list`",
-                    base_position));
-  }
+  lacks_unblocked_ids = history.takedown_position() > base_position;
   return ReadTakedownLedger(context.log);
 }
 
 }  // namespace
 
 absl::StatusOr<TakedownLedger> MergeTakedowns(const MergeContext& context,
-                                              std::vector<std::string>& warnings) {
+                                              std::vector<std::string>& omissions) {
   const internal::LogHistory& fork_history = context.fork.GetHistory();
   if (fork_history.takedown_position() <= context.base_position) return TakedownLedger();
-  LOCKSTEP_ASSIGN_OR_RETURN(const TakedownLedger log, ReadLogLedger(context, warnings));
+  bool lacks_unblocked_ids = false;
+  LOCKSTEP_ASSIGN_OR_RETURN(const TakedownLedger log, ReadLogLedger(context, lacks_unblocked_ids));
   LOCKSTEP_ASSIGN_OR_RETURN(const TakedownLedger fork, ReadTakedownLedger(context.fork));
   TakedownLedger merged{.origins = fork.origins};
   const auto last_index = static_cast<uint32_t>(merged.origins.size());
@@ -57,8 +55,15 @@ absl::StatusOr<TakedownLedger> MergeTakedowns(const MergeContext& context,
       if (own == log_states.end() ? !KnowsOrigin(context.log.GetHistory(), origin)
                                   : IsEarlier(log.origins[own->second.origin_index], origin)) {
         states[id] = state;
+        if (!lacks_unblocked_ids || !state.is_blocked || own != log_states.end()) continue;
+        omissions.push_back(fmt::format(
+            "any unblock of id {} by an earlier release after position {}, which gc has dropped; "
+            "the id is now blocked",
+            QuoteText(fmt::to_string(id)), context.base_position));
       }
     }
+    // A missing entry may have blocked an id.
+    if (!context.missing_positions.empty()) return;
     for (const auto& [id, state] : log_states) {
       if (state.is_blocked && !fork_states.contains(id) &&
           KnowsOrigin(fork_history, log.origins[state.origin_index])) {

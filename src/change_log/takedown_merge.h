@@ -9,8 +9,8 @@
 namespace lockstep::change_log {
 
 // Returns the state of each id whose last change in the fork is later than that in the log.
-// `warnings` gets a message if the log no longer shows which ids it has unblocked.
+// `omissions` names each id that this blocks although the log may have unblocked it since.
 absl::StatusOr<TakedownLedger> MergeTakedowns(const MergeContext& context,
-                                              std::vector<std::string>& warnings);
+                                              std::vector<std::string>& omissions);
 
 }  // namespace lockstep::change_log

@@ -1,7 +1,5 @@
 #include "change_log/takedown_merge.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "change_log/testing/test_log.h"
 #include "change_log/writer/entry_builder.h"
 #include "common/testing/assertions.h"
@@ -40,12 +38,12 @@ class LegacyLog {
   }
 
   absl::StatusOr<TakedownLedger> MergeFork(const LegacyLog& fork, uint64_t base_position,
-                                           std::vector<std::string>& warnings) const {
+                                           std::vector<std::string>& omissions) const {
     const LogReader reader = store_.MakeReader(store_.LoadLog().value());
     const LogReader fork_reader = fork.store_.MakeReader(fork.store_.LoadLog().value());
     return MergeTakedowns(
         {GetThreadScheduler(), store_, reader, fold_, fork_reader, fork.fold_, base_position},
-        warnings);
+        omissions);
   }
 
  private:
@@ -54,8 +52,8 @@ class LegacyLog {
   LogFold fold_;
 };
 
-// Its last check is an expected failure; see docs/known-issues.md.
-TEST(TakedownMergeTest, IdThatAnEarlierReleaseUnblockedStaysUnblockedAfterGc) {
+// The checkpoints would be the same if the first entry had blocked id 9, and not id 8.
+TEST(TakedownMergeTest, IdThatAnEarlierReleaseMayHaveUnblockedIsNamedAfterGc) {
   LegacyLog fork;
   fork.AppendTakedown(/*term=*/1, /*id=*/8, /*is_blocked=*/true);
   fork.AppendTakedown(/*term=*/1, /*id=*/9, /*is_blocked=*/true);
@@ -66,12 +64,13 @@ TEST(TakedownMergeTest, IdThatAnEarlierReleaseUnblockedStaysUnblockedAfterGc) {
   log.AppendTakedown(/*term=*/2, /*id=*/7, /*is_blocked=*/true);
   log.WriteCheckpoint({7});
 
-  std::vector<std::string> warnings;
-  const auto merged = log.MergeFork(fork, /*base_position=*/1, warnings);
+  std::vector<std::string> omissions;
+  const auto merged = log.MergeFork(fork, /*base_position=*/1, omissions);
   ASSERT_OK(merged);
   EXPECT_TRUE(merged->ids.at(9).is_blocked);
-  EXPECT_THAT(warnings, testing::ElementsAre(testing::HasSubstr("may be blocked again")));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(merged->ids.contains(8)), "contains(8)");
+  EXPECT_TRUE(merged->ids.at(8).is_blocked);
+  EXPECT_THAT(omissions, testing::ElementsAre(testing::HasSubstr(R"(unblock of id "8")"),
+                                              testing::HasSubstr(R"(unblock of id "9")")));
 }
 
 }  // namespace

@@ -40,12 +40,13 @@ void RunMaintenance(const std::stop_token& stop_token, const Leader& leader, Tak
                     store::Store& store, DependencyMonitor& dependencies) {
   SetThreadName("maintenance");
   TimePoint version_name_time;
+  LostVersionFinder lost_versions;
   while (SleepFor(kBlocklistInterval, stop_token)) {
     // Keeps the count in the status current.
     takedowns.ReadBlocklist().IgnoreError();
     if (Clock::now() < version_name_time) continue;
     RestoreVersionNames(leader, store).IgnoreError();
-    dependencies.SetLostVersions(ListLostVersions(leader, store));
+    dependencies.SetLostVersions(lost_versions.ListLostVersions(leader, store));
     version_name_time = Clock::now() + kVersionNameInterval;
   }
 }

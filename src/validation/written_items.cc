@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "change_log/change_values.h"
+#include "change_log/merge_condition.h"
 #include "version/id_hash.h"
 
 namespace lockstep::validation {
@@ -47,7 +48,7 @@ internal::ChangeRecords WrittenItem::ParseRecords() const {
 
 absl::Status WrittenItems::ReadLog(const LogReplayer& replay_log, uint64_t position) {
   const auto add_change = [this](uint64_t change_position, int64_t, const v1::Change& change) {
-    AddChange(change_position, change);
+    AddChange(change_log::GetOrderPosition(change_position, change), change);
     return absl::OkStatus();
   };
   return AddContext(replay_log(position, add_change).status(), "cannot read the change log");

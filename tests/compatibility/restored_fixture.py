@@ -55,6 +55,15 @@ def make_served_model():
     return model
 
 
+def make_prefix_model(sequence):
+    """Returns what the cluster served after the write of PRICE_CHANGES with sequence."""
+    model = make_item_model(ITEM_COUNT, has_string_ids=True)
+    model.apply_changes([*EARLY_CHANGES, *PRICE_CHANGES[:sequence]])
+    for item_id in (EARLY_BLOCKED_ID, UNBLOCKED_ID):
+        del model.items[item_id]
+    return model
+
+
 def write_history(cluster, model):
     cluster.run_command("blocklist", "add", EARLY_BLOCKED_ID, UNBLOCKED_ID)
     model.write_changes(cluster, *EARLY_CHANGES)

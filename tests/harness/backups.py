@@ -6,6 +6,14 @@ import tempfile
 from pathlib import Path
 
 from harness.etcd import restore_etcd_member, run_etcdctl
+from harness.store_copies import (
+    copy_paths,
+    delete_objects,
+    download_objects,
+    list_keys,
+    list_s3_keys,
+    upload_objects,
+)
 
 
 @contextlib.contextmanager
@@ -39,7 +47,10 @@ class ClusterBackup:
         self._cluster = cluster
         self._directory = Path(tempfile.mkdtemp(prefix="backup-", dir=cluster.directory))
         run_etcdctl(cluster.etcd_members[0], "snapshot", "save", self._directory / "etcd.db")
-        copy_directory(cluster.store.path, self._directory / "store")
+        self._copy_store(self._directory / "store")
+
+    def _copy_store(self, target):
+        copy_directory(self._cluster.store.path, target)
 
     def add_store_file(self, path):
         """Copies path, a file of the store, into the backup."""
@@ -65,3 +76,31 @@ class ClusterBackup:
                 process.kill()
         self.restore_etcd()
         self.restore_store()
+
+
+class CommandBackup(ClusterBackup):
+    """Copies the store with one of COPY_COMMANDS, and restores it only for stopped processes."""
+
+    def __init__(self, cluster, command_name):
+        self._command_name = command_name
+        super().__init__(cluster)
+
+    def _copy_store(self, target, source=None):
+        paths = ["clusters", "manifests", "objects"]
+        copy_paths(self._command_name, source or self._cluster.store.path, target, paths)
+
+    def restore_store(self):
+        shutil.rmtree(self._cluster.store.path)
+        self._copy_store(self._cluster.store.path, self._directory / "store")
+
+
+class BucketBackup(ClusterBackup):
+    """Copies a store on S3, and restores it only for stopped processes."""
+
+    def _copy_store(self, target):
+        download_objects(self._cluster.store, list_s3_keys(self._cluster.store), target)
+
+    def restore_store(self):
+        store, directory = self._cluster.store, self._directory / "store"
+        delete_objects(store, list_s3_keys(store))
+        upload_objects(directory, list_keys(directory), store)

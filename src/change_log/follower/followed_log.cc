@@ -34,6 +34,7 @@ internal::LogReport FollowerStatus::MakeReport() const {
   report.set_is_diverged(is_diverged);
   report.set_is_caught_up(is_caught_up);
   report.set_disk_bytes(disk_bytes);
+  if (damaged_end) *report.mutable_damaged_end() = *damaged_end;
   return report;
 }
 
@@ -79,6 +80,7 @@ absl::Status FollowedLog::AppendEntries(std::span<const EntryPointer> entries) {
 
 void FollowedLog::ConfirmEnd(Confirmation confirmation, bool is_authority) {
   const TaskMutexLock lock(&subscriber_mutex_);
+  if (next_status_.damaged_end) return SetDiverged();
   if (next_status_.is_diverged && !is_authority) return;
   next_status_.is_diverged = false;
   next_status_.is_caught_up |= MatchesTable(next_status_.history) &&
@@ -108,13 +110,23 @@ bool FollowedLog::MatchesTable(const internal::LogHistory& history) const {
   return table_epoch_ >= history.epoch() && ContainsPoint(history, table_point_);
 }
 
+void FollowedLog::SetDamagedEnd(const internal::LogPoint& end) {
+  const TaskMutexLock lock(&subscriber_mutex_);
+  damaged_end_ = end;
+  PublishStatus();
+}
+
 void FollowedLog::MarkDiverged() {
   const TaskMutexLock lock(&subscriber_mutex_);
+  SetDiverged();
+}
+
+void FollowedLog::SetDiverged() {
   if (next_status_.is_diverged) return;
   spdlog::error(
       "this process holds log entries up to position {} that the store lacks, and answers "
       "nothing; run `lockstep restore`",
-      next_status_.history.end().position());
+      next_status_.damaged_end.value_or(next_status_.history.end()).position());
   next_status_.is_diverged = true;
   tail_.SetConfirmation(std::nullopt);
   PublishStatus();
@@ -122,6 +134,8 @@ void FollowedLog::MarkDiverged() {
 
 void FollowedLog::PublishStatus() {
   next_status_.history = tail_.GetHistory();
+  next_status_.damaged_end.reset();
+  if (HoldsLostEntries(next_status_.history, damaged_end_)) next_status_.damaged_end = damaged_end_;
   next_status_.disk_bytes = get_disk_bytes_();
   const auto status = std::make_shared<const FollowerStatus>(next_status_);
   subscriber_.UpdateLogStatus(status);

@@ -29,6 +29,9 @@ class FollowedLog {
   // divergence.
   void ConfirmEnd(Confirmation confirmation, bool is_authority);
   void MarkDiverged();
+  // The process's disk has entries up to `end` beyond a damaged one. It counts as diverged from a
+  // log that lacks them.
+  void SetDamagedEnd(const internal::LogPoint& end);
   // Of the process's routing table. It takes effect with the next confirmation.
   void SetTable(uint64_t epoch, const internal::LogPoint& log_point);
   void RequirePosition(uint64_t position) { required_position_ = position; }
@@ -36,6 +39,7 @@ class FollowedLog {
  private:
   // Returns whether the table has the epoch of `history`, and comes from an entry of it.
   bool MatchesTable(const internal::LogHistory& history) const;
+  void SetDiverged() ABSL_EXCLUSIVE_LOCKS_REQUIRED(subscriber_mutex_);
   void PublishStatus() ABSL_EXCLUSIVE_LOCKS_REQUIRED(subscriber_mutex_);
 
   LogTail& tail_;
@@ -44,6 +48,7 @@ class FollowedLog {
 
   std::atomic<uint64_t> required_position_ = 0;
   TaskMutex subscriber_mutex_;
+  internal::LogPoint damaged_end_ ABSL_GUARDED_BY(subscriber_mutex_);
   FollowerStatus next_status_ ABSL_GUARDED_BY(subscriber_mutex_);
   mutable absl::Mutex mutex_;
   uint64_t table_epoch_ ABSL_GUARDED_BY(mutex_) = 0;

@@ -99,10 +99,23 @@ class TreeLogFollower final : public LogFollower {
                           scheduler_.GetTime() + kPollInterval)) {
       return absl::UnavailableError("the process is reading its copy of the log");
     }
-    return tail_.ReadLog(request, stop_token);
+    if (request.reads_damaged_copy()) return ReadDamagedCopy(request);
+    LOCKSTEP_ASSIGN_OR_RETURN(auto response, tail_.ReadLog(request, stop_token));
+    if (const FollowerStatusPointer status = GetStatus(); status->damaged_end)
+      *response.mutable_damaged_end() = *status->damaged_end;
+    return response;
   }
 
  private:
+  absl::StatusOr<internal::ReadLogResponse> ReadDamagedCopy(
+      const internal::ReadLogRequest& request) const {
+    // The entries in memory may be those of another log.
+    if (!request.object_key().empty())
+      return LogTail(scheduler_, mirror_.GetStore()).ReadLog(request, {});
+    const auto copy = mirror_.GetDamagedCopy();
+    return copy == nullptr ? internal::ReadLogResponse() : *copy;
+  }
+
   bool WaitUntilStarted(const std::stop_token& stop_token, bool needs_table = true,
                         TimePoint deadline = TimePoint::max()) {
     const absl::MutexLock lock(&mutex_);
@@ -186,6 +199,7 @@ class TreeLogFollower final : public LogFollower {
       LOCKSTEP_CHECK(log_.ResetLog({scheduler_, {}, {}, 0}, {}).ok());
     } else {
       tail_.SetBackedRange(mirror_.GetCheckpointPosition(), mirror_.GetEnd().position());
+      if (const auto copy = mirror_.GetDamagedCopy()) log_.SetDamagedEnd(copy->history().end());
     }
     {
       const absl::MutexLock lock(&mutex_);

@@ -35,6 +35,8 @@ struct FollowerStatus {
   // Recent ones, ascending in both fields.
   std::vector<Confirmation> confirmations;
   uint64_t disk_bytes = 0;
+  // As in LogReport.
+  std::optional<internal::LogPoint> damaged_end;
 
   bool CanAnswer() const { return is_caught_up && !is_diverged; }
   // Returns the last time at which the log is known to have had no entry after `position`.

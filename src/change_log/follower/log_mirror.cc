@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "change_log/history.h"
+#include "change_log/storage/damaged_copy.h"
 #include "change_log/storage/stored_checkpoints.h"
 
 namespace lockstep::change_log {
@@ -18,7 +19,7 @@ LogReader LogMirror::LoadCopy(const LogStore& remote_store) {
     spdlog::warn("the copy of the change log is damaged: {}", log.damage);
     if (RepairObject(log, remote_store).ok()) log = store_.LoadHistory().value_or(log);
   }
-  // Entries beyond a gap stay until they are overwritten. Their digests link them to one log only.
+  SetDamagedCopy(DescribeDamagedCopy(store_, log));
   checkpoint_position_ = log.checkpoint_position;
   SetEnd(log.history.end());
   MeasureCopy().IgnoreError();
@@ -44,6 +45,10 @@ absl::Status LogMirror::RepairObject(const StoredHistory& log, const LogStore& r
 absl::Status LogMirror::SaveEntries(const LogReader& reader, const std::stop_token& stop_token) {
   const internal::LogHistory& history = reader.GetHistory();
   if (history.end().position() == 0) return absl::OkStatus();
+  if (const auto copy = GetDamagedCopy()) {
+    if (is_valid_ && HoldsLostEntries(history, copy->history().end())) return absl::OkStatus();
+    SetDamagedCopy(std::nullopt);
+  }
   if (!is_valid_ || !ContainsPoint(history, GetEnd())) LOCKSTEP_RETURN_IF_ERROR(DeleteCopy());
   if (GetEnd().position() == 0) LOCKSTEP_RETURN_IF_ERROR(local_store_.CreateIfAbsent());
   const uint64_t position = GetNextPosition(history, GetEnd().position());
@@ -62,6 +67,7 @@ absl::Status LogMirror::SaveEntries(const LogReader& reader, const std::stop_tok
 
 absl::Status LogMirror::ReplaceEntries(const LogReader& reader) {
   const TaskMutexLock lock(&deletion_mutex_);
+  if (GetDamagedCopy() != nullptr) return absl::OkStatus();
   const internal::LogPoint end = GetEnd();
   if (end.position() <= reader.GetHistory().end().position() &&
       !ContainsPoint(reader.GetHistory(), end)) {
@@ -74,6 +80,16 @@ absl::Status LogMirror::ReplaceEntries(const LogReader& reader) {
   return is_damaged_ && checkpoint_position_ > 0
              ? MoveToCheckpoint(reader.ReplaceCheckpoint(checkpoint_position_))
              : absl::OkStatus();
+}
+
+std::shared_ptr<const internal::ReadLogResponse> LogMirror::GetDamagedCopy() const {
+  const absl::MutexLock lock(&end_mutex_);
+  return damaged_copy_;
+}
+
+void LogMirror::SetDamagedCopy(std::optional<internal::ReadLogResponse> copy) {
+  const absl::MutexLock lock(&end_mutex_);
+  damaged_copy_ = copy ? std::make_shared<internal::ReadLogResponse>(*std::move(copy)) : nullptr;
 }
 
 internal::LogPoint LogMirror::GetEnd() const {

@@ -28,6 +28,10 @@ class LogMirror {
   // has found it damaged.
   absl::Status ReplaceEntries(const LogReader& reader);
 
+  // Returns the result of DescribeDamagedCopy, or null. While there is one, the copy is not
+  // changed. It ends once SaveEntries gets a log that has or has merged its entries.
+  std::shared_ptr<const internal::ReadLogResponse> GetDamagedCopy() const;
+
   const LogStore& GetStore() const { return store_; }
   uint64_t GetCheckpointPosition() const { return checkpoint_position_; }
   internal::LogPoint GetEnd() const;
@@ -35,6 +39,7 @@ class LogMirror {
 
  private:
   void SetEnd(const internal::LogPoint& end);
+  void SetDamagedCopy(std::optional<internal::ReadLogResponse> copy);
   absl::Status RepairObject(const StoredHistory& log, const LogStore& remote_store) const;
   absl::Status DeleteCopy();
   absl::Status MoveToCheckpoint(const LogReader& reader)
@@ -52,6 +57,7 @@ class LogMirror {
   std::atomic<uint64_t> size_bytes_ = 0;
   mutable absl::Mutex end_mutex_;
   internal::LogPoint end_ ABSL_GUARDED_BY(end_mutex_);
+  std::shared_ptr<const internal::ReadLogResponse> damaged_copy_ ABSL_GUARDED_BY(end_mutex_);
 };
 
 }  // namespace lockstep::change_log

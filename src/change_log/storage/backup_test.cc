@@ -63,7 +63,7 @@ struct LogModel {
 
 absl::Status RunRestore(TestLog& log, const std::vector<std::shared_ptr<LogSource>>& sources) {
   RestoreResult result;
-  const auto find_export = [](const internal::LogState&) { return 0; };
+  const auto find_export = [](const internal::LogState&) { return RetainedExports(); };
   return RestoreLog(log.MakeOptions(), sources, find_export, result);
 }
 

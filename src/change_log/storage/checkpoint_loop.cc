@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kRetryInterval = 5s;
 constexpr Duration kDamagePollInterval = 1s;
+constexpr Duration kPartCheckInterval = 10s;
 
 uint64_t GetPosition(const internal::LogCheckpoint& checkpoint) {
   return checkpoint.state().history().end().position();
@@ -33,8 +34,15 @@ absl::Status CheckpointLoop::GetDamage() const {
 }
 
 void CheckpointLoop::RunLoop(const std::stop_token& stop_token) {
+  TimePoint part_check_time = scheduler_.GetTime() + kPartCheckInterval;
   while (!stop_token.stop_requested()) {
-    if (store_.TakeDamageSignal()) CheckPrevious().IgnoreError();
+    // A backup that replaces the store's content in place spares the newest entries, so no append
+    // notices it.
+    log_.CheckForGap(GetPosition(previous_));
+    if (store_.TakeDamageSignal() || scheduler_.GetTime() >= part_check_time) {
+      CheckPrevious().IgnoreError();
+      part_check_time = scheduler_.GetTime() + kPartCheckInterval;
+    }
     auto started = log_.WaitForCheckpoint(is_required_ || !GetDamage().ok(),
                                           scheduler_.GetTime() + kDamagePollInterval, stop_token);
     if (!started) continue;

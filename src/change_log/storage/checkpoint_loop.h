@@ -20,6 +20,8 @@ class CheckpointedLog {
       bool is_required, TimePoint deadline, const std::stop_token& stop_token) = 0;
   // Fails if the store may have lost an entry that the writer has appended.
   virtual absl::Status CheckStoredEntries() = 0;
+  // Ends the writer if the store has lost one of the entries after `checkpoint_position`.
+  virtual void CheckForGap(uint64_t checkpoint_position) = 0;
   virtual void AnnounceCheckpoint(uint64_t position, const std::stop_token& stop_token) = 0;
 };
 

@@ -2,8 +2,9 @@
 
 #include <algorithm>
 
-#include "change_log/change_values.h"
+#include "change_log/compaction.h"
 #include "change_log/origin.h"
+#include "change_log/storage/record_buffer.h"
 #include "change_log/storage/run_merger.h"
 #include "change_log/takedown_ledger.h"
 
@@ -16,41 +17,6 @@ constexpr uint64_t kRunSizeRatio = 2;
 // A temporary run has small parts, because a merge holds two of each of its runs.
 constexpr size_t kTemporaryPartBytes = 512 << 10;
 constexpr size_t kMaxTemporaryRunCount = 64;
-
-// Serialized records, to be put into the order of a run.
-class RecordBuffer {
- public:
-  void AddRecord(const internal::ChangeRecords& single_record) {
-    const size_t offset = bytes_.size();
-    single_record.AppendToString(&bytes_);
-    const std::string& id = GetChangeId(single_record.records(0).change());
-    keys_.push_back({id, offset, bytes_.size() - offset});
-    memory_bytes_ += keys_.back().size_bytes + sizeof(Key) + id.size();
-  }
-
-  uint64_t GetMemoryBytes() const { return memory_bytes_; }
-
-  // Empties the buffer, and returns a serialized ChangeRecords.
-  std::string TakeSortedRecords() {
-    std::ranges::stable_sort(keys_, {}, &Key::id);
-    std::string sorted;
-    sorted.reserve(bytes_.size());
-    for (const Key& key : keys_) sorted.append(bytes_, key.offset, key.size_bytes);
-    *this = {};
-    return sorted;
-  }
-
- private:
-  struct Key {
-    std::string id;
-    size_t offset = 0;
-    size_t size_bytes = 0;
-  };
-
-  std::string bytes_;
-  std::vector<Key> keys_;
-  uint64_t memory_bytes_ = 0;
-};
 
 absl::StatusOr<internal::BlobReference> PutPart(const LogStore& store, uint64_t position,
                                                 const std::string& bytes) {
@@ -133,7 +99,8 @@ class RunWriter {
     };
     LOCKSTEP_RETURN_IF_ERROR(
         MergeRuns(reader_.GetScheduler(), std::bind_front(&LogReader::ReadPart, &reader_), inputs,
-                  std::move(newest_part), reader_.GetHistory().truncated_position(), append_item));
+                  std::move(newest_part), reader_.GetHistory().truncated_position(), append_item,
+                  CompactRecordsByProducer));
     if (!part_bytes.empty()) LOCKSTEP_RETURN_IF_ERROR(flush_part());
     return run;
   }

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "absl/strings/escaping.h"
+#include "change_log/merge_condition.h"
 #include "change_log/storage/stored_checkpoints.h"
 
 namespace lockstep::change_log {
@@ -55,7 +56,12 @@ absl::StatusOr<ReplayResult> ReplayStoredChanges(store::Store& store,
   const LogStore log_store(GetThreadScheduler(), store, cluster_name);
   LOCKSTEP_ASSIGN_OR_RETURN(const StoredLog log, log_store.LoadLog());
   LOCKSTEP_RETURN_IF_ERROR(log.damage);
-  return log_store.MakeReader(log).ReplayChanges(position, visitor);
+  return log_store.MakeReader(log).ReplayChanges(
+      position, [&](uint64_t entry_position, int64_t time_ms, const v1::Change& change) {
+        const uint64_t order_position = GetOrderPosition(entry_position, change);
+        return order_position > position ? visitor(order_position, time_ms, change)
+                                         : absl::OkStatus();
+      });
 }
 
 absl::StatusOr<std::vector<ReplacedObject>> ListLogGarbage(

@@ -131,6 +131,11 @@ class LogStore {
   // HoldsEnd, with the two final errors of AppendEntry in place of false.
   absl::Status CheckEnd(const internal::LogHistory& history) const;
 
+  // Fails with DATA_LOSS if the store lacks an entry of `history` after its newest checkpoint,
+  // which is at `checkpoint_position` or later.
+  absl::Status CheckEntries(const internal::LogHistory& history,
+                            uint64_t checkpoint_position) const;
+
   // Returns the objects that `checkpoint` replaces, in the order in which to remove them.
   absl::StatusOr<std::vector<ReplacedObject>> ListReplacedObjects(
       const internal::LogCheckpoint& checkpoint) const;

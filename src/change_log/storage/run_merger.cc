@@ -1,9 +1,6 @@
 #include "change_log/storage/run_merger.h"
 
-#include <deque>
-
 #include "change_log/change_values.h"
-#include "change_log/compaction.h"
 #include "change_log/field_cursor.h"
 
 namespace lockstep::change_log {
@@ -11,6 +8,8 @@ namespace {
 
 // The records of one item are compacted whenever this many more have been read.
 constexpr size_t kCompactionRecordCount = 1024;
+
+}  // namespace
 
 // Parses the records of a run one at a time, and reads its next part meanwhile.
 class RunCursor {
@@ -64,44 +63,56 @@ class RunCursor {
   std::unique_ptr<Task> read_task_;
 };
 
-}  // namespace
+ItemCursor::ItemCursor(TaskScheduler& scheduler, const PartReader& read_part,
+                       const std::vector<internal::CheckpointRun>& runs, std::string newest_part,
+                       uint64_t position, CompactionFunction compact_records)
+    : position_(position), compact_records_(compact_records) {
+  for (const internal::CheckpointRun& run : runs)
+    cursors_.push_back(std::make_unique<RunCursor>(scheduler, read_part, run, ""));
+  cursors_.push_back(std::make_unique<RunCursor>(
+      scheduler, read_part, internal::CheckpointRun::default_instance(), std::move(newest_part)));
+}
+
+ItemCursor::~ItemCursor() = default;
+
+absl::StatusOr<bool> ItemCursor::ReadItem() {
+  if (!std::exchange(has_started_, true)) {
+    for (const auto& cursor : cursors_) LOCKSTEP_RETURN_IF_ERROR(cursor->Advance());
+  }
+  const std::string* lowest_id = nullptr;
+  for (const auto& cursor : cursors_) {
+    const std::string* cursor_id = cursor->GetId();
+    if (cursor_id != nullptr && (lowest_id == nullptr || *cursor_id < *lowest_id)) {
+      lowest_id = cursor_id;
+    }
+  }
+  if (lowest_id == nullptr) return false;
+  id_ = *lowest_id;
+  records_.clear();
+  size_t compaction_threshold = kCompactionRecordCount;
+  for (const auto& cursor : cursors_) {
+    while (cursor->GetId() != nullptr && *cursor->GetId() == id_) {
+      if (cursor->GetRecord().position() > position_) {
+        records_.push_back(std::move(cursor->GetRecord()));
+      }
+      LOCKSTEP_RETURN_IF_ERROR(cursor->Advance());
+      if (records_.size() < compaction_threshold) continue;
+      compact_records_(records_);
+      compaction_threshold = (2 * records_.size()) + kCompactionRecordCount;
+    }
+  }
+  compact_records_(records_);
+  return true;
+}
 
 absl::Status MergeRuns(TaskScheduler& scheduler, const PartReader& read_part,
                        const std::vector<internal::CheckpointRun>& runs, std::string newest_part,
-                       uint64_t position, ItemVisitor visitor) {
-  std::deque<RunCursor> cursors;
-  for (const internal::CheckpointRun& run : runs)
-    cursors.emplace_back(scheduler, read_part, run, "");
-  cursors.emplace_back(scheduler, read_part, internal::CheckpointRun::default_instance(),
-                       std::move(newest_part));
-  for (RunCursor& cursor : cursors) LOCKSTEP_RETURN_IF_ERROR(cursor.Advance());
-  std::string id;
-  std::vector<internal::ChangeRecord> records;
+                       uint64_t position, ItemVisitor visitor, CompactionFunction compact_records) {
+  ItemCursor cursor(scheduler, read_part, runs, std::move(newest_part), position, compact_records);
   while (true) {
-    const std::string* lowest_id = nullptr;
-    for (const RunCursor& cursor : cursors) {
-      const std::string* cursor_id = cursor.GetId();
-      if (cursor_id != nullptr && (lowest_id == nullptr || *cursor_id < *lowest_id)) {
-        lowest_id = cursor_id;
-      }
-    }
-    if (lowest_id == nullptr) return absl::OkStatus();
-    id = *lowest_id;
-    records.clear();
-    size_t compaction_threshold = kCompactionRecordCount;
-    for (RunCursor& cursor : cursors) {
-      while (cursor.GetId() != nullptr && *cursor.GetId() == id) {
-        if (cursor.GetRecord().position() > position) {
-          records.push_back(std::move(cursor.GetRecord()));
-        }
-        LOCKSTEP_RETURN_IF_ERROR(cursor.Advance());
-        if (records.size() < compaction_threshold) continue;
-        CompactRecords(records);
-        compaction_threshold = (2 * records.size()) + kCompactionRecordCount;
-      }
-    }
-    CompactRecords(records);
-    LOCKSTEP_RETURN_IF_ERROR(visitor(records));
+    LOCKSTEP_ASSIGN_OR_RETURN(const bool has_item, cursor.ReadItem());
+    if (!has_item) return absl::OkStatus();
+    LOCKSTEP_RETURN_IF_ERROR(visitor(cursor.GetRecords()));
   }
 }
 

@@ -1,5 +1,7 @@
 // The methods of LogStore that read a whole log.
 
+#include <algorithm>
+
 #include "change_log/history.h"
 #include "change_log/storage/entry_prefetcher.h"
 #include "change_log/storage/log_store.h"
@@ -59,6 +61,25 @@ absl::StatusOr<StoredLog> LogStore::LoadLog() const {
 absl::StatusOr<StoredHistory> LogStore::LoadHistory() const {
   LOCKSTEP_ASSIGN_OR_RETURN(const CheckpointChoice choice, ChooseCheckpoint(*this, {}));
   return ReadAfterCheckpoint(*this, choice, [](const EntryPointer&) { return absl::OkStatus(); });
+}
+
+absl::Status LogStore::CheckEntries(const internal::LogHistory& history,
+                                    uint64_t checkpoint_position) const {
+  std::vector<uint64_t> listed;
+  if (!store_.ScansAllKeys()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(listed, ListPositions(kEntryPrefix, checkpoint_position));
+  }
+  for (uint64_t position = GetNextPosition(history, checkpoint_position);
+       position <= history.end().position(); position = GetNextPosition(history, position)) {
+    if (std::ranges::binary_search(listed, position)) continue;
+    absl::Status status = store_.GetObjectInfo(prefix_ + GetEntryKey(position)).status();
+    if (status.ok()) continue;
+    if (!absl::IsNotFound(status)) return status;
+    // gc deletes what a later leader's checkpoint replaces.
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto later, ListPositions(kCheckpointPrefix, position));
+    return later.empty() ? DescribeDamage(GetEntryKey(position), status) : absl::OkStatus();
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<EntryPointer> LogStore::ReadEntry(uint64_t position, uint64_t max_size_bytes) const {

@@ -10,6 +10,7 @@
 #include "absl/synchronization/mutex.h"
 #include "change_log/follower/log_follower.h"
 #include "change_log/log_fold.h"
+#include "change_log/merge_condition.h"
 #include "change_log/writer/log_writer.h"
 #include "store/testing/test_store.h"
 
@@ -114,7 +115,8 @@ class TestLog {
 template <typename Log>
 std::map<std::string, int64_t> ReplayPrices(Log& log, uint64_t position = 0) {
   std::map<std::string, int64_t> prices;
-  const auto visit = [&](uint64_t, int64_t, const v1::Change& change) {
+  const auto visit = [&](uint64_t entry_position, int64_t, const v1::Change& change) {
+    if (GetOrderPosition(entry_position, change) <= position) return absl::OkStatus();
     for (const auto& [name, value] : change.update().attributes()) {
       prices[change.update().id()] = value.integer_value();
     }

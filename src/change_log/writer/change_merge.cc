@@ -2,53 +2,30 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 
 #include "absl/container/flat_hash_set.h"
 #include "change_log/change_values.h"
 #include "change_log/compaction.h"
 #include "change_log/history.h"
 #include "change_log/origin.h"
+#include "change_log/writer/merge_order.h"
+#include "change_log/writer/replay_finder.h"
+#include "change_log/writer/write_index.h"
 #include "common/text.h"
 
 namespace lockstep::change_log {
 namespace {
 
 using internal::ChangeRecord;
-using RecordVisitor = absl::FunctionRef<void(ChangeRecord&)>;
-
-// Visits the changes after `position`, each with its origin. Those of one item arrive in order.
-absl::Status ReplayRecords(const LogReader& reader, uint64_t position, RecordVisitor visitor) {
-  const auto visit_record = [&](ChangeRecord& record) {
-    if (record.position() <= position) return absl::OkStatus();
-    if (!record.has_origin()) {
-      *record.mutable_origin() =
-          GetOrigin(reader.GetHistory(), record.position(), record.time_ms());
-    }
-    visitor(record);
-    return absl::OkStatus();
-  };
-  if (position < reader.GetCheckpointPosition()) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const internal::LogCheckpoint checkpoint, reader.ReadCheckpoint());
-    for (const internal::CheckpointRun& run : checkpoint.runs()) {
-      if (run.last_position() <= position) continue;
-      for (const internal::BlobReference& blob : run.parts()) {
-        LOCKSTEP_ASSIGN_OR_RETURN(const auto bytes, reader.ReadPart({run.last_position(), blob}));
-        internal::ChangeRecords part;
-        if (!part.ParseFromString(bytes)) {
-          return absl::DataLossError("a part of the checkpoint holds no changes");
-        }
-        for (ChangeRecord& record : *part.mutable_records()) visit_record(record).IgnoreError();
-      }
-    }
-  }
-  return reader.ReadEntries(
-      std::max(position, reader.GetCheckpointPosition()),
-      [&](const EntryPointer& entry) { return VisitRecords(*entry, visit_record); });
-}
 
 // Sorts by origin, and removes the copies that earlier merges have made. Compacting across origins
 // would lose a change that only a repetition replaces, which a further fork may reveal.
 void SortRecords(std::vector<ChangeRecord>& records) {
+  for (ChangeRecord& record : records) {
+    record.clear_position();
+    record.mutable_change()->clear_merge_condition();
+  }
   std::ranges::stable_sort(records, IsEarlier, &ChangeRecord::origin);
   std::vector<ChangeRecord> sorted;
   for (auto start = records.begin(); start != records.end();) {
@@ -66,13 +43,11 @@ std::string_view GetOperationName(const v1::Change& change) {
   return v1::Change::descriptor()->FindFieldByNumber(change.operation_case())->name();
 }
 
+// Reads both logs item by item: to index their writes, to find replays, and to merge.
 class ChangeMerger {
  public:
-  ChangeMerger(const MergeContext& context, uint64_t export_position)
-      : context_(context), export_position_(export_position) {
-    if (export_position > context.base_position) {
-      export_origin_ = GetOrigin(history_, export_position, context.log_fold.GetState().time_ms());
-    }
+  ChangeMerger(const MergeContext& context, const RetainedExports& exports)
+      : context_(context), exports_(exports) {
     const auto& spaces = context.log_fold.GetState().spaces();
     for (const auto& [name, space] : context.fork_fold.GetState().spaces()) {
       if (spaces.contains(name) && HaveOtherModels(spaces.at(name), space))
@@ -80,12 +55,14 @@ class ChangeMerger {
     }
   }
 
-  absl::StatusOr<MergedChanges> MergeChanges() && {
-    LOCKSTEP_RETURN_IF_ERROR(ReadFork());
-    LOCKSTEP_RETURN_IF_ERROR(ReadLog());
-    InferAllRepetitions();
-    LOCKSTEP_RETURN_IF_ERROR(ReadReplacedChanges());
-    for (auto& [id, records] : fork_items_) MergeItem(id, records, log_items_[id]);
+  absl::StatusOr<MergedChanges> MergeChanges(
+      absl::FunctionRef<absl::Status(Records&)> append_item) && {
+    LOCKSTEP_RETURN_IF_ERROR(ReadLogs());
+    LOCKSTEP_RETURN_IF_ERROR(IndexWrites());
+    LOCKSTEP_RETURN_IF_ERROR(FindReplays());
+    LOCKSTEP_RETURN_IF_ERROR(VisitItems(/*is_merging=*/true, [&](Item& item) {
+      return MergeItem(item) ? append_item(item.log_records) : absl::OkStatus();
+    }));
     for (const std::string& id : context_.fork_fold.GetProducers().ListProducerIds()) {
       MergeProducer(id);
     }
@@ -94,13 +71,27 @@ class ChangeMerger {
       if (known == nullptr || IsEarlier(write.origin(), *known))
         result_.merged_writes.push_back(write);
     }
+    for (const std::string& id : uncompared_producer_ids_) {
+      result_.warnings.push_back(fmt::format(
+          "the writes of producer {} since the loss count as new, because the lost records of "
+          "their "
+          "sequences are evicted; if it is replaying, it can replace other producers' lost writes",
+          QuoteText(id)));
+    }
     return std::move(result_);
   }
 
  private:
+  // An item that the fork has changed.
+  struct Item {
+    // Up to the base, and only while merging.
+    Records base_records;
+    Records log_records;
+    Records fork_records;
+  };
+
   void IndexRecord(const ChangeRecord& record, WriteIndex& writes) {
     writes.AddWrite(record.write_hash(), record.message_sequence(), record.origin());
-    if (record.message_sequence() > 0) message_hashes_.insert(record.write_hash());
   }
 
   void AddOmission(const ChangeRecord& record, const std::string& cause) {
@@ -120,28 +111,37 @@ class ChangeMerger {
     return reused_spaces_.contains(space) ? &space : nullptr;
   }
 
-  absl::Status ReadFork() {
-    const internal::LogHistory& fork = context_.fork.GetHistory();
+  absl::Status ReadLogs() {
     // The versions that replace truncated changes are lost. Only a checkpoint drops those changes.
     LOCKSTEP_ASSIGN_OR_RETURN(const auto checkpoint, context_.fork.ReadCheckpoint());
-    const uint64_t position =
-        std::max(context_.base_position, checkpoint.state().history().truncated_position());
+    fork_truncated_position_ = checkpoint.state().history().truncated_position();
+    const uint64_t position = GetForkStartPosition();
     is_complete_ = position == context_.base_position;
-    if (HoldsLostEntries(history_, GetPoint(fork, position))) {
+    const auto is_lost = [&](uint64_t fork_position) {
+      return HoldsLostEntries(history_, GetPoint(context_.fork.GetHistory(), fork_position));
+    };
+    if (is_lost(position)) {
       result_.omissions.push_back(
           fmt::format("the changes at lost positions {} to {}, which gc had dropped",
                       context_.base_position + 1, position));
     }
-    return ReplayRecords(context_.fork, position, [&](ChangeRecord& record) {
-      if (const std::string* space = FindReusedSpace(record.change())) {
-        is_complete_ = false;
-        if (KnowsOrigin(history_, record.origin())) return;
-        AddOmission(record, fmt::format("whose space {:?} now has another model", *space));
-        return;
-      }
-      IndexRecord(record, fork_writes_);
-      fork_items_[GetChangeId(record.change())].push_back(std::move(record));
-    });
+    for (const uint64_t missing_position : context_.missing_positions) {
+      if (!is_lost(missing_position)) continue;
+      is_complete_ = false;
+      result_.omissions.push_back(
+          fmt::format("the entry at lost position {}, of which no process has an intact copy",
+                      missing_position));
+    }
+    LOCKSTEP_ASSIGN_OR_RETURN(SortedLog log, SortedLog::Read(context_.log, GetLogStartPosition()));
+    LOCKSTEP_ASSIGN_OR_RETURN(SortedLog fork,
+                              SortedLog::Read(context_.fork, fork_truncated_position_));
+    log_.emplace(std::move(log));
+    fork_.emplace(std::move(fork));
+    return absl::OkStatus();
+  }
+
+  uint64_t GetForkStartPosition() const {
+    return std::max(context_.base_position, fork_truncated_position_);
   }
 
   uint64_t GetLogStartPosition() const {
@@ -159,47 +159,56 @@ class ChangeMerger {
            });
   }
 
-  absl::Status ReadLog() {
-    return ReplayRecords(context_.log, GetLogStartPosition(), [&](ChangeRecord& record) {
-      if (record.message_sequence() > 0) message_hashes_.insert(record.write_hash());
-      const std::string& id = GetChangeId(record.change());
-      if (!fork_items_.contains(id) || IsCopyWithoutOrigin(record)) return;
-      IndexRecord(record, log_writes_);
-      log_items_[id].push_back(std::move(record));
+  absl::Status VisitItems(bool is_merging, absl::FunctionRef<absl::Status(Item&)> visitor) {
+    const auto visit_pair = [&](Records& log_records, Records& fork_records) {
+      for (const Records* records : {&log_records, &fork_records}) {
+        for (const ChangeRecord& record : *records) {
+          if (record.message_sequence() > 0) message_hashes_.insert(record.write_hash());
+        }
+      }
+      Item item;
+      for (ChangeRecord& record : fork_records) {
+        if (record.position() <= context_.base_position) {
+          item.base_records.push_back(std::move(record));
+        } else if (const std::string* space = FindReusedSpace(record.change()); space == nullptr) {
+          item.fork_records.push_back(std::move(record));
+        } else if (is_merging) {
+          MarkUnapplied(record);
+          if (KnowsOrigin(history_, record.origin())) continue;
+          AddOmission(record, fmt::format("whose space {:?} now has another model", *space));
+        }
+      }
+      if (item.fork_records.empty()) return absl::OkStatus();
+      std::erase_if(log_records, std::bind_front(&ChangeMerger::IsCopyWithoutOrigin, this));
+      item.log_records = std::move(log_records);
+      return visitor(item);
+    };
+    return VisitItemPairs(*log_, GetLogStartPosition(), *fork_,
+                          is_merging ? fork_truncated_position_ : GetForkStartPosition(),
+                          visit_pair);
+  }
+
+  absl::Status IndexWrites() {
+    return VisitItems(/*is_merging=*/false, [&](Item& item) {
+      for (const ChangeRecord& record : item.log_records) IndexRecord(record, log_writes_);
+      for (const ChangeRecord& record : item.fork_records) IndexRecord(record, fork_writes_);
+      return absl::OkStatus();
     });
   }
 
-  // A checkpoint lacks the changes that a repetition has replaced, and that now follow it.
-  absl::Status ReadReplacedChanges() {
-    uint64_t end_position = 0;
-    for (const auto& [id, records] : log_items_) {
-      for (const ChangeRecord& record : records) {
-        if (record.position() <= context_.log.GetCheckpointPosition() && IsRepetition(record)) {
-          end_position = std::max(end_position, record.position());
-        }
-      }
-    }
-    if (end_position == 0) return absl::OkStatus();
-    internal::LogHistory history = history_;
-    *history.mutable_end() = GetPoint(history_, end_position);
-    ItemRecords items;
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        const bool is_read,
-        context_.ReadReplacedObjects(std::move(history), 0, [&](const LogReader& reader) {
-          return ReplayRecords(reader, GetLogStartPosition(), [&](ChangeRecord& record) {
-            const std::string& id = GetChangeId(record.change());
-            if (log_items_.contains(id)) items[id].push_back(std::move(record));
-          });
-        }));
-    if (!is_read) return absl::OkStatus();
-    for (auto& [id, records] : items) {
-      for (ChangeRecord& record : log_items_[id]) {
-        if (record.position() > end_position) records.push_back(std::move(record));
-      }
-      log_items_[id] = std::move(records);
-    }
-    InferAllRepetitions();
-    return absl::OkStatus();
+  absl::Status FindReplays() {
+    const auto find_origin = [this](uint64_t write_hash, const internal::Origin& origin) {
+      return FindFirstOrigin(write_hash, 0, origin);
+    };
+    const uint64_t base_position = context_.base_position;
+    log_replays_.emplace(context_.log_fold, context_.fork_fold, base_position, find_origin);
+    fork_replays_.emplace(context_.fork_fold, context_.log_fold, base_position, find_origin);
+    if (!log_replays_->NeedsRecords() && !fork_replays_->NeedsRecords()) return absl::OkStatus();
+    return VisitItems(/*is_merging=*/false, [&](Item& item) {
+      for (const ChangeRecord& record : item.log_records) log_replays_->AddRecord(record);
+      for (const ChangeRecord& record : item.fork_records) fork_replays_->AddRecord(record);
+      return absl::OkStatus();
+    });
   }
 
   // Returns the earliest origin of a write that has `origin` in one of the logs.
@@ -212,42 +221,95 @@ class ChangeMerger {
     return origin;
   }
 
-  void InferAllRepetitions() {
-    const auto find_origin = [this](uint64_t write_hash, const internal::Origin& origin) {
-      return FindFirstOrigin(write_hash, 0, origin);
-    };
-    InferRepetitions(context_.log_fold, log_items_, context_.fork_fold, find_origin, log_writes_);
-    InferRepetitions(context_.fork_fold, fork_items_, context_.log_fold, find_origin, fork_writes_);
-  }
-
   bool IsRepetition(const ChangeRecord& record) const {
     return IsEarlier(
         FindFirstOrigin(record.write_hash(), record.message_sequence(), record.origin()),
         record.origin());
   }
 
-  bool PrecedesExport(const ChangeRecord& record) const {
-    return export_origin_ && !IsEarlier(*export_origin_, record.origin());
+  // The sequence of the record's producer must not pass it.
+  void MarkUnapplied(const ChangeRecord& record) {
+    unapplied_producer_hashes_.insert(GetProducerHash(record));
+    // The changes of a term without a TermTime do not identify their producers.
+    is_complete_ &= HasTermTime(context_.fork.GetHistory(),
+                                GetPoint(context_.fork.GetHistory(), record.position()).term());
   }
 
-  void MergeItem(const std::string& id, std::vector<ChangeRecord>& fork_records,
-                 std::vector<ChangeRecord>& records) {
-    bool has_lost_change = false;
-    for (const ChangeRecord& record : fork_records) {
-      if (PrecedesExport(record)) is_complete_ = false;
-      if (KnowsOrigin(history_, record.origin()) || IsRepetition(record)) continue;
-      if (!PrecedesExport(record)) {
-        has_lost_change = true;
-      } else if (log_writes_.FindOrigin(record.write_hash(), record.message_sequence()) ==
-                 nullptr) {
-        AddOmission(record,
-                    fmt::format("which precedes the export at position {}", export_position_));
+  // Names the item if the order of its changes depends on what a checkpoint has dropped.
+  void ReportUnknownOrder(const Item& item, const Records& records, const ReplayFinder& replays) {
+    const std::string id = QuoteText(GetChangeId(item.fork_records.front().change()));
+    if (std::ranges::any_of(records,
+                            [&](const ChangeRecord& record) {
+                              return record.dropped_position() > context_.base_position;
+                            }) &&
+        std::ranges::any_of(records, std::bind_front(&ChangeMerger::IsRepetition, this))) {
+      result_.omissions.push_back(fmt::format(
+          "any change of item {} that a producer's replay has replaced, which a checkpoint has "
+          "dropped",
+          id));
+    }
+    const Records& others = &records == &item.log_records ? item.fork_records : item.log_records;
+    for (const ChangeRecord& record : records) {
+      const std::string* producer_id = replays.FindUncomparedProducer(record);
+      if (producer_id == nullptr || IsRepetition(record)) continue;
+      uncompared_producer_ids_.insert(*producer_id);
+      const auto is_replaced = [&](const ChangeRecord& other) {
+        return GetProducerHash(other) != GetProducerHash(record) &&
+               IsEarlier(other.origin(), record.origin());
+      };
+      if (std::ranges::any_of(others, is_replaced) || std::ranges::any_of(records, is_replaced)) {
+        result_.omissions.push_back(fmt::format(
+            "any change of item {} that producer {} has replaced at position {}, by a write that "
+            "may repeat a lost one",
+            id, QuoteText(*producer_id), record.origin().position()));
+        return;
       }
     }
-    if (!has_lost_change) return;
-    std::ranges::move(fork_records, std::back_inserter(records));
+  }
+
+  // Returns whether the item has a lost change, and names those that an export replaces.
+  bool HasLostChange(const Item& item) {
+    const std::string& id = GetChangeId(item.fork_records.front().change());
+    const uint64_t export_position =
+        std::max(history_.truncated_position(),
+                 exports_.find_position ? exports_.find_position(id) : exports_.newest_position);
+    bool has_lost_change = false;
+    for (const ChangeRecord& record : item.fork_records) {
+      const auto has_write = [&](const WriteIndex& writes) {
+        return writes.FindOrigin(record.write_hash(), record.message_sequence()) != nullptr;
+      };
+      const uint64_t position = order_.FindPosition(record.origin());
+      if (position <= export_position && !has_write(confirmed_writes_)) MarkUnapplied(record);
+      if (KnowsOrigin(history_, record.origin()) || IsRepetition(record)) continue;
+      has_lost_change |= position > history_.truncated_position();
+      if (position <= export_position && !has_write(log_writes_)) {
+        AddOmission(record, fmt::format("which precedes the export at position {}; only versions "
+                                        "with an older export of the item get it",
+                                        export_position));
+      }
+    }
+    return has_lost_change;
+  }
+
+  // Returns whether the log needs the merged changes, which then are `item.log_records`.
+  bool MergeItem(Item& item) {
+    const auto infer_repetitions = [](const Records& records, const ReplayFinder& replays,
+                                      WriteIndex& writes) {
+      for (const ChangeRecord& record : records) {
+        if (const internal::Origin* origin = replays.InferOrigin(record))
+          writes.AddWrite(record.write_hash(), 0, *origin);
+      }
+    };
+    infer_repetitions(item.log_records, *log_replays_, log_writes_);
+    infer_repetitions(item.fork_records, *fork_replays_, fork_writes_);
+    if (!HasLostChange(item)) return false;
+    ReportUnknownOrder(item, item.log_records, *log_replays_);
+    ReportUnknownOrder(item, item.fork_records, *fork_replays_);
+    Records& records = item.log_records;
+    std::ranges::move(item.fork_records, std::back_inserter(records));
     std::erase_if(records, [&](const ChangeRecord& record) {
-      if (!IsRepetition(record)) return PrecedesExport(record);
+      if (!IsRepetition(record))
+        return order_.FindPosition(record.origin()) <= history_.truncated_position();
       // The repetition stays in the log, where a checkpoint may drop the copy of its original.
       if (record.message_sequence() == 0 && repeated_hashes_.insert(record.write_hash()).second) {
         internal::MergedWrite& write = result_.merged_writes.emplace_back();
@@ -257,7 +319,8 @@ class ChangeMerger {
       return true;
     });
     SortRecords(records);
-    result_.items[id] = std::move(records);
+    order_.SetConditions(item.base_records, records);
+    return true;
   }
 
   // Returns whether the producer has got further in the fork than in the log.
@@ -280,7 +343,9 @@ class ChangeMerger {
     const LogFold& fork = context_.fork_fold;
     const internal::ProducerSequence& last = fork.GetProducers().GetRecords(id).back();
     // A sequence must not pass a change that is left out.
-    if (!is_complete_ || last.position() <= context_.base_position) return;
+    if (!is_complete_ || unapplied_producer_hashes_.contains(ComputeProducerHash(id)) ||
+        last.position() <= context_.base_position)
+      return;
     const bool is_fork_ahead = IsForkAhead(id);
     const LogFold& replaced = is_fork_ahead ? context_.log_fold : fork;
     for (const internal::ProducerSequence& record : replaced.GetProducers().GetRecords(id)) {
@@ -303,28 +368,36 @@ class ChangeMerger {
 
   const MergeContext& context_;
   const internal::LogHistory& history_ = context_.log.GetHistory();
-  const uint64_t export_position_;
-  // Unset if no export follows the base.
-  std::optional<internal::Origin> export_origin_;
+  const RetainedExports& exports_;
+  const MergeOrder order_{history_, context_.base_position};
   // The names that the two logs have given to different models.
   absl::flat_hash_set<std::string> reused_spaces_;
-  ItemRecords fork_items_;
-  // Only of the items in `fork_items_`.
-  ItemRecords log_items_;
+  uint64_t fork_truncated_position_ = 0;
+  std::optional<SortedLog> log_;
+  std::optional<SortedLog> fork_;
+  // Those that the sequences of the log's producers have passed.
+  const WriteIndex confirmed_writes_{context_.log_fold};
+  // Each also has the writes of the items that the fork has changed.
+  WriteIndex log_writes_ = confirmed_writes_;
   WriteIndex fork_writes_{context_.fork_fold};
-  WriteIndex log_writes_{context_.log_fold};
+  std::optional<ReplayFinder> log_replays_;
+  std::optional<ReplayFinder> fork_replays_;
   // Of the producers that write messages.
   absl::flat_hash_set<uint64_t> message_hashes_;
   absl::flat_hash_set<uint64_t> repeated_hashes_;
-  // No change of the fork is left out.
+  absl::flat_hash_set<uint32_t> unapplied_producer_hashes_;
+  std::set<std::string> uncompared_producer_ids_;
+  // No change of an unknown producer is left out.
   bool is_complete_ = true;
   MergedChanges result_;
 };
 
 }  // namespace
 
-absl::StatusOr<MergedChanges> MergeChanges(const MergeContext& context, uint64_t export_position) {
-  return ChangeMerger(context, export_position).MergeChanges();
+absl::StatusOr<MergedChanges> MergeChanges(const MergeContext& context,
+                                           const RetainedExports& exports,
+                                           absl::FunctionRef<absl::Status(Records&)> append_item) {
+  return ChangeMerger(context, exports).MergeChanges(append_item);
 }
 
 }  // namespace lockstep::change_log

@@ -4,9 +4,9 @@
 
 #include "change_log/history.h"
 #include "change_log/schema/cluster_schema.h"
+#include "change_log/storage/damaged_copy.h"
 #include "change_log/storage/log_repair.h"
 #include "change_log/takedown_merge.h"
-#include "change_log/writer/change_merge.h"
 #include "change_log/writer/entry_builder.h"
 
 namespace lockstep::change_log {
@@ -69,14 +69,17 @@ internal::MergedFork DescribeFork(const internal::LogHistory& fork, uint64_t bas
 }
 
 absl::Status MergeFork(TaskScheduler& scheduler, const LogStore& store, StoredLog& log,
-                       const LogReader& fork, uint64_t export_position, RestoreResult& result) {
+                       const LogReader& fork, std::span<const uint64_t> missing_positions,
+                       const ExportFinder& find_export, RestoreResult& result) {
+  if (!HoldsLostEntries(log.fold.GetHistory(), fork.GetHistory().end())) return absl::OkStatus();
+  LOCKSTEP_ASSIGN_OR_RETURN(const RetainedExports exports, find_export(log.fold.GetState()));
   const LogReader reader = store.MakeReader(log);
   const uint64_t base_position = FindCommonPosition(reader.GetHistory(), fork.GetHistory());
   LOCKSTEP_ASSIGN_OR_RETURN(const LogFold fork_fold, fork.ReadFold());
-  const MergeContext context{scheduler, store, reader, log.fold, fork, fork_fold, base_position};
-  LOCKSTEP_ASSIGN_OR_RETURN(MergedChanges changes, MergeChanges(context, export_position));
-  LOCKSTEP_ASSIGN_OR_RETURN(const TakedownLedger takedowns,
-                            MergeTakedowns(context, result.warnings));
+  const MergeContext context{scheduler, store,     reader,        log.fold,
+                             fork,      fork_fold, base_position, missing_positions};
+  std::vector<std::string> omissions;
+  LOCKSTEP_ASSIGN_OR_RETURN(const TakedownLedger takedowns, MergeTakedowns(context, omissions));
 
   const uint64_t term = scheduler.DrawRandomBits() | 1;
   internal::LogEntry message;
@@ -89,29 +92,36 @@ absl::Status MergeFork(TaskScheduler& scheduler, const LogStore& store, StoredLo
     return log.fold.ApplyEntry(*entry);
   };
   // The declarations precede the changes that use them.
-  MergeState(log.fold.GetState(), fork_fold.GetState(), *message.mutable_commands(),
-             changes.omissions);
+  MergeState(log.fold.GetState(), fork_fold.GetState(), *message.mutable_commands(), omissions);
   LOCKSTEP_RETURN_IF_ERROR(takedowns.VisitTakedowns([&](const internal::Takedown& takedown) {
     *message.mutable_commands()->add_takedowns() = takedown;
     return absl::OkStatus();
   }));
   uint64_t size_bytes = 0;
-  for (auto& [id, records] : changes.items) {
+  bool has_changes = false;
+  const auto append_item = [&](Records& records) {
+    has_changes = true;
     for (internal::ChangeRecord& record : records) {
       size_bytes += record.ByteSizeLong();
       AddRecord(record, message);
     }
-    if (size_bytes < kMaxMergeEntryBytes) continue;
-    LOCKSTEP_RETURN_IF_ERROR(append_entry());
+    if (size_bytes < kMaxMergeEntryBytes) return absl::OkStatus();
     size_bytes = 0;
-  }
+    return append_entry();
+  };
+  LOCKSTEP_ASSIGN_OR_RETURN(MergedChanges changes, MergeChanges(context, exports, append_item));
   message.mutable_producers()->Add(changes.producers.begin(), changes.producers.end());
   message.mutable_merged_writes()->Add(changes.merged_writes.begin(), changes.merged_writes.end());
   internal::MergedFork& merged = *message.mutable_commands()->add_merged_forks() =
       DescribeFork(fork.GetHistory(), base_position, term, GetNextPosition(log.fold.GetHistory()));
-  if (!changes.items.empty()) merged.set_export_position(std::max(export_position, base_position));
+  if (has_changes) {
+    merged.set_export_position(std::max(
+        {exports.newest_position, reader.GetHistory().truncated_position(), base_position}));
+  }
   LOCKSTEP_RETURN_IF_ERROR(append_entry());
+  std::ranges::move(omissions, std::back_inserter(result.omissions));
   std::ranges::move(changes.omissions, std::back_inserter(result.omissions));
+  std::ranges::move(changes.warnings, std::back_inserter(result.warnings));
   result.recovered_entry_count += ListEntryPositions(fork.GetHistory(), base_position).size();
   if (fork_fold.GetState().table_position() > base_position) {
     result.fork_tables.push_back(fork_fold.GetState().table());
@@ -125,7 +135,11 @@ absl::Status RestoreLog(const LogWriterOptions& options,
                         std::span<const std::shared_ptr<LogSource>> sources,
                         const ExportFinder& find_export, RestoreResult& result) {
   const LogStore store(options.scheduler, options.store, options.cluster_name);
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto readers, OpenSources(options.scheduler, store, sources));
+  LOCKSTEP_ASSIGN_OR_RETURN(auto readers, OpenSources(options.scheduler, store, sources));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto damaged_copies, OpenDamagedCopies(store, sources));
+  for (const DamagedCopy& copy : damaged_copies) {
+    if (copy.missing_positions.empty()) readers.push_back(copy.reader);
+  }
   LOCKSTEP_ASSIGN_OR_RETURN(
       StoredLog log, RepairLog(options.scheduler, store, readers, result.recovered_entry_count));
   if (!log.damage.ok()) {
@@ -135,12 +149,13 @@ absl::Status RestoreLog(const LogWriterOptions& options,
                     log.damage, log.fold.GetPosition(), kOrphanPrefix));
   }
   for (const LogReader& reader : readers) {
-    if (!HoldsLostEntries(log.fold.GetHistory(), reader.GetHistory().end())) continue;
-    LOCKSTEP_ASSIGN_OR_RETURN(uint64_t export_position, find_export(log.fold.GetState()));
-    // gc drops only the changes that an export has replaced.
-    export_position = std::max(export_position, log.fold.GetHistory().truncated_position());
     LOCKSTEP_RETURN_IF_ERROR(
-        MergeFork(options.scheduler, store, log, reader, export_position, result));
+        MergeFork(options.scheduler, store, log, reader, {}, find_export, result));
+  }
+  // Their entries cannot return to their positions, since each names the digest of the one before.
+  for (const auto& [reader, missing_positions] : damaged_copies) {
+    LOCKSTEP_RETURN_IF_ERROR(
+        MergeFork(options.scheduler, store, log, reader, missing_positions, find_export, result));
   }
   return absl::OkStatus();
 }

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "change_log/writer/change_merge.h"
 #include "change_log/writer/log_writer.h"
 
 namespace lockstep::change_log {
@@ -21,8 +22,8 @@ struct RestoreResult {
   std::vector<std::string> warnings;
 };
 
-// Returns the newest position at which a version of the log's table was exported.
-using ExportFinder = std::function<absl::StatusOr<uint64_t>(const internal::LogState&)>;
+// Returns the exports of the versions in the log's table.
+using ExportFinder = std::function<absl::StatusOr<RetainedExports>(const internal::LogState&)>;
 
 // Gives the store the entries that `sources` hold and that it has lost. Entries that continue the
 // store's log return to their positions. Those of a fork are merged: each item and each blocked id

@@ -1,10 +1,9 @@
 #include "change_log/writer/log_restore.h"
 
-#include <gtest/gtest-spi.h>
-
 #include <filesystem>
 #include <utility>
 
+#include "change_log/compaction.h"
 #include "change_log/history.h"
 #include "change_log/testing/test_log.h"
 #include "common/testing/assertions.h"
@@ -63,7 +62,9 @@ class LogRestoreTest : public testing::Test {
     EXPECT_TRUE(WaitUntil([&] { return node.follower->GetStatus()->history.has_end(); }));
     const std::vector<std::shared_ptr<LogSource>> sources = {node.follower};
     RestoreResult result;
-    const auto find_export = [this](const internal::LogState&) { return export_position_; };
+    const auto find_export = [this](const internal::LogState&) {
+      return RetainedExports{export_position_};
+    };
     EXPECT_OK(RestoreLog(log_.MakeOptions(), sources, find_export, result));
     log_.ReplaceLeader(writer_);
     omissions_ = result.omissions;
@@ -347,16 +348,17 @@ TEST_F(LongReplayTest, WritesBeforeARecognizedRepetitionAreRepetitions) {
   const auto prices = MergeDuringReplay(/*sequence=*/40);
   EXPECT_EQ(prices.at("y"), kLastSequence);
   EXPECT_EQ(prices.at("z"), 9);
+  EXPECT_THAT(omissions_, testing::IsEmpty());
 }
 
-// An expected failure; see docs/known-issues.md.
-TEST_F(LongReplayTest, UnrecognizedRepetitionReplacesNoWriteOfAnotherProducer) {
+// A new write under sequence 3 would leave the same two logs.
+TEST_F(LongReplayTest, WriteThatCannotBeComparedNamesTheItemOfAnotherProducer) {
   const auto prices = MergeDuringReplay(/*sequence=*/3);
   EXPECT_EQ(prices.at("y"), kLastSequence);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(prices.at("z"), 9), "Which is: 3");
+  EXPECT_EQ(prices.at("z"), 3);
+  EXPECT_THAT(omissions_, ElementsAre(testing::HasSubstr(R"(item "z" that producer "feed")")));
 }
 
-// An expected failure; see docs/known-issues.md.
 TEST_F(LogRestoreTest, WriteThatARepetitionHasReplacedReturnsAfterGc) {
   log_.SaveBackup();
   WriteSequence(1, 1);
@@ -372,7 +374,28 @@ TEST_F(LogRestoreTest, WriteThatARepetitionHasReplacedReturnsAfterGc) {
   log_.ReplaceLeader(writer_);
   log_.CollectGarbage();
   RestoreFrom(log_.StartNode("a"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ReplayPrices(*writer_).at("x"), 9), "Which is: 2");
+  EXPECT_EQ(ReplayPrices(*writer_).at("x"), 9);
+  EXPECT_THAT(omissions_, testing::IsEmpty());
+}
+
+TEST_F(LogRestoreTest, WriteThatTheRepetitionsOfManyProducersHaveReplacedIsNamed) {
+  const auto write_prices = [&](size_t first_producer) {
+    for (size_t producer = first_producer; producer <= kMaxSeparateProducerCount; ++producer) {
+      v1::WriteRequest request = MakePriceWrite("z", 1);
+      request.set_producer_id(fmt::to_string(producer));
+      request.set_sequence(1);
+      ASSERT_OK(writer_->AppendWrite(request));
+    }
+  };
+  log_.SaveBackup();
+  write_prices(/*first_producer=*/1);
+  CopyLogToNode("a");
+  LoseEntriesSinceBackup();
+  log_.ReplaceLeader(writer_);
+  write_prices(/*first_producer=*/0);
+  WaitForCheckpoint();
+  RestoreFrom(log_.StartNode("a"));
+  EXPECT_THAT(omissions_, ElementsAre(testing::HasSubstr(R"(any change of item "z")")));
 }
 
 TEST_F(LogRestoreTest, ReusedSequenceIsALaterWriteAndIsNotPassed) {
@@ -398,11 +421,82 @@ TEST_F(LogRestoreTest, ChangeBeforeAnExportIsNamedAndItsSequenceIsNotPassed) {
   const TestNode& node = log_.StartNode("a");
   RestoreFrom(node);
   EXPECT_THAT(omissions_, ElementsAre(testing::HasSubstr("precedes the export at position 2")));
-  EXPECT_THAT(ReplayPrices(*writer_), testing::IsEmpty());
+  EXPECT_THAT(ReplayPrices(*writer_, export_position_), testing::IsEmpty());
+  EXPECT_THAT(ReplayPrices(*writer_), ElementsAre(Pair("x", 1)));
   RestoreFrom(node);
   EXPECT_THAT(omissions_, testing::IsEmpty());
   WriteSequence(1, 1);
-  EXPECT_THAT(ReplayPrices(*writer_), ElementsAre(Pair("x", 1)));
+  EXPECT_THAT(ReplayPrices(*writer_, export_position_), ElementsAre(Pair("x", 1)));
+}
+
+class DamagedCopyTest : public LogRestoreTest {
+ protected:
+  // The store loses the prices of "a" to "e", and node "damaged" the entries of "b" and "c".
+  void SetUp() override {
+    log_.SaveBackup();
+    std::vector<uint64_t> positions;
+    const TestNode& node = log_.StartNode("damaged");
+    for (const std::string id : {"a", "b", "c", "d", "e"}) {
+      positions.push_back(writer_->AppendWrite(MakePriceWrite(id, 1))->log_position());
+      if (id == "b" || id == "c") CopyLogToNode(id);
+    }
+    ASSERT_OK(writer_->AppendCommands(MakeTakedown(7)));
+    const auto get_path = [&](uint64_t position) {
+      return node.disk.GetPath(GetClusterPrefix("shop/1") + GetEntryKey(position));
+    };
+    ASSERT_TRUE(WaitUntil([&] { return std::filesystem::exists(get_path(positions[4] + 1)); }));
+    log_.StopNode("damaged");
+    std::filesystem::resize_file(get_path(positions[1]), 40);
+    std::filesystem::remove(get_path(positions[2]));
+    LoseEntriesSinceBackup();
+  }
+
+  // Returns the prices once the damaged node has all of the restored log, also on its disk.
+  std::map<std::string, int64_t> RestoreWith(const std::vector<std::string>& names) {
+    log_.StopLeader();
+    writer_.reset();
+    std::vector<std::shared_ptr<LogSource>> sources;
+    for (const std::string& name : names) {
+      const TestNode& node = log_.StartNode(name);
+      EXPECT_TRUE(WaitUntil([&] { return node.follower->ReadLog({}, {}).ok(); }));
+      sources.push_back(node.follower);
+    }
+    RestoreResult result;
+    EXPECT_OK(RestoreLog(
+        log_.MakeOptions(), sources, [](const auto&) { return RetainedExports(); }, result));
+    omissions_ = result.omissions;
+    sources.clear();
+    log_.ReplaceLeader(writer_);
+    log_.StopNode("damaged");
+    CopyLogToNode("damaged");
+    const TestNode& node = log_.StartNode("damaged");
+    EXPECT_TRUE(TestLog::WaitForNode(node, *writer_));
+    EXPECT_TRUE(node.subscriber.IsBlocked(7));
+    return ReplayPrices(*node.follower);
+  }
+};
+
+TEST_F(DamagedCopyTest, LaterEntriesSurviveAForkAndAreMerged) {
+  log_.ReplaceLeader(writer_);
+  for (int price = 0; price <= 9; ++price) WritePrice("e", price);
+  const TestNode& node = log_.StartNode("damaged");
+  ASSERT_TRUE(WaitUntil([&] { return node.follower->GetStatus()->is_diverged; }));
+  log_.StopNode("damaged");
+  EXPECT_THAT(RestoreWith({"damaged"}), ElementsAre(Pair("a", 1), Pair("d", 1), Pair("e", 9)));
+  EXPECT_THAT(omissions_, ElementsAre(testing::HasSubstr("the entry at lost position 3,"),
+                                      testing::HasSubstr("the entry at lost position 4,")));
+}
+
+TEST_F(DamagedCopyTest, AnotherNodeFillsAPartOfTheGap) {
+  EXPECT_THAT(RestoreWith({"damaged", "b"}),
+              ElementsAre(Pair("a", 1), Pair("b", 1), Pair("d", 1), Pair("e", 1)));
+  EXPECT_THAT(omissions_, ElementsAre(testing::HasSubstr("the entry at lost position 4,")));
+}
+
+TEST_F(DamagedCopyTest, AnotherNodeFillsTheGap) {
+  EXPECT_THAT(RestoreWith({"damaged", "c"}), testing::SizeIs(5));
+  EXPECT_THAT(omissions_, testing::IsEmpty());
+  EXPECT_THAT(writer_->GetState()->history().merged_forks(), testing::IsEmpty());
 }
 
 TEST_F(LogRestoreTest, VectorOfASpaceThatNowHasOtherProbesIsNamedAndLeftOut) {
@@ -441,6 +535,17 @@ TEST_F(LogRestoreTest, EntriesAfterAGapThatNoSourceFillsAreReported) {
   RestoreResult result;
   ASSERT_OK(RestoreLog(log_.MakeOptions(), {}, nullptr, result));
   EXPECT_THAT(result.warnings, ElementsAre(testing::HasSubstr("the log ends at position 1")));
+}
+
+TEST_F(LogRestoreTest, WriterNoticesAGapBeforeItsLastEntries) {
+  for (int price = 1; price <= 5; ++price) WritePrice("x", price);
+  const TestNode& node = log_.StartNode("a");
+  ASSERT_TRUE(TestLog::WaitForNode(node, *writer_));
+  std::filesystem::remove(log_.directory.GetPath(GetClusterPrefix("shop/1") + GetEntryKey(2)));
+  ASSERT_TRUE(WaitUntil([&] { return absl::IsDataLoss(writer_->GetHealth()); }));
+  EXPECT_FALSE(writer_->AppendWrite(MakePriceWrite("x", 6)).ok());
+  RestoreFrom(node);
+  EXPECT_THAT(ReplayPrices(*writer_), ElementsAre(Pair("x", 5)));
 }
 
 TEST_F(LogRestoreTest, CorruptEntryIsRepairedFromANode) {

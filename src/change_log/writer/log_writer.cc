@@ -512,7 +512,7 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
 
   void SetHealth(const absl::Status& health) {
     const absl::MutexLock lock(&mutex_);
-    if (health.code() == health_.code()) return;
+    if (health.code() == health_.code() || IsFinal(health_)) return;
     if (!health.ok()) spdlog::warn("cannot append to the change log: {}", health);
     health_ = health;
     changed_->NotifyAll();
@@ -529,6 +529,13 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
   absl::Status CheckStoredEntries() override {
     const HistoryPointer end = GetUncheckedEnd();
     return end ? store_.CheckEnd(*end) : absl::OkStatus();
+  }
+
+  void CheckForGap(uint64_t checkpoint_position) override {
+    const internal::LogHistory history = tail_.GetHistory();
+    if (history.end().term() != term_) return;
+    const absl::Status status = store_.CheckEntries(history, checkpoint_position);
+    if (absl::IsDataLoss(status)) SetHealth(status);
   }
 
   void AnnounceCheckpoint(uint64_t position, const std::stop_token& stop_token) override {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "absl/functional/function_ref.h"
 #include "change_log/storage/log_store.h"
 
@@ -15,6 +17,8 @@ struct MergeContext {
   const LogFold& fork_fold;
   // The last position that both share.
   uint64_t base_position = 0;
+  // Of the fork's entries that no source has intact, ascending. They read as empty entries.
+  std::span<const uint64_t> missing_positions;
 
   // Calls `read` with a reader of `history` that starts at an older checkpoint of the store.
   // Returns false if `read` fails because the store no longer has an intact object.

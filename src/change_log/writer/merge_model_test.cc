@@ -1,5 +1,5 @@
-// Random histories of writes, backups, losses and restores, compared with a model. The variable
-// LOCKSTEP_MERGE_SEED_COUNT sets the number of histories.
+// Random histories of writes, exports, backups, losses and restores, compared with a model. The
+// variable LOCKSTEP_MERGE_SEED_COUNT sets the number of histories.
 
 #include <fmt/ranges.h>
 
@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "change_log/change_values.h"
+#include "change_log/history.h"
 #include "change_log/storage/log_store.h"
 #include "change_log/testing/test_log.h"
 #include "change_log/writer/log_restore.h"
@@ -30,6 +31,7 @@ struct Item {
 
   void ApplyChange(const v1::Change& change) {
     if (change.has_put() || change.has_delete_()) *this = {.is_live = change.has_put()};
+    is_live |= change.update().create_if_absent();
     if (!is_live) return;
     const auto& values =
         change.has_put() ? change.put().attributes() : change.update().attributes();
@@ -47,6 +49,17 @@ struct Operation {
   v1::Change change;
   std::optional<uint64_t> takedown_id;
   bool is_blocked = false;
+  // Of its entry, if it is the last change of a write.
+  internal::LogPoint point;
+};
+
+using Items = std::map<std::string, Item>;
+
+// Has every change that was acknowledged before it, also the lost ones.
+struct Export {
+  internal::LogPoint point;
+  size_t operation_count = 0;
+  Items items;
 };
 
 // A backup, or the disk of a server.
@@ -64,7 +77,10 @@ void CopyLog(const store::TestStore& source, const store::TestStore& target) {
 
 class MergeHistory {
  public:
-  explicit MergeHistory(int seed) : random_(seed), has_checkpoints_(seed % 2 == 1) {
+  explicit MergeHistory(int seed)
+      : random_(seed), has_checkpoints_(seed % 2 == 1), has_exports_(seed % 4 >= 2) {
+    for (int id = 0; id < kItemCount; ++id)
+      exports_.front().items[fmt::to_string(id)].is_live = id % 2 == 0;
     SaveCopy(backups_);
   }
 
@@ -76,7 +92,10 @@ class MergeHistory {
       } else if (choice < 38) {
         WriteStream("partition", /*has_messages=*/true);
       } else if (choice < 52) {
-        WriteNewChange(Draw(2) == 0 ? "job" : "");
+        // The job may repeat a deletion by chance, and so after an export; see WriteExport.
+        WriteNewChange(Draw(2) == 0 && !has_exports_ ? "job" : "");
+      } else if (choice < 57 && has_exports_) {
+        WriteExport();
       } else if (choice < 64) {
         WriteTakedown();
       } else if (choice < 68) {
@@ -115,6 +134,10 @@ class MergeHistory {
     } else if (kind < 5) {
       text = fmt::format(R"(update {{ id: "{}" {}: "color=red" {} }})", id,
                          kind == 3 ? "add_tags" : "remove_tags", price);
+    } else if (kind == 5) {
+      text = fmt::format(R"(update {{ id: "{}" create_if_absent: true {}
+                                     vectors {{ space: "a" values: [1, 2] }} }})",
+                         id, price);
     }
     return ParseWrite("changes {" + text + "}").changes(0);
   }
@@ -126,16 +149,6 @@ class MergeHistory {
   }
 
   void RecordOperation(Operation operation) {
-    const auto first = std::ranges::find(operations_, operation.identity, &Operation::identity);
-    // Once a checkpoint has dropped what a repetition replaced, no merge can give that back.
-    for (const size_t index : known_) {
-      const std::string& id = GetChangeId(operation.change);
-      if (has_checkpoints_ && !operation.takedown_id && first < operations_.begin() + index &&
-          GetChangeId(operations_[index].change) == id &&
-          operations_[index].identity.front() != operation.identity.front()) {
-        inexact_ids_.insert(id);
-      }
-    }
     known_.insert(operations_.size());
     operations_.push_back(std::move(operation));
   }
@@ -173,10 +186,30 @@ class MergeHistory {
     SendWrite(request);
   }
 
+  // The producers first complete their replays. A later one would be a write after the export.
+  void WriteExport() {
+    for (const auto& [producer_id, stream] : streams_) {
+      while (GetLastSequence(producer_id) < stream.size())
+        WriteStream(producer_id, producer_id == "partition");
+    }
+    std::set<size_t> indexes;
+    while (indexes.size() < operations_.size()) indexes.insert(indexes.size());
+    exports_.push_back({writer_->GetState()->history().end(), operations_.size(),
+                        ApplyOperations(indexes, exports_.front())});
+    trace_ += fmt::format("export at {}\n", exports_.back().point.position());
+  }
+
+  std::vector<Export> ListExports(const internal::LogHistory& history) const {
+    std::vector<Export> exports = exports_;
+    std::erase_if(exports, [&](const Export& old) { return !ContainsPoint(history, old.point); });
+    return exports;
+  }
+
   void SendWrite(const v1::WriteRequest& request) {
     trace_ += request.ShortDebugString() + "\n";
     const v1::WriteResponse response = writer_->AppendWrite(request).value();
     EXPECT_TRUE(response.errors().empty() && !response.skipped()) << trace_;
+    operations_.back().point = GetPoint(writer_->GetState()->history(), response.log_position());
   }
 
   void WriteTakedown() {
@@ -256,37 +289,95 @@ class MergeHistory {
       known_.insert(disks_[index].operations.begin(), disks_[index].operations.end());
     }
     RestoreResult result;
-    const auto find_export = [](const internal::LogState&) { return 0; };
+    const auto find_export = [&](const internal::LogState& log) {
+      return RetainedExports{ListExports(log.history()).back().point.position()};
+    };
     EXPECT_OK(RestoreLog(log_.MakeOptions(), sources, find_export, result)) << trace_;
-    EXPECT_THAT(result.omissions, testing::IsEmpty());
     StartLeader();
+    CheckOmissions(result.omissions);
     CompareWithModel();
   }
 
+  // Only a lost write without a producer can precede an export that lacks its repetition.
+  void CheckOmissions(const std::vector<std::string>& omissions) {
+    const Export newest = ListExports(writer_->GetState()->history()).back();
+    // A write that came with the merge of another disk is named again by its own disk.
+    std::set<std::string> allowed_ids;
+    std::set<std::string> expected_ids;
+    for (const size_t index : known_) {
+      const Operation& operation = operations_[index];
+      if (!operation.identity.starts_with("anonymous") || IsInLog(index)) continue;
+      const bool is_first_merge = merged_indexes_.insert(index).second;
+      if (index >= newest.operation_count) continue;
+      allowed_ids.insert(GetChangeId(operation.change));
+      if (is_first_merge) expected_ids.insert(GetChangeId(operation.change));
+    }
+    std::set<std::string> ids;
+    for (const std::string& omission : omissions) {
+      EXPECT_THAT(omission, testing::HasSubstr("precedes the export")) << trace_;
+      ids.insert(omission.substr(omission.find('"') + 1, 1));
+    }
+    EXPECT_THAT(ids, testing::IsSubsetOf(allowed_ids)) << trace_;
+    // A checkpoint drops a write that a later one replaces.
+    if (!has_checkpoints_) EXPECT_THAT(ids, testing::IsSupersetOf(expected_ids)) << trace_;
+  }
+
+  bool IsInLog(size_t index) const {
+    return ContainsPoint(writer_->GetState()->history(), operations_[index].point);
+  }
+
   // Each write counts once, at the time of its first acknowledgement.
+  Items ApplyOperations(const std::set<size_t>& indexes, const Export& start) const {
+    Items items = start.items;
+    std::set<std::string> identities;
+    for (const size_t index : indexes) {
+      const Operation& operation = operations_[index];
+      if (identities.insert(operation.identity).second && !operation.takedown_id &&
+          index >= start.operation_count) {
+        items[GetChangeId(operation.change)].ApplyChange(operation.change);
+      }
+    }
+    return items;
+  }
+
+  // Applies the log as a node does to a version of that export.
+  Items ReplayLog(const Export& start) {
+    Items items = start.items;
+    const uint64_t export_position = start.point.position();
+    const auto apply_change = [&](uint64_t position, int64_t, const v1::Change& change) {
+      const std::string& id = GetChangeId(change);
+      const v1::MergeCondition& condition = change.merge_condition();
+      if (GetOrderPosition(position, change) > export_position &&
+          (!condition.requires_item() ||
+           HasItemExisted(condition, export_position, start.items.at(id).is_live))) {
+        items[id].ApplyChange(change);
+      }
+      return absl::OkStatus();
+    };
+    EXPECT_OK(writer_->ReplayChanges(export_position, apply_change));
+    return items;
+  }
+
   void CompareWithModel() {
-    std::map<std::string, Item> expected_items;
+    for (const Export& start : ListExports(writer_->GetState()->history())) {
+      const Items items = ReplayLog(start);
+      for (const auto& [id, item] : ApplyOperations(known_, start)) {
+        EXPECT_EQ(items.at(id).Format(), item.Format())
+            << "item " << id << " from position " << start.point.position() << "\n"
+            << trace_;
+      }
+    }
     std::set<uint64_t> expected_ids;
     std::set<std::string> identities;
     for (const size_t index : known_) {
       const Operation& operation = operations_[index];
-      if (!identities.insert(operation.identity).second) continue;
-      if (!operation.takedown_id) {
-        expected_items[GetChangeId(operation.change)].ApplyChange(operation.change);
-      } else if (operation.is_blocked) {
+      identities.insert(operation.identity);
+      if (!operation.takedown_id) continue;
+      if (operation.is_blocked) {
         expected_ids.insert(*operation.takedown_id);
       } else {
         expected_ids.erase(*operation.takedown_id);
       }
-    }
-    std::map<std::string, Item> items;
-    ASSERT_OK(writer_->ReplayChanges(0, [&](uint64_t, int64_t, const v1::Change& change) {
-      items[GetChangeId(change)].ApplyChange(change);
-      return absl::OkStatus();
-    }));
-    for (const auto& [id, item] : expected_items) {
-      if (inexact_ids_.contains(id)) continue;
-      EXPECT_EQ(items[id].Format(), item.Format()) << "item " << id << "\n" << trace_;
     }
     EXPECT_THAT(writer_->ReadBlocklist()->added_ids(), testing::ElementsAreArray(expected_ids))
         << trace_;
@@ -299,6 +390,7 @@ class MergeHistory {
 
   std::mt19937_64 random_;
   const bool has_checkpoints_;
+  const bool has_exports_;
   TestLog log_;
   std::shared_ptr<LogWriter> writer_ = log_.StartLeader();
   int64_t time_ms_ = 0;
@@ -308,7 +400,8 @@ class MergeHistory {
   std::vector<Operation> operations_;
   // Those that the store's log must have.
   std::set<size_t> known_;
-  std::set<std::string> inexact_ids_;
+  std::set<size_t> merged_indexes_;
+  std::vector<Export> exports_{1};
   std::deque<LogCopy> backups_;
   std::deque<LogCopy> disks_;
   std::string trace_;
@@ -316,7 +409,7 @@ class MergeHistory {
 
 TEST(MergeModelTest, RestoresInAnyOrderGiveTheOrderOfAcknowledgement) {
   const char* count = std::getenv("LOCKSTEP_MERGE_SEED_COUNT");  // NOLINT(concurrency-mt-unsafe)
-  for (int seed = 0; seed < (count == nullptr ? 20 : std::stoi(count)) && !HasFailure(); ++seed) {
+  for (int seed = 0; seed < (count == nullptr ? 24 : std::stoi(count)) && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     MergeHistory(seed).RunSteps();
   }

@@ -40,6 +40,8 @@ absl::Status ValidateChanges(ValidatedWrite& write, const internal::LogState& st
       return false;
     }
     change.DiscardUnknownFields();
+    change.clear_merge_condition();
+    change.clear_deleted_id_hashes();
     if (change.add_vector().has_if_unchanged_since()) {
       const uint64_t position = change.add_vector().if_unchanged_since();
       write.oldest_condition = std::min(write.oldest_condition.value_or(position), position);

@@ -73,6 +73,9 @@ absl::StatusOr<v1::ClusterStatus> AdminService::DescribeStatus(bool omit_replica
   if (state->is_blocked && !absl::IsDataLoss(snapshot.log_health)) {
     AddProblem(status, "recovery_blocked", Severity::kCritical,
                fmt::format("this table may be outdated, and nothing changes: {}", health));
+  } else if (!state->first_entry_check.ok()) {
+    AddProblem(status, "recovery_blocked", Severity::kCritical,
+               fmt::format("this table may be outdated, and {}", state->first_entry_check));
   } else if (absl::IsAborted(snapshot.log_health)) {
     AddProblem(status, "store_error", Severity::kWarning,
                fmt::format("writes and commands fail, because {}", health));

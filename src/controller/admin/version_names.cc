@@ -4,6 +4,7 @@
 
 #include "common/digest.h"
 #include "controller/core/status/status.h"
+#include "controller/leader/restore_plan.h"
 #include "version/manifest.h"
 
 namespace lockstep::controller {
@@ -31,12 +32,20 @@ bool IsVersionLost(store::Store& store, const internal::VersionEntry& version) {
          absl::IsNotFound(store.GetObjectInfo(store::GetBlobKey(digest)).status());
 }
 
-std::vector<std::string> ListLostVersions(const Leader& leader, store::Store& store) {
+std::vector<std::string> LostVersionFinder::ListLostVersions(const Leader& leader,
+                                                             store::Store& store) {
   std::vector<std::string> names;
   const absl::StatusOr<LeaderStatePointer> state = leader.GetState();
   if (!state.ok()) return names;
+  std::set<std::string> known_digests = std::exchange(complete_digests_, {});
+  if (std::exchange(term_, (*state)->term) != (*state)->term) known_digests.clear();
   for (const internal::VersionEntry* version : cluster::ListVersions(*(*state)->snapshot.table)) {
-    if (IsVersionLost(store, *version)) names.push_back(version->name());
+    const std::string& digest = version->manifest().digest();
+    const absl::Status status =
+        known_digests.contains(digest) ? absl::OkStatus() : CheckVersionBlobs(store, *version);
+    if (status.ok()) complete_digests_.insert(digest);
+    if (absl::IsDataLoss(status) || IsVersionLost(store, *version))
+      names.push_back(version->name());
   }
   return names;
 }

@@ -1,5 +1,9 @@
 #pragma once
 
+#include <set>
+#include <string>
+#include <vector>
+
 #include "controller/leader/leader.h"
 
 namespace lockstep::controller {
@@ -13,7 +17,16 @@ absl::Status RestoreVersionNames(const Leader& leader, store::Store& store);
 // restored from an earlier backup. Blocks.
 bool IsVersionLost(store::Store& store, const internal::VersionEntry& version);
 
-// Returns the names of the resident versions that are lost; none on a standby. Blocks.
-std::vector<std::string> ListLostVersions(const Leader& leader, store::Store& store);
+// Finds the resident versions of which the store lacks a blob. Not thread-safe.
+class LostVersionFinder {
+ public:
+  // Returns their names; none on a standby. Blocks.
+  std::vector<std::string> ListLostVersions(const Leader& leader, store::Store& store);
+
+ private:
+  // The manifests whose blobs the store had in `term_`. A restore of the store begins a new term.
+  std::set<std::string> complete_digests_;
+  int64_t term_ = 0;
+};
 
 }  // namespace lockstep::controller

@@ -5,8 +5,8 @@
 #include <set>
 
 #include "change_log/history.h"
-#include "change_log/origin.h"
 #include "change_log/writer/merge_context.h"
+#include "controller/core/rollouts/unchanged_commands.h"
 #include "controller/core/rollouts/versions.h"
 #include "version/manifest.h"
 #include "version/probes.h"
@@ -60,15 +60,25 @@ bool IsAutomaticActivation(const Alias& before, const Alias& after) {
     return cluster::GetAliasName(rollout) == before.GetName() && rollout.epoch() == 0 &&
            rollout.version() == before.GetStaged().name() && rollout.has_release_log_position();
   };
-  return IsActivation(before, after) && GetChangeOrder(before).first > 0 &&
+  return IsActivation(before, after) &&
          std::ranges::none_of(before.GetTable().controller().rollouts(), is_released);
+}
+
+// Returns the order of the last command of `alias` that conflicts with the versions of `other`.
+ChangeOrder GetCommandOrder(const Alias& alias, const Alias& other) {
+  ChangeOrder order = GetChangeOrder(alias);
+  for (const auto& command : alias.GetTable().controller().unchanged_commands()) {
+    if (!WouldChangeAlias(command, alias, other)) continue;
+    order = std::max(order, {command.order_time_ms(), command.rollout_position()});
+  }
+  return order;
 }
 
 // An automatic activation has the order of its staging, and follows that.
 bool IsLaterChange(const Alias& left, const Alias& right) {
-  const ChangeOrder order = GetChangeOrder(left);
-  if (order != GetChangeOrder(right)) return order > GetChangeOrder(right);
-  return order.first > 0 && IsActivation(right, left);
+  const ChangeOrder left_order = GetCommandOrder(left, right);
+  const ChangeOrder right_order = GetCommandOrder(right, left);
+  return left_order != right_order ? left_order > right_order : IsActivation(right, left);
 }
 
 std::string DescribeChange(const Alias& lost) {
@@ -202,8 +212,13 @@ void CopyAlias(const Alias& source, RoutingTable& table) {
 
 }  // namespace
 
-bool RecordRolloutPositions(const RoutingTable& previous, const internal::LogState& log,
+bool RecordRolloutPositions(const RoutingTable& previous, const internal::Origin& origin,
                             bool is_command, RoutingTable& table) {
+  for (auto& command : *table.mutable_controller()->mutable_unchanged_commands()) {
+    if (command.rollout_position() > 0) continue;
+    command.set_order_time_ms(origin.order_time_ms());
+    command.set_rollout_position(origin.position());
+  }
   std::set<std::string> names;
   AddAliasNames(previous, names);
   AddAliasNames(table, names);
@@ -211,10 +226,8 @@ bool RecordRolloutPositions(const RoutingTable& previous, const internal::LogSta
     return !HaveSameVersions({previous, name}, {table, name});
   };
   if (std::ranges::none_of(names, is_changed)) return false;
-  const uint64_t position = log.history().end().position();
-  const ChangeOrder order = {
-      change_log::GetOrigin(log.history(), position, log.time_ms()).order_time_ms(), position + 1};
-  table.set_rollout_position(position + 1);
+  const ChangeOrder order = {origin.order_time_ms(), origin.position()};
+  table.set_rollout_position(origin.position());
   for (const std::string& name : names) {
     const bool has_new_order =
         is_changed(name) && (is_command || !IsAutomaticActivation({previous, name}, {table, name}));
@@ -243,12 +256,18 @@ absl::StatusOr<RoutingTable> MergeAliases(const RoutingTable& current, const Ali
                                     : HaveSameVersions(own, {newest, name}) &&
                                           GetChangeOrder(own) == GetChangeOrder({newest, name});
   }
-  if (chosen_aliases.empty()) return current;
-  // Its placement is planned for all of its versions together.
-  if (is_newest_complete) return newest;
-  RoutingTable table = current;
-  table.set_epoch(std::max(current.epoch(), newest.epoch()));
-  for (const Alias& alias : chosen_aliases) CopyAlias(alias, table);
+  // The placement of `newest` is planned for all of its versions together.
+  RoutingTable table = !chosen_aliases.empty() && is_newest_complete ? newest : current;
+  if (!chosen_aliases.empty() && !is_newest_complete) {
+    table.set_epoch(std::max(current.epoch(), newest.epoch()));
+    for (const Alias& alias : chosen_aliases) CopyAlias(alias, table);
+  }
+  const auto add_commands = [&](const RoutingTable& source) {
+    for (const auto& command : source.controller().unchanged_commands())
+      AddUnchangedCommand(command, *table.mutable_controller());
+  };
+  add_commands(current);
+  for (const cluster::TablePointer& lost : merge.lost_tables) add_commands(*lost);
   return table;
 }
 

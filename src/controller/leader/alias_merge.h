@@ -11,10 +11,11 @@
 
 namespace lockstep::controller {
 
-// Records in `table` which aliases it changes, compared with `previous`, at the end of `log`.
-// Returns whether an active or a staged version differs. Unless `is_command`, an activation keeps
-// the order of the command that staged the version.
-bool RecordRolloutPositions(const internal::RoutingTable& previous, const internal::LogState& log,
+// Records in `table` the order of its new unchanged commands, and which aliases it changes compared
+// with `previous`. `origin` is that of its entry. Returns whether an active or a staged version
+// differs. Unless `is_command`, an activation keeps the order of the command that staged the
+// version.
+bool RecordRolloutPositions(const internal::RoutingTable& previous, const internal::Origin& origin,
                             bool is_command, internal::RoutingTable& table);
 
 struct AliasMerge {

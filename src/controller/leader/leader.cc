@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "change_log/origin.h"
 #include "cluster/etcd/keys.h"
 #include "cluster/etcd/table_codec.h"
 #include "common/metrics.h"
@@ -35,28 +36,46 @@ constexpr Duration kTermPollInterval = 20ms;
 // Between the tables that are appended only because nodes have joined.
 constexpr Duration kNodeLogInterval = 5s;
 
+bool HasReport(const auto& reports, const auto& entry) {
+  const auto found = reports.find(entry.first);
+  return found != reports.end() && found->second == entry.second;
+}
+
+// A backup of etcd has reports too, so only a new one counts.
+bool HasHeardFromAnyProcess(const LogTerm& log_term, const decltype(Reports::nodes)& first_reports,
+                            const Snapshot& snapshot) {
+  // A starting node reports before it has read its copy of the log.
+  return log_term.has_reached_process ||
+         std::ranges::any_of(snapshot.reports.nodes, [&](const auto& entry) {
+           return !HasReport(first_reports, entry) && entry.second->log().end().position() > 0;
+         });
+}
+
 // Returns whether the processes have had the chance to show a loss in the store: one of them at
-// least, and each that holds a lease. A backup of etcd has reports too, so only a new one counts.
+// least, and each that holds a lease.
 bool HasHeardFromProcesses(const LogTerm& log_term, const decltype(Reports::nodes)& first_reports,
                            const Snapshot& snapshot, TimePoint start_time) {
-  const auto has_report = [](const auto& reports, const auto& entry) {
-    const auto found = reports.find(entry.first);
-    return found != reports.end() && found->second == entry.second;
-  };
   const auto has_any_report = [&](const auto& reports, const auto& entries) {
     return std::ranges::any_of(entries,
-                               [&](const auto& entry) { return has_report(reports, entry); });
+                               [&](const auto& entry) { return HasReport(reports, entry); });
   };
   if (snapshot.now < start_time + kSilentProcessTimeout &&
       (has_any_report(snapshot.reports.nodes, log_term.unconfirmed_reports.nodes) ||
        has_any_report(snapshot.reports.routers, log_term.unconfirmed_reports.routers))) {
     return false;
   }
-  // A starting node reports before it has read its copy of the log.
-  return log_term.has_reached_process ||
-         std::ranges::any_of(snapshot.reports.nodes, [&](const auto& entry) {
-           return !has_report(first_reports, entry) && entry.second->log().end().position() > 0;
-         });
+  return HasHeardFromAnyProcess(log_term, first_reports, snapshot);
+}
+
+// A command that is a term's first entry would fork a restored log. It proceeds if all processes
+// have stopped, since commands must work without a server, but not while the only ones that
+// may be running are silent.
+absl::Status CheckNoSilentProcess(const LogTerm& log_term, bool has_heard_from_processes) {
+  if (has_heard_from_processes || log_term.silent_process_names.empty()) return absl::OkStatus();
+  return absl::AbortedError(fmt::format(
+      "nothing changes, because {} may hold entries that the store has lost, and has not answered "
+      "the new leader; resume, reconnect or start a server",
+      log_term.silent_process_names.front()));
 }
 
 // etcd serves its watchers in no particular order, and an activation waits only for the routers. In
@@ -155,10 +174,23 @@ absl::StatusOr<std::shared_ptr<change_log::LogWriter>> Leader::WaitForWriter() c
   while (true) {
     auto writer = GetWriter();
     absl::Status status = writer.ok() ? MapAppendError((*writer)->GetHealth()) : writer.status();
+    if (status.ok()) status = CheckFirstEntry();
     if (status.ok()) return writer;
     if (!absl::IsAborted(status) || scheduler_.GetTime() >= deadline) return status;
     scheduler_.SleepFor(kTermPollInterval, {});
   }
+}
+
+absl::Status Leader::CheckFirstEntry() const {
+  LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, GetState());
+  return state->first_entry_check;
+}
+
+absl::Status Leader::CheckFirstEntry(const Step& step) const {
+  return CheckNoSilentProcess(
+      *step.log_term,
+      log_.HasAppended() ||
+          HasHeardFromAnyProcess(*step.log_term, term_->first_reports, step.snapshot));
 }
 
 absl::StatusOr<v1::CommandResponse> Leader::RunCommand(const v1::CommandHeader& header,
@@ -172,6 +204,7 @@ absl::StatusOr<v1::CommandResponse> Leader::RunCommand(const v1::CommandHeader& 
     if (response) return *std::move(response);
     scheduler_.SleepFor(kTickInterval, {});
   } while (scheduler_.GetTime() < deadline);
+  if (!has_appended) LOCKSTEP_RETURN_IF_ERROR(CheckFirstEntry());
   return absl::AbortedError(
       has_appended ? "the store is unavailable; the command may take effect when it returns"
                    : "the store is unavailable, so the command changed nothing");
@@ -186,6 +219,7 @@ absl::StatusOr<std::optional<v1::CommandResponse>> Leader::TryCommand(
   if (absl::IsAborted(health) || absl::IsUnavailable(health)) return std::nullopt;
   LOCKSTEP_RETURN_IF_ERROR(MapHealth(health));
   LOCKSTEP_RETURN_IF_ERROR(CheckClusterExists(*step.snapshot.table));
+  if (!CheckFirstEntry(step).ok()) return std::nullopt;
   // The table has the whole responses of the latest commands.
   if (FindAppliedCommand(*step.snapshot.table, header.request_id()) == nullptr) {
     if (const auto id = step.log_term->writer->FindReceipt(MakeReceipt(header).request_hash())) {
@@ -271,7 +305,7 @@ absl::Status Leader::RunStep() {
       "lockstep_controller_decision_seconds", "Time to compute one decision, planning included.");
   duration.Observe(ToSeconds(scheduler_.GetTime() - start_time));
   const internal::RoutingTable& current = *step.snapshot.table;
-  const bool is_log_writable = step.snapshot.log_health.ok();
+  const bool is_log_writable = step.snapshot.log_health.ok() && CheckFirstEntry(step).ok();
   replaced_node_remover_.RemoveStoppedNodes(current, decision.table);
   // The first table fixes the cluster id.
   if (current.number() == 0 && (step.snapshot.reports.nodes.empty() || !is_log_writable)) {
@@ -445,12 +479,16 @@ absl::Status Leader::CheckEtcdTable(const Step& step) {
   const auto is_ahead = [&](const Holding& holding) {
     return holding.cluster_id == current.cluster_id() && holding.table_number > current.number();
   };
-  if (!current.cluster_name().empty() && !absl::IsFailedPrecondition(status) &&
+  LOCKSTEP_ASSIGN_OR_RETURN(const LoggedTable logged, ParseLoggedTable(*log_term.opened_state));
+  const bool is_log_ahead =
+      logged.table.cluster_id() == current.cluster_id() && logged.table.number() > current.number();
+  if (!current.cluster_name().empty() && !absl::IsFailedPrecondition(status) && !is_log_ahead &&
       current.number() >= log_term.highest_table_number &&
       std::ranges::none_of(ListHoldings(step.view), is_ahead)) {
     return absl::OkStatus();
   }
   Snapshot snapshot = step.snapshot;
+  if (is_log_ahead) snapshot.table = std::make_shared<internal::RoutingTable>(logged.table);
   for (const cluster::TablePointer& table : log_term.tables) {
     if (table->number() > snapshot.table->number()) snapshot.table = table;
   }
@@ -464,7 +502,14 @@ absl::Status Leader::CheckEtcdTable(const Step& step) {
 bool Leader::AppendTable(const Step& step, internal::LogCommands commands,
                          internal::RoutingTable& table) {
   DescribeLeader(options_, table);
-  commands.set_changes_versions(RecordRolloutPositions(*step.snapshot.table, *step.snapshot.log,
+  const internal::LogState& log = *step.snapshot.log;
+  internal::Origin origin =
+      change_log::GetOrigin(log.history(), log.history().end().position(), log.time_ms());
+  origin.set_position(origin.position() + 1);
+  // The first entry of a term is later than a lost rest of the term before it.
+  if (log.history().end().term() == step.log_term->opened_state->history().end().term())
+    origin.set_order_time_ms(std::max(step.snapshot.wall_time_ms, log.time_ms() + 1));
+  commands.set_changes_versions(RecordRolloutPositions(*step.snapshot.table, origin,
                                                        /*is_command=*/!commands.receipts().empty(),
                                                        table));
   table.set_base_number(step.snapshot.table->number());
@@ -514,9 +559,10 @@ absl::Status Leader::FinishStep(Step step, Decision decision) {
   const bool has_all_commands =
       has_writer && log_.HasAppended() &&
       HasHeardFromProcesses(*step.log_term, term_->first_reports, step.snapshot, term_->start_time);
+  const absl::Status first_entry_check = CheckFirstEntry(step);
   PublishState(std::make_shared<LeaderState>(term_->id, std::move(step.snapshot),
                                              std::move(decision.progress), has_writer,
-                                             has_all_commands));
+                                             has_all_commands, first_entry_check));
   for (; unpublished_refill_count_ > 0; --unpublished_refill_count_) {
     GetCounter("lockstep_controller_adopted_tables_total", "Tables that etcd got from the log.")
         .Increment();

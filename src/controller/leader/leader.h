@@ -39,6 +39,8 @@ struct LeaderState {
   bool has_writer = false;
   // The term has appended, so the table lacks no command that a restore could recover.
   bool has_all_commands = false;
+  // ABORTED while a command would be the term's first entry, and a process may hold its position.
+  absl::Status first_entry_check;
   // etcd's table is behind, and the log cannot replace it. No decision is made, and the snapshot
   // has the newest known table.
   bool is_blocked = false;
@@ -143,6 +145,9 @@ class Leader {
   bool IsTermOutdated(const Step& step) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
   // Returns whether it has written a table.
   absl::StatusOr<bool> RefillEtcd(const Step& step) ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
+  // Return LeaderState.first_entry_check, of the last decision and of `step`.
+  absl::Status CheckFirstEntry() const;
+  absl::Status CheckFirstEntry(const Step& step) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
   // Fails unless the placement can continue from etcd's table although the log is not open.
   absl::Status CheckEtcdTable(const Step& step) ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
   // Sets `table.log_point`. Returns false if the append is still pending.

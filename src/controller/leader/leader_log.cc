@@ -10,6 +10,7 @@
 #include "change_log/writer/log_restore.h"
 #include "common/digest.h"
 #include "controller/leader/restore_plan.h"
+#include "controller/leader/retained_exports.h"
 
 namespace lockstep::controller {
 namespace {
@@ -255,6 +256,12 @@ absl::Status LeaderLog::OpenLog(TimePoint start_time, LogTerm& term) {
   term.has_reached_process = std::ranges::any_of(
       survey.processes, [](const auto& entry) { return entry.second.source != nullptr; });
   term.unconfirmed_reports = SelectUnansweredReports(view.reports, survey);
+  term.silent_process_names.clear();
+  for (const auto& [address, process] : survey.processes) {
+    // In a new cluster, no process has a log with which it could answer later.
+    if (process.has_timed_out && logged.table.number() > 0)
+      term.silent_process_names.push_back(process.name);
+  }
   // A deposed leader may have appended what the processes hold since the first reading.
   const auto proves_loss = [&](const Holding& holding) {
     return ProvesLoss(holding, *term.opened_state, logged.table.number());
@@ -385,7 +392,7 @@ absl::StatusOr<v1::RestoreResponse> LeaderLog::MergeSurvey(const v1::RestoreRequ
   };
   change_log::RestoreResult result;
   const auto find_export = [this](const internal::LogState& state) {
-    return FindNewestExport(state, writer_options_.store);
+    return ReadRetainedExports(state, writer_options_.store);
   };
   absl::Status status;
   do {

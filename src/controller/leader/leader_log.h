@@ -37,6 +37,8 @@ struct LogTerm {
   bool has_reached_process = false;
   // Those of the processes that held a lease, and did not answer the survey in time.
   Reports unconfirmed_reports;
+  // Of all processes that neither answered the survey nor refused its connection.
+  std::vector<std::string> silent_process_names;
 };
 using LogTermPointer = std::shared_ptr<const LogTerm>;
 

@@ -68,12 +68,15 @@ void QueryProcesses(const Addresses& addresses, const std::set<std::string>& tab
     }
     const absl::MutexLock lock(&mutex);
     SurveyedProcess& process = survey.processes[address] = {.name = name};
-    process.has_timed_out = !response.ok() && timeout.stop_requested();
+    process.has_timed_out =
+        absl::IsDeadlineExceeded(response.status()) || (!response.ok() && timeout.stop_requested());
     if (response.ok()) {
       process.source = source;
       process.is_leader = response->is_leader();
       process.holding = {name, response->history().cluster_id(), response->history().end()};
       survey.holdings.push_back(process.holding);
+      if (response->has_damaged_end())
+        survey.holdings.push_back({name, process.holding.cluster_id, response->damaged_end()});
     }
     if (table.ok() && table->number() > 0) {
       survey.holdings.push_back(MakeTableHolding(name, *table));
@@ -119,6 +122,8 @@ std::vector<Holding> ListHoldings(const EtcdView& view) {
   const auto add_reports = [&](const auto& reports) {
     for (const auto& [name, report] : reports) {
       holdings.push_back({name, report->cluster_id(), report->log().end(), report->table_number()});
+      if (report->log().has_damaged_end())
+        holdings.push_back({name, report->cluster_id(), report->log().damaged_end()});
     }
   };
   add_reports(view.reports.nodes);

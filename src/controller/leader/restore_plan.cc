@@ -5,6 +5,7 @@
 #include <set>
 
 #include "change_log/history.h"
+#include "common/parallel.h"
 #include "controller/core/rollouts/versions.h"
 #include "controller/leader/alias_merge.h"
 #include "controller/leader/table_refill.h"
@@ -55,19 +56,20 @@ absl::Status CheckProcessesAnswered(const Survey& survey, const internal::LogSta
       fmt::join(names, ", "), fmt::join(names, " --without ")));
 }
 
-absl::StatusOr<uint64_t> FindNewestExport(const internal::LogState& log, store::Store& store) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const LoggedTable logged, ParseLoggedTable(log));
-  uint64_t position = 0;
-  for (const internal::VersionEntry* version : cluster::ListRetainedVersions(logged.table)) {
-    position = std::max(position, version->export_log_position());
-    const auto manifest = version::ReadManifestBlob(store, version->manifest());
-    if (absl::IsDataLoss(manifest.status())) continue;
-    LOCKSTEP_RETURN_IF_ERROR(manifest.status());
-    for (const uint64_t shard_position : ListExportPositions(*manifest)) {
-      position = std::max(position, shard_position);
-    }
-  }
-  return position;
+absl::Status CheckVersionBlobs(store::Store& store, const internal::VersionEntry& version) {
+  constexpr size_t kMaxConcurrentReadCount = 16;
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto manifest,
+                            version::ReadManifestBlob(store, version.manifest()));
+  const std::vector<internal::BlobReference> blobs = version::ListBlobs(manifest);
+  const auto check_blob = [&](size_t index) {
+    const std::string key = store::GetBlobKey(blobs[index].digest());
+    const auto object = store.GetObjectInfo(key);
+    if (!absl::IsNotFound(object.status())) LOCKSTEP_RETURN_IF_ERROR(object.status());
+    if (object.ok() && object->size_bytes == blobs[index].size_bytes()) return absl::OkStatus();
+    return absl::DataLossError(
+        fmt::format("{} {}", key, object.ok() ? "has the wrong size" : "is missing"));
+  };
+  return RunInParallel(blobs.size(), check_blob, kMaxConcurrentReadCount);
 }
 
 absl::StatusOr<internal::RoutingTable> MakeRestoredTable(const Survey& survey,
@@ -121,9 +123,10 @@ absl::StatusOr<internal::RoutingTable> MakeRestoredTable(const Survey& survey,
     MergeNodes(current, *lost_tables.back(), base_position, table);
   }
   for (const internal::VersionEntry* version : cluster::ListVersions(table)) {
-    const absl::Status status = version::ReadManifestBlob(store, version->manifest()).status();
+    const absl::Status status = CheckVersionBlobs(store, *version);
     if (absl::IsDataLoss(status)) {
-      response.add_warnings(fmt::format("the store lacks version {:?}", version->name()));
+      response.add_warnings(
+          fmt::format("the store lacks version {:?}: {}", version->name(), status));
     }
   }
 

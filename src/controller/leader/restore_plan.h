@@ -16,8 +16,8 @@ namespace lockstep::controller {
 absl::Status CheckProcessesAnswered(const Survey& survey, const internal::LogState& log,
                                     const v1::RestoreRequest& request);
 
-// Returns the newest export position of the versions that the log's table retains.
-absl::StatusOr<uint64_t> FindNewestExport(const internal::LogState& log, store::Store& store);
+// Fails with DATA_LOSS if a blob of `version` is missing from `store`, or has another size.
+absl::Status CheckVersionBlobs(store::Store& store, const internal::VersionEntry& version);
 
 // Returns the table with which the cluster continues after RestoreLog has turned `old_history` into
 // `log`. Its epoch and its number are above those of `survey` and `fork_tables`. Reads the

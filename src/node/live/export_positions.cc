@@ -28,6 +28,11 @@ uint64_t ExportPositions::GetHash(uint64_t stored_id) const {
   return has_string_ids_ ? index::GetStringHash(stored_id) : stored_id;
 }
 
+std::span<const uint32_t> ExportPositions::FindRows(uint64_t id) const {
+  const auto get_hash = [this](uint32_t row) { return GetHash(segment_.GetIds()[row]); };
+  return std::ranges::equal_range(segment_.GetRowsById(), id, {}, get_hash);
+}
+
 std::optional<uint64_t> ExportPositions::FindPosition(uint64_t id) const {
   const auto get_hash = [this](uint32_t row) { return GetHash(segment_.GetIds()[row]); };
   if (std::ranges::binary_search(segment_.GetRowsById(), id, {}, get_hash)) return stored_position_;

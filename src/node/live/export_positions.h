@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
+#include <string_view>
 
 #include "index/segment/segment.h"
 #include "lockstep/internal/manifest.pb.h"
@@ -20,6 +22,11 @@ class ExportPositions {
   // Returns nothing if the id belongs to another shard. A string id is its hash, and all strings
   // with one hash belong to one shard.
   std::optional<uint64_t> FindPosition(uint64_t id) const;
+
+  // Returns the segment's rows with `id`, which for string ids is a hash.
+  std::span<const uint32_t> FindRows(uint64_t id) const;
+  // Requires string ids.
+  std::string_view GetStringId(uint32_t row) const { return segment_.GetStringIds().GetValue(row); }
 
   uint64_t GetLowestPosition() const { return lowest_position_; }
   // Returns whether the segment holds an id that hashes to another shard.

@@ -61,6 +61,7 @@ LiveReplica::LiveReplica(const cluster::LoadedManifest& version,
 absl::Status LiveReplica::AddPendingItems(
     const internal::PendingItems& items,
     absl::FunctionRef<absl::Status(const v1::Change&)> admit_change) {
+  merge_filter_ = MergeFilter(items, id_type_);
   uncreated_ids_.insert(items.uncreated_ids().begin(), items.uncreated_ids().end());
   new_rows_ = NewRows(items);
   tag_corrections_ = TagCorrections(items);
@@ -96,6 +97,10 @@ uint64_t LiveReplica::CountSetupBytes(uint64_t position, uint64_t id,
 void LiveReplica::ApplyChange(uint64_t position, int64_t time_ms, uint64_t id,
                               const v1::Change& change) {
   if (position <= export_positions_.FindPosition(id).value_or(position)) return;
+  if (change.has_merge_condition() &&
+      !merge_filter_.IsMet(change.merge_condition(), export_positions_, id)) {
+    return;
+  }
   if (!uncreated_ids_.empty() && uncreated_ids_.contains(change_log::GetChangeId(change))) {
     // A checkpoint drops the creation if a delete follows it.
     if (!change.has_put() && !change.has_delete_() && !change.update().create_if_absent()) return;
@@ -103,8 +108,10 @@ void LiveReplica::ApplyChange(uint64_t position, int64_t time_ms, uint64_t id,
   }
   if (correction_bytes_ > 0) {
     if (new_rows_.RecordChange(id, change)) RevertRow(time_ms, id, change);
-    for (const internal::ChangeRecord& record : omitted_items_.RecordChange(change))
+    for (const internal::ChangeRecord& record : omitted_items_.RecordChange(change)) {
+      merge_filter_.AddPendingId(id);
       ApplyToShard(time_ms, id, record.change());
+    }
     CountCorrectionBytes();
   }
   if (HasUnfitValue(change, options_.attributes)) RecordUnfitPosition(position);

@@ -10,6 +10,7 @@
 #include "index/live/live_shard.h"
 #include "lockstep/internal/pending_items.pb.h"
 #include "node/live/export_positions.h"
+#include "node/live/merge_filter.h"
 #include "node/live/new_rows.h"
 #include "node/live/omitted_items.h"
 #include "node/live/tag_corrections.h"
@@ -85,6 +86,7 @@ class LiveReplica {
   // The size of those three.
   std::atomic<uint64_t> correction_bytes_ = 0;
   std::atomic<uint64_t> unfit_position_ = UINT64_MAX;
+  MergeFilter merge_filter_;
   uint64_t uncommitted_position_ = 0;
   uint64_t first_position_ = 0;
 };

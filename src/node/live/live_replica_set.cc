@@ -41,12 +41,34 @@ uint64_t LiveReplicaSet::CountSetupBytes(uint64_t position, const v1::Change& ch
 
 uint64_t LiveReplicaSet::ApplyChange(uint64_t position, int64_t time_ms,
                                      const v1::Change& change) const {
+  for (const auto& [key, layout] : layouts_) {
+    if (!change_log::MayCreateItem(change) ||
+        change_log::FitsIdType(change_log::GetChangeId(change), key.first)) {
+      continue;
+    }
+    for (const auto& [shard, replica] : layout.by_hash_shard) replica->SkipChange(position, change);
+    for (LiveReplica* replica : layout.assigned) replica->SkipChange(position, change);
+  }
   uint64_t grown_bytes = 0;
-  VisitReplicas(change, [&](LiveReplica& replica, uint64_t id) {
+  const auto apply_change = [&](LiveReplica& replica, uint64_t id, const v1::Change& applied) {
     const uint64_t size_bytes = replica.GetSizeBytes();
-    replica.ApplyChange(position, time_ms, id, change);
+    replica.ApplyChange(position, time_ms, id, applied);
     grown_bytes += std::max(replica.GetSizeBytes(), size_bytes) - size_bytes;
-  });
+  };
+  VisitReplicas(change,
+                [&](LiveReplica& replica, uint64_t id) { apply_change(replica, id, change); });
+  // Its empty id precedes all others in a checkpoint, and so the later writes of these items.
+  for (const uint64_t hash : change.deleted_id_hashes()) {
+    for (const auto& [key, replica] : replicas_) {
+      if (replica->GetIdType() != v1::ID_TYPE_STRING) continue;
+      for (const uint32_t row : replica->GetExportPositions().FindRows(hash)) {
+        v1::Change deletion;
+        deletion.mutable_delete_()->set_id(
+            std::string(replica->GetExportPositions().GetStringId(row)));
+        apply_change(*replica, hash, deletion);
+      }
+    }
+  }
   return grown_bytes;
 }
 

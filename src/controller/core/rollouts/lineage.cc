@@ -208,6 +208,21 @@ bool IsBaseOfActive(const cluster::Alias& alias, const std::string& manifest_dig
          IsDerivedFrom(CopyRecords(alias), alias.GetActive(), manifest_digest);
 }
 
+std::optional<std::string> FindPossibleRefresh(const cluster::Alias& alias,
+                                               const std::string& name) {
+  const Records records = CopyRecords(alias);
+  const std::vector<const ActivatedVersion*> lineage = ListLineage(records, alias.GetActive());
+  if (lineage.empty() || !lineage.back()->has_unknown_base()) return std::nullopt;
+  // The old history is short, so any name may be that of a base unless the table shows otherwise.
+  const bool is_later =
+      std::ranges::count(alias.GetTable().controller().rollouts(), name, &v1::Rollout::version) >
+          0 ||
+      std::ranges::any_of(
+          std::ranges::find(records, GetDigest(*lineage.back()), GetDigest), records.end(),
+          [&](const ActivatedVersion& record) { return record.version().name() == name; });
+  return is_later ? std::nullopt : std::optional(lineage.back()->version().name());
+}
+
 bool HasActivationRecord(const cluster::Alias& alias, const std::string& manifest_digest) {
   return FindRecord(CopyRecords(alias), manifest_digest) != nullptr;
 }

@@ -37,6 +37,11 @@ std::optional<std::string> FindDigestInActiveLineage(const cluster::Alias& alias
 // Returns whether the active version derives from that one through at least one refresh.
 bool IsBaseOfActive(const cluster::Alias& alias, const std::string& manifest_digest);
 
+// Returns the oldest version of the active lineage, if it has an unknown base that may derive from
+// version `name`.
+std::optional<std::string> FindPossibleRefresh(const cluster::Alias& alias,
+                                               const std::string& name);
+
 bool HasActivationRecord(const cluster::Alias& alias, const std::string& manifest_digest);
 
 // Returns the version that `rollback --from name` activates. Unset if `name` is not in the active

@@ -3,6 +3,7 @@
 #include "controller/core/rollouts/lineage.h"
 #include "controller/core/rollouts/rollout.h"
 #include "controller/core/rollouts/rollout_admission.h"
+#include "controller/core/rollouts/unchanged_commands.h"
 #include "controller/core/rollouts/versions.h"
 #include "version/names.h"
 
@@ -102,6 +103,13 @@ CommandResult StartRollbackFrom(TableUpdate& update, std::span<const Validation>
     return absl::FailedPreconditionError(
         fmt::format("no other version has been active before version {}", version));
   }
+  if (const std::optional<std::string> refresh = FindPossibleRefresh(update.GetAlias(), version)) {
+    return absl::FailedPreconditionError(fmt::format(
+        "version {1} may be a refresh of version {0}, but the `gc` before `migrate` deleted the "
+        "manifests that show it; `rollout` the version to return to, or use `rollback --from {1}`",
+        version, *refresh));
+  }
+  RecordUnchangedCommand(update, internal::UnchangedCommand::KIND_ROLLBACK_FROM, version);
   return MakeUnchangedResponse(
       update, fmt::format("nothing changed: version {} is not active; the active version is {}",
                           version, active));
@@ -117,6 +125,7 @@ CommandResult StartRollbackTo(TableUpdate& update, const std::string& version,
         pending != nullptr && pending->rollback()) {
       return CheckNoPendingRollout(update);
     }
+    RecordUnchangedCommand(update, internal::UnchangedCommand::KIND_ROLLBACK_TO, version);
     return MakeUnchangedResponse(
         update, fmt::format("nothing changed: version {} is already active", version));
   }

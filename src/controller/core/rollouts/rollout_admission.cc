@@ -11,6 +11,7 @@
 #include "controller/core/nodes/query_load.h"
 #include "controller/core/rollouts/lineage.h"
 #include "controller/core/rollouts/rollout.h"
+#include "controller/core/rollouts/unchanged_commands.h"
 #include "controller/core/rollouts/versions.h"
 #include "controller/planner/dry_run.h"
 #include "version/names.h"
@@ -234,6 +235,8 @@ absl::StatusOr<v1::RolloutPlan> StageVersion(TableUpdate& update,
 
 // A rollout of the active version only returns the id of the rollout that activated it.
 uint64_t RepeatRollout(TableUpdate& update, const v1::RolloutOptions& options) {
+  RecordUnchangedCommand(update, internal::UnchangedCommand::KIND_ROLLOUT,
+                         update.GetAlias().GetActive().name());
   if (const v1::Rollout* open = FindOpenRollout(update)) return open->id();
   v1::Rollout& rollout =
       AddRollout(update, update.GetAlias().GetActive().name(), options, v1::ROLLOUT_PHASE_ACTIVE);
