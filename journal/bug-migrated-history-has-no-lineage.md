@@ -16,5 +16,7 @@ followed it and `gc` has deleted one of them.
 **Tests.** `test_rollback_withdraws_a_migrated_build_with_its_upserts` and
 `test_rollback_activates_no_migrated_version_by_its_name_alone` in `tests/test_upgrade.py`.
 
-A tester of the fix found that it remains after hourly refreshes and the old `gc`, which deletes the manifests that link them to their
-build. That is open, with `test_rollback_from_a_migrated_build_withdraws_its_refreshes_or_fails`.
+**Refreshes whose manifests are gone.** A tester of the fix found that the old `gc` deletes the manifests that link hourly refreshes to their build.
+The old history has one name for each activation, and not its kind, so a deleted refresh looks like a deleted build, and no rollback target can
+be derived. `migrate` now marks the oldest known version of such a lineage. `rollback --from` an earlier name exits with 1 and names the
+alternatives, until a full build is active (`test_rollback_from_a_migrated_build_withdraws_its_refreshes_or_fails`).

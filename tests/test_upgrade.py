@@ -23,7 +23,6 @@ from harness import (
     wait_until,
 )
 from harness.binary import format_flags
-from harness.known_issues import check_guarantee, mark_known_issue
 from harness.migration import read_files, run_migrate, use_previous_binary
 from harness.store import read_manifest
 from harness.write_calls import send_write
@@ -363,7 +362,6 @@ def test_previous_space_stays_while_its_clients_use_the_old_cluster(store, start
     new.wait_for_status(lambda status: not status.get("previous"))
 
 
-@mark_known_issue("an upsert log has only the hash of a deleted string id")
 def test_deleted_string_id_that_no_version_has_stays_deleted(store, start_cluster, tmp_path):
     catalog = replace(make_catalog(200, DIMENSION, shard_count=1), ids=None, shards=None)
 
@@ -392,11 +390,9 @@ def test_deleted_string_id_that_no_version_has_stays_deleted(store, start_cluste
     build_export("stale", 200, log_position=0)
     new.run_command("rollout", "stale", "--force")
     hit_count = len(new.search(QUERIES[0], 1000).ids)
-    assert hit_count in (199, 200)
-    check_guarantee(hit_count == 199, "the deleted item sku-199 is returned")
+    assert hit_count == 199, "the deleted item sku-199 is returned"
 
 
-@mark_known_issue("the old gc has deleted the manifests that link a refresh to its build")
 def test_rollback_from_a_migrated_build_withdraws_its_refreshes_or_fails(store, start_cluster):
     catalog = make_catalog(200, DIMENSION)
     with use_previous_binary():
@@ -413,7 +409,12 @@ def test_rollback_from_a_migrated_build_withdraws_its_refreshes_or_fails(store, 
     new = start_cluster(**SMALL_CLUSTER)
     assert wait_for_active_version(new, "model-a") == "r4"
     result = new.run_command("rollback", "--from", "tuesday", expected_status=None)
-    check_guarantee("nothing changed" not in result.stdout, result.stdout)
+    assert "nothing changed" not in result.stdout, result.stdout
+    assert result.returncode == 1 and "may be a refresh of version tuesday" in result.stderr
+    catalog = catalog.perturb_shards([0], seed=2)
+    store.build_version("wednesday", catalog)
+    new.run_command("rollout", "wednesday")
+    assert "nothing changed" in new.run_command("rollback", "--from", "tuesday").stdout
 
 
 def test_store_of_two_clusters_needs_the_id_of_one(store, start_cluster):

@@ -1,6 +1,7 @@
 #include "migration/lineage_converter.h"
 
 #include <map>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -9,6 +10,7 @@
 #include "controller/admin/base_versions.h"
 #include "controller/core/rollouts/lineage.h"
 #include "controller/core/rollouts/versions.h"
+#include "migration/legacy_store.h"
 #include "version/manifest.h"
 
 namespace lockstep::migration {
@@ -39,6 +41,17 @@ internal::VersionEntry GetActivatedVersion(const VersionsByName& versions,
   version.mutable_manifest()->set_digest(std::string(controller::kUnknownDigestPrefix) + name);
   version.set_build_id(version.manifest().digest());
   return version;
+}
+
+// Returns the names of the old versions that have a base, which the store may lack.
+absl::StatusOr<std::set<std::string>> ListDerivedNames(store::Store& store) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto blobs, ListLegacyVersions(store));
+  std::set<std::string> names;
+  for (const auto& [digest, blob] : blobs) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const legacy::Manifest manifest, ReadLegacyManifest(store, blob));
+    if (!manifest.base_manifest_digest().empty()) names.insert(manifest.name());
+  }
+  return names;
 }
 
 }  // namespace
@@ -74,6 +87,12 @@ absl::Status AddLineage(store::Store& store, std::span<const internal::VersionEn
     controller::RecordActivatedVersion(alias, version, activation.rollback(),
                                        *replayed.mutable_controller());
     cluster::SetByAlias(*replayed.mutable_active_versions(), std::move(version));
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::set<std::string> derived_names, ListDerivedNames(store));
+  for (auto& record : *replayed.mutable_controller()->mutable_activated_versions()) {
+    const std::string& name = record.version().name();
+    record.set_has_unknown_base(record.base_manifest_digest().empty() && record.has_replaced() &&
+                                (derived_names.contains(name) || !versions.contains(name)));
   }
   *table.mutable_controller()->mutable_activated_versions() =
       replayed.controller().activated_versions();

@@ -46,6 +46,9 @@ class UpsertConverter {
       : store_(store), id_type_(id_type), sink_(sink) {}
 
   void AddLoggedChange(const v1::Change& change) {
+    // Each run repeats them, because a checkpoint keeps only the last deletion of the empty id.
+    for (const uint64_t hash : change.deleted_id_hashes()) items_[hash].has_all = true;
+    if (!change.deleted_id_hashes().empty()) return;
     const std::string& id = change_log::GetChangeId(change);
     const std::optional<uint64_t> key = change_log::ConvertId(id, id_type_);
     if (!key) return;
@@ -117,6 +120,16 @@ class UpsertConverter {
       }
     }
     return absl::OkStatus();
+  }
+
+  // Deletes the items whose string ids no version has.
+  absl::Status EmitDeletedHashes() {
+    v1::Change change;
+    change.mutable_delete_();
+    for (const auto& [key, fields] : items_) {
+      if (fields.ids.empty()) change.add_deleted_id_hashes(key);
+    }
+    return change.deleted_id_hashes().empty() ? absl::OkStatus() : EmitChange(std::move(change));
   }
 
   absl::Status FlushChanges() {
@@ -275,6 +288,7 @@ absl::Status ConvertUpserts(store::Store& store, const legacy::RoutingTable& tab
     LOCKSTEP_RETURN_IF_ERROR(converter.AddUpserts(active.upsert_history().sample(), &active));
   LOCKSTEP_RETURN_IF_ERROR(converter.FindStringIds(versions));
   LOCKSTEP_RETURN_IF_ERROR(converter.EmitItems(active));
+  LOCKSTEP_RETURN_IF_ERROR(converter.EmitDeletedHashes());
   return converter.FlushChanges();
 }
 
