@@ -5,6 +5,7 @@ import shutil
 import pytest
 from harness import SearchError, Store, make_queries, run_lockstep, wait_until
 from harness.backups import copy_directory, replace_disk
+from harness.etcd import run_etcdctl
 from harness.recovery import (
     BUSY_EXIT_STATUS,
     check_items_are_absent,
@@ -94,6 +95,53 @@ def test_second_cluster_with_the_name_of_a_running_one_is_refused(
     assert count_peer_tables() == peer_table_counts
     check_cluster_is_unchanged(cluster, cluster.servers)
     cluster.run_command("blocklist", "add", 2)
+
+
+def start_drill(cluster, start_cluster, directory):
+    """Returns a cluster on a copy of the store that has unblocked item 1 and activated v2."""
+    copy_directory(cluster.store.path, directory)
+    drill = start_cluster(Store(directory), servers=3)
+    drill.run_command("blocklist", "remove", 1)
+    drill.run_command("rollout", "v2", "--retain=0s")
+    assert wait_for_answer(drill, drill.servers[0]).version == "v2"
+    return drill
+
+
+def test_drill_leaves_the_original_alone_while_its_leader_is_down(cluster, start_cluster, tmp_path):
+    peer_table_counts = [node.get_metric("lockstep_peer_tables_total") for node in cluster.servers]
+    cluster.controllers[0].kill()
+    start_drill(cluster, start_cluster, tmp_path / "copy")
+    for server, count in zip(cluster.servers, peer_table_counts, strict=True):
+        answer = wait_for_answer(cluster, server, 1)
+        assert answer.version == "v1" and 1 not in answer.ids
+        assert server.get_metric("lockstep_peer_tables_total") == count
+    cluster.controllers[0].restart()
+    check_cluster_is_unchanged(cluster, cluster.servers)
+    cluster.run_command("blocklist", "add", 2)
+    assert len(cluster.get_status()["nodes"]) == 3
+
+
+def test_data_directory_of_a_drill_does_not_change_the_original(cluster, start_cluster, tmp_path):
+    cluster.stop()
+    drill = start_drill(cluster, start_cluster, tmp_path / "copy")
+    drill.stop()
+    cluster.start()
+    spare, restarted, other = cluster.servers
+    replace_disk(spare, drill.servers[0].data_directory)
+    spare.restart(wait_until_ready=False)
+    # The disk cannot be told from one with lost entries, so only `restore` would merge it.
+    assert spare.name in wait_for_problem(cluster, "restore_needed")
+    # The spare has a higher table number, for which a starting router must not wait.
+    restarted.restart()
+    for server in (restarted, other):
+        answer = wait_for_answer(cluster, server, 1)
+        assert answer.version == "v1" and 1 not in answer.ids
+    spare.erase_data()
+    arguments = [cluster.etcd_members[0], "get", "--prefix", "--keys-only", "/lockstep/"]
+    wait_until(lambda: spare.name not in run_etcdctl(*arguments).stdout, "the end of its leases")
+    cluster.controllers[0].restart()
+    spare.restart()
+    check_cluster_is_unchanged(cluster, cluster.servers)
 
 
 def test_process_with_another_name_does_not_join(store, start_cluster):
