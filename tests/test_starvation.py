@@ -1,4 +1,4 @@
-"""Fetches leave the store to the log, and item reads leave the search threads to queries."""
+"""Fetches yield to the log, `gc` keeps up with it, and item reads yield to searches."""
 
 import threading
 
@@ -6,6 +6,7 @@ import numpy as np
 from harness import Cluster, make_catalog, wait_until
 from harness.mock_s3 import MockS3, make_error
 from harness.search import call_search_service
+from harness.write_calls import send_write
 from lockstep.v1 import search_pb2
 
 MIN_SEGMENT_BYTES = 500_000
@@ -44,6 +45,40 @@ def test_fetches_of_a_rollout_yield_to_a_delayed_append(tmp_path):
                 is_released.set()
             takedown.wait()
             assert rollout.wait() == 0
+
+
+def test_gc_removes_log_entries_concurrently(tmp_path):
+    with MockS3() as server:
+        store = server.make_store()
+        store.build_version("v1", make_catalog(100, shard_count=1), log_position=0)
+        with Cluster(tmp_path, store, servers=1, replicas=1) as cluster:
+            cluster.run_command("rollout", "v1")
+            deletion = {"changes": [{"delete": {"id": "1"}}]}
+
+            def has_checkpoint():
+                send_write(cluster.routers[0], deletion, "grpc")
+                return any("/checkpoints/" in key for key in list(server.objects))
+
+            while not has_checkpoint():
+                pass
+            waiting_paths = []
+            is_concurrent = threading.Event()
+
+            def intercept_request(request):
+                if request.method == "DELETE" and "/log/" in request.path:
+                    waiting_paths.append(request.path)
+                    if len(waiting_paths) >= 8:
+                        is_concurrent.set()
+                    return None if is_concurrent.wait(20) else make_error(403, "AccessDenied")
+                return None
+
+            def collect_garbage():
+                flags = [f"--store={store.uri}", "--min-age=1s"]
+                cluster.run_command("gc", *flags, environment=store.environment)
+                return is_concurrent.is_set()
+
+            server.intercept_request = intercept_request
+            wait_until(collect_garbage)
 
 
 def test_get_items_that_scans_many_tags_is_bulk_work(store, start_cluster):

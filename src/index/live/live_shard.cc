@@ -14,9 +14,11 @@
 namespace lockstep::index {
 namespace {
 
-// A search needs about 0.2 ms to score this many written rows one by one. A stream's entries have
-// far fewer changes, so they never wait for a compaction.
-constexpr uint64_t kMaxUnindexedChangeCount = 8192;
+// A search scores each unindexed vector. A stream's entries have far fewer than this, so they never
+// wait for a compaction.
+constexpr uint64_t kMaxUnindexedVectorCount = 8192;
+// Other changes slow only filters, and only once they reach such a part of the rows.
+constexpr uint64_t kRowsPerUnindexedChange = 16;
 
 // Keeps everything that its segments refer to.
 class PinnedSnapshot : public ShardSnapshot {
@@ -105,6 +107,7 @@ class LiveShard::State {
   ItemTable items ABSL_GUARDED_BY(writer_mutex);
   uint64_t last_position ABSL_GUARDED_BY(writer_mutex) = 0;
   uint64_t uncommitted_change_count ABSL_GUARDED_BY(writer_mutex) = 0;
+  uint64_t uncommitted_vector_count ABSL_GUARDED_BY(writer_mutex) = 0;
   bool is_compacting ABSL_GUARDED_BY(writer_mutex) = false;
 
   absl::Mutex history_mutex;
@@ -238,13 +241,16 @@ LiveShard::~LiveShard() = default;
 absl::Status LiveShard::ApplyChange(const ItemChange& change) {
   const absl::MutexLock lock(&state_->writer_mutex);
   LOCKSTEP_ASSIGN_OR_RETURN(const bool is_applied, state_->items.ApplyChange(change));
-  if (is_applied) ++state_->uncommitted_change_count;
+  if (!is_applied) return absl::OkStatus();
+  ++state_->uncommitted_change_count;
+  if (change.vector_action == ItemChange::VectorAction::kSet) ++state_->uncommitted_vector_count;
   return absl::OkStatus();
 }
 
 void LiveShard::Commit(uint64_t position) {
   const absl::MutexLock lock(&state_->writer_mutex);
   if (std::exchange(state_->uncommitted_change_count, 0) == 0) return;
+  state_->uncommitted_vector_count = 0;
   LOCKSTEP_CHECK(position >= state_->last_position);
   state_->last_position = position;
   state_->PublishSnapshot();
@@ -279,11 +285,18 @@ absl::StatusOr<bool> LiveShard::CompactShards(std::span<LiveShard* const> shards
 absl::StatusOr<bool> LiveShard::IndexUncommittedChanges(
     std::span<LiveShard* const> shards, absl::FunctionRef<uint64_t()> get_max_bytes) {
   uint64_t change_count = 0;
+  uint64_t vector_count = 0;
+  uint64_t row_count = 0;
   for (const LiveShard* shard : shards) {
     const absl::MutexLock lock(&shard->state_->writer_mutex);
     change_count += shard->state_->uncommitted_change_count;
+    vector_count += shard->state_->uncommitted_vector_count;
+    row_count += shard->state_->base->GetRowCount();
   }
-  if (change_count <= kMaxUnindexedChangeCount) return false;
+  if (vector_count <= kMaxUnindexedVectorCount &&
+      change_count <= std::max(kMaxUnindexedVectorCount, row_count / kRowsPerUnindexedChange)) {
+    return false;
+  }
   for (bool has_compacted = false;; has_compacted = true) {
     Compactor compactor(shards, /*waits_for_shards=*/true);
     LOCKSTEP_ASSIGN_OR_RETURN(const bool was_due, compactor.CompactAll(get_max_bytes()));
