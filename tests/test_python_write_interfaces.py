@@ -122,3 +122,29 @@ def test_kafka(cluster):
         stack.callback(consumer.terminate)
         wait_until(lambda: kafka.read_committed_offset("shop", 0) == len(messages), "the commit")
     check_items(cluster, "kafka")
+
+
+def test_json_takes_empty_strings_and_large_integers_as_python_does(cluster):
+    changes = [
+        {"update": {"id": "http-0", "attributes": {"price": price}}} for price in ("", 2**63 + 1)
+    ]
+    errors = send_write(cluster.routers[0], {"changes": changes}, "http").errors
+    assert [error.index for error in errors] == [1]
+    with lockstep.WriteClient(cluster.routers[0].grpc_address) as writer:
+        updates = [lockstep.Update(**change["update"]) for change in changes]
+        result = writer.write(updates, all_or_nothing=False, wait_until_visible=True)
+    assert result.errors == {1: errors[0].message}
+    with lockstep.Client(cluster.routers[0].grpc_address, timeout_s=30) as client:
+        assert client.get_items(["http-0"]).items[0].attributes == {"price": 5}
+
+
+def test_values_of_a_float32_array_mean_their_shortest_decimals(cluster):
+    prices = np.float32([7.99])
+    with lockstep.WriteClient(cluster.routers[0].grpc_address) as writer:
+        update = lockstep.Update("grpc-0", attributes={"price": prices[0]})
+        writer.write([update], wait_until_visible=True)
+        with lockstep.Client(cluster.routers[0].grpc_address, timeout_s=30) as client:
+            condition = lockstep.TagFilter(values=[lockstep.Values("price", any_of=prices)])
+            answer = client.search(np.ones(4, np.float32), 10, space="a", filter=condition)
+        writer.write([lockstep.Update("grpc-0", attributes={"price": 5})])
+    assert list(answer.string_ids) == ["grpc-0"]

@@ -3,7 +3,7 @@
 import math
 import numbers
 import sys
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from fractions import Fraction
 from typing import Any
 
@@ -155,16 +155,23 @@ def set_attribute_value(message: Any, name: str, value: Any) -> None:
         )
 
 
+def _list_typed_values(values: Any) -> Iterable[Any]:
+    """Like list_values, which would widen a float32 and give the nanoseconds of a datetime64."""
+    if isinstance(values, np.ndarray) and values.dtype.kind == "M":
+        return list(values)
+    # Arrow has `type`, and calls float32 "float".
+    element_type = getattr(values, "dtype", getattr(values, "type", None))
+    if str(element_type).lower() in ("float32", "float", "float[pyarrow]"):
+        return [np.float32(v) if isinstance(v, float) else v for v in list_values(values)]
+    return list_values(values)
+
+
 def _add_value_condition(message: Any, condition: Values) -> None:
     if condition.any_of is None and len(condition.none_of) == 0:
         return
     encoded = message.values.add(attribute=condition.attribute)
     for field, values in ((encoded.any_of, condition.any_of), (encoded.none_of, condition.none_of)):
-        # ndarray.tolist would give the nanoseconds of a datetime64.
-        is_timestamp_array = isinstance(values, np.ndarray) and values.dtype.kind == "M"
-        for value in (
-            () if values is None else values if is_timestamp_array else list_values(values)
-        ):
+        for value in () if values is None else _list_typed_values(values):
             set_attribute_value(field.add(), condition.attribute, convert_scalar(value))
 
 

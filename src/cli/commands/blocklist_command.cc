@@ -38,6 +38,8 @@ absl::Status UpdateBlocklist(AdminClient& admin, const BlocklistFlags& flags) {
   if (flags.id_arguments.empty() && flags.file.empty()) throw CLI::RequiredError("ID or --file");
   const bool removes = flags.action == "remove";
   LOCKSTEP_ASSIGN_OR_RETURN(IdTypes types, FetchIdTypes(admin));
+  // The integer 7 is also the id of the string "7", whose takedown must outlast that of "007".
+  types.requires_canonical_integers = removes && types.has_strings;
   // The list may still hold string ids of a version that is no longer resident.
   if (removes) types.has_strings = true;
   LOCKSTEP_ASSIGN_OR_RETURN(const cluster::BlockedItems items, CollectIds(flags, types));

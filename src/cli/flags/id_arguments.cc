@@ -41,9 +41,12 @@ absl::Status AppendId(std::string_view text, IdTypes types, cluster::BlockedItem
     return absl::OkStatus();
   }
   const bool is_signed = types.has_signed && (text.starts_with('-') || !types.has_unsigned);
-  const absl::StatusOr<uint64_t> id =
-      version::ParseIntegerId(text, is_signed ? v1::ID_TYPE_SIGNED : v1::ID_TYPE_UNSIGNED);
-  if (id.ok() && (types.has_unsigned || types.has_signed)) items.ids.push_back(*id);
+  const v1::IdType id_type = is_signed ? v1::ID_TYPE_SIGNED : v1::ID_TYPE_UNSIGNED;
+  const absl::StatusOr<uint64_t> id = version::ParseIntegerId(text, id_type);
+  if (id.ok() && (types.has_unsigned || types.has_signed) &&
+      (!types.requires_canonical_integers || version::FormatIntegerId(*id, id_type) == text)) {
+    items.ids.push_back(*id);
+  }
   if (!types.has_strings) return id.status();
   items.string_ids.emplace_back(text);
   return version::ValidateStringId(text);

@@ -21,6 +21,8 @@ struct IdTypes {
   bool has_unsigned = false;
   bool has_signed = false;
   bool has_strings = false;
+  // Another spelling of an integer, such as "007", names only a string.
+  bool requires_canonical_integers = false;
 };
 
 inline constexpr IdTypes kAllIdTypes = {true, true, true};

@@ -117,11 +117,14 @@ class RequestReader final : public JsonReader {
 
   bool number_unsigned(uint64_t value) override {
     if (!ExpectsAttributeValue()) return StoreNumber(value, {});
-    return std::in_range<int64_t>(value) ? number_integer(static_cast<int64_t>(value))
-                                         : number_float(static_cast<double>(value), {});
+    if (std::in_range<int64_t>(value)) return number_integer(static_cast<int64_t>(value));
+    // A build also stores larger integers as strings.
+    AddAttributeValue().set_string_value(fmt::to_string(value));
+    return true;
   }
 
   bool string(std::string& text) override {
+    if (attribute_ != nullptr && text.empty()) return null();
     if (ExpectsAttributeValue()) {
       AddAttributeValue().set_string_value(text);
       return true;

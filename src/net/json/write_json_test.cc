@@ -35,7 +35,7 @@ TEST(WriteJsonTest, ReadsBareValuesAndIdsOfEveryType) {
                          attributes { key: "stock" value { integer_value: -9223372036854775808 } }
                          attributes { key: "brand" value { string_value: "12" } }
                          attributes { key: "serial" value { integer_value: 9007199254740993 } }
-                         attributes { key: "mass" value { float_value: 9223372036854775808 } } } }
+                         attributes { key: "mass" value { string_value: "9223372036854775808" } } } }
          changes { update { id: "18446744073709551615" clear_attributes: "brand" }
                    has_integer_id: true }
          changes { add_vector { id: "-3" vector { space: "b" } if_unchanged_since: 0 } }
