@@ -322,6 +322,21 @@ def test_version_that_cannot_hold_a_pending_item_is_refused(cluster, client, unf
     assert read_item(client, "new", "b").attributes == {"size": "XL"}
 
 
+def test_pending_item_keeps_the_tags_of_a_field_that_the_new_space_does_not_derive(cluster, client):
+    create_space(cluster, "b")
+    build_export(cluster, "v1", tags=[["topic=toys"]] * ITEM_COUNT, derived_tag_fields=["topic"])
+    cluster.run_command("rollout", "v1")
+    vector = make_vector("a", VECTORS[0]) | {"tags": ["topic=adult"]}
+    write_changes(cluster, {"update": {"id": 1, "vectors": [vector]}})
+    tags = [["topic=toys"]] * (ITEM_COUNT - 2)
+    build_export(cluster, "v2", "b", VECTORS[2:], ids=INTEGER_IDS[2:], tags=tags)
+    cluster.run_command("rollout", "v2", "--max-missing-vectors=1")
+    vector = make_vector("b", VECTORS[0])
+    write_changes(cluster, *({"add_vector": {"id": key, "vector": vector}} for key in (0, 1)))
+    items = client.get_items([0, 1], space="b").items
+    assert [item.tags for item in items] == [["topic=toys"], ["topic=adult"]]
+
+
 def test_written_float32_means_its_shortest_decimal(cluster, client):
     build_export(cluster, "v1", attributes={"price": WHOLE_PRICES.astype(np.float32)})
     build_export(cluster, "v2", attributes={"price": WHOLE_PRICES.astype(np.float64)})
@@ -481,6 +496,17 @@ def test_named_previous_version_has_every_write_or_fails(cluster, client):
     cluster.run_command("rollback", "--from", "v2", "--drop-unfit-changes")
     assert client.get_items([1], space="a", version="v1").items[0].attributes == {}
     assert client.get_items([1], space="a", version="v2").items[0].attributes == {"size": "XL"}
+
+
+def test_named_held_version_fails_once_it_lacks_a_written_id(cluster, client):
+    build_export(cluster, "v1", ids=list(map(str, INTEGER_IDS)))
+    build_export(cluster, "v2")
+    run_commands(cluster, "rollout v1", "rollout v2 --hold --accept-content-change")
+    write_changes(cluster, make_put("1000"), {"delete": {"id": "absent"}})
+    assert len(client.search(VECTORS[0], 1000, space="a", version="v2").ids) == ITEM_COUNT + 1
+    write_changes(cluster, make_put("new"))
+    with pytest.raises(lockstep.LockstepError, match='"v2" lacks an id or a value'):
+        client.search(VECTORS[0], 1000, space="a", version="v2")
 
 
 def test_filter_on_float32_tells_written_integers_apart(cluster, client):

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "change_log/change_values.h"
+#include "validation/written_items.h"
 
 namespace lockstep::builder {
 
@@ -14,6 +15,29 @@ AddedColumns::AddedColumns(const internal::Manifest& manifest, const internal::M
   adds_all_tags_ = manifest.has_tags() && !earlier->has_tags();
   tag_fields_.insert(manifest.tag_fields().begin(), manifest.tag_fields().end());
   for (const std::string& field : earlier->tag_fields()) tag_fields_.erase(field);
+  earlier_space_ = earlier->space();
+  for (const std::string& field : earlier->derived_tag_fields()) {
+    if (earlier_space_ != manifest.space() &&
+        std::ranges::count(manifest.tag_fields(), field) > 0 &&
+        std::ranges::count(manifest.derived_tag_fields(), field) == 0) {
+      underived_fields_.push_back(field);
+    }
+  }
+}
+
+std::optional<v1::Change> AddedColumns::SelectVectorTags(const v1::Change& change) const {
+  if (underived_fields_.empty()) return std::nullopt;
+  const v1::ItemVector* const vector = validation::FindVector(change, earlier_space_);
+  if (vector == nullptr) return std::nullopt;
+  v1::Change selected;
+  v1::UpdateItem& update = *selected.mutable_update();
+  update.set_id(change_log::GetChangeId(change));
+  update.mutable_clear_tag_fields()->Add(underived_fields_.begin(), underived_fields_.end());
+  for (const std::string& tag : vector->tags()) {
+    if (std::ranges::count(underived_fields_, change_log::GetTagField(tag)) > 0)
+      update.add_add_tags(tag);
+  }
+  return selected;
 }
 
 v1::Change AddedColumns::SelectFields(const v1::Change& change) const {

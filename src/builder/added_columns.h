@@ -1,7 +1,10 @@
 #pragma once
 
+#include <optional>
 #include <set>
+#include <span>
 #include <string>
+#include <vector>
 
 #include "lockstep/internal/manifest.pb.h"
 #include "lockstep/v1/write.pb.h"
@@ -19,6 +22,12 @@ class AddedColumns {
   // Returns an update that has the effect of `change` on these columns only.
   v1::Change SelectFields(const v1::Change& change) const;
 
+  // The fields that the earlier version derives in another space, and that are ordinary now.
+  std::span<const std::string> GetUnderivedFields() const { return underived_fields_; }
+  // Returns an update that gives those fields the tags that `change` has with its vector of that
+  // space. Returns nothing without such fields or such a vector.
+  std::optional<v1::Change> SelectVectorTags(const v1::Change& change) const;
+
  private:
   bool HasTagField(std::string_view field) const {
     return adds_all_tags_ || tag_fields_.contains(field);
@@ -27,6 +36,8 @@ class AddedColumns {
   std::set<std::string> attributes_;
   bool adds_all_tags_ = false;
   std::set<std::string, std::less<>> tag_fields_;
+  std::string earlier_space_;
+  std::vector<std::string> underived_fields_;
 };
 
 }  // namespace lockstep::builder

@@ -36,11 +36,15 @@ uint64_t FindAbsentPosition(const internal::SegmentReference& segment,
 }
 
 v1::PutItem ConvertRow(const internal::Manifest& manifest, const index::Segment& segment,
-                       uint32_t row, std::span<const std::string> tags) {
+                       uint32_t row, std::span<const std::string> tags,
+                       std::span<const std::string> kept_fields) {
   v1::PutItem put;
   for (const std::string& tag : tags) {
-    if (std::ranges::count(manifest.derived_tag_fields(), change_log::GetTagField(tag)) == 0)
+    const std::string_view field = change_log::GetTagField(tag);
+    if (std::ranges::count(manifest.derived_tag_fields(), field) == 0 ||
+        std::ranges::count(kept_fields, field) > 0) {
       put.add_tags(tag);
+    }
   }
   for (const internal::AttributeSchema& attribute : manifest.columns().attributes()) {
     const auto type = index::ParseValueType(attribute.type());
@@ -90,7 +94,7 @@ absl::StatusOr<std::map<std::string, ExportedItem>> FindExportedItems(
 
 absl::StatusOr<std::map<std::string, v1::PutItem>> ReadExportedFields(
     store::Store& store, const internal::Manifest& manifest,
-    const std::map<std::string, ExportedItem>& items) {
+    const std::map<std::string, ExportedItem>& items, std::span<const std::string> kept_fields) {
   // By shard and row id.
   std::map<uint32_t, std::map<uint64_t, std::string>> ids;
   for (const auto& [id, item] : items) {
@@ -107,7 +111,7 @@ absl::StatusOr<std::map<std::string, v1::PutItem>> ReadExportedFields(
     const auto tags = found.segment->GetTags().FindRowTags(found.rows);
     for (size_t i = 0; i < found.rows.size(); ++i) {
       const std::string& id = shard_ids.at(found.segment->GetIds()[found.rows[i]]);
-      puts[id] = ConvertRow(manifest, *found.segment, found.rows[i], tags[i]);
+      puts[id] = ConvertRow(manifest, *found.segment, found.rows[i], tags[i], kept_fields);
       puts[id].set_id(id);
     }
   }

@@ -30,10 +30,10 @@ absl::StatusOr<std::map<std::string, ExportedItem>> FindExportedItems(
     store::Store& store, const internal::Manifest& manifest, std::span<const std::string> ids);
 
 // Returns, by id, a put without vectors for each of `items` that has a row. It has the row's
-// attributes, and its tags but those of derived fields.
+// attributes, and its tags but those of derived fields that are not in `kept_fields`.
 absl::StatusOr<std::map<std::string, v1::PutItem>> ReadExportedFields(
     store::Store& store, const internal::Manifest& manifest,
-    const std::map<std::string, ExportedItem>& items);
+    const std::map<std::string, ExportedItem>& items, std::span<const std::string> kept_fields);
 
 // Returns those of all shards. Fails with DATA_LOSS.
 absl::StatusOr<internal::PendingItems> ReadPendingItems(store::Store& store,

@@ -74,10 +74,12 @@ absl::StatusOr<EarlierItems> ReadEarlierPendingItems(store::Store& store,
 
 // Adds the export positions and the rows of `ids` to `items`.
 absl::Status ReadEarlierRows(store::Store& store, const internal::Manifest& earlier,
-                             std::span<const std::string> ids, EarlierItems& items) {
+                             std::span<const std::string> ids, const AddedColumns& added_columns,
+                             EarlierItems& items) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto exported, FindExportedItems(store, earlier, ids));
   for (const auto& [id, item] : exported) items[id].log_position = item.log_position;
-  LOCKSTEP_ASSIGN_OR_RETURN(auto puts, ReadExportedFields(store, earlier, exported));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      auto puts, ReadExportedFields(store, earlier, exported, added_columns.GetUnderivedFields()));
   for (auto& [id, put] : puts)
     *items[id].records.emplace_back().mutable_change()->mutable_put() = std::move(put);
   return absl::OkStatus();
@@ -134,7 +136,8 @@ class PendingItemFinder {
     std::vector<internal::PendingItems> shards(manifest_.segments_size());
     if (ids.empty()) return shards;
     if (earlier_ != nullptr)
-      LOCKSTEP_RETURN_IF_ERROR(ReadEarlierRows(store_, *earlier_, ids, earlier_items));
+      LOCKSTEP_RETURN_IF_ERROR(
+          ReadEarlierRows(store_, *earlier_, ids, added_columns_, earlier_items));
     LOCKSTEP_ASSIGN_OR_RETURN(auto changes, ReadChanges(ids));
     for (const auto& [id, item] : omitted) {
       EarlierItem& folded = earlier_items[id];
@@ -275,10 +278,11 @@ class PendingItemFinder {
         is_vector_known = true;
         missing_time_ms = record.time_ms();
       }
-      if (is_exported || change.has_add_vector()) continue;
-      exists = change.has_put() || change.update().create_if_absent() ||
-               (exists && !change.has_delete_());
-      item.records.push_back(record);
+      if (is_exported) continue;
+      exists = change_log::MayCreateItem(change) || (exists && !change.has_delete_());
+      if (!change.has_add_vector()) item.records.push_back(record);
+      if (auto tagging = added_columns_.SelectVectorTags(change))
+        *item.records.emplace_back().mutable_change() = *std::move(tagging);
     }
     if (!exists) return ItemList::kNone;
     for (internal::ChangeRecord& record : item.records) {
