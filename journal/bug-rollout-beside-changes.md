@@ -56,3 +56,6 @@ So the planner admits rollouts close to that bound. Each way beyond it gives up 
 
 Refreshes of a few shards free the changes in place, and the full rollout then fits: `test_refreshes_free_the_changes_that_leave_no_memory_for_a_full_rollout`.
 `CapacityTest.RolloutFreesTheChangesThatFillTheSpareMemory` and `CapacityTest.WavesLeaveMemoryForTheWritesDuringARollout` ask for 1.57 S and 1.43 S within 1.4 S, and remain expected failures.
+
+Two weakened tests therefore cannot return to 1.4 S alone. Changes of 23% of the items take 0.18 S, so that rollout is tested at 1.58 S. At 1.4 S, the fault scenarios
+`six_servers` and `rationed_small_writes` had changes of 11 to 13% of their 2 to 4 MB, and no full rollout was admitted in four minutes. Their limits stay at 1.65 S.
