@@ -13,10 +13,9 @@ MAX_SHARD_COUNT = 4096
 def test_first_rollout_of_the_maximum_shard_count_ends_and_takes_writes(store, start_cluster):
     catalog = make_catalog(20_000, shard_count=MAX_SHARD_COUNT)
     version = store.build_version("v1", catalog)
-    # The staging time grows with the square of the replicas per node, so each shard has only one.
-    cluster = start_cluster(servers=3, replicas=1)
-    cluster.run_command("rollout", "v1", "--wait-for=complete")
-    assert has_replica_count(cluster.get_status(), 1)
+    cluster = start_cluster(servers=3, replicas=3)
+    cluster.run_command("rollout", "v1", "--wait-for=complete", timeout_s=900)
+    assert has_replica_count(cluster.get_status(), 3)
     query = make_queries(1)[0]
     answer = cluster.search(query, timeout_ms=10_000)
     check_answer(answer, version, query, k=10)
