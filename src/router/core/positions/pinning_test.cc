@@ -168,16 +168,25 @@ TEST_F(PinningTest, WaitsForALaggingReplicaInsteadOfGoingBack) {
 }
 
 TEST_F(PinningTest, ActivationDoesNotGoBack) {
-  ReportZones({8, 3, 3});
+  ReportZones({8, 8, 3});
   cluster_.AdvanceTime(kMaxReplicaLag);
   EXPECT_EQ(SearchPosition(), 8);
-  cluster_.KillNode(0);
-  cluster_.KillNode(1);
+  for (NodeIndex node = 0; node < 4; ++node) cluster_.KillNode(node);
   cluster_.ActivateVersion(cluster_.AddVersion("v2", "a"));
   cluster_.AdvanceTime(100ms);
   EXPECT_EQ(cluster_.RunSearch(MakeRequest(5)).status().code(), StatusCode::kUnavailable);
   ReportZones({8, 8, 8});
   EXPECT_EQ(SearchPosition(), 8);
+}
+
+TEST_F(PinningTest, LossOfTheOnlyReplicaThatIsAheadFailsNoQuery) {
+  ReportZones({8, 3, 3});
+  cluster_.AdvanceTime(kMaxReplicaLag);
+  EXPECT_EQ(SearchPosition(), 3);
+  cluster_.KillNode(0);
+  cluster_.KillNode(1);
+  cluster_.AdvanceTime(100ms);
+  EXPECT_EQ(SearchPosition(), 3);
 }
 
 TEST_F(PinningTest, RestartsAQueryWhosePositionIsNoLongerKept) {
@@ -233,8 +242,8 @@ TEST_F(PinningTest, MinLogPositionWaitsForAQuarterOfTheTimeout) {
   const CallResult& result = cluster_.StartCall({request});
   cluster_.AdvanceTime(30ms);
   EXPECT_EQ(SearchPosition(), 0);
-  // The wait outlasts the time after which the other two replicas lag.
-  ReportZones({6, 0, 0});
+  // The wait outlasts the time after which the third replica lags.
+  ReportZones({6, 6, 0});
   ASSERT_OK(cluster_.WaitForCall(result).status);
   EXPECT_EQ(result.batch.responses(0).log_position(), 6);
 }
@@ -332,14 +341,13 @@ TEST_F(PinningTest, NewRouterAnswersFromTheEndOfItsLog) {
 
 TEST_F(PinningTest, AnotherVersionDoesNotGoBack) {
   cluster_.ActivateVersion(cluster_.AddVersion("v2", "b"));
-  ReportZones({8, 3, 3});
+  ReportZones({8, 8, 3});
   cluster_.AdvanceTime(kMaxReplicaLag);
   ASSERT_EQ(SearchPosition("b"), 8);
-  cluster_.KillNode(0);
-  cluster_.KillNode(1);
+  for (NodeIndex node = 0; node < 4; ++node) cluster_.KillNode(node);
   cluster_.AdvanceTime(100ms);
   EXPECT_EQ(cluster_.RunSearch(MakeRequest(5, "a")).status().code(), StatusCode::kUnavailable);
-  for (NodeIndex node = 2; node < cluster_.nodes.size(); ++node)
+  for (NodeIndex node = 4; node < cluster_.nodes.size(); ++node)
     cluster_.ReportLogPosition(node, 8);
   cluster_.AdvanceTime(FakeCluster::kRoundTrip);
   EXPECT_EQ(SearchPosition("a"), 8);

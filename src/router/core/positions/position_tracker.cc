@@ -92,7 +92,10 @@ const NodeState* PositionTracker::ChooseReport(const VersionRoutes& version, Tim
     if (replica_reports_.empty()) continue;
     std::ranges::sort(replica_reports_, std::greater(), GetPosition);
     size_t index = replica_reports_.size() - 1;
-    while (index > 0 &&
+    // A pin never decreases, so the loss of the only replica that has it would fail queries. Of two
+    // replicas, a paused one must not hold it back.
+    const size_t min_index = replica_reports_.size() > 2 ? 1 : 0;
+    while (index > min_index &&
            GetPosition(replica_reports_[index]) < std::max(lag_position_, shard_oldest_position)) {
       --index;
     }
