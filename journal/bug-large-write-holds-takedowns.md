@@ -10,7 +10,8 @@ entry on its own task, and received nothing meanwhile. The time grows with the w
 (`cluster::EntryQueue`). The follower goes on, and the node adopts each blocklist at once. A search at an older position
 already used the newest blocklist, and a router on another host was already ahead of the nodes, so no state is new.
 
-**What remains.** The same takedown took 1.8 s, at a load average of 90 on 32 cores. A takedown follows the write in
+**What remains.** The same takedown took 1.8 s, at a load average of 90 on 32 cores. Beside 8M prices, of which the
+node held few, it took 6.5 s instead of 9.0, at a load average of 190. A takedown follows the write in
 the log, so it still waits until the store and the nodes have received the entry, and the leader has parsed it once.
 Those take time in proportion to its size too.
 

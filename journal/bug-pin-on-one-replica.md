@@ -13,4 +13,4 @@ apart, so the pin rose to an entry that only the fastest had. A pin never decrea
 **What remains.** With two reachable replicas, the pin still follows the faster one, because a paused replica would
 otherwise delay every write's visibility. If that one is then lost, queries wait for the other, and fail if it needs over a second.
 
-**Test.** `PinningTest.LossOfTheOnlyReplicaThatIsAheadFailsNoQuery`.
+**Test.** `PinningTest.LossOfTheOnlyReplicaThatIsAheadFailsNoQuery`. `LossOfTheFasterOfTwoReplicasFailsNoQuery` is an expected failure.

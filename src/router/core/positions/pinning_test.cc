@@ -1,5 +1,7 @@
 // The choice of a query's log position, through the engine.
 
+#include <gtest/gtest-spi.h>
+
 #include "common/testing/assertions.h"
 #include "router/core/reporting/report_builder.h"
 #include "router/testing/fake_cluster.h"
@@ -187,6 +189,18 @@ TEST_F(PinningTest, LossOfTheOnlyReplicaThatIsAheadFailsNoQuery) {
   cluster_.KillNode(1);
   cluster_.AdvanceTime(100ms);
   EXPECT_EQ(SearchPosition(), 3);
+}
+
+// An expected failure; see docs/known-issues.md.
+TEST_F(PinningTest, LossOfTheFasterOfTwoReplicasFailsNoQuery) {
+  ReportZones({8, 3, std::nullopt});
+  cluster_.AdvanceTime(kMaxReplicaLag);
+  SearchPosition();
+  cluster_.KillNode(0);
+  cluster_.KillNode(1);
+  cluster_.AdvanceTime(100ms);
+  const bool is_answered = cluster_.RunSearch(MakeRequest(5)).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_answered), "is_answered");
 }
 
 TEST_F(PinningTest, RestartsAQueryWhosePositionIsNoLongerKept) {

@@ -15,7 +15,8 @@ inline constexpr Duration kMaxReplicaLag = std::chrono::milliseconds(150);
 
 // Chooses the log position of each version from the nodes' reports: the highest one that all
 // nodes have applied, so that a query and its hedges can go to any replica. Nodes that are
-// down or that lag do not count, unless only one of three or more would remain. See journal/log-pinning.md. Not thread-safe.
+// down or that lag do not count, unless only one of three or more would remain. See
+// journal/log-pinning.md. Not thread-safe.
 class PositionTracker {
  public:
   // The references must outlive the tracker.
