@@ -15,11 +15,14 @@ Mean recall of searches by the shifted ids at k = 10. *Cosine* is the catalog of
 | **Ordinary centres from the same seeds** | 0.996 | 0.968 | Plain queries on the first catalog cost 1,600 rows in place of 3,100 |
 
 Training takes the eighth of its sample, up to 8,192 points, at the widest angles from their cells, and finds the 12 nearest of each among them. Such a set gets a
-centre if no cell has over two thirds of it, and the centre lowers its squared distances by a quarter. Up to 128 are added. That gave 61 cells on the first catalog,
-mostly for topics that k-means had missed, 11 for the 12 groups of the second, and 3 on 600,000 generated `trained` items. The format is unchanged.
+centre if it is spread over at least 6 cells, and the centre lowers its squared distances by a quarter. Up to 128 are added. That gave 55 cells on the first catalog,
+mostly for topics that k-means had missed, and 11 for the 12 groups of the second. The format is unchanged.
 
 Without a guard, a catalog whose rows also cluster in components that the queries lack got 128 such cells, and a query scanned 87% of it.
 `test_items_that_differ_in_components_that_queries_lack` showed that. The cells are now added only if the cost estimate finds at most 10% more scanned rows.
+
+A first form also took points at the borders of cells, mostly in few dimensions. Candidates now have a cosine of at most 0.9 with their cell. Those needless cells
+made two tests with hundreds of duplicates fail, which shows a weakness that remains: duplicates share the error of their codes, so a search can lose all of them.
 
 ## Beyond the group
 

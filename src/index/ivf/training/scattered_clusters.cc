@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <limits>
 #include <ranges>
+#include <set>
 #include <span>
 
 #include "index/ivf/format/ivf_model.h"
@@ -21,11 +22,13 @@ namespace {
 // The candidates are the points at the widest angles from their cells. All pairs are compared.
 constexpr size_t kPointsPerCandidate = 8;
 constexpr size_t kMaxCandidateCount = 8192;
+// In few dimensions, even those are near their cells, and any neighbours would form a cluster.
+constexpr float kMaxCandidateCosine = 0.9F;
 constexpr size_t kBatchSeedCount = 64;
 constexpr size_t kMinClusterSize = 12;
 constexpr size_t kMaxClusterCount = 128;
-// A search finds a cluster of which one cell has more points.
-constexpr ptrdiff_t kMaxPointsPerCell = 2 * kMinClusterSize / 3;
+// Similar points in fewer cells are merely near a border, and a search scans both of its sides.
+constexpr size_t kMinCellCount = kMinClusterSize / 2;
 // Of the squared distances from the cluster's centre and from those of the present cells.
 constexpr float kMaxDistanceRatio = 0.75F;
 constexpr int kRefinementCount = 2;
@@ -75,8 +78,12 @@ class ClusterFinder {
                               (points_.col(point) - center).squaredNorm()};
       }
     });
-    const size_t count = std::min(candidates_.size() / kPointsPerCandidate, kMaxCandidateCount) /
-                         kBatchSeedCount * kBatchSeedCount;
+    const size_t max_count = std::min(candidates_.size() / kPointsPerCandidate, kMaxCandidateCount);
+    std::erase_if(candidates_, [](const Candidate& candidate) {
+      return candidate.cosine > kMaxCandidateCosine;
+    });
+    const size_t count =
+        std::min(candidates_.size(), max_count) / kBatchSeedCount * kBatchSeedCount;
     std::ranges::partial_sort(candidates_, candidates_.begin() + static_cast<ptrdiff_t>(count));
     candidates_.resize(count);
   }
@@ -123,13 +130,13 @@ class ClusterFinder {
     std::ranges::partial_sort_copy(
         std::views::iota(0U, static_cast<uint32_t>(candidates_.size())), seed.indexes,
         [&](uint32_t left, uint32_t right) { return cosines[left] > cosines[right]; });
-    const auto get_cell = [&](uint32_t index) { return candidates_[index].cell; };
+    std::set<uint32_t> cells;
+    for (const uint32_t index : seed.indexes) cells.insert(candidates_[index].cell);
+    if (cells.size() < kMinCellCount) return seed;
     const Vector center = ComputeCenter(seed.indexes);
     float new_sum = 0;
     float old_sum = 0;
     for (const uint32_t index : seed.indexes) {
-      if (std::ranges::count(seed.indexes, get_cell(index), get_cell) > kMaxPointsPerCell)
-        return seed;
       new_sum += (GetPoint(index) - center).squaredNorm();
       old_sum += candidates_[index].squared_distance;
     }
@@ -143,6 +150,7 @@ class ClusterFinder {
   // Ascending.
   std::vector<Seed> ListSeeds() const {
     const size_t count = candidates_.size();
+    if (count == 0) return {};
     const auto dimension = static_cast<uint32_t>(points_.rows());
     Eigen::MatrixXf directions(dimension, count);
     for (Eigen::Index i = 0; i < directions.cols(); ++i)
@@ -184,10 +192,7 @@ std::vector<std::vector<uint32_t>> ListMembers(MatrixView points, MatrixView cen
 
 std::vector<float> FindScatteredClusters(MatrixView points, MatrixView centers, bool is_spherical) {
   std::vector<float> values;
-  if (points.GetRowCount() < kBatchSeedCount * kPointsPerCandidate ||
-      centers.GetRowCount() + 2 * kMaxClusterCount > kMaxCellCount) {
-    return values;
-  }
+  if (centers.GetRowCount() + 2 * kMaxClusterCount > kMaxCellCount) return values;
   for (Vector& center : ClusterFinder(points, ListMembers(points, centers)).FindCenters()) {
     if (is_spherical) center.stableNormalize();
     values.insert(values.end(), center.begin(), center.end());
