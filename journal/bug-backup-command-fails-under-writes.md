@@ -9,3 +9,6 @@ Found by a tester of the operator's tools. In 3 of 20 runs, `cp` exited with 1, 
 **Cost.** If the root is read-only or another mount, they are in `log/` as before.
 
 **Test.** `DirectoryStoreTest.LogHasNoTemporaryFileThatABackupCouldList`.
+
+A second tester saw the same in `objects/`, in 5 of 60 backups beside a build. All temporary files are now in the root, where `gc` deletes the abandoned ones
+(`VersionsHaveNoTemporaryFileThatABackupCouldList`). The controller's write probe still exists for a moment every 30 s.

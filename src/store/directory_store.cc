@@ -14,6 +14,8 @@ namespace lockstep::store {
 namespace {
 
 constexpr std::string_view kLogPrefix = "clusters/";
+// Of the name that AtomicFile gives a temporary file, without its suffix.
+constexpr size_t kTemporaryNameLength = 17;
 
 class DirectoryStore final : public Store {
  public:
@@ -45,14 +47,16 @@ class DirectoryStore final : public Store {
 
   absl::Status PutObject(const std::string& key, std::string_view bytes, PutMode mode) override {
     LOCKSTEP_RETURN_IF_ERROR(CheckMounted());
-    // `cp` and `tar` fail on a file that vanishes, and a backup copies the log beside its writer.
-    const bool uses_root = key.starts_with(kLogPrefix) && is_root_usable_;
+    // `cp` and `tar` fail on a file that vanishes, and a backup runs beside writes and builds.
+    std::atomic<bool>& is_root_usable =
+        key.starts_with(kLogPrefix) ? is_root_usable_for_logs_ : is_root_usable_for_versions_;
+    const bool uses_root = is_root_usable;
     absl::Status status = WriteFile(key, bytes, mode, uses_root ? root_ : "");
     if (uses_root && !status.ok() && !absl::IsAlreadyExists(status) &&
         !absl::IsResourceExhausted(status) && CheckMounted().ok()) {
       // The root may be read-only, or another mount.
       status = WriteFile(key, bytes, mode, "");
-      if (status.ok()) is_root_usable_ = false;
+      if (status.ok()) is_root_usable = false;
     }
     // The writer of an existing file or directory may have failed before it synced the entry.
     if (status.ok() || absl::IsAlreadyExists(status)) {
@@ -100,7 +104,15 @@ class DirectoryStore final : public Store {
 
   absl::Status DeleteAbandonedWrites(std::chrono::system_clock::time_point time) override {
     // Only blobs are large, and the other files of the directory may not be the store's.
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto files, ListFiles(std::string(kBlobPrefix)));
+    LOCKSTEP_ASSIGN_OR_RETURN(auto files, ListFiles(std::string(kBlobPrefix)));
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(root_, error), end; !error && entry != end;
+         entry.increment(error)) {
+      const std::string name = entry->path().filename();
+      if (name.find_first_not_of("0123456789abcdef", 1) != kTemporaryNameLength) continue;
+      const absl::StatusOr<ObjectInfo> file = GetObjectInfo(name);
+      if (file.ok()) files.push_back(*file);
+    }
     for (const ObjectInfo& file : files) {
       if (IsTemporaryFile(file.key) && file.modification_time < time) {
         LOCKSTEP_RETURN_IF_ERROR(DeleteObject(file.key));
@@ -180,8 +192,9 @@ class DirectoryStore final : public Store {
 
   std::string uri_;
   std::filesystem::path root_;
-  // For the temporary files of logs.
-  std::atomic<bool> is_root_usable_ = true;
+  // For temporary files. The two kinds of objects may be on different mounts.
+  std::atomic<bool> is_root_usable_for_logs_ = true;
+  std::atomic<bool> is_root_usable_for_versions_ = true;
 };
 
 }  // namespace

@@ -65,6 +65,24 @@ TEST(DirectoryStoreTest, LogHasNoTemporaryFileThatABackupCouldList) {
               ElementsAre("2", "3"));
 }
 
+TEST(DirectoryStoreTest, VersionsHaveNoTemporaryFileThatABackupCouldList) {
+  const TestStore store;
+  const auto put_object = [&] {
+    EXPECT_OK(store->PutObject("objects/a", "x", PutMode::kIfAbsent));
+  };
+  EXPECT_THAT(RecordEvents(store.GetPath("objects"), IN_CREATE | IN_MOVED_TO, put_object),
+              ElementsAre("a"));
+}
+
+TEST(DirectoryStoreTest, DeletesOnlyItsOwnAbandonedFilesFromTheRoot) {
+  const TestStore store;
+  for (const char* name : {".0123456789abcdef.tmp", ".notes.tmp"})
+    ASSERT_OK(store->PutObject(name, "x", PutMode::kReplace));
+  ASSERT_OK(store->DeleteAbandonedWrites(std::chrono::system_clock::time_point::max()));
+  EXPECT_FALSE(store->GetObjectInfo(".0123456789abcdef.tmp").ok());
+  EXPECT_OK(store->GetObjectInfo(".notes.tmp"));
+}
+
 TEST(DirectoryStoreTest, ListsTheObjectsAfterAKey) {
   const TestStore store;
   for (const char* key : {"log/1", "log/2", "log/3"}) {
