@@ -19,7 +19,7 @@ LogReader LogMirror::LoadCopy(const LogStore& remote_store) {
     spdlog::warn("the copy of the change log is damaged: {}", log.damage);
     if (RepairObject(log, remote_store).ok()) log = store_.LoadHistory().value_or(log);
   }
-  SetDamagedCopy(DescribeDamagedCopy(store_, log));
+  SetDamagedCopy(DescribeDamagedCopy(store_, log, remote_store));
   checkpoint_position_ = log.checkpoint_position;
   SetEnd(log.history.end());
   MeasureCopy().IgnoreError();

@@ -24,9 +24,8 @@ class DamagedCopySource final : public LogSource {
   const std::shared_ptr<LogSource> process_;
 };
 
-// Returns an empty entry that follows `history`, and has the digest that `successor` names.
-Entry MakePlaceholder(const internal::LogHistory& history, const Entry& successor) {
-  const internal::LogEntry& next = successor.header;
+// Returns an empty entry that follows `history`, and has the digest that `next` names.
+Entry MakePlaceholder(const internal::LogHistory& history, const internal::LogEntry& next) {
   Entry entry{.bytes = next.previous_digest()};
   entry.header.mutable_point()->set_position(GetNextPosition(history));
   const uint64_t term = next.starts_term_time() ? history.end().term() : next.point().term();
@@ -49,27 +48,39 @@ absl::StatusOr<Entry> ParsePlaceholder(const std::string& bytes) {
 }  // namespace
 
 std::optional<internal::ReadLogResponse> DescribeDamagedCopy(const LogStore& disk,
-                                                             const StoredHistory& log) {
+                                                             const StoredHistory& log,
+                                                             const LogStore& remote_store) {
   // Only the first entry has the cluster's id.
   if (!log.damaged_key.starts_with(kEntryPrefix) || log.history.end().position() == 0)
     return std::nullopt;
   internal::ReadLogResponse copy;
   copy.set_checkpoint_position(log.checkpoint_position);
   internal::LogHistory& history = *copy.mutable_history() = log.history;
+  const auto add_placeholder = [&](const internal::LogEntry& next) {
+    const Entry placeholder = MakePlaceholder(history, next);
+    LOCKSTEP_CHECK(AdvanceHistory(placeholder, history).ok());
+    copy.add_placeholder_entries(placeholder.bytes + placeholder.header.SerializeAsString());
+  };
   for (const uint64_t position : disk.ListPositions(kEntryPrefix, history.end().position())
                                      .value_or(std::vector<uint64_t>())) {
     const absl::StatusOr<EntryPointer> entry = disk.ReadEntry(position);
     if (!entry.ok() || (*entry)->GetPosition() != position || position < GetNextPosition(history))
       continue;
-    while (GetNextPosition(history) < position) {
-      const Entry placeholder = MakePlaceholder(history, **entry);
-      LOCKSTEP_CHECK(AdvanceHistory(placeholder, history).ok());
-      copy.add_placeholder_entries(placeholder.bytes + placeholder.header.SerializeAsString());
-    }
+    while (GetNextPosition(history) < position) add_placeholder((*entry)->header);
     // The rest is of another log.
     if (!AdvanceHistory(**entry, history).ok()) break;
   }
-  if (copy.placeholder_entries().empty()) return std::nullopt;
+  if (!copy.placeholder_entries().empty()) return copy;
+  // An intact entry that does not follow is of another log.
+  if (!absl::IsDataLoss(disk.ReadEntry(GetNextPosition(history)).status())) return std::nullopt;
+  // Nothing shows the term of a damaged last entry, so only a shorter log proves its loss.
+  const absl::StatusOr<StoredHistory> remote = remote_store.LoadHistory();
+  if (!remote.ok() || remote->history.end().position() > history.end().position())
+    return std::nullopt;
+  internal::LogEntry next;
+  next.set_previous_digest(std::string(kEntryDigestBytes, '\0'));
+  next.mutable_point()->set_term(history.end().term());
+  add_placeholder(next);
   return copy;
 }
 

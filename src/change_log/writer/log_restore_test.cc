@@ -429,6 +429,23 @@ TEST_F(LogRestoreTest, ChangeBeforeAnExportIsNamedAndItsSequenceIsNotPassed) {
   EXPECT_THAT(ReplayPrices(*writer_, export_position_), ElementsAre(Pair("x", 1)));
 }
 
+TEST_F(LogRestoreTest, DamagedLastEntryOfTheOnlyCopyIsNamed) {
+  log_.SaveBackup();
+  for (const int64_t price : {1, 2}) WritePrice("x", price);
+  const std::filesystem::path path =
+      log_.StartNode("a").disk.GetPath(GetClusterPrefix("shop/1") + GetEntryKey(3));
+  ASSERT_TRUE(WaitUntil([&] { return std::filesystem::exists(path); }));
+  log_.StopNode("a");
+  std::filesystem::resize_file(path, 40);
+  LoseEntriesSinceBackup();
+  const TestNode& node = log_.StartNode("a");
+  ASSERT_TRUE(WaitUntil([&] { return node.follower->GetStatus()->is_diverged; }));
+  RestoreFrom(node);
+  EXPECT_THAT(omissions_, ElementsAre(testing::HasSubstr("the entry at lost position 3,")));
+  ASSERT_TRUE(TestLog::WaitForNode(node, *writer_));
+  EXPECT_THAT(ReplayPrices(*node.follower), ElementsAre(Pair("x", 1)));
+}
+
 class DamagedCopyTest : public LogRestoreTest {
  protected:
   // The store loses the prices of "a" to "e", and node "damaged" the entries of "b" and "c".
