@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from harness import measure_recall, run_lockstep
 from harness.catalog import Catalog
+from harness.search_cost import measure_search_costs
 from harness.written_rows import add_rows
 
 pytestmark = pytest.mark.slow
@@ -70,13 +71,9 @@ def measure_mean_recall(cluster, version, queries, k):
 def count_catalog_scans(cluster, queries):
     """Counts the searches that cost more than a scan of a third of the base's 100,000 rows."""
     (server,) = cluster.list_processes("server")
-    total_costs = [server.get_metric("lockstep_node_search_cost_total")]
-    for query in queries:
-        cluster.search(query, 10)
-        total_costs.append(server.get_metric("lockstep_node_search_cost_total"))
-    assert total_costs[-1] > total_costs[0]
+    costs = measure_search_costs(cluster, queries, 10)
     assert server.get_metric("lockstep_node_costly_sub_queries_total") == 0
-    return np.count_nonzero(np.diff(total_costs) > 33_000)
+    return np.count_nonzero(costs > 33_000)
 
 
 def test_queries_for_an_added_topic_do_not_scan_the_catalog(cluster, base):

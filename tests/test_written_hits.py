@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from harness import wait_until
 from harness.catalog import Catalog
+from harness.search_cost import measure_search_costs
 from harness.written_rows import add_rows, send_changes
 
 pytestmark = pytest.mark.slow
@@ -14,7 +15,6 @@ pytestmark = pytest.mark.slow
 DIMENSION = 48
 ITEM_COUNT = 60_000
 COMPACTIONS = "lockstep_node_compactions_total"
-SEARCH_COST = "lockstep_node_search_cost_total"
 COMPACTION_IDLE_S = 3
 TOPICS = np.random.default_rng(0).standard_normal((250, DIMENSION), dtype=np.float32)
 
@@ -69,11 +69,7 @@ def wait_for_compaction(cluster):
 
 def check_written_cells(cluster, queries, written_count):
     """A search scans all written rows unless they are divided into cells."""
-    servers, total_costs = cluster.list_processes("server"), []
-    for query in queries[:16]:
-        cluster.search(query, 10)
-        total_costs.append(sum(server.get_metric(SEARCH_COST) for server in servers))
-    assert 0 < np.diff(total_costs).min() < written_count
+    assert measure_search_costs(cluster, queries[:16], 10).min() < written_count
 
 
 def measure_recalls(cluster, catalog, queries, k):
