@@ -484,6 +484,19 @@ def test_cleared_tag_stays_cleared_in_a_new_space_with_many_fields(cluster, clie
     assert tags == ["mood=calm"]
 
 
+@mark_known_issue("`clear_tags` records at most 512 bytes of the names of ordinary fields")
+def test_field_that_is_first_written_after_the_build_stays_cleared(cluster, client):
+    other_tags = [f"facet_number_{index}=x" for index in range(50)]
+    build_export(cluster, "v1", tags=[other_tags] * ITEM_COUNT)
+    cluster.run_command("rollout", "v1")
+    tags = [["topic=toys", *other_tags]] * ITEM_COUNT
+    build_export(cluster, "v2", "b", tags=tags, derived_tag_fields=["topic"])
+    write_changes(cluster, {"update": {"id": 1, "add_tags": ["topic=adult"]}})
+    write_changes(cluster, {"update": {"id": 1, "clear_tags": True}})
+    cluster.run_command("rollout", "v2")
+    check_guarantee(read_item(client, 1, "b").tags == [], "the cleared tags have returned")
+
+
 def test_named_previous_version_has_every_write_or_fails(cluster, client):
     build_export(cluster, "v1", attributes={"size": WHOLE_PRICES})
     build_export(cluster, "v2", attributes={"size": ["S"] * ITEM_COUNT})

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from harness import make_catalog
 from harness.catalog import Catalog
+from harness.known_issues import check_guarantee, mark_known_issue
 from harness.write_calls import write_changes
 from harness.writes import get_log_position, run_write
 from lockstep import get_default_shards
@@ -367,6 +368,21 @@ def test_write_of_one_tag_column_keeps_a_new_column_of_an_unstaged_version(store
     assert 0 not in list_tagged_ids("new")
     run_write(cluster, ids=np.array([0]), tags=[["sale"]], tag_field=["*labels", "*warnings"])
     assert 0 not in list_tagged_ids("adult")
+
+
+@mark_known_issue("no file records the column of a tag without a prefix")
+def test_write_keeps_a_tag_that_an_old_and_a_new_column_share(store, start_cluster):
+    catalog = replace(make_catalog(1000), tags=[["new"], ["adult"]] * 500)
+    store.build_version("v1", catalog, tag_field="*labels")
+    cluster = start_cluster(nodes=1, replicas=1, routers=1)
+    cluster.run_command("rollout", "v1")
+    catalog = replace(catalog, tags=[["new", "adult"], ["adult"]] * 500)
+    flags = {"tag_field": ["*labels", "*warnings"], "log_position": get_log_position(cluster)}
+    store.build_version("v2", catalog, **flags)
+    run_write(cluster, ids=np.array([0]), tags=[["sale"]], tag_field="*labels")
+    cluster.run_command("rollout", "v2")
+    ids = cluster.search(catalog.vectors[0], 1000, filter={"all_of": ["adult"]}).ids
+    check_guarantee(0 in ids, "item 0 has lost the tag of column warnings")
 
 
 def test_written_items_keep_the_tags_of_fields_that_no_manifest_lists(store, start_cluster):

@@ -9,12 +9,14 @@ from harness.item_model import (
     SHARD_COUNT,
     SPACES,
     create_space,
+    list_items,
     make_add_vector,
     make_delete,
     make_item_model,
     make_put,
     make_update,
 )
+from harness.known_issues import check_guarantee, mark_known_issue
 from harness.store import get_segment_path, read_manifest
 
 OTHER_SPACE, SPACE = SPACES
@@ -232,3 +234,36 @@ def test_repeated_refresh_of_assigned_shards_ignores_later_writes(store, start_c
     model.write_changes(cluster, make_put(0, 10**6, [SPACE]))
     export.build_export(store, "v2", SPACE, assign_shards(export), **flags)
     assert read_manifest(store, "v2") == manifest
+
+
+@mark_known_issue("a node cannot tell whether a version of a later epoch has served the row")
+def test_update_of_an_absent_item_is_void_across_another_activation(store, start_cluster):
+    model = make_item_model()
+    model.build_export(store, "v1", SPACE)
+    cluster = start_cluster(nodes=1, replicas=1)
+    roll_out(cluster, "v1")
+    creation = make_update(5000, 10**6, [SPACE], price=2.5, create_if_absent=True)
+    export = model.copy()
+    export.apply_changes([creation])
+    model.write_changes(cluster, make_update(5000, add_tags=["void"]))
+    export.build_export(store, "v3", SPACE)
+    model.build_export(store, "v2", SPACE)
+    roll_out(cluster, "v2")
+    model.write_changes(cluster, creation)
+    roll_out(cluster, "v3")
+    ids = list_items(cluster.routers[0], SPACE, filter={"all_of": ["void"]}).ids
+    check_guarantee(not ids, "the rollout applied the update of an absent item")
+
+
+@mark_known_issue("a build drops the omitted items of its predecessor that no write has explained")
+def test_item_whose_vector_removal_lags_behind_two_exports_is_kept(store, start_cluster):
+    model = make_item_model()
+    cluster = start_cluster(nodes=1, replicas=1)
+    model.build_export(store, "other", OTHER_SPACE)
+    roll_out(cluster, "other", "--alias=other")
+    for name, export in [("v1", model), *((f"v{n}", omit_items(model, "7")) for n in (2, 3))]:
+        export.build_export(store, name, SPACE)
+        roll_out(cluster, name)
+    model.write_changes(cluster, make_update(7, 10**6), make_add_vector(7, 10**6, SPACE))
+    ids = list_items(cluster.routers[0], SPACE, min_log_position=model.log_position).ids
+    check_guarantee(7 in ids, "item 7 is absent after its add_vector")
