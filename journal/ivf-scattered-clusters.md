@@ -21,8 +21,8 @@ mostly for topics that k-means had missed, and 11 for the 12 groups of the secon
 Without a guard, a catalog whose rows also cluster in components that the queries lack got 128 such cells, and a query scanned 87% of it.
 `test_items_that_differ_in_components_that_queries_lack` showed that. The cells are now added only if the cost estimate finds at most 10% more scanned rows.
 
-A first form also took points at the borders of cells, mostly in few dimensions. Candidates now have a cosine of at most 0.9 with their cell. Those needless cells
-made two tests with hundreds of duplicates fail, which shows a weakness that remains: duplicates share the error of their codes, so a search can lose all of them.
+A first form also took points at the borders of cells, mostly in few dimensions. Candidates now have a cosine of at most 0.75 with their cell. Those needless cells
+made three tests fail through hits that the codes lose even if all lists are scanned. That weakness remains. Two of the catalogs have hundreds of duplicates, which share the error of their codes, and the third has 8 dimensions.
 
 ## Beyond the group
 

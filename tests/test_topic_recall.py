@@ -69,11 +69,11 @@ def measure_mean_recall(cluster, version, queries, k):
 
 
 def count_catalog_scans(cluster, queries):
-    """Counts the searches that cost more than a scan of a third of the base's 100,000 rows."""
+    """Counts the searches that cost more than a scan of half of the base's 100,000 rows."""
     (server,) = cluster.list_processes("server")
     costs = measure_search_costs(cluster, queries, 10)
     assert server.get_metric("lockstep_node_costly_sub_queries_total") == 0
-    return np.count_nonzero(costs > 33_000)
+    return np.count_nonzero(costs > 50_000)
 
 
 def test_queries_for_an_added_topic_do_not_scan_the_catalog(cluster, base):

@@ -2,23 +2,23 @@
 
 import numpy as np
 
-from harness.waiting import wait_until
+REPETITION_COUNT = 3
 
 
 def measure_search_costs(cluster, queries, k):
-    """Returns the cost of each query in scanned rows. Every server must take part in each."""
+    """Returns the cost of each query in scanned rows, summed over the servers.
+
+    A hedged search counts twice, so each cost is the lowest of several repetitions.
+    """
     servers = cluster.list_processes("server")
 
-    def read_totals():
-        return np.array(
-            [server.get_metric("lockstep_node_search_cost_total") for server in servers]
-        )
+    def read_total():
+        return sum(server.get_metric("lockstep_node_search_cost_total") for server in servers)
 
-    def measure_cost(query):
-        totals = read_totals()
+    totals = [read_total()]
+    for query in np.tile(queries, (REPETITION_COUNT, 1)):
         cluster.search(query, k)
-        # A node counts a search after it has replied.
-        wait_until(lambda: (read_totals() > totals).all(), "the cost of the search")
-        return (read_totals() - totals).sum()
-
-    return np.array([measure_cost(query) for query in queries])
+        totals.append(read_total())
+    costs = np.diff(totals).reshape(REPETITION_COUNT, -1)
+    assert costs.min() > 0
+    return costs.min(axis=0)

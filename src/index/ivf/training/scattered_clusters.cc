@@ -23,7 +23,7 @@ namespace {
 constexpr size_t kPointsPerCandidate = 8;
 constexpr size_t kMaxCandidateCount = 8192;
 // In few dimensions, even those are near their cells, and any neighbours would form a cluster.
-constexpr float kMaxCandidateCosine = 0.9F;
+constexpr float kMaxCandidateCosine = 0.75F;
 constexpr size_t kBatchSeedCount = 64;
 constexpr size_t kMinClusterSize = 12;
 constexpr size_t kMaxClusterCount = 128;
