@@ -177,6 +177,7 @@ absl::StatusOr<PreparedVersion> RoutesSource::LoadVersion(const internal::Versio
   PreparedVersion prepared = {.allows_plans = index::IsCalibratedForPlans(manifest.calibration())};
   for (const internal::SegmentReference& segment : manifest.segments()) {
     prepared.row_counts.push_back(segment.row_count());
+    prepared.export_position = std::max(prepared.export_position, segment.log_position());
   }
   return prepared;
 }

@@ -30,6 +30,8 @@ struct PlanningModel;
 struct PreparedVersion {
   // Indexed by shard.
   std::vector<uint64_t> row_counts;
+  // The highest of any shard. Below it, the shards of a refresh have different states of the log.
+  uint64_t export_position = 0;
   bool allows_plans = false;
   // Null until it has been loaded.
   std::shared_ptr<const PlanningModel> planning_model;

@@ -346,6 +346,22 @@ TEST(LogReportTest, PositionChangesOnceASecondAndStateAtOnce) {
   EXPECT_TRUE(builder.BuildReport({}, log, start + 1001ms).log().is_diverged());
 }
 
+TEST_F(PinningTest, NoAnswerPrecedesTheExportOfAShard) {
+  for (auto& [digest, prepared] : cluster_.prepared_versions) {
+    auto refresh = std::make_shared<PreparedVersion>(*prepared);
+    refresh->export_position = 8;
+    prepared = std::move(refresh);
+  }
+  cluster_.PublishTable();
+  ReportZones({3, 3, 3});
+  // The log has lost the export's position.
+  EXPECT_EQ(SearchPosition(), 3);
+  ConfirmPosition(8);
+  EXPECT_EQ(cluster_.RunSearch(MakeRequest(5, "a")).status().code(), StatusCode::kUnavailable);
+  ReportZones({8, 8, 8});
+  EXPECT_EQ(SearchPosition(), 8);
+}
+
 TEST_F(PinningTest, NewRouterAnswersFromTheEndOfItsLog) {
   status_.is_caught_up = true;
   ConfirmPosition(8);

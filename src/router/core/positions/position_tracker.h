@@ -37,6 +37,10 @@ class PositionTracker {
   // From now on, no thread of the router pins a query below `pin`, in any version.
   void RecordQueryPin(const LogPin& pin, TimePoint now);
   uint64_t GetVisiblePosition() const { return shared_.GetVisiblePosition(); }
+  // Returns whether the router's own log has `position`. A restore can lose that of an export.
+  bool IsInLog(uint64_t position) const {
+    return position <= shared_.GetLogStatus()->history.end().position();
+  }
   // Returns true once the versions of `routes` are pinned at `position` or later, apart from those
   // that no replica can answer.
   bool HasReachedPosition(const Routes& routes, uint64_t position, TimePoint now);

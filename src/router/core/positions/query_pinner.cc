@@ -38,9 +38,13 @@ absl::Status MakeUnpinnedError(const Query& query, const std::optional<LogPin>& 
 void QueryPinner::PinQuery(Query& query, TimePoint now) {
   const QueryTask& task = query.task;
   // In this order, because the pins are raised before the visible position.
-  const uint64_t min_position =
-      std::max(task.request->min_log_position(), tracker_.GetVisiblePosition());
+  uint64_t min_position = std::max(task.request->min_log_position(), tracker_.GetVisiblePosition());
   const std::optional<LogPin> pin = tracker_.GetPin(*task.version, now);
+  if (const PreparedVersion* prepared = task.version->prepared.get();
+      pin && prepared != nullptr && pin->position < prepared->export_position &&
+      tracker_.IsInLog(prepared->export_position)) {
+    min_position = std::max(min_position, prepared->export_position);
+  }
   const uint32_t staleness_ms = pin ? pin->GetStalenessMs(now) : 0;
   const uint32_t max_staleness_ms = task.request->max_staleness_ms();
   const bool meets_bounds = pin && pin->position >= min_position &&
