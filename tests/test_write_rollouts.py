@@ -119,9 +119,10 @@ def test_writes_beside_a_held_version_keep_every_active_replica(store, model, st
     assert monitor.counts == {3}
     status = cluster.get_status()
     assert has_replica_count(status) and status["rollout"]["phase"] == "staged"
-    # A write is no version, so it adds no series with the label `version`.
+    # Neither a write nor a held version adds a series.
     metrics = cluster.servers[0].request_http("GET", "/metrics").text
-    assert set(re.findall(r'^lockstep_router_version_.*version="(.*?)"', metrics, re.M)) == {"v1"}
+    labels = re.findall(r"^lockstep_router_version_query_seconds_count{(.*)}", metrics, re.M)
+    assert labels == [f'alias="default",space="{status["active"]["space"]}"']
 
 
 @pytest.mark.parametrize("flags", [{"nodes": 6}, {"servers": 3}], ids=["nodes", "servers"])
