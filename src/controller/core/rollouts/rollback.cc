@@ -51,6 +51,23 @@ v1::CommandResponse MakeUnchangedResponse(TableUpdate& update, const std::string
   return MakeResponse(is_unconfirmed ? open->id() : 0, message);
 }
 
+// Staging a third version frees the previous one at once. Unlike a rollout, a rollback does not
+// wait for the idle period unless routers report such queries.
+absl::Status CheckPreviousIsUnused(const TableUpdate& update,
+                                   const internal::VersionEntry& target) {
+  const cluster::Alias alias = update.GetAlias();
+  const auto has_fallbacks = [](const auto& entry) { return entry.second->fallback_qps() > 0; };
+  if (!alias.HasPrevious() || IsSameVersion(target, alias.GetPrevious()) ||
+      IsPreviousVersionIdle(update) ||
+      std::ranges::none_of(update.reports.routers, has_fallbacks)) {
+    return absl::OkStatus();
+  }
+  return absl::AbortedError(fmt::format(
+      "busy: the previous version {0} (space {1}) is in use, and loading version {2} would free "
+      "it; run `rollback --to {0}`, or free it with the retire command",
+      alias.GetPrevious().name(), alias.GetPrevious().space(), target.name()));
+}
+
 CommandResult BeginRollback(TableUpdate& update, const internal::VersionReference& target,
                             const internal::VersionEntry& stored) {
   LOCKSTEP_ASSIGN_OR_RETURN(const internal::VersionEntry version,
@@ -68,6 +85,7 @@ CommandResult BeginRollback(TableUpdate& update, const internal::VersionReferenc
       return CheckNoPendingRollout(update);
     AbortIfStaging(update, {}, pending->version(), "rollback");
   }
+  LOCKSTEP_RETURN_IF_ERROR(CheckPreviousIsUnused(update, version));
   v1::RolloutOptions options;
   options.set_force(true);
   LOCKSTEP_ASSIGN_OR_RETURN(v1::Rollout * rollout, BeginStaging(update, version, options));

@@ -1,0 +1,9 @@
+# A rollback freed a previous version that clients still used
+
+**Found by** a tester of the operator's tools. After a change of the model, `rollback --to` an earlier version failed every query in the old space until the target had loaded.
+
+**Cause.** Only a rollout checked that the previous version is idle. An alias holds two versions, so staging a third frees it.
+
+**Fix.** The rollback exits with 75, and names the two ways on. It needs reported fallback queries for that: the idle period alone would delay every such rollback for 10 s after an activation.
+
+**Test.** `test_rollback_to_a_third_version_keeps_a_previous_version_in_use`.
