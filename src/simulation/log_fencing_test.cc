@@ -1,6 +1,6 @@
 // Writers that all act as the elected leader compete for one log, with pauses, beside gc.
 
-#include "change_log/storage/log_store.h"
+#include "change_log/storage/log_garbage.h"
 #include "change_log/writer/log_writer.h"
 #include "common/testing/assertions.h"
 #include "simulation/processes/simulated_store.h"
@@ -23,7 +23,7 @@ class FencingSimulation {
     for (int index = 0; index < 3; ++index) {
       SchedulePause(*processes.emplace_back(StartProcess(&FencingSimulation::RunWriters)));
     }
-    scheduler_.RunUntil([] { return false; }, 5min);
+    scheduler_.RunUntil([] { return false; }, 10min);
     for (const auto& process : processes) process->Crash();
     scheduler_.FinishTasks();
     SimulatedStore store(bucket_, scheduler_, absl::OkStatus);
@@ -80,16 +80,12 @@ class FencingSimulation {
   void RunCollector(Incarnation& process) {
     process.SleepFor(scheduler_.DrawDuration(100ms, 2s), {});
     SimulatedStore store(bucket_, scheduler_, absl::OkStatus);
-    const change_log::LogStore log_store(process, store, kClusterName);
-    const auto log = log_store.LoadLog();
-    // As ListLogGarbage, which uses threads.
-    if (!log.ok() || log->fold.GetHistory().checkpoint_position() != log->GetCheckpointPosition())
-      return;
-    const auto garbage = log_store.ListReplacedObjects(log->checkpoint);
+    const auto garbage = change_log::ListLogGarbage(
+        store, kClusterName, std::chrono::system_clock::time_point::max(), process);
     ASSERT_OK(garbage);
     for (const change_log::ReplacedObject& object : *garbage) {
       process.SleepFor(scheduler_.DrawDuration(1ms, 50ms), {});
-      EXPECT_OK(log_store.RemoveObject(object));
+      EXPECT_OK(change_log::RemoveLogObject(store, object.key, object.starts_term));
       ++collected_count_;
     }
   }
@@ -102,7 +98,7 @@ class FencingSimulation {
 };
 
 TEST(LogFencingTest, NoCommittedEntryIsLost) {
-  for (uint64_t seed = 1; seed <= 6; ++seed)
+  for (uint64_t seed = 1; seed <= 10; ++seed)
     EXPECT_THAT(FencingSimulation(seed).FindLostIds(), testing::IsEmpty()) << "seed " << seed;
 }
 

@@ -124,7 +124,7 @@ TEST_P(BackupPropertyTest, ObjectsCopiedInAnyOrderRestoreToAPrefix) {
   model.CheckNewNode(backup, *writer, "b");
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, BackupPropertyTest, testing::Range(0, 24));
+INSTANTIATE_TEST_SUITE_P(Seeds, BackupPropertyTest, testing::Range(0, 40));
 
 // The log has two announced checkpoints or more, and no leader.
 class DamagedLogTest : public testing::Test {

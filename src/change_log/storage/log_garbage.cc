@@ -66,8 +66,8 @@ absl::StatusOr<ReplayResult> ReplayStoredChanges(store::Store& store,
 
 absl::StatusOr<std::vector<ReplacedObject>> ListLogGarbage(
     store::Store& store, const std::string& cluster_name,
-    std::chrono::system_clock::time_point time) {
-  const LogStore log_store(GetThreadScheduler(), store, cluster_name);
+    std::chrono::system_clock::time_point time, TaskScheduler& scheduler) {
+  const LogStore log_store(scheduler, store, cluster_name);
   LOCKSTEP_ASSIGN_OR_RETURN(const StoredLog log, log_store.LoadLog());
   LOCKSTEP_RETURN_IF_ERROR(log.damage);
   const internal::LogHistory& history = log.fold.GetHistory();

@@ -30,6 +30,6 @@ absl::StatusOr<ReplayResult> ReplayStoredChanges(store::Store& store,
 // and stops no write.
 absl::StatusOr<std::vector<ReplacedObject>> ListLogGarbage(
     store::Store& store, const std::string& cluster_name,
-    std::chrono::system_clock::time_point time);
+    std::chrono::system_clock::time_point time, TaskScheduler& scheduler = GetThreadScheduler());
 
 }  // namespace lockstep::change_log
