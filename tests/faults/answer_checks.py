@@ -76,14 +76,6 @@ class BlocklistHistory:
         return min(healing_time + CATCH_UP_DELAY_S, find_barrier_time(self._record, change, router))
 
 
-def select_comparison(comparisons):
-    """Returns the best of an answer's comparisons with each of its possible write counts.
-
-    Each is a violation or None, the true rows, and those of them that the answer lacks.
-    """
-    return min(comparisons, key=lambda entry: (entry[0] is not None, len(entry[2])))
-
-
 def check_labels(answer, catalogs):
     if answer.version not in catalogs:
         return answer.make_violation("P10", "a version that must never be active answered")
@@ -201,16 +193,16 @@ class AnswerChecker:
         """Returns the answer's first violation, or None."""
         if violation := check_labels(answer, self._catalogs):
             return violation
-        violation, true_rows, missed_rows = select_comparison(
-            self._compare_answer(answer, count) for count in self._record.list_write_counts(answer)
-        )
+        violation, true_rows, missed_rows = self._compare_answer(answer)
         if violation:
             return violation
         if not self._is_exact:
             return self.recall_counter.add_answer(answer, true_rows, missed_rows)
         return self._compare_bits(answer, true_rows)
 
-    def _compare_answer(self, answer, write_count):
+    def _compare_answer(self, answer):
+        """Returns a violation or None, the true rows, and those of them that the answer lacks."""
+        write_count = self._record.count_writes(answer)
         reference, query = self._get_reference(answer.version), answer.vectors[answer.space]
         rows = reference.find_rows(answer.ids, write_count)
         if violation := check_scores(answer, reference, rows):

@@ -6,7 +6,7 @@ from functools import cache
 
 import numpy as np
 
-from faults.answer_checks import BlocklistHistory, check_labels, check_scores, select_comparison
+from faults.answer_checks import BlocklistHistory, check_labels, check_scores
 from faults.catalog_fields import REQUEST_KINDS
 from faults.recall_checks import ALL_VERSIONS, RecallSample
 from faults.reference import ABSENT_ROW, NEVER, SPARE_ROW_COUNT, VECTORLESS_ROW, Reference
@@ -103,16 +103,16 @@ class CatalogChecker:
         """Returns the answer's first violation, or None."""
         if answer.version not in self._catalogs:
             return check_labels(answer, self._catalogs)
-        violation, true_rows, missed_rows = select_comparison(
-            self._compare_answer(answer, count) for count in self._record.list_write_counts(answer)
-        )
+        violation, true_rows, missed_rows = self._compare_answer(answer)
         for version in (answer.version, ALL_VERSIONS):
             self.samples[version, answer.kind].add_answer(
                 answer.send_time, len(true_rows), len(true_rows) - len(missed_rows)
             )
         return violation
 
-    def _compare_answer(self, answer, write_count):
+    def _compare_answer(self, answer):
+        """Returns a violation or None, the true rows, and those of them that the answer lacks."""
+        write_count = self._record.count_writes(answer)
         reference = self._get_reference(answer.version)
         catalog, fields, vectors = reference.catalog, reference.fields, answer.vectors
         if answer.kind == "get_items":

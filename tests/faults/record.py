@@ -77,8 +77,6 @@ class Write:
     name: str
     start_time: float
     end_time: float
-    # The response to a retry may name a later position than the write has. This is the earliest.
-    min_log_position: int
     log_position: int
     waits_until_visible: bool = False
     # Those of the failed attempts.
@@ -107,16 +105,9 @@ class Record:
     def list_answers(self):
         return [request for request in self.requests if request.code == "OK"]
 
-    def list_write_counts(self, answer):
-        """Returns how many writes the answer must include: one number, or two after a retry."""
-        count = bisect.bisect(
-            self.writes, answer.log_position, key=lambda write: write.log_position
-        )
-        may_include_next = any(
-            write.min_log_position <= answer.log_position and write.start_time < answer.end_time
-            for write in self.writes[count : count + 1]
-        )
-        return [count, count + 1] if may_include_next else [count]
+    def count_writes(self, answer):
+        """Returns how many writes the answer must include."""
+        return bisect.bisect(self.writes, answer.log_position, key=lambda write: write.log_position)
 
     def list_activations(self):
         """Returns the acknowledged activations. The one at index i must create epoch i + 1."""

@@ -416,7 +416,7 @@ COVERED_RECORD = Record(
     requests=[make_answer(5, log_position=1)],
     statuses=[make_status(4), make_status(5, replicas=REPLICAS_OF_BOTH_SPACES)],
     commands=[],
-    writes=[Write("stream-0", 4, 4.1, 1, 1, waits_until_visible=True)],
+    writes=[Write("stream-0", 4, 4.1, 1, waits_until_visible=True)],
     faults=[COLD_FAULT],
     clients=["both"],
 )
@@ -431,7 +431,7 @@ COVERED_RECORD = Record(
         ({"faults": []}, {"P8"}),
         ({"clients": ["both", "batch"]}, {"P8"}),
         ({"requests": [replace(ANSWER, log_position=1), SHED], "faults": [OVERLOAD]}, {"P8"}),
-        ({"writes": [Write("stream-0", 1, 1.1, 1, 1, waits_until_visible=True)]}, {"P14"}),
+        ({"writes": [Write("stream-0", 1, 1.1, 1, waits_until_visible=True)]}, {"P14"}),
         ({"requests": [make_answer(5)]}, {"P14"}),
     ],
 )

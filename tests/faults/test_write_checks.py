@@ -46,11 +46,11 @@ WRITTEN_DATASET.write_plan.writes = {
         for item_id in (REPLACED_ID, NEW_ID)
     ],
 }
-WRITE = Write("rows", 3, 4, POSITION, POSITION)
-RETRIED_WRITE = replace(WRITE, min_log_position=POSITION - 2)
+WRITE = Write("rows", 3, 4, POSITION)
+RETRIED_WRITE = replace(WRITE, errors=["UNAVAILABLE"])
 VISIBLE_WRITE = replace(WRITE, waits_until_visible=True)
 ONE_SPACE_WRITE = replace(WRITE, name="one space")
-ADD_WRITE = Write("add", 4.1, 4.2, POSITION + 1, POSITION + 1)
+ADD_WRITE = Write("add", 4.1, 4.2, POSITION + 1)
 STALE_ANSWER = make_answer(6, log_position=POSITION - 1, staleness_ms=2100)
 
 
@@ -75,13 +75,6 @@ CORRECT_RECORDS = {
             make_written_answer(5, rows=[1], deleted_ids=[], log_position=POSITION + 1),
         ],
     ),
-    "retried write at an earlier position": dict(
-        writes=[RETRIED_WRITE],
-        requests=[
-            make_answer(3.2, log_position=POSITION - 2),
-            make_written_answer(3.5, log_position=POSITION - 1),
-        ],
-    ),
     "honest staleness": dict(requests=[STALE_ANSWER]),
     "stale router without a lease": dict(
         writes=[VISIBLE_WRITE],
@@ -89,7 +82,7 @@ CORRECT_RECORDS = {
         faults=[make_fault("cut_from_etcd router", ["router-0"])],
     ),
     "log in the status": dict(statuses=[make_status(5) | {"log_position": POSITION}]),
-    "error in a fault": dict(writes=[replace(WRITE, errors=["UNAVAILABLE"])], faults=[KILLED_NODE]),
+    "error in a fault": dict(writes=[RETRIED_WRITE], faults=[KILLED_NODE]),
     "full memory": dict(writes=[replace(WRITE, errors=[MEMORY_FULL_MESSAGE])]),
 }
 
@@ -101,12 +94,20 @@ DEFECTIVE_RECORDS = {
     "P1 write beyond the position": dict(
         requests=[make_written_answer(3.5, log_position=POSITION - 1)]
     ),
+    "P1 retried write at an earlier position": dict(
+        writes=[RETRIED_WRITE],
+        faults=[KILLED_NODE],
+        requests=[make_written_answer(3.5, log_position=POSITION - 1)],
+    ),
     "P1 part of a retried write": dict(
         writes=[RETRIED_WRITE],
+        faults=[KILLED_NODE],
         requests=[make_written_answer(3.5, deleted_ids=[], log_position=POSITION - 1)],
     ),
     "P1 retried write before it was sent": dict(
-        writes=[RETRIED_WRITE], requests=[make_written_answer(2, log_position=POSITION - 1)]
+        writes=[RETRIED_WRITE],
+        faults=[KILLED_NODE],
+        requests=[make_written_answer(2, log_position=POSITION - 1)],
     ),
     "P1 position of a later write": dict(requests=[make_written_answer(2)]),
     "P1 vector that a write removed": dict(
@@ -117,7 +118,7 @@ DEFECTIVE_RECORDS = {
     "P14 understated staleness": dict(requests=[replace(STALE_ANSWER, staleness_ms=1900)]),
     "P14 position decreases": dict(requests=[make_written_answer(5), STALE_ANSWER]),
     "P14 stale after visible": dict(writes=[VISIBLE_WRITE], requests=[STALE_ANSWER]),
-    "P14 error without a fault": dict(writes=[replace(WRITE, errors=["UNAVAILABLE"])]),
+    "P14 error without a fault": dict(writes=[RETRIED_WRITE]),
 }
 
 

@@ -41,7 +41,7 @@ def check_answer_positions(record):
     """P1: no position includes a write that was sent later. P14: a router's never decreases."""
     observations = defaultdict(list)
     for answer in record.list_answers():
-        count = record.list_write_counts(answer)[0]
+        count = record.count_writes(answer)
         if count and record.writes[count - 1].start_time > answer.end_time:
             yield answer.make_violation("P1", "its position includes a write that was sent later")
         observations[answer.router, answer.version].append(

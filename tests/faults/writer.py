@@ -28,7 +28,6 @@ class Writer:
         self._addresses = itertools.cycle(http_addresses)
         self._lock = threading.Lock()
         self._sequence = 0
-        self._log_position = 0
         self._is_memory_full = False
         self._stopped = threading.Event()
         self._stream = threading.Thread(target=self._send_stream)
@@ -54,7 +53,7 @@ class Writer:
             if MEMORY_FULL_MESSAGE in event["stderr"]:
                 return False
             position = int(event["stdout"].split()[-1]) if event["exit_status"] == 0 else None
-            self._record_write(name, start_time, position, True, [], may_be_repeated=True)
+            self._record_write(name, start_time, position, True, [])
         finally:
             self._lock.release()
         if position is None:
@@ -78,9 +77,7 @@ class Writer:
                 time.sleep(RETRY_DELAY_S)
             self._is_memory_full = False
             position = None if "code" in reply else int(reply["log_position"])
-            self._record_write(
-                name, start_time, position, waits_until_visible, errors, bool(errors)
-            )
+            self._record_write(name, start_time, position, waits_until_visible, errors)
         if position is None:
             raise CommandError(f"write {name} failed: {errors[-1]}")
 
@@ -101,15 +98,13 @@ class Writer:
             return {"code": "UNAVAILABLE", "message": result.stderr.strip()}
         return json.loads(result.stdout)
 
-    def _record_write(self, name, start_time, position, is_visible, errors, may_be_repeated):
+    def _record_write(self, name, start_time, position, is_visible, errors):
         self._recorder.record_event(
             "write",
             name=name,
             start_time=start_time,
             end_time=math.inf if position is None else time.time(),
-            min_log_position=self._log_position + 1 if may_be_repeated else position,
             log_position=math.inf if position is None else position,
             waits_until_visible=is_visible,
             errors=errors,
         )
-        self._log_position = position or self._log_position
