@@ -93,20 +93,22 @@ def test_shard_without_a_replica(start_serving, fault):
     wait_until(lambda: cluster.try_search(QUERY), "a complete answer")
 
 
-def test_overload_is_shed_and_ends(start_serving):
+# A burst of all 64 clients is admitted before any reply shows a queue, and a busy machine does not
+# have its 2 s of CPU time within the default timeout.
+@pytest.mark.parametrize(("initial_client_count", "timeout_ms"), [(4, 10_000), (64, 60_000)])
+def test_overload_is_shed_and_ends(start_serving, initial_client_count, timeout_ms):
     cluster = start_serving(router_flag=["--overload-latency=10ms"])
     # At 1,000, one batch can outlast the heartbeat timeout and the deadline on a busy machine.
     for node in cluster.nodes:
         node.inject_faults(slowdown=200)
 
-    # Each response adds a client. A burst of all 64 would be admitted before any reply shows a
-    # queue, and a busy machine does not have its 2 s of CPU time within the timeout.
-    client_permits = threading.Semaphore(4)
+    # Each response adds a client.
+    client_permits = threading.Semaphore(initial_client_count)
 
     def search(_):
         client_permits.acquire()
         try:
-            cluster.search(QUERY, 300, transport="http")
+            cluster.search(QUERY, 300, transport="http", timeout_ms=timeout_ms)
         except SearchError as error:
             return error.code, error.http_status
         finally:

@@ -228,7 +228,11 @@ def test_move_to_a_new_cluster_beside_the_old_one_fails_no_query(store, start_cl
     new.run_command("rollback", "--from", "v2")
     assert new.get_status()["epoch"] == epoch + 1
     check_version(new, first, other_space_ids)
-    new.run_command("rollout", "unused", "--force", "--max-missing-vectors=100")
+    # The upsert has written 40 vectors in another space.
+    new.run_command("rollout", "unused", "--force", "--hold")
+    result = new.run_command("activate", "unused", "--max-missing-vectors=39", expected_status=75)
+    assert "40 items" in result.stderr
+    new.run_command("activate", "unused", "--max-missing-vectors=40")
     check_version(new, store.versions["unused"], other_space_ids)
 
 
@@ -277,6 +281,9 @@ def test_versions_of_each_space_get_the_upserts(store, start_cluster):
     wait_until(lambda: new.try_search(QUERIES[0], space="model-b"), "an answer")
     assert new.get_status()["active"]["export_log_position"] > 0
     check_version(new, last)
+    # The active version derives from b, so this repeats a rollout.
+    new.run_command("rollout", "b")
+    check_version(new, last)
     new.run_command("rollback", "--to", "b")
     check_version(new, replace(last, name="b"))
     for name, arguments in [
@@ -285,6 +292,9 @@ def test_versions_of_each_space_get_the_upserts(store, start_cluster):
     ]:
         new.run_command(*arguments)
         check_version(new, replace(first_upsert, name=name), list_changed_ids(second, last))
+    # Unlike a rollback, this passes the gates, beside the writes of the base's upserts.
+    new.run_command("rollout", "b")
+    check_version(new, replace(last, name="b"))
 
 
 def test_repeated_migration_withdraws_the_upsert_that_the_old_cluster_did(store, start_cluster):
@@ -304,6 +314,8 @@ def test_repeated_migration_withdraws_the_upsert_that_the_old_cluster_did(store,
     check_version(new, kept)
     new.run_command("rollback", "--to", "v1")
     check_version(new, replace(kept, name="v1"))
+    new.run_command("rollout", "kept")
+    check_version(new, kept)
 
 
 def wait_for_active_version(cluster, space):
@@ -327,7 +339,7 @@ def test_rollback_withdraws_a_migrated_build_with_its_upserts(store, start_clust
     assert wait_for_active_version(new, "model-b") == "b-3"
     if not runs_gc:
         new.run_command("rollback", "--from", "b-3")
-        assert new.get_status()["active"]["version"] == "b-2"
+        check_version(new, replace(version, name="b-2"))
     new.run_command("rollback", "--from", "b")
     assert new.get_status()["active"]["version"] == "a"
 
