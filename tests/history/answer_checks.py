@@ -1,6 +1,5 @@
 """Compares an answer with a brute-force search of its version and log position."""
 
-import itertools
 from functools import partial
 
 import numpy as np
@@ -136,36 +135,18 @@ class AnswerChecker:
         ranks = np.argsort(-np.r_[true_scores[keys], true_scores[is_missed]], kind="stable")
         return offenders, np.mean(ranks[: request.k] < request.k)
 
-    def list_write_counts(self, call, position):
-        """Yields the writes that position may include, first those that acknowledgements give.
-
-        The response to a repeated write may have a later position than the write.
-        """
-        counts, options = self.timeline.count_writes(call, position), []
-        for count, writes in zip(counts, self.timeline.writes, strict=True):
-            write = writes[count] if count < len(writes) else None
-            was_sent = write and write.start_time < call.end_time
-            is_ambiguous = was_sent and self.timeline.list_faults(write.start_time, write.end_time)
-            options.append([count, count + 1] if is_ambiguous else [count])
-        return itertools.product(*options)
-
     def check_at_position(self, call, position, compare, check_promise):
         """Reports the offending keys of compare(is_known), and returns its second result."""
-        is_known, candidates = np.ones(len(self.rows), bool), self.list_write_counts(call, position)
         if fork := self.timeline.find_fork(call):
             is_known = ~self.timeline.get_forked_keys(fork)
-            candidates = [self.timeline.count_writes(fork, np.inf)]
-        results = []
-        for write_counts in candidates:
-            self.timeline.seek_rows(write_counts)
-            results.append(compare(is_known))
-            if not any(map(len, results[-1][0].values())):
-                self.report.notes["answers with a write before its position"] += len(results) > 1
-                results = results[-1:]
-                break
-        for promise, keys in results[0][0].items():
+            self.timeline.seek_rows(self.timeline.count_writes(fork, np.inf))
+        else:
+            is_known = np.ones(len(self.rows), bool)
+            self.timeline.seek_rows(self.timeline.count_writes(call, position))
+        offenders, result = compare(is_known)
+        for promise, keys in offenders.items():
             check_promise(promise, not len(keys), f"{len(keys)} keys {keys[:6]}")
-        return results[0][1]
+        return result
 
     def check_answer(self, call, query_kind, request, response):
         def check_promise(promise, is_kept, description=""):
@@ -179,7 +160,7 @@ class AnswerChecker:
         if response.missing_shards:
             self.report.notes["partial answers"] += 1
             faults = self.timeline.list_faults(call.start_time, call.end_time)
-            is_valid &= request.allow_partial and bool(faults or request.version)
+            is_valid &= request.allow_partial and bool(faults) and response.version_epoch > 0
         spaces = [vector.space for vector in request.vectors] or SPACES
         has_space = self.exports[response.version].space == response.space in spaces
         if not check_promise("P3 form", is_valid) or not check_promise("P2 space", has_space):

@@ -59,6 +59,16 @@ class HistoryChecker:
             if call.request.wait_until_visible and not call.is_duplicate
         )
         self.activations = [c for c in timeline.commands if hasattr(c, "activates")]
+        statuses = [call for call in self.events["GetStatus"] if call.response]
+        # By router: the start times of the status calls that list it, and so its lease.
+        self.lease_times = {
+            name: HighestValues(
+                (call.end_time, call.start_time)
+                for call in statuses
+                if any(router.name == name for router in call.response.routers)
+            )
+            for name in {call.server for call in self.searches + self.events["GetItems"]}
+        }
         # For each promise that holds for 99% of the answers: whether it holds, and the call.
         self.samples = collections.defaultdict(list)
 
@@ -96,6 +106,20 @@ class HistoryChecker:
         faults = self.timeline.list_faults(call.start_time, call.end_time)
         return len(faults) > 1 or any(call.server in fault.names for fault in faults)
 
+    def get_lease_period(self, call):
+        """Returns the period from the last time at which the router had a lease to call's end.
+
+        The router must follow the activations and the visible writes from before that period.
+        Returns None if no such time is known.
+        """
+        if not self.may_lack_lease(call):
+            return call
+        start_time = self.lease_times[call.server].get_highest(call.start_time)
+        period = SimpleNamespace(start_time=start_time, end_time=call.end_time)
+        if not start_time or self.timeline.find_fork(period):
+            return None
+        return period
+
     def check_search_labels(self, call, request, response):
         position = response.log_position
         name = f"{response.version}@{position} in epoch {response.epoch}"
@@ -118,10 +142,10 @@ class HistoryChecker:
             self.samples["P14 99% within 1 s beside a fault"].append((is_fresh, call))
         if request.version:
             self.check_promise("P1 named version", response.version == request.version, call, name)
-        elif not self.may_lack_lease(call):
-            allowed = self.list_allowed_versions(call, get_alias(request))
+        elif period := self.get_lease_period(call):
+            allowed = self.list_allowed_versions(period, get_alias(request))
             self.check_promise("P5 P9 active version", response.version in allowed, call, name)
-            required = self.get_required(self.visible_positions, call)
+            required = self.get_required(self.visible_positions, period)
             description = f"{name} lacks {required}"
             self.check_promise("P14 wait_until_visible", position >= required, call, description)
 
@@ -187,26 +211,30 @@ class HistoryChecker:
     def check_writes(self):
         for call in self.events["mislabelled_write"]:
             self.check_promise("P2 wrong probes are refused", not call.response, call)
-        first_positions = {}
+        first_outcomes, stale_indexes = {}, {}
         for call in self.events["Write"]:
             description = f"{call.code} {call.message} {call.response}"
             error_indexes = set()
             if call.response:
                 error_indexes = {error.index for error in call.response.errors}
                 error_indexes -= list_space_refusals(call.response)
-            is_valid = call.response and error_indexes <= getattr(call, "stale_indexes", set())
+            # A repetition gets the errors of the first attempt.
+            write_key = call.request.producer_id, call.request.sequence
+            allowed = stale_indexes.setdefault(write_key, getattr(call, "stale_indexes", set()))
+            is_valid = call.response and error_indexes <= allowed
             is_valid = is_valid and (
                 call.response.last_sequence >= call.request.sequence or not call.request.changes
             )
             self.report.notes["vectors refused by if_unchanged_since"] += len(error_indexes)
             is_retryable = call.code in RETRYABLE_CODES or "lockstep restore" in call.message
             self.check_promise("API valid writes", is_valid or is_retryable, call, description)
-            if call.response and call.response.last_sequence == call.request.sequence:
-                position = call.response.log_position
-                key = call.request.producer_id, call.request.sequence
-                first = first_positions.setdefault(key, position)
+            is_applied = call.response and call.request.changes and not call.response.skipped
+            if is_applied and not self.timeline.find_fork(call):
+                fork_time = self.timeline.get_last_fork_time(call)
+                outcome = call.response.log_position, list(call.response.errors)
+                is_equal = outcome == first_outcomes.setdefault((fork_time, write_key), outcome)
+                self.check_promise("P9 repetition gets the first response", is_equal, call, outcome)
                 self.report.notes["repeated writes"] += call.is_duplicate
-                self.report.notes["repeated writes with a later position"] += position > first
 
     def list_possible_spaces(self, period):
         """Returns, for each alias, the spaces that it may have had in period, or "" for none."""
@@ -261,8 +289,9 @@ class HistoryChecker:
             faults = self.timeline.list_faults(call.start_time, call.end_time)
             if any(re.match("restore (store|both)", fault.action) for fault in faults):
                 continue
-            # A leader that is still reading the log reports the nodes' position, a lower bound.
-            required = self.get_required(self.durable_positions, call, age_s=30 if faults else 0)
+            # A leader that is still reading the log has no spaces, and reports the nodes' position.
+            age_s = 30 if faults and not status.spaces else 0
+            required = self.get_required(self.durable_positions, call, age_s)
             description = f"{status.log_position} < {required}"
             self.check_promise(
                 "P9 position in status", status.log_position >= required, call, description

@@ -4,10 +4,6 @@ import numpy as np
 
 from history.cluster import get_alias_status
 from history.model import SPACES
-from history.operators import MAX_REPORT_AGE_IN_FAULT_S
-
-# `rollout` uses the nodes' periodic reports, so it can miss a write that is more recent than this.
-MAX_REPORT_AGE_S = 2
 
 
 class MissingVectorChecker:
@@ -78,15 +74,10 @@ class MissingVectorChecker:
         ][-1:]
         return [self.record.exports[name] for name in names if name]
 
-    def get_max_report_age(self, command):
-        if self.timeline.list_faults(command.start_time - MAX_REPORT_AGE_S, command.end_time):
-            return MAX_REPORT_AGE_IN_FAULT_S
-        # `activate` waits for reports that include the writes before it.
-        return 0 if command.arguments[0] == "activate" else MAX_REPORT_AGE_S
-
     def check_activation(self, command):
-        overdue_time = command.start_time - self.get_max_report_age(command)
-        counts = [sum(w.end_time < overdue_time for w in writes) for writes in self.timeline.writes]
+        counts = [
+            sum(w.end_time < command.start_time for w in writes) for writes in self.timeline.writes
+        ]
         is_written = self.find_written_keys(counts, self.timeline.count_writes(command, np.inf))
         export = self.record.exports[command.activates]
         rows = self.get_rows(counts)

@@ -14,8 +14,6 @@ from history.model import PRODUCER_COUNT, SPACES, SPACES_BY_ALIAS, Export, encod
 
 # Writes remove vectors from some items in this time.
 BACKFILL_DELAY_S = 10
-# During a fault, an activation can miss a write that is more recent than this.
-MAX_REPORT_AGE_IN_FAULT_S = 62
 
 
 class Operator:
@@ -77,8 +75,7 @@ class Operator:
         if cluster.run_command("rollout", name, "--hold", *flags).exit_status != 0:
             return False
         self.clients.skipped_backfill_space = cluster.exports[name].space
-        report_age_s = 0 if self.settings.faults == "none" else MAX_REPORT_AGE_IN_FAULT_S
-        cluster.stop_event.wait(BACKFILL_DELAY_S + report_age_s)
+        cluster.stop_event.wait(BACKFILL_DELAY_S)
         cluster.run_command("activate", name, alias="default", activates=name)
         self.clients.skipped_backfill_space = None
         with self.require_space(cluster.exports[name].space):

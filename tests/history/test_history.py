@@ -1,5 +1,6 @@
 """One short history, and corruptions of its record that the checks must detect."""
 
+import copy
 import os
 import pickle
 import subprocess
@@ -85,6 +86,35 @@ def reset_status_position(record):
     [call for call in list_events(record, "GetStatus") if call.response][
         -1
     ].response.log_position = 0
+
+
+def add_fault(record, call, names):
+    fields = {"start_time": call.start_time - 0.01, "end_time": np.inf, "names": names}
+    record.events.append(SimpleNamespace(kind="fault", target="router", action="kill", **fields))
+
+
+def reset_status_position_in_a_fault(record):
+    reset_status_position(record)
+    add_fault(record, list_events(record, "GetStatus")[0], [])
+
+
+def lose_rollout_on_a_restarted_router(record):
+    lose_rollout(record)
+    call = get_last_answer(record)
+    add_fault(record, call, [call.server])
+
+
+def repeat_with_another_position(record):
+    call = copy.deepcopy(next(call for call in list_events(record, "Write") if call.response))
+    call.response.log_position += 1
+    call.is_duplicate = True
+    record.events.append(call)
+
+
+def omit_shard_of_a_named_version(record):
+    call = get_last_answer(record)
+    call.request.allow_partial, call.request.version = True, call.response.version
+    call.response.missing_shards.append(0)
 
 
 def ignore_missing_vector(record):
@@ -188,6 +218,10 @@ CORRUPTIONS = {
     lower_epoch: {"P5 epochs never decrease"},
     fail_query: {"P8 answered"},
     reset_status_position: {"P9 position in status"},
+    reset_status_position_in_a_fault: {"P9 position in status"},
+    lose_rollout_on_a_restarted_router: {"P5 P9 active version"},
+    repeat_with_another_position: {"P9 repetition gets the first response"},
+    omit_shard_of_a_named_version: {"P3 form"},
     ignore_missing_vector: {"P2 hits have a vector in the space", "P2 missing vector count"},
     activate_with_overdue_vector: {"P10 no overdue vectors"},
     list_wrong_missing_vectors: {"P2 listed vectors are missing", "P2 missing vectors are listed"},
