@@ -103,6 +103,7 @@ def write_day_of_changes(store, start_cluster, changed_fraction, memory_factor):
             model.write_changes(cluster, *changes)
         except WriteError as error:
             assert "RESOURCE_EXHAUSTED" in str(error)
+            assert changed_fraction > 0.025, "a write was refused far below the memory limit"
             return False
         return True
 

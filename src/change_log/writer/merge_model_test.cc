@@ -409,7 +409,7 @@ class MergeHistory {
 
 TEST(MergeModelTest, RestoresInAnyOrderGiveTheOrderOfAcknowledgement) {
   const char* count = std::getenv("LOCKSTEP_MERGE_SEED_COUNT");  // NOLINT(concurrency-mt-unsafe)
-  for (int seed = 0; seed < (count == nullptr ? 24 : std::stoi(count)) && !HasFailure(); ++seed) {
+  for (int seed = 0; seed < (count == nullptr ? 40 : std::stoi(count)) && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     MergeHistory(seed).RunSteps();
   }
