@@ -20,7 +20,9 @@ The search asks for 2,048 consecutive positions, and for about 120 more at growi
 last hit. It finds any entry beyond a gap of up to 1,024. Beyond a longer gap it finds a long run, and the listing of
 checkpoints shows the rest. To hide, entries must thus follow a gap of over 1,024 whose checkpoints are lost too. A node
 that holds them still reports the loss. `gc` can leave a gap of any length, but deletes in ascending order, so the search
-lists as before if the store lacks the entry at which it starts. `restore` lists to find the orphans.
+lists as before if the store lacks the entry at which it starts. `restore` always lists (`DetectLongGap`), so
+it finds an entry beyond a gap of any length. At first it listed only after the probes had found one, and missed the rest
+(`EntryBeyondAGapOfAnyLengthIsReported`). A leader that misses such an entry fails to append when it reaches its position.
 
 On S3, the last page of checkpoints is found by doubling and bisecting the start key. All are listed only if none on
 that page is usable.

@@ -1,10 +1,15 @@
 """A store that is slow or full."""
 
+import shutil
+import subprocess
 import threading
 import time
 
+import numpy as np
 import pytest
+from faults.network import can_create_namespaces
 from harness import make_catalog, wait_until
+from harness.binary import BINARY, skip_outside_ci
 from harness.mock_s3 import make_error
 from harness.recovery import delete_item, wait_for_live_nodes
 
@@ -13,6 +18,23 @@ pytestmark = pytest.mark.slow
 
 def is_entry_write(request):
     return request.method == "PUT" and "/log/" in request.path
+
+
+def test_build_needs_no_space_in_the_root_if_objects_is_another_mount(tmp_path):
+    if not can_create_namespaces():
+        skip_outside_ci("cannot create a mount namespace")
+    for name in ("root", "volume"):
+        (tmp_path / name).mkdir()
+    np.save(tmp_path / "vectors.npy", make_catalog(20_000).vectors)
+    script = (
+        "mount -t tmpfs -o size=128k root root && mkdir root/objects && "
+        'mount --bind volume root/objects && exec "$@"'
+    )
+    prefix = [shutil.which("unshare"), "--mount", "--propagation=private", "/bin/sh", "-c", script]
+    flags = ["--store=root", "--version=v1", "--space=a", "--vectors=vectors.npy", "--shards=1"]
+    flags += ["--index=exact", "--log-position=0"]
+    subprocess.run([*prefix, "sh", BINARY, "build", *flags], cwd=tmp_path, check=True)
+    assert max(path.stat().st_size for path in (tmp_path / "volume").iterdir()) > 128 << 10
 
 
 def test_slow_append_is_no_loss_of_etcd(mock_s3, start_cluster):

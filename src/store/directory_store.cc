@@ -9,6 +9,7 @@
 #include <filesystem>
 
 #include "common/file.h"
+#include "store/write_probe.h"
 
 namespace lockstep::store {
 namespace {
@@ -50,13 +51,13 @@ class DirectoryStore final : public Store {
     // `cp` and `tar` fail on a file that vanishes, and a backup runs beside writes and builds.
     std::atomic<bool>& is_root_usable =
         key.starts_with(kLogPrefix) ? is_root_usable_for_logs_ : is_root_usable_for_versions_;
-    const bool uses_root = is_root_usable;
+    const bool uses_root = is_root_usable && IsOnRootDevice(key);
     absl::Status status = WriteFile(key, bytes, mode, uses_root ? root_ : "");
-    if (uses_root && !status.ok() && !absl::IsAlreadyExists(status) &&
-        !absl::IsResourceExhausted(status) && CheckMounted().ok()) {
-      // The root may be read-only, or another mount.
+    if (uses_root && !status.ok() && !absl::IsAlreadyExists(status) && CheckMounted().ok()) {
+      // The root may be read-only, be another mount of the device, or have its own quota.
+      const bool is_root_full = absl::IsResourceExhausted(status);
       status = WriteFile(key, bytes, mode, "");
-      if (status.ok()) is_root_usable = false;
+      if (status.ok() && !is_root_full) is_root_usable = false;
     }
     // The writer of an existing file or directory may have failed before it synced the entry.
     if (status.ok() || absl::IsAlreadyExists(status)) {
@@ -124,15 +125,41 @@ class DirectoryStore final : public Store {
  private:
   absl::Status WriteFile(const std::string& key, std::string_view bytes, PutMode mode,
                          const std::filesystem::path& temporary_directory) const {
+    if (!temporary_directory.empty() && std::filesystem::path(key).filename() == kWriteProbeName)
+      return ProbeDirectory((root_ / key).parent_path(), bytes);
     LOCKSTEP_ASSIGN_OR_RETURN(AtomicFile file,
                               AtomicFile::Create(root_ / key, temporary_directory));
     LOCKSTEP_RETURN_IF_ERROR(file.AppendBytes(bytes));
     return mode == PutMode::kReplace ? file.CommitReplacing() : file.CommitIfAbsent();
   }
 
+  // Checks the permissions of `directory`, and writes `bytes` to the root, which has its device.
+  absl::Status ProbeDirectory(const std::filesystem::path& directory,
+                              std::string_view bytes) const {
+    LOCKSTEP_RETURN_IF_ERROR(CreateDirectories(directory));
+    if (faccessat(AT_FDCWD, directory.c_str(), W_OK | X_OK, AT_EACCESS) != 0)
+      return MakeErrnoStatus("cannot write to " + directory.string());
+    const std::filesystem::path path = root_ / kWriteProbeName;
+    LOCKSTEP_RETURN_IF_ERROR(WriteFileAtomically(path, bytes));
+    unlink(path.c_str());
+    return absl::OkStatus();
+  }
+
+  // Compares the device of the root with that of the deepest existing directory of `key`.
+  bool IsOnRootDevice(std::filesystem::path key) const {
+    struct stat root_attributes{};
+    struct stat attributes{};
+    do {
+      key = key.parent_path();
+    } while (stat((root_ / key).c_str(), &attributes) != 0 && key.has_relative_path());
+    return stat(root_.c_str(), &root_attributes) == 0 &&
+           root_attributes.st_dev == attributes.st_dev;
+  }
+
   // An NFS client remembers for up to a minute that a name is absent. Opening a directory makes it
-  // ask the server whether that has changed.
+  // ask the server whether that has changed, which takes a round trip.
   void RevalidateDirectories(const std::filesystem::path& key) const {
+    if (File::Open(root_ / key.parent_path(), O_RDONLY | O_DIRECTORY).ok()) return;
     std::filesystem::path directory = root_;
     for (const std::filesystem::path& name : key) {
       if (!File::Open(directory, O_RDONLY | O_DIRECTORY).ok()) return;

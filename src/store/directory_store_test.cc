@@ -54,6 +54,22 @@ TEST(DirectoryStoreTest, OpensTheDirectoryBeforeItReportsAMissingObject) {
   EXPECT_THAT(RecordEvents(store.GetPath("log"), IN_OPEN, get_info), ElementsAre(""));
 }
 
+TEST(DirectoryStoreTest, MissingObjectOpensNoOtherDirectory) {
+  const TestStore store;
+  ASSERT_OK(store->PutObject("clusters/a/log/1", "", PutMode::kIfAbsent));
+  const auto get_info = [&] { EXPECT_FALSE(store->GetObjectInfo("clusters/a/log/2").ok()); };
+  EXPECT_THAT(RecordEvents(store.GetPath("clusters"), IN_OPEN, get_info), IsEmpty());
+}
+
+TEST(DirectoryStoreTest, WriteProbeCreatesNoFileThatABackupCouldList) {
+  const TestStore store;
+  const auto put_probe = [&] {
+    EXPECT_OK(store->PutObject("objects/write-probe", "x", PutMode::kReplace));
+  };
+  EXPECT_THAT(RecordEvents(store.GetPath("objects"), IN_CREATE | IN_MOVED_TO, put_probe),
+              IsEmpty());
+}
+
 TEST(DirectoryStoreTest, LogHasNoTemporaryFileThatABackupCouldList) {
   const TestStore store;
   ASSERT_OK(store->PutObject("clusters/a/log/1", "", PutMode::kIfAbsent));

@@ -402,8 +402,10 @@ class TreeLogFollower final : public LogFollower {
     LOCKSTEP_ASSIGN_OR_RETURN(const auto later_checkpoints,
                               store_.ListPositions(kCheckpointPrefix, history.end().position()));
     if (holds_end && later_checkpoints.empty() && history.end().position() > 0) {
+      // Only the first end needs the search for a gap, which would slow every later poll.
       LOCKSTEP_RETURN_IF_ERROR(store_.ReadLaterEntries(
-          history, [&](const EntryPointer& entry) { return log_.AppendEntries({&entry, 1}); }));
+          history, [&](const EntryPointer& entry) { return log_.AppendEntries({&entry, 1}); },
+          /*max_gap_length=*/HasReachedEnd() ? 1 : kDefaultMaxGapLength));
       return history.end().position();
     }
     LOCKSTEP_ASSIGN_OR_RETURN(const StoredHistory log, store_.LoadHistory());

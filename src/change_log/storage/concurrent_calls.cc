@@ -6,11 +6,11 @@
 namespace lockstep::change_log {
 
 absl::Status CallConcurrently(TaskScheduler& scheduler, size_t count,
-                              absl::FunctionRef<absl::Status(size_t index)> function) {
-  constexpr size_t kMaxTaskCount = 16;
-  std::vector<absl::Status> statuses(std::min(count, kMaxTaskCount));
+                              absl::FunctionRef<absl::Status(size_t index)> function,
+                              size_t max_task_count) {
+  std::vector<absl::Status> statuses(std::min(count, max_task_count));
   const auto call_function = [&](size_t first_index, const std::stop_token&) {
-    for (size_t i = first_index; i < count && statuses[first_index].ok(); i += kMaxTaskCount) {
+    for (size_t i = first_index; i < count && statuses[first_index].ok(); i += max_task_count) {
       statuses[first_index] = function(i);
     }
   };

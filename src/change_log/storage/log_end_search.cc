@@ -10,13 +10,12 @@
 namespace lockstep::change_log {
 namespace {
 
-// Probes find an entry beyond any gap of up to this many positions, which is twice the interval of
-// checkpoints. Beyond a longer gap they find a run of entries that is not far shorter than the gap,
-// and the listing of the checkpoints shows the rest of the log.
-constexpr uint64_t kMaxGapLength = 1024;
-// After twice that many, each probe's distance exceeds the last one by this fraction of it.
+// Beyond twice `max_gap_length`, each probe's distance exceeds the last one by this fraction of it,
+// which finds a run of entries that is not far shorter than the gap before it.
 constexpr uint64_t kSparseStepDivisor = 8;
 constexpr uint64_t kMaxProbeDistance = uint64_t{1} << 32;
+// On NFS, each probe of an absent key takes two round trips.
+constexpr size_t kProbeTaskCount = 64;
 
 }  // namespace
 
@@ -45,35 +44,40 @@ absl::StatusOr<std::vector<store::ObjectInfo>> LogStore::ListLastCheckpoints() c
   return objects;
 }
 
-absl::StatusOr<uint64_t> LogStore::FindLastEntryPosition(
-    const internal::LogHistory& history) const {
+absl::StatusOr<uint64_t> LogStore::FindLastEntryPosition(const internal::LogHistory& history,
+                                                         uint64_t max_gap_length) const {
   const uint64_t end_position = history.end().position();
   // Without the end of `history`, gc may have left a gap of any length after it.
   if (store_.ScansAllKeys() && end_position > 0 &&
       ReadEntryDigest(end_position).value_or("") == history.end_digest()) {
     uint64_t last_position = 0;
     for (uint64_t first_position = GetNextPosition(history);; first_position = last_position + 1) {
-      LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t position, ProbeEntryPositions(first_position));
+      LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t position,
+                                ProbeEntryPositions(first_position, max_gap_length));
       last_position = std::max(last_position, position);
-      if (position < first_position + kMaxGapLength - 1) return last_position;
+      if (position < first_position + max_gap_length - 1) return last_position;
     }
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const auto positions, ListPositions(kEntryPrefix, end_position));
   return positions.empty() ? 0 : positions.back();
 }
 
-absl::StatusOr<uint64_t> LogStore::ProbeEntryPositions(uint64_t first_position) const {
+absl::StatusOr<uint64_t> LogStore::ProbeEntryPositions(uint64_t first_position,
+                                                       uint64_t max_gap_length) const {
   std::vector<uint64_t> positions;
   for (uint64_t distance = 0; distance < kMaxProbeDistance;
-       distance += distance < 2 * kMaxGapLength ? 1 : distance / kSparseStepDivisor) {
+       distance +=
+       distance < 2 * max_gap_length ? 1 : std::max<uint64_t>(distance / kSparseStepDivisor, 1)) {
     positions.push_back(first_position + distance);
   }
-  LOCKSTEP_RETURN_IF_ERROR(CallConcurrently(scheduler_, positions.size(), [&](size_t index) {
+  const auto probe_position = [&](size_t index) {
     absl::Status status = store_.GetObjectInfo(prefix_ + GetEntryKey(positions[index])).status();
     if (!absl::IsNotFound(status)) return status;
     positions[index] = 0;
     return absl::OkStatus();
-  }));
+  };
+  LOCKSTEP_RETURN_IF_ERROR(
+      CallConcurrently(scheduler_, positions.size(), probe_position, kProbeTaskCount));
   return std::ranges::max(positions);
 }
 

@@ -81,6 +81,16 @@ TEST(LogEndSearchTest, DirectoryShowsEntriesBeyondAGap) {
   EXPECT_EQ(store.FindLastEntryPosition(history).value(), 123'456'789);
 }
 
+TEST(LogEndSearchTest, ShortSearchFindsTheEndOfConsecutiveEntries) {
+  TestLog log;
+  const internal::LogHistory history = log.StartLeader()->GetState()->history();
+  const LogStore store(GetThreadScheduler(), *log.directory, "shop/1");
+  for (uint64_t position = GetNextPosition(history); position < 40; ++position) {
+    ASSERT_OK(store.PutObject(GetEntryKey(position), "entry"));
+    EXPECT_EQ(store.FindLastEntryPosition(history, /*max_gap_length=*/1).value(), position);
+  }
+}
+
 TEST(LogEndSearchTest, FirstAppendOfATermFailsOnAKeyThatGcFreedBeforeItsPredecessor) {
   TestLog log;
   auto writer = log.StartLeader(/*checkpoint_entry_count=*/5);

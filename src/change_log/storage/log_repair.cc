@@ -114,6 +114,20 @@ absl::Status RepairCheckpoints(const LogStore& store, std::span<const LogReader>
   return absl::OkStatus();
 }
 
+// Sets the damage of `log` if the store has an entry beyond a gap of any length. LoadLog only
+// samples the positions of a directory beyond kDefaultMaxGapLength.
+absl::Status DetectLongGap(const LogStore& store, StoredLog& log) {
+  if (!log.damage.ok()) return absl::OkStatus();
+  const uint64_t next_position = GetNextPosition(log.fold.GetHistory());
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto positions, store.ListPositions(kEntryPrefix, next_position));
+  if (positions.empty()) return absl::OkStatus();
+  // The writer of the previous term may have appended since LoadLog.
+  absl::Status status = store.ReadEntry(next_position).status();
+  if (!absl::IsNotFound(status)) return status;
+  log.damage = store.DescribeDamage(GetEntryKey(next_position), status);
+  return absl::OkStatus();
+}
+
 // The writer of the previous term may still add an entry or a checkpoint, which is no orphan.
 absl::Status MoveOrphans(const LogStore& store, const StoredLog& log) {
   std::vector<std::string> keys;
@@ -240,6 +254,7 @@ absl::StatusOr<StoredLog> RepairLog(TaskScheduler& /*scheduler*/, const LogStore
                     "copy that object from a backup, and repeat the command",
                     log.damage));
   }
+  LOCKSTEP_RETURN_IF_ERROR(DetectLongGap(store, log));
   LOCKSTEP_RETURN_IF_ERROR(MoveOrphans(store, log));
   return log;
 }

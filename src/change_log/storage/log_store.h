@@ -17,6 +17,10 @@ namespace lockstep::change_log {
 // the same LogStore has found a wrong digest.
 enum class PartCheck : uint8_t { kSize, kDigest };
 
+// The longest gap beyond which a search of a directory is certain to find an entry. The default is
+// twice the interval of checkpoints, so that their listing shows the log beyond a longer gap.
+inline constexpr uint64_t kDefaultMaxGapLength = 1024;
+
 // Returns whether `status` says that an object is missing or corrupt, and not that a store failed.
 inline bool IsDamage(const absl::Status& status) {
   return absl::IsNotFound(status) || absl::IsDataLoss(status);
@@ -90,7 +94,8 @@ class LogStore {
   absl::StatusOr<std::vector<store::ObjectInfo>> ListLastCheckpoints() const;
   // Returns the highest position of an entry after `history`, also beyond a gap, or 0 if there is
   // none. Its cost does not depend on the entries of `history`.
-  absl::StatusOr<uint64_t> FindLastEntryPosition(const internal::LogHistory& history) const;
+  absl::StatusOr<uint64_t> FindLastEntryPosition(
+      const internal::LogHistory& history, uint64_t max_gap_length = kDefaultMaxGapLength) const;
 
   // Fails with NOT_FOUND or DATA_LOSS if the part is damaged.
   absl::Status CheckPart(const PartReference& part, PartCheck check) const;
@@ -112,7 +117,8 @@ class LogStore {
                                          uint64_t max_size_bytes = kMaxObjectBytes) const;
   // Visits the entries after `history`, and advances that. Fails with DATA_LOSS at a
   // gap or a corrupt entry.
-  absl::Status ReadLaterEntries(internal::LogHistory& history, const EntryVisitor& visitor) const;
+  absl::Status ReadLaterEntries(internal::LogHistory& history, const EntryVisitor& visitor,
+                                uint64_t max_gap_length = kDefaultMaxGapLength) const;
 
   // Returns whether the store still has the last entry of `history`. gc deletes in ascending
   // batches, so it may have freed the next keys all the same, but only below a later checkpoint.
@@ -157,7 +163,8 @@ class LogStore {
   absl::Status CheckNoLaterCheckpoint(uint64_t position) const;
   // Returns the highest of a sample of the positions from `first_position` on that has an object,
   // or 0.
-  absl::StatusOr<uint64_t> ProbeEntryPositions(uint64_t first_position) const;
+  absl::StatusOr<uint64_t> ProbeEntryPositions(uint64_t first_position,
+                                               uint64_t max_gap_length) const;
 
   TaskScheduler& scheduler_;
   store::Store& store_;

@@ -87,10 +87,11 @@ absl::StatusOr<EntryPointer> LogStore::ReadEntry(uint64_t position, uint64_t max
   return DecodeEntry(std::move(bytes));
 }
 
-absl::Status LogStore::ReadLaterEntries(internal::LogHistory& history,
-                                        const EntryVisitor& visitor) const {
+absl::Status LogStore::ReadLaterEntries(internal::LogHistory& history, const EntryVisitor& visitor,
+                                        uint64_t max_gap_length) const {
   const uint64_t start_position = history.end().position();
-  LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t last_position, FindLastEntryPosition(history));
+  LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t last_position,
+                            FindLastEntryPosition(history, max_gap_length));
   EntryPrefetcher prefetcher(scheduler_, std::bind_front(&LogStore::ReadEntry, this),
                              last_position);
   while (GetNextPosition(history) <= last_position) {
@@ -104,7 +105,7 @@ absl::Status LogStore::ReadLaterEntries(internal::LogHistory& history,
   // The entry of a merge skips the positions of its fork, which the search has taken for a gap.
   const bool ends_with_skip = history.end().position() > start_position &&
                               GetNextPosition(history) > history.end().position() + 1;
-  return ends_with_skip ? ReadLaterEntries(history, visitor) : absl::OkStatus();
+  return ends_with_skip ? ReadLaterEntries(history, visitor, max_gap_length) : absl::OkStatus();
 }
 
 }  // namespace lockstep::change_log

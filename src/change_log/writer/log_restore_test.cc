@@ -554,6 +554,18 @@ TEST_F(LogRestoreTest, EntriesAfterAGapThatNoSourceFillsAreReported) {
   EXPECT_THAT(result.warnings, ElementsAre(testing::HasSubstr("the log ends at position 1")));
 }
 
+TEST_F(LogRestoreTest, EntryBeyondAGapOfAnyLengthIsReported) {
+  WritePrice("x", 1);
+  const std::string prefix = GetClusterPrefix("shop/1");
+  const std::string key = GetEntryKey(1'000'003);
+  ASSERT_OK(log_.store.PutObject(prefix + key, "entry", store::PutMode::kIfAbsent));
+  RestoreResult result;
+  ASSERT_OK(RestoreLog(log_.MakeOptions(), {}, nullptr, result));
+  EXPECT_THAT(result.warnings, ElementsAre(testing::HasSubstr("the log ends at position 2")));
+  EXPECT_FALSE(log_.store.GetObjectInfo(prefix + key).ok());
+  EXPECT_OK(log_.store.GetObjectInfo(prefix + std::string(kOrphanPrefix) + key));
+}
+
 TEST_F(LogRestoreTest, WriterNoticesAGapBeforeItsLastEntries) {
   for (int price = 1; price <= 5; ++price) WritePrice("x", price);
   const TestNode& node = log_.StartNode("a");

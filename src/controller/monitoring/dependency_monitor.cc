@@ -9,6 +9,7 @@
 #include "common/units.h"
 #include "controller/core/nodes/membership.h"
 #include "controller/core/status/problems.h"
+#include "store/write_probe.h"
 
 namespace lockstep::controller {
 namespace {
@@ -177,7 +178,7 @@ absl::Status DependencyMonitor::ProbeStore() {
   std::vector prefixes = {std::string(store::kBlobPrefix)};
   if (leader_.GetWriter().ok()) prefixes.push_back(log_prefix_);
   for (const std::string& prefix : prefixes) {
-    const std::string key = prefix + "write-probe";
+    const std::string key = prefix + std::string(store::kWriteProbeName);
     // A full disk still accepts an empty file.
     LOCKSTEP_RETURN_IF_ERROR(store_.PutObject(key, "probe", store::PutMode::kReplace));
     store_.DeleteObject(key).IgnoreError();
