@@ -239,7 +239,7 @@ def test_later_write_supersedes_a_lost_one_and_reused_positions_are_refused(clus
     wait_for_answer(cluster, empty[0])
     write_sale_tag({"7": "remove_tags", "8": "add_tags"})
     merge_processes(cluster, [holder])
-    position = cluster.get_status()["log_position"]
+    position = cluster.wait_for_status(lambda status: status["log_position"] > 0)["log_position"]
     for server in cluster.servers:
         fields = {"min_log_position": position, "filter": {"all_of": ["sale"]}}
         assert sorted(wait_for_answer(cluster, server, **fields).ids) == [6, 8]

@@ -2,14 +2,11 @@
 
 import pytest
 from harness import make_catalog
-from harness.known_issues import check_guarantee, mark_known_issue
 from harness.mock_s3 import make_error
 from harness.write_calls import send_write
 
-UNREAD_LOG = mark_known_issue("a leader that has not read the log reports the nodes' position")
 
-
-@pytest.mark.parametrize("is_store_readable", [True, pytest.param(False, marks=UNREAD_LOG)])
+@pytest.mark.parametrize("is_store_readable", [True, False])
 def test_new_leader_reports_no_position_before_an_acknowledged_write(
     mock_s3, start_cluster, is_store_readable
 ):
@@ -27,10 +24,9 @@ def test_new_leader_reports_no_position_before_an_acknowledged_write(
     if not is_store_readable:
         mock_s3.intercept_request = lambda request: make_error(503, "SlowDown")
     controller.restart()
-    status = cluster.get_status()
-    if is_store_readable:
-        status = cluster.wait_for_status(lambda status: status["spaces"])
-    check_guarantee(
-        int(status["log_position"]) >= position,
-        f"log_position is {status['log_position']} after a write at {position}",
-    )
+    if not is_store_readable:
+        assert cluster.get_status()["log_position"] == 0
+        assert "position unknown" in cluster.run_command("status", expected_status=None).stdout
+        mock_s3.intercept_request = lambda request: None
+    status = cluster.wait_for_status(lambda status: status["log_position"] > 0)
+    assert status["log_position"] >= position

@@ -125,7 +125,9 @@ Table ListSummaryRows(const v1::ClusterStatus& status) {
                                            FormatTime(refusal.time_ms()), refusal.command(),
                                            refusal.alias(), refusal.reason())});
   }
-  rows.push_back({"log", fmt::format("position {}", status.log_position())});
+  rows.push_back({"log", status.log_position() == 0
+                             ? "position unknown"
+                             : fmt::format("position {}", status.log_position())});
   for (const v1::SpaceStatus& space : status.spaces())
     rows.push_back({"space", FormatSpace(space)});
   rows.push_back({"load", FormatLoad(status)});

@@ -66,7 +66,7 @@ function renderSummary(status) {
   const ifMeasured = (figure) => (hasNoRouter ? markSeverity("unknown", "critical") : figure);
   const figures = {
     Epoch: status.epoch,
-    "Log position": formatCount(status.log_position),
+    "Log position": Number(status.log_position) > 0 ? formatCount(status.log_position) : "unknown",
     "Answered QPS": ifMeasured(formatCount(status.query_qps)),
     "Failed QPS": ifMeasured(formatErrorRate(status.failed_qps + status.wrong_space_qps, "critical")),
     "Rejected QPS": ifMeasured(formatErrorRate(status.rejected_qps, "warning")),

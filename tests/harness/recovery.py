@@ -71,7 +71,7 @@ def is_item_returned(cluster, router, item_id):
 
 def check_items_are_absent(cluster, item_ids):
     """Checks the first answer of every running router from the end of the log."""
-    position = cluster.get_status()["log_position"]
+    position = cluster.wait_for_status(lambda status: status["log_position"] > 0)["log_position"]
     for router in filter(lambda router: router.is_running(), cluster.routers):
         for item_id in item_ids:
             answer = wait_for_answer(cluster, router, item_id, min_log_position=position)

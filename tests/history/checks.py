@@ -72,9 +72,9 @@ class HistoryChecker:
         # For each promise that holds for 99% of the answers: whether it holds, and the call.
         self.samples = collections.defaultdict(list)
 
-    def get_required(self, values, call, age_s=0):
+    def get_required(self, values, call):
         start_time = self.timeline.get_last_fork_time(call)
-        return values.get_highest(call.start_time - age_s, start_time)
+        return values.get_highest(call.start_time, start_time)
 
     def list_allowed_versions(self, call, alias):
         """Returns the last version that a command activated before call, and later candidates."""
@@ -289,9 +289,9 @@ class HistoryChecker:
             faults = self.timeline.list_faults(call.start_time, call.end_time)
             if any(re.match("restore (store|both)", fault.action) for fault in faults):
                 continue
-            # A leader that is still reading the log has no spaces, and reports the nodes' position.
-            age_s = 30 if faults and not status.spaces else 0
-            required = self.get_required(self.durable_positions, call, age_s)
+            # A leader that is still reading the log has no spaces, and reports position 0.
+            is_unknown = faults and not status.spaces and status.log_position == 0
+            required = 0 if is_unknown else self.get_required(self.durable_positions, call)
             description = f"{status.log_position} < {required}"
             self.check_promise(
                 "P9 position in status", status.log_position >= required, call, description

@@ -80,15 +80,6 @@ void AddRejectedAlias(const internal::RoutingTable& table, v1::ClusterStatus& st
   refusal.set_reason(rollout.reason());
 }
 
-// Until the leader has read the log, the table and the nodes give a lower bound.
-uint64_t GetLogPosition(const Snapshot& snapshot) {
-  if (const uint64_t end = snapshot.log->history().end().position(); end > 0) return end;
-  uint64_t position = snapshot.table->log_point().position();
-  for (const auto& [name, report] : snapshot.reports.nodes)
-    position = std::max(position, report->log().end().position());
-  return position;
-}
-
 void DescribeSpaces(const internal::LogState& log, v1::ClusterStatus& status) {
   for (const auto& [name, space] : log.spaces()) {
     v1::SpaceStatus& entry = *status.add_spaces();
@@ -227,7 +218,8 @@ v1::ClusterStatus DescribeCluster(const Snapshot& snapshot, const CoreOptions& o
   *status.mutable_history() = state.history();
   for (v1::Activation& activation : *status.mutable_history())
     activation.set_alias(std::string(cluster::GetAliasName(activation)));
-  status.set_log_position(GetLogPosition(snapshot));
+  // 0 until the leader has read the log. The nodes and the table may lag acknowledged writes.
+  status.set_log_position(snapshot.log->history().end().position());
   AddRejectedAlias(table, status);
   DescribeSpaces(*snapshot.log, status);
   status.set_cluster_name(table.cluster_name());

@@ -83,17 +83,18 @@ TEST_F(StatusTest, LoadThatWaitsIsAProblemUnlessItsNodeIsFreeingMemory) {
   EXPECT_THAT(ListProblems(DescribeCluster(snapshot, {}, {}, true)), IsEmpty());
 }
 
-TEST_F(StatusTest, LogPositionComesFromTheNodesUntilTheLeaderHasReadTheLog) {
+TEST_F(StatusTest, LogPositionIsZeroUntilTheLeaderHasReadTheLog) {
   cluster_.AppendLogEntry();
   const uint64_t position = cluster_.AppendLogEntry();
   cluster_.RunUntilStable();
   Snapshot snapshot = cluster_.GetSnapshot();
-  snapshot.log = std::make_shared<internal::LogState>();
   EXPECT_EQ(DescribeCluster(snapshot, {}, {}, true).log_position(), position);
+  snapshot.log = std::make_shared<internal::LogState>();
+  EXPECT_EQ(DescribeCluster(snapshot, {}, {}, true).log_position(), 0);
   auto table = std::make_shared<internal::RoutingTable>(*snapshot.table);
   table->mutable_log_point()->set_position(position + 1);
   snapshot.table = table;
-  EXPECT_EQ(DescribeCluster(snapshot, {}, {}, true).log_position(), position + 1);
+  EXPECT_EQ(DescribeCluster(snapshot, {}, {}, true).log_position(), 0);
 }
 
 TEST_F(StatusTest, RepairNamesTheMemoryThatItLacks) {
