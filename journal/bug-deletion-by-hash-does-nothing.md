@@ -6,10 +6,24 @@ hit absent.
 **Cause.** The number is the hash of the item's string, and was hashed again as a string.
 
 **Fix.** Python and the JSON reader mark an id that was given as a number, and the leader refuses one from 2^63 on if the
-ids are strings. `GetItems` fails if an id spells the hash of an item. Applying the change to that item would give it two
-names in the log, whose checkpoints order changes only within one name.
+ids are strings. `GetItems` fails if an id spells the hash of an item.
 
-**Cost.** A real string id of 19 or 20 digits must be passed as a string. A write that passes a hash as text still names
-another item, because the leader does not know which items exist.
+That left the hash as text, which is how JSON prints it, so a JavaScript client's deletion still did nothing. The router
+now reads the items of such ids from each active version, and sets the same mark on those that are hashes. A write's
+digest omits the mark, because a repetition may find other items.
 
-**Test.** `test_hash_of_a_string_id_is_not_taken_for_another_string` in tests/test_cluster_schema.py.
+| Option | Why not |
+|---|---|
+| Apply the change to the item with that hash | The item would have two names in the log, whose checkpoints order changes only within one name |
+| Refuse every text that is a number from 2^63 on | It refuses real ids, such as random 64-bit numbers in a catalog of strings |
+| Print the strings in JSON's `ids` | Protobuf's parsers could not read the answer, and gRPC clients would still have the hash |
+
+The first attempt submitted the read without `ValidateCall`, and the router crashed.
+
+**Cost.** With string ids, a change other than a put whose id is a number from 2^63 on takes one read for each 1,000 ids
+and each alias, and fails with `UNAVAILABLE` while that read does. Other writes read nothing. A put of a hash still
+creates an item, and a hash passes while an active version has integer ids or the router has not seen the item yet.
+
+**Tests.** In tests/test_cluster_schema.py: `test_hash_of_a_string_id_is_not_taken_for_another_string`,
+`test_deletion_by_a_hash_as_text_is_applied_or_refused` and
+`test_hash_as_text_is_refused_and_a_string_id_of_20_digits_is_not`.

@@ -467,7 +467,6 @@ def test_refresh_of_whole_prices_takes_an_exported_fraction(cluster, client, dty
         assert search_prices(client, values=[lockstep.Values("price", any_of=[19.99])]) == expected
 
 
-@mark_known_issue("the leader cannot tell a hash in decimal from a string id")
 def test_deletion_by_a_hash_as_text_is_applied_or_refused(cluster, client):
     build_export(cluster, "v1", ids=STRING_IDS)
     cluster.run_command("rollout", "v1")
@@ -476,6 +475,30 @@ def test_deletion_by_a_hash_as_text_is_applied_or_refused(cluster, client):
     errors = send_write(cluster.routers[0], body).errors
     state = read_item(client, answer.string_ids[0]).state
     check_guarantee(errors or state == lockstep.ItemState.ABSENT, state)
+
+
+@pytest.mark.parametrize("transport", ["grpc", "http"])
+def test_hash_as_text_is_refused_and_a_string_id_of_20_digits_is_not(cluster, client, transport):
+    numeric_ids = [str(2**64 - 1 - index) for index in range(2500)]
+    build_export(cluster, "v1", ids=[*STRING_IDS[:-1], numeric_ids[0]])
+    build_export(cluster, "trial", "b", ids=[f"TRIAL-{row}" for row in INTEGER_IDS])
+    run_commands(cluster, "rollout v1", "rollout trial --alias=trial")
+    write_changes(cluster, make_put("NEW"))
+    answer = client.search(VECTORS[0], ITEM_COUNT + 1, space="a")
+    hashes = dict(zip(answer.string_ids, map(str, answer.ids), strict=True))
+    changes = [
+        {"delete": {"id": hashes["SKU-0"]}},
+        {"update": {"id": hashes["NEW"], "add_tags": ["sale"]}},
+        {"delete": {"id": str(client.search(VECTORS[0], 1, space="b").ids[0])}},
+        *({"delete": {"id": item_id}} for item_id in ["SKU-0", *numeric_ids]),
+    ]
+    body = {"changes": changes, "producer_id": "shop", "sequence": 1, "wait_until_visible": True}
+    # In the repetition, the first id is the hash of no item any more.
+    for _ in range(2):
+        errors = send_write(cluster.routers[0], body, transport).errors
+        assert [error.index for error in errors] == [0, 1, 2]
+        assert all("string_ids" in error.message for error in errors)
+    assert read_item(client, numeric_ids[0]).state == lockstep.ItemState.ABSENT
 
 
 def test_cleared_tag_stays_cleared_in_a_new_space_with_many_fields(cluster, client):

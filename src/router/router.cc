@@ -9,6 +9,7 @@
 #include "net/listener/memory_budget.h"
 #include "net/socket.h"
 #include "router/api/http_api.h"
+#include "router/api/id_hash_lookup.h"
 
 namespace lockstep::router {
 namespace {
@@ -38,6 +39,13 @@ Router::Router(const RouterOptions& options, cluster::Runtime& runtime, bool tri
           },
           [this](std::weak_ptr<PositionWatch> watch) {
             workers_.front()->WatchPosition(std::move(watch));
+          },
+          [this](TimePoint deadline, const std::function<bool()>& is_cancelled,
+                 v1::WriteRequest& request) {
+            const RoutesPointer routes = routes_source_.GetSnapshot().routes;
+            if (routes == nullptr) return absl::OkStatus();
+            return MarkIdHashes(*routes->table, std::bind_front(&Router::SubmitHttpCall, this),
+                                deadline, is_cancelled, request);
           })) {}
 
 absl::Status Router::StartWorkers() {

@@ -43,6 +43,8 @@ uint64_t ComputeChangesDigest(const ChangeList& changes) {
   std::string bytes;
   changes.ForEachChange([&](v1::Change& change) {
     SortUnorderedLists(change);
+    // A router sets it from the current items, so it can differ in a repetition.
+    change.clear_has_integer_id();
     const auto size_bytes = static_cast<uint32_t>(change.ByteSizeLong());
     bytes.resize(sizeof(size_bytes) + size_bytes);
     {

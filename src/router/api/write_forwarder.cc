@@ -35,10 +35,12 @@ void SendResponse(const WriteJob& job, absl::StatusOr<v1::WriteResponse> respons
 // A router that refuses writes has a search token, so anonymous clients cannot make it buffer one.
 WriteForwarder::WriteForwarder(const ServerOptions& server,
                                std::function<std::string()> get_leader_address,
-                               WritePacer::WatchFunction watch_position)
+                               WritePacer::WatchFunction watch_position,
+                               MarkFunction mark_id_hashes)
     : accepts_writes_(!server.security.write_token.empty() || server.security.insecure ||
                       IsLoopbackHost(server.listen_host)),
       token_(accepts_writes_ ? server.security.write_token : server.security.search_token),
+      mark_id_hashes_(std::move(mark_id_hashes)),
       leader_(server.security, std::move(get_leader_address)),
       pacer_(std::move(watch_position)) {
   // A rate omits the first increment of a series that did not exist beforehand.
@@ -115,9 +117,10 @@ absl::StatusOr<v1::WriteResponse> WriteForwarder::RunJob(QueuedJob& queued) {
   const bool appends_entry =
       request.has_part() ? request.part().is_last() : !request.changes().empty();
   if (appends_entry) WaitForNodes(job);
+  const auto is_cancelled = [&] { return is_stopping_ || *job.is_cancelled; };
+  LOCKSTEP_RETURN_IF_ERROR(mark_id_hashes_(job.deadline, is_cancelled, request));
   LOCKSTEP_ASSIGN_OR_RETURN(v1::WriteResponse response,
-                            leader_.AppendWrite(request, job.deadline,
-                                                [&] { return is_stopping_ || *job.is_cancelled; }));
+                            leader_.AppendWrite(request, job.deadline, is_cancelled));
   if (appends_entry) pacer_.RecordAcknowledgement(response.log_position(), Clock::now());
   return response;
 }

@@ -37,9 +37,13 @@ struct WriteJob {
 // budget of the listeners. Destruction fails the calls in progress. Thread-safe.
 class WriteForwarder {
  public:
+  // Blocks, and does what MarkIdHashes does.
+  using MarkFunction = std::function<absl::Status(
+      TimePoint deadline, const std::function<bool()>& is_cancelled, v1::WriteRequest& request)>;
+
   // `get_leader_address` returns an empty string while there is none.
   WriteForwarder(const ServerOptions& server, std::function<std::string()> get_leader_address,
-                 WritePacer::WatchFunction watch_position);
+                 WritePacer::WatchFunction watch_position, MarkFunction mark_id_hashes);
   ~WriteForwarder();
 
   // The bearer token that a call needs to reach StartJob.
@@ -62,6 +66,7 @@ class WriteForwarder {
 
   const bool accepts_writes_;
   const std::string token_;
+  const MarkFunction mark_id_hashes_;
   LeaderClient leader_;
   WritePacer pacer_;
   std::atomic<bool> is_stopping_ = false;

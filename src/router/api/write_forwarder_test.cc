@@ -65,7 +65,8 @@ class WriteForwarderTest : public ::testing::Test {
           const absl::MutexLock lock(&mutex_);
           return leader_address_;
         },
-        [](const auto& /*watch*/) {});
+        [](const auto& /*watch*/) {},
+        [](const auto&... /*arguments*/) { return absl::OkStatus(); });
   }
 
   Result StartWrite(const std::string& producer_id = "", Duration timeout = 30s) {
@@ -115,6 +116,15 @@ TEST_F(WriteForwarderTest, ResendsAWriteThatMayHaveBeenAppliedOnlyWithAProducerI
   ASSERT_TRUE(WaitUntil([&] { return failing.GetCallCount() >= 3; }));
   SetLeader(leader_);
   EXPECT_OK(result.get());
+}
+
+TEST_F(WriteForwarderTest, ErrorOfAProxyMeansThatTheWriteMayHaveBeenApplied) {
+  for (const grpc::StatusCode code : {grpc::INTERNAL, grpc::UNKNOWN}) {
+    const FakeController failing(code);
+    SetLeader(failing);
+    EXPECT_THAT(StartWrite().get(), HasError(StatusCode::kUnavailable, "may have been applied"));
+    EXPECT_EQ(failing.GetCallCount(), 1);
+  }
 }
 
 TEST_F(WriteForwarderTest, LeavesAStalledLeaderOnlyWithAProducerId) {

@@ -5,6 +5,7 @@
 #include "change_log/change_values.h"
 #include "index/columns/string_ids.h"
 #include "index/live/item_reader.h"
+#include "index/live/vectorless_items.h"
 #include "query/item_limits.h"
 #include "version/id_hash.h"
 
@@ -24,16 +25,25 @@ v1::Item ConvertItem(index::Item item, const index::LiveShardOptions& options, b
   return result;
 }
 
+bool HasItem(const index::ShardSnapshot& snapshot, uint64_t id) {
+  const auto has_row = [&](const index::Segment* segment) {
+    return segment->FindRow(id).has_value();
+  };
+  return std::ranges::any_of(snapshot.segments, has_row) ||
+         (snapshot.vectorless_items != nullptr &&
+          snapshot.vectorless_items->FindItem(id, snapshot.generation));
+}
+
 // Adds an empty item for each string id that spells the hash of one of the target's items.
 void ReportSpelledHashes(const SearchTarget& target, const internal::ItemQuery& query,
                          internal::SubReply& reply) {
   for (int i = 0; i < query.string_ids_size(); ++i) {
     const uint64_t id =
         change_log::ConvertId(query.string_ids(i), v1::ID_TYPE_UNSIGNED).value_or(0);
-    const auto has_id = [&](const index::Segment* segment) {
-      return segment->FindRow(id).has_value();
+    const auto has_id = [&](uint32_t shard) {
+      return HasItem(*target.snapshot->shards[shard], id);
     };
-    if (!index::IsHashedId(id) || std::ranges::none_of(target.segments, has_id)) continue;
+    if (!index::IsHashedId(id) || std::ranges::none_of(target.shards, has_id)) continue;
     reply.add_item_indexes(i);
     reply.add_ids(id);
     reply.add_items("");

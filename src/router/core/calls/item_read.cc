@@ -95,7 +95,8 @@ absl::Status ItemRead::FinishLookup(const cluster::Blocklist* blocklist, uint64_
     return absl::InvalidArgumentError(
         fmt::format("the items exceed {} bytes; send fewer ids per call", query::kMaxItemBytes));
   }
-  if (const auto hash = std::ranges::find_if(entries_, &Entry::is_hash); hash != entries_.end()) {
+  if (const auto hash = std::ranges::find_if(entries_, &Entry::is_hash);
+      hash != entries_.end() && !allows_hashes_) {
     return absl::InvalidArgumentError(
         fmt::format("ids[{}]: the ids are strings, and {} is the hash of one; pass the item's "
                     "string id, from `string_ids` of the answer",

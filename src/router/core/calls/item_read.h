@@ -16,6 +16,8 @@ namespace lockstep::router {
 class ItemRead {
  public:
   v1::GetItemsRequest& GetRequest() { return request_; }
+  // FinishLookup then does not fail for an id that spells the hash of an item.
+  void AllowHashes() { allows_hashes_ = true; }
   // Validates the request. The result has no vector, or one with a space and no values.
   absl::StatusOr<v1::SearchRequest> MakeSearchRequest() const;
 
@@ -32,6 +34,8 @@ class ItemRead {
   // INVALID_ARGUMENT if the items are too large.
   absl::Status FinishLookup(const cluster::Blocklist* blocklist, uint64_t log_position);
 
+  // Follows FinishLookup. `index` is in GetItemsRequest.ids.
+  bool IsHash(size_t index) const { return entries_[index].is_hash; }
   // Follows FinishLookup. `labels` is the response to the SearchRequest.
   v1::GetItemsResponse MakeResponse(const v1::SearchResponse& labels) const;
 
@@ -51,6 +55,7 @@ class ItemRead {
   std::vector<Entry> entries_;
   size_t size_bytes_ = 0;
   bool has_truncated_reply_ = false;
+  bool allows_hashes_ = false;
 };
 
 }  // namespace lockstep::router
