@@ -1,9 +1,9 @@
 #include "client/write_client.h"
 
 #include "absl/random/random.h"
-#include "absl/strings/match.h"
 #include "common/backoff.h"
 #include "common/process.h"
+#include "net/call_outcome.h"
 #include "net/grpc.h"
 
 namespace lockstep::client {
@@ -20,16 +20,6 @@ constexpr uint32_t kLeaderTimeoutMs = 1000;
 constexpr KeepaliveOptions kKeepalive = {.interval_ms = 1000, .timeout_ms = 2000};
 
 uint64_t DrawRandomId() { return absl::Uniform<uint64_t>(absl::BitGen()); }
-
-// Returns whether `status` says nothing about the outcome of the request. gRPC reports the reset of
-// a stream as INTERNAL, CANCELLED or RESOURCE_EXHAUSTED, and a router's refusal has the last too.
-bool IsUnanswered(const absl::Status& status) {
-  using enum absl::StatusCode;
-  return std::ranges::count(
-             std::array{kUnavailable, kDeadlineExceeded, kCancelled, kInternal, kUnknown},
-             status.code()) > 0 ||
-         (absl::IsResourceExhausted(status) && absl::StrContains(status.message(), "RST_STREAM"));
-}
 
 }  // namespace
 

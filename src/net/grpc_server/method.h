@@ -111,6 +111,8 @@ struct Method {
   // Open to clients without a token. A connection's public calls together stay below one unit of
   // the memory budget, so such clients cannot use it up.
   bool is_public = false;
+  // A failure after the handler's call must not look like a refusal of the request.
+  bool is_write = false;
 };
 
 // Keyed by path, such as "/lockstep.v1.SearchService/Search".

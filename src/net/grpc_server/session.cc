@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "net/call_outcome.h"
 #include "net/grpc_server/http2.h"
 #include "net/listener/refusals.h"
 #include "net/security.h"
@@ -310,7 +311,8 @@ void Session::SubmitOutput(int32_t stream_id, Stream& stream, size_t previous_si
       !status.ok()) {
     stream.output.resize(previous_size);
     stream.output.shrink_to_fit();
-    return FinishCall(stream_id, status);
+    return FinishCall(stream_id,
+                      stream.method->is_write ? DescribeDroppedWriteResponse(status) : status);
   }
   if (std::exchange(stream.has_sent_headers, true)) {
     nghttp2_session_resume_data(session_.get(), stream_id);

@@ -30,6 +30,7 @@ class SessionTest : public testing::Test {
     const MethodTable methods = {{"/query", {"", MethodKind::kQuery, keep_call, 64 << 20}},
                                  {"/private", {"secret", MethodKind::kUnary, keep_call}},
                                  {"/watch", {"", MethodKind::kServerStreaming, keep_call}},
+                                 {"/write", {.handler = keep_call, .is_write = true}},
                                  {"/public", {.handler = keep_call, .is_public = true}}};
     session_ = std::make_shared<Session>(std::make_shared<MethodTable>(methods), host_, budget_);
     EXPECT_OK(session_->ReceiveBytes(MakeHttp2Preface(), {}));
@@ -78,6 +79,14 @@ class SessionTest : public testing::Test {
   int stream_id_ = -1;
   std::vector<int> reset_stream_ids_;
 };
+
+TEST_F(SessionTest, WriteWhoseResponseExceedsTheBudgetMayHaveBeenApplied) {
+  StartCall({{":path", "/write"}});
+  calls_.at(0).SendEncodedResponse(std::string(kBudgetBytes, 'x'));
+  const Headers headers = TakeHeaders();
+  EXPECT_EQ(headers.at("grpc-status"), "14");
+  EXPECT_THAT(headers.at("grpc-message"), testing::HasSubstr("may have been applied"));
+}
 
 TEST_F(SessionTest, RequestThatIsNotGrpcGetsAnHttpError) {
   for (const char* type : {"application/json", "application/grpc-web", "application/grpc+json"}) {

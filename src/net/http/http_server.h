@@ -42,6 +42,8 @@ struct HttpRoute {
   // Runs on a server thread and must not block.
   std::function<void(std::string body, HttpResponder respond)> handler;
   size_t max_body_bytes = 64 << 10;
+  // A failure after the handler's call must not look like a refusal of the request.
+  bool is_write = false;
 };
 
 struct HttpServerOptions {

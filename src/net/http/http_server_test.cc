@@ -2,8 +2,10 @@
 
 #include <boost/asio/ip/tcp.hpp>
 #include <future>
+#include <list>
 
 #include "common/testing/assertions.h"
+#include "net/listener/memory_budget.h"
 
 namespace lockstep {
 namespace {
@@ -23,11 +25,13 @@ class HttpServerTest : public testing::Test {
     const auto defer_response = [this](const std::string&, HttpResponder respond) {
       deferred_responder_.set_value(std::move(respond));
     };
-    server_ = *HttpServer::Start({.routes = {{"POST", "/echo", "", echo_body},
-                                             {"POST", "/private", "secret", echo_body},
-                                             {"GET", "/deferred", "", defer_response}},
-                                  .check_readiness = [] { return absl::UnknownError("loading"); },
-                                  .max_connection_count = 4});
+    server_ =
+        *HttpServer::Start({.routes = {{"POST", "/echo", "", echo_body},
+                                       {"POST", "/private", "secret", echo_body},
+                                       {"POST", "/write", "", defer_response, 0, /*is_write=*/true},
+                                       {"GET", "/deferred", "", defer_response}},
+                            .check_readiness = [] { return absl::UnknownError("loading"); },
+                            .max_connection_count = 4});
   }
 
   Connection SendRequest(const std::string& request) const {
@@ -122,15 +126,40 @@ TEST_F(HttpServerTest, NewConnectionReplacesAnIdleOneAtTheLimit) {
   EXPECT_THAT(ReadToEnd(std::move(waiting)), EndsWith("late"));
 }
 
-TEST_F(HttpServerTest, HalfClosedClientCancelsAndStillGetsTheResponse) {
+TEST_F(HttpServerTest, HalfClosedClientGetsTheResponseWithoutCancellation) {
   Connection connection = SendRequest("GET /deferred HTTP/1.1\r\ntraceparent: abc\r\n\r\n");
   const HttpResponder respond = deferred_responder_.get_future().get();
   EXPECT_EQ(respond.traceparent, "abc");
-  EXPECT_FALSE(*respond.is_cancelled);
   connection.socket().shutdown(boost::asio::socket_base::shutdown_send);
+  // The server sends this byte once it has read the end of the input.
+  connection.expires_after(std::chrono::seconds(30));
+  EXPECT_EQ(connection.peek(), 'H');
+  EXPECT_FALSE(*respond.is_cancelled);
+  respond({.body = "late"});
+  EXPECT_THAT(ReadToEnd(std::move(connection)),
+              AllOf(StartsWith("HTTP/1.1 200 OK\r\n"), EndsWith("late")));
+}
+
+TEST_F(HttpServerTest, ClosedClientCancelsTheCall) {
+  Connection connection = SendRequest("GET /deferred HTTP/1.1\r\n\r\n");
+  const HttpResponder respond = deferred_responder_.get_future().get();
+  EXPECT_FALSE(*respond.is_cancelled);
+  connection.close();
   EXPECT_TRUE(WaitUntil([&] { return respond.is_cancelled->load(); }));
   respond({.body = "late"});
-  EXPECT_THAT(ReadToEnd(std::move(connection)), EndsWith("late"));
+}
+
+TEST_F(HttpServerTest, WriteWhoseResponseExceedsTheBudgetMayHaveBeenApplied) {
+  Connection connection = SendRequest("POST /write HTTP/1.0\r\n\r\n");
+  const HttpResponder respond = deferred_responder_.get_future().get();
+  std::list<MemoryReservation> reservations;
+  for (size_t size_bytes = MemoryBudget::GetProcessBudget().GetLimitBytes();
+       size_bytes >= MemoryReservation::kUnitBytes; size_bytes /= 2) {
+    reservations.emplace_back().Resize(size_bytes).IgnoreError();
+  }
+  respond({.body = std::string(1 << 20, 'x')});
+  EXPECT_THAT(ReadToEnd(std::move(connection)),
+              AllOf(StartsWith("HTTP/1.1 503"), HasSubstr("may have been applied")));
 }
 
 TEST_F(HttpServerTest, RespondsFromAnotherThread) {

@@ -6,6 +6,7 @@
 #include <boost/beast/http/string_body.hpp>
 #include <optional>
 
+#include "net/call_outcome.h"
 #include "net/listener/memory_budget.h"
 #include "net/listener/refusals.h"
 
@@ -21,6 +22,8 @@ constexpr size_t kMaxBufferedInputBytes = 64 << 10;
 // In units of kProgressInterval.
 constexpr int kMaxIdleTickCount = 8;
 constexpr int kMaxTransferTickCount = 2;
+// The start of every response.
+constexpr std::string_view kVersion = "HTTP/1.1 ";
 
 const std::string& GetDate() {
   thread_local std::time_t formatted_time = 0;
@@ -55,9 +58,14 @@ class HttpSession final : public ProtocolSession, public std::enable_shared_from
     return absl::OkStatus();
   }
 
-  // A client may shut down its side after the request and still wait for the response.
+  // A client may shut down its side after the request and still wait for the response. One that has
+  // closed its socket answers the first bytes of the response with a reset, which cancels the call.
   bool ReceiveEndOfInput() override {
-    has_end_of_input_ = link_->is_cancelled = true;
+    has_end_of_input_ = true;
+    if (state_ == State::kHandling && !std::exchange(has_sent_version_, true)) {
+      head_ += kVersion;
+      host_.ScheduleWrite();
+    }
     return state_ == State::kHandling || state_ == State::kWriting;
   }
 
@@ -225,14 +233,17 @@ class HttpSession final : public ProtocolSession, public std::enable_shared_from
   }
 
   void SendResponse(HttpResponse response, std::string_view extra_headers = {}) {
-    if (const absl::Status status = memory_.Resize(response.body.size()); !status.ok()) {
-      response =
-          MakeErrorResponse(CountRefusal(Protocol::kHttp, RefusalReason::kMemoryLimit, status));
+    if (const absl::Status status = CountRefusal(Protocol::kHttp, RefusalReason::kMemoryLimit,
+                                                 memory_.Resize(response.body.size()));
+        !status.ok()) {
+      const bool is_write = route_ != nullptr && route_->is_write;
+      response = MakeErrorResponse(is_write ? DescribeDroppedWriteResponse(status) : status);
     }
     keeps_alive_ &= !is_draining_;
+    if (!std::exchange(has_sent_version_, false)) head_ += kVersion;
     fmt::format_to(
         std::back_inserter(head_),
-        "HTTP/1.1 {} {}\r\nDate: {}\r\nContent-Type: {}\r\nContent-Length: {}\r\n"
+        "{} {}\r\nDate: {}\r\nContent-Type: {}\r\nContent-Length: {}\r\n"
         "X-Content-Type-Options: nosniff\r\nConnection: {}\r\n{}{}\r\n",
         response.status_code,
         std::string_view(http::obsolete_reason(http::int_to_status(response.status_code))),
@@ -255,6 +266,8 @@ class HttpSession final : public ProtocolSession, public std::enable_shared_from
   int tick_count_ = 0;
   int handled_count_ = 0;
   bool has_end_of_input_ = false;
+  // The next response's kVersion is already in the output.
+  bool has_sent_version_ = false;
   bool is_draining_ = false;
   bool refuses_new_calls_ = false;
 

@@ -128,7 +128,12 @@ bool ClientConnection::ThrottleInput(TimePoint& start_time) {
 }
 
 void ClientConnection::HandleReadError(const error_code& error) {
-  if (error != asio::error::eof || is_closing_ || !session_->ReceiveEndOfInput()) CloseSocket();
+  if (error != asio::error::eof || is_closing_ || !session_->ReceiveEndOfInput()) {
+    return CloseSocket();
+  }
+  // No read is pending that would report a reset.
+  socket_.async_wait(asio::socket_base::wait_error,
+                     [this, self = shared_from_this()](const error_code&) { CloseSocket(); });
 }
 
 void ClientConnection::ScheduleWrite() {

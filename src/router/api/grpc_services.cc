@@ -51,8 +51,10 @@ GrpcServices::GrpcServices(Worker& worker, const RoutesSource& routes_source,
       {search + "GetEpoch", {token, kUnary, bind_method(&GrpcServices::AnswerGetEpoch)}},
       {search + "WatchEpoch", {token, kServerStreaming, bind_method(&GrpcServices::WatchEpoch)}},
       {"/lockstep.v1.WriteService/Write",
-       {write_forwarder.GetToken(), kUnary, bind_method(&GrpcServices::StartWrite),
-        kMaxRequestBytes}}};
+       {.token = write_forwarder.GetToken(),
+        .handler = bind_method(&GrpcServices::StartWrite),
+        .max_request_bytes = kMaxRequestBytes,
+        .is_write = true}}};
   health_.AddMethods(methods);
   rpc::AddReflectionMethods({GetSearchService(), v1::WriteRequest::descriptor()->file()->service(0),
                              rpc::HealthService::GetDescriptor()},

@@ -137,7 +137,7 @@ std::vector<HttpRoute> MakeApiRoutes(const HttpApiBackend& backend, const std::s
           {"POST", "/v1/get_items", token, std::bind_front(HandleGetItems, backend), kMaxBodyBytes},
           {"GET", "/v1/epoch", token, get_epoch},
           {"POST", "/v1/write", backend.write_forwarder.GetToken(),
-           std::bind_front(HandleWrite, backend), kMaxBodyBytes}};
+           std::bind_front(HandleWrite, backend), kMaxBodyBytes, /*is_write=*/true}};
 }
 
 }  // namespace lockstep::router

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "lockstep/internal/change_log.grpc.pb.h"
+#include "net/call_outcome.h"
 #include "net/grpc.h"
 
 namespace lockstep::router {
@@ -82,8 +83,8 @@ absl::StatusOr<v1::WriteResponse> LeaderClient::AppendWrite(
       });
       // A controller that is not the leader has not read the request.
       const bool is_refused = absl::IsUnimplemented(response.status());
-      if (!is_refused && !absl::IsUnavailable(response.status()) &&
-          !absl::IsCancelled(response.status())) {
+      if (absl::IsDeadlineExceeded(response.status()) ||
+          (!is_refused && !IsUnanswered(response.status()))) {
         return DescribeOutcome(std::move(response), may_be_applied);
       }
       cause = fmt::format("the call to the leader at {} failed: {}", address, response.status());
