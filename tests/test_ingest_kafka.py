@@ -7,7 +7,7 @@ import threading
 import time
 
 import pytest
-from harness import run_lockstep, wait_until
+from harness import mock_kafka, run_lockstep, wait_until
 from harness.backups import ClusterBackup
 from harness.item_model import (
     SPACES,
@@ -372,6 +372,64 @@ def test_consumer_waits_at_a_message_that_a_command_makes_valid(pipeline):
     pipeline.model.apply_changes([make_delete("SKU-2"), make_delete("SKU-3")])
     pipeline.check_catalog()
     wait_for_log(consumer, "1 offset 1: skipped change 1: there is no attribute")
+
+
+@pytest.mark.parametrize("has_wrong_probes", [False, True])
+def test_messages_behind_a_waiting_one_are_validated_with_the_new_schema(
+    pipeline, has_wrong_probes, tmp_path
+):
+    cluster = pipeline.cluster
+    waiting_changes = [
+        make_update("SKU-1", attributes={"weight": 1}),
+        make_update("SKU-2", attributes={"price": "low"}),
+    ]
+    messages = [{"changes": waiting_changes}]
+    messages += [{"changes": [make_update("SKU-3", attributes={"price": "high"})]}]
+    # It fails the joined request as a whole.
+    messages += [{"changes": [make_put("NEW", 1)]}] * has_wrong_probes
+    pipeline.kafka.produce_messages(0, messages)
+    consumer = pipeline.start_consumer()
+    wait_for_log(consumer, "0 offset 0: waiting, because")
+    (tmp_path / "prices.txt").write_text("low\n" * len(pipeline.model.items))
+    pipeline.model.build_export(cluster.store, "v2", attribute=f"price={tmp_path / 'prices.txt'}")
+    cluster.run_command("rollout", "v2", "--accept-content-change", "--retain=0s")
+    cluster.run_command("attribute", "create", "weight:int64")
+    wait_until(lambda: pipeline.kafka.read_committed_offset(GROUP, 0) == len(messages))
+    assert consumer.get_metric("lockstep_ingest_invalid_changes_total") == 0
+    assert consumer.get_metric("lockstep_ingest_invalid_messages_total") == has_wrong_probes
+
+
+def test_joined_messages_may_replace_a_tag_of_a_full_item(pipeline):
+    tags = [f"tag-{index}" for index in range(10_000)]
+    changes = [make_update("SKU-1", clear_tags=True, add_tags=tags)]
+    changes += [make_update("SKU-1", remove_tags=tags[:1]), make_update("SKU-1", add_tags=["new"])]
+    pipeline.kafka.produce_messages(0, [{"changes": [change]} for change in changes])
+    consumer = pipeline.start_consumer()
+    wait_until(lambda: pipeline.kafka.read_committed_offset(GROUP, 0) == len(changes))
+    assert "skipped" not in consumer.read_log()
+
+
+@pytest.mark.parametrize(
+    "error_code", [mock_kafka.UNKNOWN_SERVER_ERROR, mock_kafka.UNKNOWN_TOPIC_OR_PARTITION]
+)
+def test_consumer_outlasts_failed_queries_of_offsets(pipeline, error_code):
+    pipeline.produce_new_items(1)
+    pipeline.kafka.fail_requests(mock_kafka.LIST_OFFSETS, [error_code] * 6)
+    consumer = pipeline.start_consumer()
+    pipeline.check_catalog()
+    assert consumer.is_running()
+
+
+def test_cooperative_consumer_stops_before_its_first_assignment(pipeline):
+    pipeline.kafka.fail_requests(mock_kafka.SYNC_GROUP, [mock_kafka.REBALANCE_IN_PROGRESS] * 1000)
+    properties = [*FAST_SESSION, "partition.assignment.strategy=cooperative-sticky", "debug=cgrp"]
+    flags = [f"--brokers={pipeline.kafka.brokers}", f"--topic={TOPIC}"]
+    flags += [f"--kafka-property={text}" for text in properties]
+    with pipeline.cluster.start_command("ingest", "kafka", *flags) as consumer:
+        assert any("synchronization failed" in line for line in consumer.stderr)
+        consumer.send_signal(signal.SIGTERM)
+        _, log = consumer.communicate(timeout=60)
+    assert consumer.returncode == 0, log
 
 
 def test_ordinary_values_are_applied_and_an_invalid_change_skips_its_id(pipeline):

@@ -14,6 +14,9 @@ COPY_PAYLOAD = 2
 RETAINED_BYTES = 5 << 20
 # Attributes of a record batch.
 TRANSACTIONAL, CONTROL = 0x10, 0x20
+# API keys and error codes of Kafka's protocol.
+LIST_OFFSETS, SYNC_GROUP = 2, 14
+UNKNOWN_SERVER_ERROR, UNKNOWN_TOPIC_OR_PARTITION, REBALANCE_IN_PROGRESS = -1, 3, 27
 
 
 class Partition(Structure):
@@ -129,6 +132,12 @@ class MockKafka(contextlib.ExitStack):
         for _ in range(2):
             key = bytes(RETAINED_BYTES // 2 - batch_overhead_bytes - 10)
             self.produce_messages(partition, [b"{}"], key)
+
+    def fail_requests(self, api_key, error_codes):
+        """Answers the next requests of api_key with error_codes, one each."""
+        codes = (c_int * len(error_codes))(*error_codes)
+        count = c_size_t(len(codes))
+        call_library("mock_push_request_errors_array", self._cluster, api_key, count, codes)
 
     def set_broker_up(self, is_up):
         call_library("mock_broker_set_up" if is_up else "mock_broker_set_down", self._cluster, 1)

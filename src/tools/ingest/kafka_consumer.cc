@@ -6,6 +6,7 @@
 #include <array>
 #include <thread>
 
+#include "absl/strings/match.h"
 #include "common/process.h"
 #include "common/text.h"
 #include "tools/ingest/partition_worker.h"
@@ -70,8 +71,7 @@ class GroupMember {
     rd_kafka_conf_set_rebalance_cb(configuration.get(), HandleRebalance);
     rd_kafka_conf_set_error_cb(configuration.get(), HandleError);
     ErrorText error{};
-    const Client client(
-        rd_kafka_new(RD_KAFKA_CONSUMER, configuration.get(), error.data(), error.size()));
+    Client client(rd_kafka_new(RD_KAFKA_CONSUMER, configuration.get(), error.data(), error.size()));
     if (client == nullptr) return absl::InvalidArgumentError(error.data());
     // The client owns it now.
     std::ignore = configuration.release();
@@ -85,12 +85,24 @@ class GroupMember {
     workers_.clear();
     is_closing_ = true;
     rd_kafka_consumer_close(client.get());
+    if (MayLackAssignorState()) {
+      // The process exits next, and the client's threads must not use the logger then.
+      rd_kafka_set_log_level(client.release(), LOG_EMERG);
+    }
     return GetFailure();
   }
 
  private:
   bool ShouldContinue() const {
     return GetFailure().ok() && !options_.write_options.stop_token.stop_requested();
+  }
+
+  // The cooperative assignor of librdkafka before 2.3 gets its state with the first assignment, and
+  // rd_kafka_destroy asserts that it has one from the JoinGroup response on.
+  bool MayLackAssignorState() const {
+    const auto strategy = options_.properties.find("partition.assignment.strategy");
+    return !was_assigned_ && strategy != options_.properties.end() &&
+           absl::StrContains(strategy->second, "cooperative");
   }
 
   void PollGroup(rd_kafka_t* client) {
@@ -139,6 +151,7 @@ class GroupMember {
       if (!status.ok()) spdlog::warn("cannot release the partitions: {}", status);
       return;
     }
+    member.was_assigned_ = true;
     if (absl::Status status = member.StartWorkers(entries); !status.ok()) {
       // librdkafka needs an assignment to end the rebalance.
       member.RecordFailure(status);
@@ -180,6 +193,7 @@ class GroupMember {
   const ConsumerGroup* group_ = nullptr;
   mutable absl::Mutex mutex_;
   absl::Status failure_ ABSL_GUARDED_BY(mutex_);
+  bool was_assigned_ = false;
   bool is_closing_ = false;
   std::map<int32_t, std::unique_ptr<PartitionWorker>> workers_;
 };

@@ -42,6 +42,26 @@ std::vector<std::map<uint32_t, const v1::ChangeError*>> SplitErrors(
   return errors;
 }
 
+// Returns whether `message` must wait for a change of the schema. Nothing of it is skipped until
+// then, because that change may also end its other errors.
+bool MarkErrors(const std::map<uint32_t, const v1::ChangeError*>& errors, Message& message) {
+  std::map<uint32_t, std::string> causes;
+  for (const auto& [index, error] : errors) {
+    if (message.may_wait && error->kind() == v1::CHANGE_ERROR_KIND_SCHEMA_MISMATCH) continue;
+    causes[index] = error->message();
+  }
+  std::map<uint32_t, std::string> earlier_causes = message.skipped_changes;
+  SkipChanges(causes, message);
+  message.schema_mismatch.clear();
+  for (const auto& [index, error] : errors) {
+    if (message.skipped_changes.contains(index)) continue;
+    message.schema_mismatch = fmt::format("change {}: {}", index, error->message());
+    message.skipped_changes = std::move(earlier_causes);
+    return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 absl::Status RetryCall(const std::stop_token& stop_token,
@@ -114,19 +134,8 @@ absl::StatusOr<bool> PartitionWriter::MarkRefusedChanges(std::span<Message> mess
   LOCKSTEP_RETURN_IF_ERROR(response.status());
   const auto errors = SplitErrors(messages, *response);
   for (size_t i = 0; i < messages.size(); ++i) {
-    Message& message = messages[i];
-    std::map<uint32_t, std::string> causes;
-    for (const auto& [index, error] : errors[i]) {
-      if (message.may_wait && error->kind() == v1::CHANGE_ERROR_KIND_SCHEMA_MISMATCH) continue;
-      causes[index] = error->message();
-    }
-    SkipChanges(causes, message);
-    message.schema_mismatch.clear();
-    for (const auto& [index, error] : errors[i]) {
-      if (message.skipped_changes.contains(index)) continue;
-      message.schema_mismatch = fmt::format("change {}: {}", index, error->message());
-      break;
-    }
+    // The later messages are validated with the schema that ends the wait.
+    if (MarkErrors(errors[i], messages[i])) break;
   }
   return !response->errors().empty();
 }
@@ -136,13 +145,18 @@ absl::StatusOr<bool> PartitionWriter::MarkRefusedMessages(std::span<Message> mes
   for (Message& message : messages) {
     v1::WriteRequest request;
     JoinMessages({&message, 1}, request);
-    absl::Status status = ValidateRequest(request).status();
-    if (IsRefusal(status)) {
+    absl::StatusOr<v1::WriteResponse> response = ValidateRequest(request);
+    if (IsRefusal(response.status())) {
       // A cluster without an active version refuses every request with the same code.
       LOCKSTEP_RETURN_IF_ERROR(ValidateRequest({}).status());
-      status = ValidateRequest(request).status();
+      response = ValidateRequest(request);
     }
-    if (status.ok()) continue;
+    if (response.ok()) {
+      if (MarkErrors(SplitErrors({&message, 1}, *response).front(), message)) return true;
+      has_refusal |= !response->errors().empty();
+      continue;
+    }
+    absl::Status status = response.status();
     if (!IsRefusal(status)) return status;
     if (message.may_wait && NeedsSpaceCreation(status)) {
       message.schema_mismatch = std::string(status.message());
