@@ -139,6 +139,10 @@ def test_http_grpc_and_command_line_agree(cluster, tmp_path):
     for item, row in zip(body["items"], [0, 1, 2, 4, 6], strict=False):
         item_id, _, vector, tags, attributes = describe_row(row)
         assert np.float32(item["vector"]).tolist() == vector
+        attributes = {
+            name: str(value) if isinstance(value, int) and abs(value) >= 2**53 else value
+            for name, value in attributes.items()
+        }
         fields = {"id": item_id, "state": "ITEM_STATE_LIVE", "tags": tags, "attributes": attributes}
         assert item == fields | {"vector": item["vector"]}
     absent_item = {"id": "unknown", "state": "ITEM_STATE_ABSENT", "vector": [], "tags": []}
@@ -207,3 +211,26 @@ def test_only_an_item_that_is_not_found_needs_every_shard(store, start_cluster):
         [[1, 0, 0], [0, 1, 0], "UNAVAILABLE", "UNAVAILABLE"],
         ["UNAVAILABLE", "UNAVAILABLE", [0, 0, 1], "UNAVAILABLE"],
     )
+
+
+def test_json_has_large_integers_as_strings_that_a_write_accepts(cluster):
+    item_id = SHOP.ids[2500]
+    for value, expected in [(2**53 - 1, 2**53 - 1), (str(-(2**53) - 1), str(-(2**53) - 1))]:
+        position = write_changes(cluster, Update(item_id, attributes={"listed_ns": value}))
+        (item,) = post_get_items(cluster, ids=[item_id], min_log_position=position)["items"]
+        assert item["attributes"]["listed_ns"] == expected
+
+
+def test_max_staleness_does_not_wrap_in_32_bits(cluster):
+    cluster.run_command("get", SHOP.ids[0], f"--max-staleness={2**32 + 1}ms")
+
+
+def test_csv_file_of_ids_with_semicolon_columns_is_refused(cluster, tmp_path):
+    path = tmp_path / "ids.csv"
+    path.write_text("SKU-1;recalled\r\nSKU-2;\r\n\r\n")
+    for command in ("get --file", "blocklist add --file", "write --delete-ids"):
+        result = cluster.run_command(*command.split(), str(path), expected_status=1)
+        assert "several columns" in result.stderr
+    for text in ('"a;b"\n', "a;b\nc\n"):
+        path.write_text(text)
+        assert "a;b: absent" in cluster.run_command("get", f"--file={path}").stdout

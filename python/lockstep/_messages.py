@@ -4,6 +4,7 @@ import math
 import numbers
 import sys
 from collections.abc import Iterable, Mapping, Sequence
+from decimal import Decimal
 from fractions import Fraction
 from typing import Any
 
@@ -113,9 +114,9 @@ def set_exclusions(request: Any, exclude_ids: Ids) -> None:
 
 
 def _widen_number(number: Any) -> float:
-    """A float32 means its shortest decimal, such as 19.99, unless it is a whole number."""
-    if isinstance(number, np.float32) and not float(number).is_integer():
-        return float(np.format_float_scientific(number, unique=True))
+    """A float32 or float16 fraction means the shortest decimal of its float32, such as 19.99."""
+    if isinstance(number, np.float32 | np.float16) and not float(number).is_integer():
+        return float(np.format_float_scientific(np.float32(number), unique=True))
     return float(number)
 
 
@@ -142,6 +143,9 @@ def _set_bound(message: Any, name: str, bound: Any) -> None:
 
 def set_attribute_value(message: Any, name: str, value: Any) -> None:
     """value is a result of convert_scalar."""
+    if isinstance(value, Decimal) and 2**53 < abs(value) < 2**64 and value == int(value):
+        # A float would round it.
+        value = int(value)
     if isinstance(value, int) and -(2**63) <= value < 2**63:
         message.integer_value = int(value)
     elif isinstance(value, str | int):
@@ -155,13 +159,17 @@ def set_attribute_value(message: Any, name: str, value: Any) -> None:
         )
 
 
+# Arrow calls float32 "float", and float16 "halffloat".
+_NARROW_FLOAT_TYPES = ("float32", "float", "float[pyarrow]", "float16", "halffloat")
+
+
 def _list_typed_values(values: Any) -> Iterable[Any]:
     """Like list_values, which would widen a float32 and give the nanoseconds of a datetime64."""
     if isinstance(values, np.ndarray) and values.dtype.kind == "M":
         return list(values)
-    # Arrow has `type`, and calls float32 "float".
+    # Arrow has `type`.
     element_type = getattr(values, "dtype", getattr(values, "type", None))
-    if str(element_type).lower() in ("float32", "float", "float[pyarrow]"):
+    if str(element_type).lower() in _NARROW_FLOAT_TYPES:
         return [np.float32(v) if isinstance(v, float) else v for v in list_values(values)]
     return list_values(values)
 

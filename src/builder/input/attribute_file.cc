@@ -139,7 +139,8 @@ absl::StatusOr<ConvertedAttribute> ReadArrayAttribute(const AttributeFile& file,
   LOCKSTEP_ASSIGN_OR_RETURN(const NumberArray array, ReadNumberFile(file.path));
   const ValueType file_type = file.type.value_or(GetArrayType(array));
   index::Attribute attribute = {file.name, stored_type.value_or(file_type)};
-  const bool widens_fractions = GetArrayType(array) == ValueType::kFloat32 &&
+  const bool widens_fractions = array.element_type.kind == 'f' &&
+                                GetArrayType(array) != ValueType::kFloat64 &&
                                 (attribute.type == ValueType::kFloat64 ||
                                  (attribute.type == ValueType::kInt64 && file.allows_fractions));
   const auto encode_values = [&]<typename Number>(const std::vector<Number>& values) {

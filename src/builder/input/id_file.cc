@@ -91,7 +91,7 @@ absl::StatusOr<IdList> ReadStringIdFile(const std::string& path) {
   index::ValueList& string_ids = list.string_ids.emplace();
   // Empty lines may end the file.
   bool has_empty_line = false;
-  LOCKSTEP_RETURN_IF_ERROR(ReadTextValues(path, [&](std::string_view line) {
+  LOCKSTEP_RETURN_IF_ERROR(ReadTextIds(path, [&](std::string_view line) {
     if (line.empty()) {
       has_empty_line = true;
       return absl::OkStatus();

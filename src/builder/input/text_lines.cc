@@ -29,6 +29,26 @@ absl::StatusOr<std::string> ConsumeQuotedField(std::string_view& text) {
   }
 }
 
+bool IsCsvFile(const std::filesystem::path& path) {
+  return absl::EqualsIgnoreCase(path.extension().string(), ".csv");
+}
+
+// Returns a consumer of lines that passes each line's value to `read_value`, which must outlive it.
+TextConsumer MakeValueReader(const std::filesystem::path& path, const TextConsumer& read_value) {
+  return [&read_value, is_csv = IsCsvFile(path),
+          fields = std::vector<std::string>()](std::string_view line) mutable {
+    const auto is_syntax = [](char character) { return character == '"' || character == ','; };
+    if (!is_csv || std::ranges::none_of(line, is_syntax))
+      return read_value(line == R"("")" ? "" : line);
+    LOCKSTEP_RETURN_IF_ERROR(SplitFields(line, fields));
+    if (std::all_of(fields.begin() + 1, fields.end(), std::mem_fn(&std::string::empty)))
+      return read_value(fields[0]);
+    return absl::InvalidArgumentError(fmt::format(
+        "{} has several columns, expected one; a value with a comma needs double quotes",
+        QuoteText(line)));
+  };
+}
+
 }  // namespace
 
 absl::Status SplitFields(std::string_view text, std::vector<std::string>& fields, char separator) {
@@ -81,19 +101,25 @@ absl::Status ReadTextLines(const std::filesystem::path& path, const TextConsumer
 }
 
 absl::Status ReadTextValues(const std::filesystem::path& path, const TextConsumer& read_value) {
-  const bool is_csv = absl::EqualsIgnoreCase(path.extension().string(), ".csv");
-  std::vector<std::string> fields;
-  return ReadTextLines(path, [&](std::string_view line) {
-    const auto is_syntax = [](char character) { return character == '"' || character == ','; };
-    if (!is_csv || std::ranges::none_of(line, is_syntax))
-      return read_value(line == R"("")" ? "" : line);
-    LOCKSTEP_RETURN_IF_ERROR(SplitFields(line, fields));
-    if (std::all_of(fields.begin() + 1, fields.end(), std::mem_fn(&std::string::empty)))
-      return read_value(fields[0]);
-    return absl::InvalidArgumentError(fmt::format(
-        "{} has several columns, expected one; a value with a comma needs double quotes",
-        QuoteText(line)));
-  });
+  return ReadTextLines(path, MakeValueReader(path, read_value));
+}
+
+absl::Status ReadTextIds(const std::filesystem::path& path, const TextConsumer& read_id) {
+  const TextConsumer read_value = MakeValueReader(path, read_id);
+  bool may_have_columns = IsCsvFile(path);
+  std::string first_line;
+  LOCKSTEP_RETURN_IF_ERROR(ReadTextLines(path, [&](std::string_view line) {
+    if (may_have_columns && !line.empty()) {
+      may_have_columns = !line.starts_with('"') && line.find(';') != std::string_view::npos;
+      if (first_line.empty()) first_line = line;
+    }
+    return read_value(line);
+  }));
+  if (!may_have_columns || first_line.empty()) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("{}: every line, such as {}, seems to have several columns, expected one; put an "
+                  "id with a semicolon in double quotes, or name the file *.txt",
+                  path.string(), QuoteText(first_line)));
 }
 
 }  // namespace lockstep::builder

@@ -29,4 +29,8 @@ absl::Status ReadTextLines(const std::filesystem::path& path, const TextConsumer
 // fields are read byte for byte. In any file, the line "" is an empty value.
 absl::Status ReadTextValues(const std::filesystem::path& path, const TextConsumer& read_value);
 
+// The same for ids. It also fails, after the last value, for a file named *.csv in which every id
+// is unquoted and has a semicolon, because spreadsheets of many locales separate columns with that.
+absl::Status ReadTextIds(const std::filesystem::path& path, const TextConsumer& read_id);
+
 }  // namespace lockstep::builder

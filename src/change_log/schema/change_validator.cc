@@ -277,7 +277,7 @@ absl::Status ChangeValidator::ValidatePut(v1::PutItem& put) {
   if (put.vectors().empty()) return MakeError("put needs a vector");
   LOCKSTEP_RETURN_IF_ERROR(ValidateVectors(*put.mutable_vectors()));
   LOCKSTEP_RETURN_IF_ERROR(ValidateTags(*put.mutable_tags()));
-  return ValidateAttributes(put.attributes());
+  return ValidateAttributes(*put.mutable_attributes());
 }
 
 absl::Status ChangeValidator::ValidateUpdate(v1::UpdateItem& update) {
@@ -310,7 +310,7 @@ absl::Status ChangeValidator::ValidateUpdate(v1::UpdateItem& update) {
     }
   }
   for (const std::string& name : std::as_const(update).clear_attributes()) FindAttributeRules(name);
-  return ValidateAttributes(update.attributes());
+  return ValidateAttributes(*update.mutable_attributes());
 }
 
 absl::Status ChangeValidator::ValidateAddedVector(v1::AddVector& addition) {
@@ -415,8 +415,8 @@ const ChangeValidator::AttributeRules* ChangeValidator::FindAttributeRules(
 }
 
 absl::Status ChangeValidator::ValidateAttributes(
-    const google::protobuf::Map<std::string, v1::AttributeValue>& attributes) {
-  for (const auto& [name, value] : attributes) {
+    google::protobuf::Map<std::string, v1::AttributeValue>& attributes) {
+  for (auto& [name, value] : attributes) {
     if (value.value_case() == v1::AttributeValue::VALUE_NOT_SET) {
       return MakeError("attribute {} has no value; use clear_attributes to remove one",
                        QuoteText(name));
@@ -429,6 +429,12 @@ absl::Status ChangeValidator::ValidateAttributes(
     const AttributeRules* const rules = FindAttributeRules(name);
     if (rules == nullptr) continue;
     const std::vector<ValueType>& types = rules->writable_types;
+    // JSON has large integers as strings. Every version stores both forms alike.
+    if (std::ranges::count(types, ValueType::kString) == 0) {
+      if (const auto bits = ConvertId(value.string_value(), v1::ID_TYPE_SIGNED)) {
+        value.set_integer_value(static_cast<int64_t>(*bits));
+      }
+    }
     if (std::ranges::none_of(types, std::bind_front(HasValueType, std::cref(value)))) {
       // The types are in alphabetical order, so a numeric one comes first.
       std::string message = DescribeUnfitValue(name, index::GetValueTypeName(types[0]), value);

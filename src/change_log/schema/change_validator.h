@@ -69,7 +69,7 @@ class ChangeValidator {
   absl::Status ValidateVector(v1::ItemVector& vector);
   absl::Status ValidateTags(Tags& tags);
   absl::Status ValidateAttributes(
-      const google::protobuf::Map<std::string, v1::AttributeValue>& attributes);
+      google::protobuf::Map<std::string, v1::AttributeValue>& attributes);
   void CheckFieldIsNotDerived(std::string_view field);
   void CheckVectorIsServed(const Vectors& vectors);
   // Null after a mismatch.

@@ -67,7 +67,7 @@ absl::Status RunGet(const GetFlags& flags) {
       return absl::OkStatus();
     };
     LOCKSTEP_RETURN_IF_ERROR(
-        builder::ReadTextValues(flags.id_file == "-" ? "/dev/stdin" : flags.id_file, add_id));
+        builder::ReadTextIds(flags.id_file == "-" ? "/dev/stdin" : flags.id_file, add_id));
   }
   for (std::string& id : ids) {
     if (request.ids_size() == query::kMaxItemCount) {

@@ -54,7 +54,7 @@ absl::Status AppendId(std::string_view text, IdTypes types, cluster::BlockedItem
 
 absl::Status ReadIdFile(const std::string& path, IdTypes types, cluster::BlockedItems& items) {
   size_t id_count = 0;
-  return builder::ReadTextValues(path == "-" ? "/dev/stdin" : path, [&](std::string_view line) {
+  return builder::ReadTextIds(path == "-" ? "/dev/stdin" : path, [&](std::string_view line) {
     if (line.empty()) return absl::OkStatus();
     if (++id_count <= cluster::kMaxBlockedIdCount) return AppendId(line, types, items);
     return absl::InvalidArgumentError(

@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include <algorithm>
 #include <string>
 
 #include "cli/flags/cluster_flags.h"
@@ -9,17 +10,22 @@
 
 namespace lockstep::cli {
 
+// Rounds up. A request's 32-bit fields hold at most 49.7 days.
+inline uint32_t ClampMilliseconds(Duration duration) {
+  return std::min<int64_t>(std::chrono::ceil<std::chrono::milliseconds>(duration).count(),
+                           UINT32_MAX);
+}
+
 struct ReadFlags {
   // `request` is a SearchRequest or a GetItemsRequest.
   template <typename Request>
   void SetRequestFields(Request& request) const {
-    using std::chrono::milliseconds;
     request.set_version(version);
     request.set_alias(alias);
     request.set_min_epoch(min_epoch);
     request.set_min_log_position(min_log_position);
-    request.set_max_staleness_ms(std::chrono::ceil<milliseconds>(max_staleness).count());
-    request.set_timeout_ms(std::chrono::ceil<milliseconds>(timeout).count());
+    request.set_max_staleness_ms(ClampMilliseconds(max_staleness));
+    request.set_timeout_ms(ClampMilliseconds(timeout));
   }
 
   ClusterFlags cluster;

@@ -112,9 +112,14 @@ void AppendResponse(const v1::SearchResponse& response, fmt::memory_buffer& outp
 
 void AppendValue(const v1::AttributeValue& value, fmt::memory_buffer& output) {
   if (value.has_string_value()) return AppendString(value.string_value(), output);
-  AppendText(value.has_integer_value() ? fmt::to_string(value.integer_value())
-                                       : fmt::to_string(value.float_value()),
-             output);
+  if (!value.has_integer_value()) return AppendText(fmt::to_string(value.float_value()), output);
+  // A reader that parses numbers as doubles, such as JavaScript, would round a larger integer.
+  constexpr int64_t kMaxSafeInteger = (int64_t{1} << 53) - 1;
+  const int64_t integer = value.integer_value();
+  if (integer < -kMaxSafeInteger || integer > kMaxSafeInteger) {
+    return AppendString(fmt::to_string(integer), output);
+  }
+  AppendText(fmt::to_string(integer), output);
 }
 
 void AppendItem(const v1::Item& item, fmt::memory_buffer& output) {
