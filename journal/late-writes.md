@@ -29,9 +29,10 @@ One replica sees each change, and another a checkpoint. Three first ideas failed
 - Reviving an item at any update of its vectors needs no change to checkpoints, but brings back a sold item when a job encodes it again. A checkpoint now keeps an item's
   last update for each set of spaces, so a removal stays visible.
 - Forgetting an omitted item at `create_if_absent` makes the result depend on the first decisive change after an arbitrary position. A checkpoint could then drop none of an
-  alternating series. The rule is now "any removal without a later put or delete".
-- Reverting at every creation loses an acknowledged update of an item that only the export has, once the version serves it. The leader stamps creations with the epoch, and only one up
-  to the build's epoch reverts. After any other activation the updates stay, which is the general rule. A checkpoint keeps one creation for each epoch.
+  alternating series. The rule became "any removal without a later put or delete", which was wrong for an item that is listed again
+  (bug-relisted-item-regains-old-fields.md).
+- Reverting at every creation loses an acknowledged update of an item that only the export has, once the version serves it. The leader stamps creations with the epoch, and only one in
+  the build's epoch reverts. After any other activation the updates stay, which is the general rule. A checkpoint keeps one creation for each epoch.
 
 ## Repeated builds
 

@@ -236,6 +236,96 @@ def test_repeated_refresh_of_assigned_shards_ignores_later_writes(store, start_c
     assert read_manifest(store, "v2") == manifest
 
 
+def test_build_from_an_older_export_keeps_the_served_updates_of_a_restored_item(
+    store, start_cluster
+):
+    model = make_item_model()
+    model.build_export(store, "v1", SPACE)
+    cluster = start_cluster(nodes=1, replicas=1)
+    roll_out(cluster, "v1")
+    model.write_changes(cluster, make_update(1, price=1.5))
+    export = model.copy()
+    model.write_changes(cluster, make_update(7, price=5.5, add_tags=["sale"]))
+    model.write_changes(cluster, make_update(7, 10**6, [SPACE], create_if_absent=True))
+    omit_items(model, "7").build_export(store, "faulty", SPACE)
+    roll_out(cluster, "faulty")
+    export.build_export(store, "v2", SPACE)
+    roll_out(cluster, "v2")
+    model.check_cluster(cluster, "v2", SPACE)
+
+
+def start_cluster_with_two_spaces(store, start_cluster, model):
+    cluster = start_cluster(nodes=1, replicas=1)
+    model.build_export(store, "other", OTHER_SPACE)
+    roll_out(cluster, "other", "--alias=other")
+    model.build_export(store, "v1", SPACE)
+    roll_out(cluster, "v1")
+    return cluster
+
+
+@pytest.mark.parametrize("has_string_ids", [False, True])
+def test_item_that_is_created_after_its_removal_by_an_export_has_no_earlier_field(
+    store, start_cluster, has_string_ids
+):
+    model = make_item_model(has_string_ids=has_string_ids)
+    relisted, reencoded, other = (f"{'SKU-' if has_string_ids else ''}{row}" for row in (7, 8, 9))
+    cluster = start_cluster_with_two_spaces(store, start_cluster, model)
+    omit_items(model, relisted, reencoded).build_export(store, "v2", SPACE)
+    roll_out(cluster, "v2")
+    del model.items[relisted]
+    # The first write of `reencoded` removes its vector, which explains the omission.
+    model.write_changes(cluster, make_update(reencoded, 10**6))
+    for _ in range(2):
+        for name in (relisted, reencoded):
+            model.write_changes(cluster, make_creation(name, add_tags=["sale"]))
+            model.write_changes(cluster, make_update(name, 10**6))
+            model.write_changes(cluster, make_add_vector(name, 10**6, SPACE))
+    model.check_cluster(cluster, "v2", SPACE)
+
+    for _ in range(CHECKPOINT_ENTRY_COUNT):
+        model.write_changes(cluster, make_update(other, price=1.5), wait_until_visible=False)
+    wait_until(lambda: list(store.path.glob("clusters/*/checkpoints/[0-9]*")), "a checkpoint")
+    cluster.nodes[0].restart()
+    model.check_cluster(cluster, "v2", SPACE)
+
+    model.write_changes(cluster, *(make_update(name, 10**6) for name in (relisted, reencoded)))
+    omit_items(model, relisted, reencoded).build_export(store, "v3", SPACE)
+    roll_out(cluster, "v3")
+    model.write_changes(
+        cluster, *(make_add_vector(name, 10**6, SPACE) for name in (relisted, reencoded))
+    )
+    model.check_cluster(cluster, "v3", SPACE)
+
+
+def test_version_at_position_zero_with_a_new_row_names_no_cluster(store, start_cluster):
+    model = make_item_model()
+    omit_items(model, "7").build_export(store, "v1", SPACE)
+    cluster = start_cluster(nodes=1, replicas=1)
+    roll_out(cluster, "v1")
+    model.write_changes(cluster, make_delete(3))
+    replace(model, log_position=0).build_export(store, "v2", SPACE)
+    second_cluster = start_cluster(nodes=1, replicas=1, cluster_name="eu")
+    roll_out(second_cluster, "v2")
+    assert not read_manifest(store, "v2").get("log_cluster_id")
+
+
+def test_other_cluster_ignores_the_omitted_items_of_a_version_at_position_zero(
+    store, start_cluster
+):
+    model = make_item_model()
+    first = start_cluster_with_two_spaces(store, start_cluster, model)
+    second_model = omit_items(model.copy(), "7")
+    second_model.build_export(store, "v2", SPACE)
+    second = start_cluster(nodes=1, replicas=1, cluster_name="eu")
+    roll_out(second, "other", "--alias=other")
+    for cluster, cluster_model in [(first, model), (second, second_model)]:
+        roll_out(cluster, "v2")
+        cluster_model.write_changes(
+            cluster, make_update(7, 10**6), make_add_vector(7, 10**6, SPACE)
+        )
+        cluster_model.check_cluster(cluster, "v2", SPACE)
+
+
 @mark_known_issue("a node cannot tell whether a version of a later epoch has served the row")
 def test_update_of_an_absent_item_is_void_across_another_activation(store, start_cluster):
     model = make_item_model()
@@ -267,3 +357,23 @@ def test_item_whose_vector_removal_lags_behind_two_exports_is_kept(store, start_
     model.write_changes(cluster, make_update(7, 10**6), make_add_vector(7, 10**6, SPACE))
     ids = list_items(cluster.routers[0], SPACE, min_log_position=model.log_position).ids
     check_guarantee(7 in ids, "item 7 is absent after its add_vector")
+
+
+@mark_known_issue("before the rollout, a creation may be a late write of an item that still exists")
+def test_item_that_is_created_before_the_rollout_keeps_its_served_fields(store, start_cluster):
+    model = make_item_model()
+    cluster = start_cluster_with_two_spaces(store, start_cluster, model)
+    omit_items(model, "7").build_export(store, "v2", SPACE)
+    model.write_changes(cluster, make_creation(7))
+    roll_out(cluster, "v2")
+
+    def list_tagged_ids():
+        fields = {
+            "min_log_position": model.log_position,
+            "filter": {"all_of": sorted(model.items["7"].tags)},
+        }
+        return set(list_items(cluster.routers[0], SPACE, **fields).ids)
+
+    expected_ids = list_tagged_ids()
+    model.write_changes(cluster, make_update(7, 10**6), make_add_vector(7, 10**6, SPACE))
+    check_guarantee(list_tagged_ids() == expected_ids, "item 7 has regained its earlier tags")

@@ -5,6 +5,7 @@
 
 #include "builder/segment/string_id_resolver.h"
 #include "change_log/change_values.h"
+#include "cluster/cluster_hash.h"
 #include "version/id_hash.h"
 #include "version/id_list.h"
 #include "version/id_overrides.h"
@@ -118,17 +119,28 @@ absl::StatusOr<std::map<std::string, v1::PutItem>> ReadExportedFields(
   return puts;
 }
 
+absl::StatusOr<internal::PendingItems> ReadShardPendingItems(
+    store::Store& store, const internal::SegmentReference& segment, uint64_t cluster_hash) {
+  internal::PendingItems items;
+  if (!segment.has_pending_items()) return items;
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes,
+                            store::ReadBlob(store, segment.pending_items()));
+  if (!items.ParseFromString(bytes)) {
+    return absl::DataLossError(
+        fmt::format("blob {} is not a list of pending items", segment.pending_items().digest()));
+  }
+  if (cluster::AreDifferentClusters(items.cluster_hash(), cluster_hash)) items.Clear();
+  return items;
+}
+
 absl::StatusOr<internal::PendingItems> ReadPendingItems(store::Store& store,
-                                                        const internal::Manifest& manifest) {
+                                                        const internal::Manifest& manifest,
+                                                        uint64_t cluster_hash) {
   internal::PendingItems items;
   for (const internal::SegmentReference& segment : manifest.segments()) {
-    if (!segment.has_pending_items()) continue;
-    LOCKSTEP_ASSIGN_OR_RETURN(const std::string bytes,
-                              store::ReadBlob(store, segment.pending_items()));
-    if (!items.MergeFromString(bytes)) {
-      return absl::DataLossError(
-          fmt::format("blob {} is not a list of pending items", segment.pending_items().digest()));
-    }
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto shard_items,
+                              ReadShardPendingItems(store, segment, cluster_hash));
+    items.MergeFrom(shard_items);
   }
   return items;
 }

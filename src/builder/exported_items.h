@@ -35,8 +35,13 @@ absl::StatusOr<std::map<std::string, v1::PutItem>> ReadExportedFields(
     store::Store& store, const internal::Manifest& manifest,
     const std::map<std::string, ExportedItem>& items, std::span<const std::string> kept_fields);
 
+// Returns none if they are of another cluster than that of `cluster_hash`. Fails with DATA_LOSS.
+absl::StatusOr<internal::PendingItems> ReadShardPendingItems(
+    store::Store& store, const internal::SegmentReference& segment, uint64_t cluster_hash);
+
 // Returns those of all shards. Fails with DATA_LOSS.
 absl::StatusOr<internal::PendingItems> ReadPendingItems(store::Store& store,
-                                                        const internal::Manifest& manifest);
+                                                        const internal::Manifest& manifest,
+                                                        uint64_t cluster_hash);
 
 }  // namespace lockstep::builder

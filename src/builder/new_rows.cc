@@ -8,6 +8,7 @@
 #include "builder/exported_items.h"
 #include "change_log/change_values.h"
 #include "change_log/storage/log_garbage.h"
+#include "cluster/cluster_hash.h"
 #include "version/id_list.h"
 #include "version/manifest.h"
 
@@ -19,7 +20,7 @@ using RowShards = absl::flat_hash_map<uint64_t, uint32_t>;
 
 // Returns the rows of `manifest` whose items `active` lacks at the end of the log.
 absl::StatusOr<RowShards> FindAbsentRows(store::Store& store, const std::string& cluster_name,
-                                         const internal::Manifest& manifest,
+                                         uint64_t cluster_hash, const internal::Manifest& manifest,
                                          const internal::Manifest& active) {
   RowShards rows;
   const v1::IdType id_type = manifest.columns().id_type();
@@ -30,7 +31,8 @@ absl::StatusOr<RowShards> FindAbsentRows(store::Store& store, const std::string&
   for (uint32_t shard = 0; shard < row_ids.size(); ++shard) {
     for (const uint64_t id : row_ids[shard]) rows[GetRowKey(manifest, id)] = shard;
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const internal::PendingItems pending, ReadPendingItems(store, active));
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::PendingItems pending,
+                            ReadPendingItems(store, active, cluster_hash));
   for (const auto* records :
        {&pending.records(), &pending.omitted_records(), &pending.unverified_records()}) {
     for (const internal::ChangeRecord& record : *records) {
@@ -84,8 +86,9 @@ absl::StatusOr<ShardRowIds> FindNewRowIds(store::Store& store, const std::string
     if (rows && rows->empty()) break;
     LOCKSTEP_ASSIGN_OR_RETURN(const internal::Manifest active,
                               version::ReadManifestBlob(store, entry.manifest()));
-    LOCKSTEP_ASSIGN_OR_RETURN(RowShards absent_rows,
-                              FindAbsentRows(store, cluster_name, manifest, active));
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        RowShards absent_rows,
+        FindAbsentRows(store, cluster_name, cluster::HashClusterIdentity(table), manifest, active));
     if (rows)
       absl::erase_if(absent_rows, [&](const auto& row) { return !rows->contains(row.first); });
     rows = std::move(absent_rows);

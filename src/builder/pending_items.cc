@@ -21,8 +21,10 @@
 #include "builder/uncreated_items.h"
 #include "change_log/change_values.h"
 #include "change_log/compaction.h"
+#include "change_log/omission_state.h"
 #include "change_log/storage/log_garbage.h"
 #include "change_log/vector_changes.h"
+#include "cluster/cluster_hash.h"
 #include "lockstep/internal/table.pb.h"
 #include "version/id_list.h"
 #include "version/manifest.h"
@@ -55,18 +57,24 @@ struct EarlierItem {
   Records records;
   // kNone for a row.
   ItemList list = ItemList::kNone;
+  // PendingItems.build_epoch of its shard.
+  uint64_t build_epoch = 0;
 };
 using EarlierItems = std::map<std::string, EarlierItem>;
 
 absl::StatusOr<EarlierItems> ReadEarlierPendingItems(store::Store& store,
-                                                     const internal::Manifest& earlier) {
-  LOCKSTEP_ASSIGN_OR_RETURN(internal::PendingItems pending, ReadPendingItems(store, earlier));
+                                                     const internal::Manifest& earlier,
+                                                     uint64_t cluster_hash) {
   EarlierItems items;
-  for (const ItemList list : {ItemList::kPending, ItemList::kOmitted, ItemList::kUnverified}) {
-    for (internal::ChangeRecord& record : GetRecordList(pending, list)) {
-      EarlierItem& item = items[change_log::GetChangeId(record.change())];
-      item.list = list;
-      item.records.push_back(std::move(record));
+  for (const internal::SegmentReference& segment : earlier.segments()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(auto pending, ReadShardPendingItems(store, segment, cluster_hash));
+    for (const ItemList list : {ItemList::kPending, ItemList::kOmitted, ItemList::kUnverified}) {
+      for (internal::ChangeRecord& record : GetRecordList(pending, list)) {
+        EarlierItem& item = items[change_log::GetChangeId(record.change())];
+        item.list = list;
+        item.build_epoch = pending.build_epoch();
+        item.records.push_back(std::move(record));
+      }
     }
   }
   return items;
@@ -103,11 +111,12 @@ class PendingItemFinder {
  public:
   // `earlier` may be null. The arguments outlive this object. `may_lose_vectors` says that writes
   // may omit the space of `manifest`.
-  PendingItemFinder(store::Store& store, const std::string& cluster_name,
+  PendingItemFinder(store::Store& store, const std::string& cluster_name, uint64_t cluster_hash,
                     const internal::Manifest& manifest, const internal::Manifest* earlier,
                     uint64_t truncated_position, bool may_lose_vectors)
       : store_(store),
         cluster_name_(cluster_name),
+        cluster_hash_(cluster_hash),
         manifest_(manifest),
         earlier_(earlier),
         may_lose_vectors_(may_lose_vectors),
@@ -122,7 +131,8 @@ class PendingItemFinder {
   absl::StatusOr<std::vector<internal::PendingItems>> FindItems() {
     EarlierItems earlier_items;
     if (earlier_ != nullptr) {
-      LOCKSTEP_ASSIGN_OR_RETURN(earlier_items, ReadEarlierPendingItems(store_, *earlier_));
+      LOCKSTEP_ASSIGN_OR_RETURN(earlier_items,
+                                ReadEarlierPendingItems(store_, *earlier_, cluster_hash_));
     }
     LOCKSTEP_ASSIGN_OR_RETURN(std::vector<std::string> ids, ListCandidates(earlier_items));
     LOCKSTEP_ASSIGN_OR_RETURN(auto omitted, FindExportedItems(store_, manifest_, ids));
@@ -233,11 +243,14 @@ class PendingItemFinder {
   // Returns whether the earlier version serves `item` or lists it as missing, given `changes`.
   bool IsPresent(const EarlierItem& item, const Records& changes) const {
     if (item.list == ItemList::kNone || item.list == ItemList::kPending) return true;
-    return std::ranges::any_of(changes, [&](const internal::ChangeRecord& record) {
-      return record.position() > item.log_position &&
-             change_log::ExplainsOmission(record.change(), earlier_->space(),
-                                          item.list == ItemList::kOmitted);
-    });
+    using change_log::OmissionState;
+    auto state =
+        item.list == ItemList::kOmitted ? OmissionState::kOmitted : OmissionState::kUnverified;
+    for (const internal::ChangeRecord& record : changes) {
+      if (record.position() > item.log_position)
+        state = AdvanceOmissionState(state, record.change(), earlier_->space(), item.build_epoch);
+    }
+    return state == OmissionState::kExplained;
   }
 
   // Makes `item.records` create the item as it was at `export_position`. Returns kNone unless it
@@ -298,6 +311,7 @@ class PendingItemFinder {
 
   store::Store& store_;
   const std::string& cluster_name_;
+  const uint64_t cluster_hash_;
   const internal::Manifest& manifest_;
   const internal::Manifest* const earlier_;
   const bool may_lose_vectors_;
@@ -325,7 +339,8 @@ absl::StatusOr<ShardItems> FindPendingItems(store::Store& store, const std::stri
   const auto find_items = [&](const internal::Manifest* earlier) -> absl::StatusOr<ShardItems> {
     ShardItems shards(manifest.segments_size());
     if (log.spaces().size() > log.spaces().count(manifest.space())) {
-      PendingItemFinder finder(store, cluster_name, manifest, earlier, truncated_position,
+      PendingItemFinder finder(store, cluster_name, cluster::HashClusterIdentity(table), manifest,
+                               earlier, truncated_position,
                                MayLoseVectors(table, manifest.space()));
       LOCKSTEP_ASSIGN_OR_RETURN(shards, finder.FindItems());
     }
@@ -381,14 +396,16 @@ absl::Status KeepSignedIds(store::Store& store, const internal::LogState& log,
 
 absl::StatusOr<ShardItems> FindShardItems(store::Store& store, const std::string& cluster_name,
                                           const internal::LogState& log,
+                                          internal::RoutingTable table,
                                           const internal::Manifest* base,
                                           const internal::Manifest& manifest) {
-  internal::RoutingTable table;
-  if (!table.ParseFromString(log.table())) return absl::DataLossError("the log's table is corrupt");
   RevertActivation(manifest.name(), table);
   auto shards = FindPendingItems(store, cluster_name, log, table, base, manifest);
   LOCKSTEP_RETURN_IF_ERROR(
       AddContext(shards.status(), "cannot find the items whose vectors are missing"));
+  for (internal::PendingItems& items : *shards) {
+    if (!items.omitted_records().empty()) items.set_build_epoch(table.epoch());
+  }
   SetOrdinaryTagFields(log, manifest, *shards);
   // The versions after it do not show which of its rows were new.
   const bool was_replaced = std::ranges::any_of(
@@ -427,8 +444,11 @@ absl::Status SetPendingItems(store::Store& store, const std::string& cluster_nam
   if (version::GetExportPosition(manifest) < log->history().truncated_position())
     return absl::OkStatus();
   if (base == nullptr) LOCKSTEP_RETURN_IF_ERROR(KeepSignedIds(store, *log, manifest));
-  LOCKSTEP_ASSIGN_OR_RETURN(const ShardItems shards,
-                            FindShardItems(store, cluster_name, *log, base, manifest));
+  internal::RoutingTable table;
+  if (!table.ParseFromString(log->table()))
+    return absl::DataLossError("the log's table is corrupt");
+  LOCKSTEP_ASSIGN_OR_RETURN(ShardItems shards,
+                            FindShardItems(store, cluster_name, *log, table, base, manifest));
   for (int shard = 0; shard < manifest.segments_size(); ++shard) {
     internal::SegmentReference& segment = *manifest.mutable_segments(shard);
     // Nodes then share the shard's changes between the refresh and its base.
@@ -439,7 +459,9 @@ absl::Status SetPendingItems(store::Store& store, const std::string& cluster_nam
     }
     segment.clear_pending_items();
     if (shards[shard].ByteSizeLong() == 0) continue;
-    manifest.set_log_cluster_id(log->history().cluster_id());
+    if (is_at_log_start) shards[shard].set_cluster_hash(cluster::HashClusterIdentity(table));
+    // Another cluster would lose these items without an error.
+    if (!shards[shard].records().empty()) manifest.set_log_cluster_id(log->history().cluster_id());
     LOCKSTEP_ASSIGN_OR_RETURN(*segment.mutable_pending_items(),
                               store::PutBlob(store, shards[shard].SerializeAsString()));
   }

@@ -9,6 +9,7 @@
 #include "builder/exported_items.h"
 #include "change_log/change_values.h"
 #include "change_log/storage/log_garbage.h"
+#include "cluster/cluster_hash.h"
 #include "version/manifest.h"
 
 namespace lockstep::builder {
@@ -41,11 +42,12 @@ absl::StatusOr<std::map<std::string, std::vector<uint64_t>>> ListCandidates(
 // Returns the ids of `creations` that existed in `earlier` just before their position, or may have.
 // Removes from `creations` all but those whose export in `earlier` is too new to tell.
 absl::StatusOr<absl::flat_hash_set<std::string>> FindExistingItems(
-    store::Store& store, const std::string& cluster_name, const internal::Manifest& earlier,
-    CreationPositions& creations) {
+    store::Store& store, const std::string& cluster_name, uint64_t cluster_hash,
+    const internal::Manifest& earlier, CreationPositions& creations) {
   const std::vector ids(std::views::keys(creations).begin(), std::views::keys(creations).end());
   LOCKSTEP_ASSIGN_OR_RETURN(const auto items, FindExportedItems(store, earlier, ids));
-  LOCKSTEP_ASSIGN_OR_RETURN(const internal::PendingItems pending, ReadPendingItems(store, earlier));
+  LOCKSTEP_ASSIGN_OR_RETURN(const internal::PendingItems pending,
+                            ReadPendingItems(store, earlier, cluster_hash));
   absl::flat_hash_set<std::string> existing_ids;
   for (const auto& [id, item] : items) {
     if (item.row_id) existing_ids.insert(id);
@@ -113,8 +115,10 @@ absl::Status EraseExistingItems(store::Store& store, const std::string& cluster_
   LOCKSTEP_ASSIGN_OR_RETURN(std::optional<internal::Manifest> earlier,
                             version::ReadManifestBlob(store, active.manifest()));
   while (earlier) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto existing_ids,
-                              FindExistingItems(store, cluster_name, *earlier, undecided));
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        const auto existing_ids,
+        FindExistingItems(store, cluster_name, cluster::HashClusterIdentity(table), *earlier,
+                          undecided));
     for (const std::string& id : existing_ids) creations.erase(id);
     if (undecided.empty()) break;
     LOCKSTEP_ASSIGN_OR_RETURN(earlier, ReadPredecessor(store, log, *earlier, previous));

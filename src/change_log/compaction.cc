@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <map>
 #include <optional>
 #include <ranges>
 #include <set>
@@ -24,6 +25,39 @@ using NameSet = absl::flat_hash_set<std::string>;
 template <typename Predicate>
 void EraseNames(google::protobuf::RepeatedPtrField<std::string>& names, Predicate is_replaced) {
   names.erase(std::remove_if(names.begin(), names.end(), is_replaced), names.end());
+}
+
+std::set<std::string> ListSpaces(const v1::UpdateItem& update) {
+  std::set<std::string> spaces;
+  for (const v1::ItemVector& vector : update.vectors()) spaces.insert(vector.space());
+  return spaces;
+}
+
+// Returns, for each record, whether its vectors remain although later ones replace them.
+// AdvanceOmissionState depends on the spaces of the first creation in an epoch, and on those of the
+// updates before it. The last of consecutive updates with the same spaces represents them all, so
+// an item that is always written with the same spaces retains nothing.
+std::vector<bool> FindRetainedVectors(const std::vector<ChangeRecord>& records) {
+  std::vector<bool> is_retained(records.size());
+  std::map<std::set<std::string>, size_t> last_indexes;
+  std::optional<size_t> previous_index;
+  uint64_t epoch = 0;
+  bool follows_creation = false;
+  for (size_t i = 0; i < records.size(); ++i) {
+    const v1::Change& change = records[i].change();
+    if (change.update().create_if_absent())
+      follows_creation |= std::exchange(epoch, change.epoch()) != change.epoch();
+    if (change.update().vectors().empty()) continue;
+    size_t& last_index = last_indexes.try_emplace(ListSpaces(change.update()), i).first->second;
+    if (last_index == previous_index) {
+      is_retained[i] = is_retained[last_index];
+      is_retained[last_index] = false;
+    }
+    previous_index = last_index = i;
+    if (!std::exchange(follows_creation, false)) continue;
+    for (const size_t index : std::views::values(last_indexes)) is_retained[index] = true;
+  }
+  return is_retained;
 }
 
 // What the updates after some point set. Unless a put or a delete lies between them, an item that
@@ -50,10 +84,9 @@ class LaterChanges {
   }
 
   // Each removes the replaced parts of the next older change, and returns whether any remains.
-  bool CompactUpdate(v1::UpdateItem& update, uint64_t epoch) {
-    std::set<std::string> spaces;
-    for (const v1::ItemVector& vector : update.vectors()) spaces.insert(vector.space());
-    if (!spaces.empty() && !replacing_spaces_.insert(std::move(spaces)).second)
+  bool CompactUpdate(v1::UpdateItem& update, uint64_t epoch, bool retains_vectors) {
+    if (!update.vectors().empty() && !replacing_spaces_.insert(ListSpaces(update)).second &&
+        !retains_vectors)
       update.clear_vectors();
     for (auto value = update.mutable_attributes()->begin();
          value != update.mutable_attributes()->end();) {
@@ -166,7 +199,7 @@ class LaterChanges {
 class RecordCompactor {
  public:
   // Removes the replaced parts of the next older record, and returns whether any remains.
-  bool CompactRecord(ChangeRecord& record) {
+  bool CompactRecord(ChangeRecord& record, bool retains_vectors) {
     v1::Change& change = *record.mutable_change();
     const uint64_t position = GetOrderPosition(record.position(), change);
     if (replacement_position_ && position <= *replacement_position_) return false;
@@ -177,8 +210,9 @@ class RecordCompactor {
       later_.SkipChange(change);
     } else {
       later_.RecordDerivedTagFields(change);
-      if (!(change.has_update() ? later_.CompactUpdate(*change.mutable_update(), change.epoch())
-                                : later_.CompactAddedVector(change.add_vector()))) {
+      if (!(change.has_update()
+                ? later_.CompactUpdate(*change.mutable_update(), change.epoch(), retains_vectors)
+                : later_.CompactAddedVector(change.add_vector()))) {
         return false;
       }
     }
@@ -187,7 +221,7 @@ class RecordCompactor {
   }
 
   // Both take a record that remains. Only after the first does it replace older records.
-  void AddRecord(ChangeRecord record) { CompactRecord(record); }
+  void AddRecord(ChangeRecord record) { CompactRecord(record, true); }
   void SkipRecord(const ChangeRecord& record) { later_.SkipChange(record.change()); }
 
  private:
@@ -203,8 +237,9 @@ void CompactRecords(std::vector<ChangeRecord>& records) {
   if (records.size() < 2) return;
   std::vector<ChangeRecord> kept;
   RecordCompactor compactor;
-  for (ChangeRecord& record : std::views::reverse(records)) {
-    if (compactor.CompactRecord(record)) kept.push_back(std::move(record));
+  const std::vector<bool> is_retained = FindRetainedVectors(records);
+  for (size_t i = records.size(); i-- > 0;) {
+    if (compactor.CompactRecord(records[i], is_retained[i])) kept.push_back(std::move(records[i]));
   }
   std::ranges::reverse(kept);
   records = std::move(kept);
@@ -221,7 +256,11 @@ void CompactRecordsByProducer(std::vector<ChangeRecord>& records) {
     dropped_position = std::max(dropped_position, record.dropped_position());
     record.clear_dropped_position();
   }
+  const std::vector<bool> is_retained = FindRetainedVectors(records);
   auto record = records.rbegin();
+  const auto compact_record = [&](RecordCompactor& compactor) {
+    return compactor.CompactRecord(*record, is_retained[records.rend() - record - 1]);
+  };
   for (; record != records.rend(); ++record) {
     const uint32_t producer_hash = GetProducerHash(*record);
     auto own =
@@ -230,7 +269,7 @@ void CompactRecordsByProducer(std::vector<ChangeRecord>& records) {
       if (compactors.size() > kMaxSeparateProducerCount) break;
       own = &compactors.emplace_back(producer_hash, compactors.front().second);
     }
-    if (!own->second.CompactRecord(*record)) continue;
+    if (!compact_record(own->second)) continue;
     for (auto& [hash, compactor] : compactors) {
       if (hash == producer_hash) continue;
       producer_hash == 0 ? compactor.AddRecord(*record) : compactor.SkipRecord(*record);
@@ -242,7 +281,7 @@ void CompactRecordsByProducer(std::vector<ChangeRecord>& records) {
     RecordCompactor compactor;
     for (const ChangeRecord& later : kept) compactor.AddRecord(later);
     for (; record != records.rend(); ++record) {
-      if (compactor.CompactRecord(*record)) kept.push_back(std::move(*record));
+      if (compact_record(compactor)) kept.push_back(std::move(*record));
     }
   }
   if (!kept.empty()) kept.front().set_dropped_position(dropped_position);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
 #include <map>
 #include <optional>
 #include <random>
@@ -10,6 +11,7 @@
 
 #include "change_log/change_values.h"
 #include "change_log/merge_condition.h"
+#include "change_log/omission_state.h"
 #include "change_log/ordinary_tag_fields.h"
 
 namespace lockstep::change_log {
@@ -155,6 +157,68 @@ TEST(CompactionTest, ReplayIsUnchangedWithProducersAndMergedChanges) {
       }
     }
   }
+}
+
+internal::ChangeRecord MakeVectorUpdate(uint64_t position, std::string_view spaces,
+                                        std::optional<uint64_t> creation_epoch) {
+  internal::ChangeRecord record;
+  record.set_position(position);
+  v1::UpdateItem& update = *record.mutable_change()->mutable_update();
+  for (const char space : spaces) update.add_vectors()->set_space(std::string(1, space));
+  update.set_create_if_absent(creation_epoch.has_value());
+  record.mutable_change()->set_epoch(creation_epoch.value_or(0));
+  return record;
+}
+
+TEST(CompactionTest, OmissionStateIsUnchanged) {
+  constexpr std::array kSpaceLists = {"a", "b", "ab"};
+  for (uint32_t seed = 0; seed < 5000; ++seed) {
+    std::mt19937 random(seed);
+    std::vector<internal::ChangeRecord> records;
+    std::vector<internal::ChangeRecord> compacted;
+    // By position.
+    std::vector<uint64_t> epochs = {1};
+    for (uint64_t position = 1; position <= 1 + (seed % 14); ++position) {
+      epochs.push_back(epochs.back() + (random() % 4 == 0 ? 1 : 0));
+      const auto epoch = random() % 2 == 0 ? std::optional(epochs.back()) : std::nullopt;
+      records.push_back(MakeVectorUpdate(position, kSpaceLists[random() % 3], epoch));
+      records.back().set_producer_hash(random() % (1 + seed % 6));
+      compacted.push_back(records.back());
+      if (random() % 3 == 0) CompactRecordsByProducer(compacted);
+    }
+    if (seed % 2 == 0) CompactRecords(compacted);
+    for (uint64_t position = 0; position <= records.size(); ++position) {
+      for (uint64_t build_epoch = epochs[position]; build_epoch <= epochs.back(); ++build_epoch) {
+        const auto replay_records = [&](const std::vector<internal::ChangeRecord>& list) {
+          OmissionState state = OmissionState::kOmitted;
+          for (const internal::ChangeRecord& record : list) {
+            if (record.position() > position)
+              state = AdvanceOmissionState(state, record.change(), "a", build_epoch);
+          }
+          return state;
+        };
+        ASSERT_EQ(replay_records(compacted), replay_records(records))
+            << "seed " << seed << ", position " << position << ", build_epoch " << build_epoch;
+      }
+    }
+  }
+}
+
+TEST(CompactionTest, VectorCountDoesNotGrowWithTheNumberOfChanges) {
+  const auto count_vectors = [](std::vector<internal::ChangeRecord> records) {
+    CompactRecords(records);
+    int vector_count = 0;
+    for (const auto& record : records) vector_count += record.change().update().vectors_size();
+    return vector_count;
+  };
+  std::vector<internal::ChangeRecord> one_space;
+  std::vector<internal::ChangeRecord> two_spaces;
+  for (uint64_t position = 1; position <= 1000; ++position) {
+    one_space.push_back(MakeVectorUpdate(position, "a", 1 + (position / 10)));
+    two_spaces.push_back(MakeVectorUpdate(position, position % 2 == 0 ? "a" : "b", 1));
+  }
+  EXPECT_EQ(count_vectors(one_space), 1);
+  EXPECT_EQ(count_vectors(two_spaces), 3);
 }
 
 TEST(CompactionTest, SizeDoesNotGrowWithTheNumberOfProducers) {

@@ -17,6 +17,12 @@ absl::Status CheckExportPositions(const internal::Manifest& manifest,
                                   const internal::LogState& log) {
   const internal::LogHistory& history = log.history();
   if (!manifest.log_cluster_id().empty() && manifest.log_cluster_id() != history.cluster_id()) {
+    if (std::ranges::max(ListExportPositions(manifest)) == 0) {
+      return absl::FailedPreconditionError(fmt::format(
+          "version {} has items that lack a vector in cluster {}, and this is cluster {}; build "
+          "it with the --cluster-name of this one",
+          manifest.name(), manifest.log_cluster_id(), history.cluster_id()));
+    }
     return absl::FailedPreconditionError(fmt::format(
         "version {} has a --log-position of cluster {}, and this is cluster {}; build it with the "
         "--cluster-name and the `lockstep log-position` of this one",

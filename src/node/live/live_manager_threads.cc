@@ -8,6 +8,7 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "change_log/writer/memory_admission.h"
+#include "cluster/cluster_hash.h"
 #include "common/memory_headroom.h"
 #include "common/metrics.h"
 #include "common/process.h"
@@ -192,6 +193,10 @@ absl::StatusOr<LiveReplicaPointer> LiveManager::CreateReplica(
   internal::IdOverrides overrides;
   LOCKSTEP_RETURN_IF_ERROR(load_message(reference.id_overrides(), overrides));
   LOCKSTEP_RETURN_IF_ERROR(load_message(reference.pending_items(), pending_items));
+  if (const absl::MutexLock lock(&mutex_);
+      cluster::AreDifferentClusters(pending_items.cluster_hash(), replica_snapshot_.cluster_hash)) {
+    pending_items.Clear();
+  }
   auto replica = std::make_unique<LiveReplica>(
       *pending.version, std::shared_ptr<const index::Segment>(pending.base, segment),
       std::move(overrides));

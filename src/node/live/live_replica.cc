@@ -66,11 +66,13 @@ absl::Status LiveReplica::AddPendingItems(
   new_rows_ = NewRows(items);
   tag_corrections_ = TagCorrections(items);
   CountCorrectionBytes();
-  for (const bool is_vector_known : {true, false}) {
+  omitted_items_.SetBuildEpoch(items.build_epoch());
+  using enum change_log::OmissionState;
+  for (const auto state : {kOmitted, kUnverified}) {
     for (const auto& record :
-         is_vector_known ? items.omitted_records() : items.unverified_records()) {
+         state == kOmitted ? items.omitted_records() : items.unverified_records()) {
       LOCKSTEP_RETURN_IF_ERROR(admit_change(record.change()));
-      omitted_items_.AddRecord(record, is_vector_known);
+      omitted_items_.AddRecord(record, state);
       CountCorrectionBytes();
     }
   }

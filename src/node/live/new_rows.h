@@ -26,9 +26,10 @@ class NewRows {
     if (found == ids_.end() || *found != id) return false;
     State& state = states_[found - ids_.begin()];
     if (change.has_put() || change.has_delete_() || change.update().create_if_absent()) {
-      // In a later epoch, this version may have served the item and its updates.
+      // In a later epoch, this version may have served the item and its updates. In an earlier
+      // one, another version may have; PendingItems.uncreated_ids decides those creations.
       return std::exchange(state, State::kCreated) == State::kUpdated && change.has_update() &&
-             change.epoch() > 0 && change.epoch() <= build_epoch_;
+             change.epoch() == build_epoch_;
     }
     if (state == State::kExported && change.has_update()) state = State::kUpdated;
     return false;

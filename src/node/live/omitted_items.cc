@@ -4,21 +4,22 @@
 
 #include "change_log/change_values.h"
 #include "change_log/compaction.h"
-#include "change_log/vector_changes.h"
 
 namespace lockstep::node {
 namespace {
+
+using change_log::OmissionState;
 
 // An item's share of the hash table, and the allocator's overhead for its two strings.
 constexpr uint64_t kItemOverheadBytes = 160;
 
 }  // namespace
 
-void OmittedItems::AddRecord(const internal::ChangeRecord& record, bool is_vector_known) {
+void OmittedItems::AddRecord(const internal::ChangeRecord& record, OmissionState state) {
   const auto [entry, is_new] = items_.try_emplace(change_log::GetChangeId(record.change()));
   internal::ChangeRecords records;
   *records.add_records() = record;
-  entry->second.is_vector_known = is_vector_known;
+  entry->second.state = state;
   entry->second.record_bytes += records.SerializeAsString();
   size_bytes_ += records.ByteSizeLong() + (is_new ? kItemOverheadBytes : 0);
 }
@@ -29,17 +30,18 @@ std::vector<internal::ChangeRecord> OmittedItems::RecordChange(const v1::Change&
   if (!entry) return {};
   const Item& item = entry.mapped();
   size_bytes_ -= item.record_bytes.size() + kItemOverheadBytes;
-  if (change.has_put() || change.has_delete_()) return {};
+  const OmissionState state = AdvanceOmissionState(item.state, change, space_, build_epoch_);
+  if (state == OmissionState::kDiscarded) return {};
   internal::ChangeRecords parsed;
   parsed.ParseFromString(item.record_bytes);
   std::vector records(std::make_move_iterator(parsed.mutable_records()->begin()),
                       std::make_move_iterator(parsed.mutable_records()->end()));
-  if (change_log::ExplainsOmission(change, space_, item.is_vector_known)) return records;
+  if (state == OmissionState::kExplained) return records;
   if (change.has_update()) {
     (*records.emplace_back().mutable_change() = change).mutable_update()->clear_vectors();
     change_log::CompactRecords(records);
   }
-  for (const internal::ChangeRecord& record : records) AddRecord(record, item.is_vector_known);
+  for (const internal::ChangeRecord& record : records) AddRecord(record, state);
   return {};
 }
 

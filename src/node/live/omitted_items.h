@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "change_log/omission_state.h"
 #include "lockstep/internal/change_log.pb.h"
 
 namespace lockstep::node {
@@ -15,8 +16,9 @@ class OmittedItems {
  public:
   explicit OmittedItems(std::string space) : space_(std::move(space)) {}
 
+  void SetBuildEpoch(uint64_t build_epoch) { build_epoch_ = build_epoch; }
   // The records of one item come in their order.
-  void AddRecord(const internal::ChangeRecord& record, bool is_vector_known);
+  void AddRecord(const internal::ChangeRecord& record, change_log::OmissionState state);
   // Takes each change after the export. Returns the changes that create its item, without a vector,
   // if `change` is the first to explain the omission. The caller applies them before `change`.
   std::vector<internal::ChangeRecord> RecordChange(const v1::Change& change);
@@ -27,11 +29,12 @@ class OmittedItems {
   struct Item {
     // A serialized ChangeRecords, which takes a fraction of the memory of a parsed one.
     std::string record_bytes;
-    bool is_vector_known = false;
+    change_log::OmissionState state = change_log::OmissionState::kUnverified;
   };
 
   const std::string space_;
   absl::flat_hash_map<std::string, Item> items_;
+  uint64_t build_epoch_ = 0;
   uint64_t size_bytes_ = 0;
 };
 
