@@ -21,7 +21,7 @@ The write of `sale` is now applied, with a peak of 168 MiB on 134 MiB of segment
 **What remains.** An update copies the row's difference until a compaction indexes it, and a change of a vector or a `clear_tags` reads all tags of its item.
 The limit on an item's tags bounds both.
 
-**Cost.** A row that has lost a tag of an `any_of` list, and gained none, is looked up in each tag of that list. A `clear_tags` with new tags lists the old ones too.
+**Cost.** A row that has lost a tag of an `any_of` list, and gained none, is looked up in each tag of that list. For a `clear_tags`, see bug-cleared-tags-exceed-memory.md.
 
 **Tests.** `test_work_of_a_tag_update_does_not_grow_with_the_tags_of_its_item`, `test_one_tag_for_every_item_is_applied_if_its_indexed_result_fits`,
 `LiveShardTest.TagUpdateTakesNoMemoryForTheIndexedTagsOfItsItem`, `LiveShardTest.ReplacedRowsOfABufferKeepNoTags`, and `LiveShardModelTest` for the answers.

@@ -25,9 +25,11 @@ void ChangedTagMatcher::SortTerms() { std::ranges::sort(terms_, {}, &Term::hash)
 bool ChangedTagMatcher::FindChanges(const ValueBlock& block, uint64_t rows,
                                     std::span<ClauseChanges> changes) const {
   bool has_changes = false;
+  uint64_t replaced_rows = 0;
   for (rows &= block.value_mask; rows != 0; rows &= rows - 1) {
     const int bit = std::countr_zero(rows);
     const TagList list(block.GetValue(bit));
+    replaced_rows |= uint64_t{list.ReplacesStoredTags()} << bit;
     for (size_t i = 0, size = list.GetSize(); i < size; ++i) {
       const TagHeader header = list.GetHeader(i);
       if (!hash_filter_[header.hash % hash_filter_.size()]) continue;
@@ -39,7 +41,9 @@ bool ChangedTagMatcher::FindChanges(const ValueBlock& block, uint64_t rows,
       }
     }
   }
-  return has_changes;
+  if (replaced_rows == 0) return has_changes;
+  for (ClauseChanges& clause : changes) clause.replaced_rows = replaced_rows;
+  return true;
 }
 
 bool ChangedTagMatcher::KeepsStoredTag(uint32_t clause, uint32_t row, TagList list) const {

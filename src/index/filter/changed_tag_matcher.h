@@ -21,6 +21,8 @@ class ChangedTagMatcher {
     // The rows with an added tag of the clause, and those with a removed one.
     uint64_t added_rows = 0;
     uint64_t removed_rows = 0;
+    // The rows whose stored tags do not count.
+    uint64_t replaced_rows = 0;
   };
 
   // Each filter takes one ClearTerms, additions in ascending order of clause, and one SortTerms.

@@ -111,11 +111,11 @@ void FilterMatcher::CorrectMasksByChangedTags(size_t first_word,
     masks[i] = candidates[i];
     for (uint32_t index = 0; index < clauses_.size(); ++index) {
       const Clause& clause = clauses_[index];
-      const auto [added_rows, removed_rows] = std::exchange(changes[index], {});
+      const auto [added_rows, removed_rows, replaced_rows] = std::exchange(changes[index], {});
       uint64_t tagged_rows = 0;
       for (size_t term = clause.first_term; term < clause.end_term; ++term)
         AddTermMasks(terms_[term], word, {&tagged_rows, 1});
-      tagged_rows = (tagged_rows & ~removed_rows) | added_rows;
+      tagged_rows = (tagged_rows & ~removed_rows & ~replaced_rows) | added_rows;
       for (uint64_t rows = masks[i] & removed_rows & ~added_rows; rows != 0; rows &= rows - 1) {
         const int bit = std::countr_zero(rows);
         const TagList list(block->GetValue(bit));

@@ -125,7 +125,7 @@ void ItemTable::UpdateRow(Location location, const ItemChange& change) {
       EditTagList(change, context_->options, stored, FindTagList(segment->GetNewestState(), row));
   if (!tag_list) return;
   segment->SetTagList(row, *tag_list);
-  RecordTagCount(change.id, stored.GetSize() + TagList(*tag_list).CountAddedTags());
+  RecordTagCount(change.id, TagList(*tag_list).CountTags(stored.GetSize()));
 }
 
 void ItemTable::RecordTagCount(uint64_t id, size_t tag_count) {

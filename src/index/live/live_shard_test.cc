@@ -116,6 +116,21 @@ TEST_F(LiveShardTest, TagUpdateTakesNoMemoryForTheIndexedTagsOfItsItem) {
   EXPECT_LT(shard_.GetSizeBytes() - size_bytes, 128 * kRowCount);
 }
 
+TEST_F(LiveShardTest, ClearedTagsTakeNoMemory) {
+  std::vector<std::string> tags(200);
+  for (size_t i = 0; i < tags.size(); ++i) tags[i] = fmt::format("ships_to=region-{:04}", i);
+  for (uint64_t id = 0; id < kRowCount; ++id)
+    ApplyChange({.id = id, .add_tags = {tags.begin(), tags.end()}});
+  shard_.Commit(1);
+  ASSERT_TRUE(LiveShard::CompactShards({{&shard_}}).value());
+  const uint64_t size_bytes = shard_.GetSizeBytes() + shard_.CountTagTableBytes();
+  for (uint64_t id = 0; id < kRowCount; id += 2) {
+    ApplyChange({.id = id, .clear_tags = true, .add_tags = {"clearance"}});
+    ApplyChange({.id = id + 1, .clear_tag_fields = {"ships_to"}});
+  }
+  EXPECT_LT(shard_.GetSizeBytes() - size_bytes, 256 * kRowCount);
+}
+
 TEST_F(LiveShardTest, ReplacedRowsOfABufferKeepNoTags) {
   std::vector<std::string> tags(5000);
   for (size_t i = 0; i < tags.size(); ++i) tags[i] = fmt::format("viewer={:09}", i);

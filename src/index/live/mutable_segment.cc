@@ -239,10 +239,14 @@ void MutableSegment::CopyChanges(uint32_t row, const MutableSegment& source, uin
   };
   copy_value(kDeletedColumn, source.changes_.deleted_rows);
   if (!source.newest_state_.IsDeleted(source_row)) {
-    const TagList indexed_list(source.recorded_tags_.FindValue(source_row).value_or(""));
-    const std::string tag_list = FindTagList(source.newest_state_, source_row)
-                                     .EncodeWithEdits(indexed_list.ListInverseEdits());
-    if (!tag_list.empty()) SetTagList(row, tag_list);
+    const std::string_view indexed_bytes = source.recorded_tags_.FindValue(source_row).value_or("");
+    const std::string_view bytes = source.changes_.tags.FindValue(source_row).value_or("");
+    // A list that replaces the stored tags does so after every later edit, and needs no rebasing.
+    if (const TagList list(bytes); bytes != indexed_bytes) {
+      SetTagList(row, list.ReplacesStoredTags()
+                          ? std::string(bytes)
+                          : list.EncodeWithEdits(TagList(indexed_bytes).ListInverseEdits()));
+    }
   }
   for (size_t i = 0; i < source.changes_.attributes.size(); ++i) {
     copy_value(kFirstAttributeColumn + i, source.changes_.attributes[i]);

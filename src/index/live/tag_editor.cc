@@ -33,7 +33,8 @@ std::vector<std::string> ListAffectedTags(const ItemChange& change, const LiveSh
   std::vector<std::string> tags;
   // `matches` holds for consecutive names, from `first_name` on.
   const auto add_range = [&](std::string_view first_name, const auto& matches) {
-    for (size_t i = stored.FindLowerBound(first_name);
+    for (size_t i = list.ReplacesStoredTags() ? stored.GetSize()
+                                              : stored.FindLowerBound(first_name);
          i < stored.GetSize() && matches(stored.GetName(i)); ++i) {
       if (!list.ContainsName(stored.GetName(i))) tags.emplace_back(stored.GetName(i));
     }
@@ -56,6 +57,20 @@ std::vector<std::string> ListAffectedTags(const ItemChange& change, const LiveSh
     }
   }
   SortDistinctNames(tags);
+  return tags;
+}
+
+// Returns the additions of all tags of the row, ascending.
+std::vector<TagEdit> ListAllTags(const StoredTags& stored, TagList list) {
+  std::vector<TagEdit> tags;
+  for (size_t i = 0; i < stored.GetSize() && !list.ReplacesStoredTags(); ++i) {
+    if (!list.ContainsName(stored.GetName(i))) tags.push_back({stored.GetName(i)});
+  }
+  const auto kept_count = std::ssize(tags);
+  for (size_t i = 0; i < list.GetSize(); ++i) {
+    if (!list.GetHeader(i).is_removed) tags.push_back({list.GetName(i)});
+  }
+  std::ranges::inplace_merge(tags, tags.begin() + kept_count, {}, &TagEdit::name);
   return tags;
 }
 
@@ -83,13 +98,15 @@ std::optional<std::string> EditTagList(const ItemChange& change, const LiveShard
   edits.reserve(names.size());
   for (const std::string_view name : names)
     edits.push_back({name, std::ranges::binary_search(old_tags, name)});
-  return list.EncodeWithEdits(edits);
+  std::string bytes = list.EncodeWithEdits(edits);
+  // A list never has more entries than its row has tags.
+  if (const TagList edited(bytes); 2 * edited.CountRemovedTags() > stored.GetSize())
+    return TagList::EncodeReplacement(ListAllTags(stored, edited));
+  return bytes;
 }
 
 std::string EncodeAllTags(const StoredTags& stored, TagList list) {
-  std::vector<TagEdit> edits(stored.GetSize());
-  for (size_t i = 0; i < edits.size(); ++i) edits[i].name = stored.GetName(i);
-  return list.EncodeWithEdits(edits);
+  return TagList().EncodeWithEdits(ListAllTags(stored, list));
 }
 
 }  // namespace lockstep::index

@@ -5,6 +5,12 @@
 
 namespace lockstep::index {
 
+std::string TagList::EncodeReplacement(std::span<const TagEdit> tags) {
+  TagList list;
+  list.replaces_stored_tags_ = true;
+  return list.EncodeWithEdits(tags);
+}
+
 size_t TagList::FindLowerBound(std::string_view name) const {
   const auto indexes = std::views::iota(uint32_t{0}, static_cast<uint32_t>(GetSize()));
   const auto get_name = [this](size_t index) { return GetName(index); };
@@ -16,10 +22,14 @@ bool TagList::ContainsName(std::string_view name) const {
   return index < GetSize() && GetName(index) == name;
 }
 
-int64_t TagList::CountAddedTags() const {
-  int64_t count = 0;
-  for (size_t i = 0, size = GetSize(); i < size; ++i) count += GetHeader(i).is_removed ? -1 : 1;
+size_t TagList::CountRemovedTags() const {
+  size_t count = 0;
+  for (size_t i = 0, size = GetSize(); i < size; ++i) count += GetHeader(i).is_removed;
   return count;
+}
+
+size_t TagList::CountTags(size_t stored_count) const {
+  return replaces_stored_tags_ ? GetSize() : stored_count + GetSize() - (2 * CountRemovedTags());
 }
 
 std::string TagList::EncodeWithEdits(std::span<const TagEdit> edits) const {
@@ -30,8 +40,11 @@ std::string TagList::EncodeWithEdits(std::span<const TagEdit> edits) const {
     size += sign;
     size_bytes += sign * (sizeof(TagHeader) + edit.name.size());
   }
-  std::string result(size_bytes, '\0');
-  char* next_header = result.data();
+  if (size == 0 && !replaces_stored_tags_) return {};
+  std::string result(1 + size_bytes, '\0');
+  result[0] = replaces_stored_tags_ ? '\1' : '\0';
+  char* const first_header = result.data() + 1;
+  char* next_header = first_header;
   size_t next_offset = size * sizeof(TagHeader);
   const auto append_header = [&](TagHeader header, size_t name_offset) {
     header.name_offset = name_offset;
@@ -39,7 +52,7 @@ std::string TagList::EncodeWithEdits(std::span<const TagEdit> edits) const {
     next_header += sizeof(header);
   };
   const auto append_names = [&](std::string_view names) {
-    next_offset += names.copy(result.data() + next_offset, names.size());
+    next_offset += names.copy(first_header + next_offset, names.size());
   };
   size_t index = 0;
   const auto copy_entries = [&](size_t end_index) {
@@ -68,6 +81,7 @@ std::vector<TagEdit> TagList::ListInverseEdits() const {
 }
 
 void TagList::ApplyToTags(std::vector<std::string>& tags) const {
+  if (replaces_stored_tags_) tags.clear();
   if (bytes_.empty()) return;
   std::erase_if(tags, [this](const std::string& tag) { return ContainsName(tag); });
   for (size_t i = 0; i < GetSize(); ++i) {

@@ -16,7 +16,7 @@ namespace lockstep::index {
 
 struct TagHeader {
   uint32_t hash;
-  // From the start of the list. The name ends at the next offset, or with the list.
+  // From the first header. The name ends at the next offset, or with the list.
   uint32_t name_offset : 31;
   // The segment stores a removed tag for the row, and no added one.
   uint32_t is_removed : 1;
@@ -29,12 +29,21 @@ struct TagEdit {
   bool is_removed = false;
 };
 
-// A view of the encoding: a TagHeader for each tag, in ascending order of name, and then the names.
+// A view of the encoding: a byte for ReplacesStoredTags, a TagHeader for each tag, in ascending
+// order of name, and then the names. A list that changes nothing has no bytes.
 class TagList {
  public:
   TagList() = default;
-  explicit TagList(std::string_view bytes) : bytes_(bytes) {}
+  explicit TagList(std::string_view bytes)
+      : bytes_(bytes.substr(bytes.empty() ? 0 : 1)),
+        replaces_stored_tags_(bytes.starts_with('\1')) {}
 
+  // Returns the encoding of a list for which ReplacesStoredTags holds. `tags` are the additions of
+  // ascending and distinct names.
+  static std::string EncodeReplacement(std::span<const TagEdit> tags);
+
+  // Returns whether the list has all tags of its row, and no removed one.
+  bool ReplacesStoredTags() const { return replaces_stored_tags_; }
   size_t GetSize() const {
     return bytes_.empty() ? 0 : GetHeader(0).name_offset / sizeof(TagHeader);
   }
@@ -47,8 +56,9 @@ class TagList {
   // Returns the index of the first name that is not below `name`.
   size_t FindLowerBound(std::string_view name) const;
   bool ContainsName(std::string_view name) const;
-  // Returns the number of added tags less that of removed ones.
-  int64_t CountAddedTags() const;
+  size_t CountRemovedTags() const;
+  // Returns the number of the row's tags.
+  size_t CountTags(size_t stored_count) const;
 
   // Returns the encoding of the list after `edits`, whose names are ascending and distinct. An edit
   // of a listed name cancels its entry.
@@ -68,6 +78,7 @@ class TagList {
   }
 
   std::string_view bytes_;
+  bool replaces_stored_tags_ = false;
 };
 
 }  // namespace lockstep::index
