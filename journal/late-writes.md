@@ -48,4 +48,4 @@ rollout; otherwise the version needs a new name.
 - A checkpoint keeps each distinct tag that a column without a prefix gave an item.
 - No file records the column of a tag. A tag that the active version or a write already has counts as the old column's.
 
-**Tests.** tests/test_late_writes.py, and the five former expected failures.
+**Tests.** tests/test_late_writes.py, which also has an expected failure for each limit, and the five former expected failures.

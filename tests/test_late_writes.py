@@ -21,6 +21,7 @@ from harness.store import get_segment_path, read_manifest
 
 OTHER_SPACE, SPACE = SPACES
 CHECKPOINT_ENTRY_COUNT = 500
+MAX_OMITTED_ITEM_COUNT = 100_000
 
 
 def omit_items(model, *ids):
@@ -377,3 +378,63 @@ def test_item_that_is_created_before_the_rollout_keeps_its_served_fields(store, 
     expected_ids = list_tagged_ids()
     model.write_changes(cluster, make_update(7, 10**6), make_add_vector(7, 10**6, SPACE))
     check_guarantee(list_tagged_ids() == expected_ids, "item 7 has regained its earlier tags")
+
+
+@mark_known_issue("a build keeps no omitted item if over 100,000 of them have no delete")
+def test_item_among_very_many_omitted_ones_returns_after_its_vector_removal(store, start_cluster):
+    export = make_item_model()
+    model = make_item_model(len(export.items) + MAX_OMITTED_ITEM_COUNT)
+    cluster = start_cluster(nodes=1, replicas=1)
+    export.build_export(store, "other", OTHER_SPACE)
+    roll_out(cluster, "other", "--alias=other")
+    model.build_export(store, "v1", SPACE)
+    roll_out(cluster, "v1")
+    omit_items(export, "7").build_export(store, "v2", SPACE)
+    roll_out(cluster, "v2", "--accept-content-change")
+    model.write_changes(cluster, make_update(7, 10**6), make_add_vector(7, 10**6, SPACE))
+    ids = list_items(cluster.routers[0], SPACE, min_log_position=model.log_position).ids
+    check_guarantee(7 in ids, "item 7 is absent after its add_vector")
+
+
+@mark_known_issue("`build` is not told the alias of its version")
+def test_item_without_a_vector_comes_from_the_catalog_of_its_alias(
+    store, start_cluster, monkeypatch
+):
+    monkeypatch.setattr("harness.item_model.SPACES", [*SPACES, "third"])
+    model = make_item_model()
+    outlet = model.copy()
+    outlet.items["7"] = replace(outlet.items["7"], tags=frozenset(["stock=yes", "outlet"]))
+    cluster = start_cluster(nodes=1, replicas=1)
+    model.build_export(store, "a1", OTHER_SPACE)
+    roll_out(cluster, "a1")
+    outlet.build_export(store, "outlet-1", "third")
+    roll_out(cluster, "outlet-1", "--alias=outlet")
+    create_space(cluster, SPACE)
+    outlet.write_changes(cluster, make_update(7, 10**6, [OTHER_SPACE, "third"]))
+    omit_items(outlet, "7").build_export(store, "outlet-2", SPACE)
+    roll_out(cluster, "outlet-2", "--alias=outlet", "--max-missing-vectors=1")
+    outlet.write_changes(cluster, make_add_vector(7, 10**6, SPACE))
+
+    def list_tagged_ids(tag):
+        fields = {"min_log_position": outlet.log_position, "filter": {"all_of": [tag]}}
+        return list_items(cluster.routers[0], SPACE, **fields).ids
+
+    assert 7 in list_tagged_ids("stock=yes")
+    check_guarantee(7 in list_tagged_ids("outlet"), "item 7 has the tags of the default alias")
+
+
+@mark_known_issue("a build finds the new rows from the cluster's state at its own time")
+def test_repeated_build_restores_a_lost_manifest_after_the_creation_of_a_row(store, start_cluster):
+    model = make_item_model()
+    omit_items(model, "7").build_export(store, "v1", SPACE)
+    cluster = start_cluster(nodes=1, replicas=1)
+    roll_out(cluster, "v1")
+    model.write_changes(cluster, make_update(1, price=1.5))
+    export = model.copy()
+    export.build_export(store, "v2", SPACE)
+    manifest = read_manifest(store, "v2")
+    model.write_changes(cluster, make_put(7, 7, [SPACE]))
+    roll_out(cluster, "v2")
+    (store.path / "manifests" / "v2.json").unlink()
+    export.build_export(store, "v2", SPACE)
+    check_guarantee(read_manifest(store, "v2") == manifest, "the manifest of v2 differs")
