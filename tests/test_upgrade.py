@@ -297,6 +297,59 @@ def test_versions_of_each_space_get_the_upserts(store, start_cluster):
     check_version(new, replace(last, name="b"))
 
 
+def test_version_that_was_never_active_keeps_its_values_if_it_undoes_no_upsert(
+    store, start_cluster, tmp_path
+):
+    catalog = make_catalog(200, DIMENSION, shard_count=1)
+
+    def build_export(name, price=0, vector=0, size=0, label=0, stock=0, ids=range(1, 200), **flags):
+        """Each argument is the number of changes of that field of item 1."""
+        ids = np.array(ids)
+        is_changed = ids == 1
+        prices = np.where(is_changed, 10.99 + price, 5)
+        np.save(tmp_path / "prices.npy", prices.astype(np.float64 if flags else np.float32))
+        np.save(tmp_path / "stock.npy", np.where(is_changed, 100 - stock, 5))
+        rows = replace(
+            catalog,
+            ids=ids.astype(np.uint64),
+            shards=None,
+            vectors=catalog.vectors[ids] + np.float32(0.2 * vector) * is_changed[:, None],
+            tags=[[f"size={size * changed}", f"label{label * changed}"] for changed in is_changed],
+        )
+        attributes = [f"price={tmp_path}/prices.npy", f"stock={tmp_path}/stock.npy"]
+        if not flags:
+            return store.build_version(name, rows, attribute=attributes)
+        return store.run_build(name, rows, upsert=True, attribute=attributes, **flags)
+
+    latest = {"price": 3, "vector": 3, "size": 3, "label": 3, "stock": 3, "ids": range(199)}
+    # Each has one result of the first upsert, which the second has replaced, or lacks one change.
+    stale_exports = {field: latest | {field: 1} for field in latest if field != "ids"}
+    stale_exports |= {"added": latest | {"ids": range(1, 199)}}
+    stale_exports |= {"deleted": latest | {"ids": range(200)}}
+    with use_previous_binary():
+        build_export("v1")
+        build_export(
+            "v1-1", 1, 1, 1, 1, 1, [0, 1], base="v1", delete_ids=np.array([199], np.uint64)
+        )
+        build_export("v1-2", 2, 2, 2, 2, 2, [1], base="v1-1")
+        newer = build_export("newer", **latest)
+        for name, fields in stale_exports.items():
+            build_export(name, **fields)
+    start_previous_cluster(start_cluster, "v1", "v1-1", "v1-2").stop()
+    (store.path / "versions/v1-1.json").unlink()
+    run_migrate(store)
+
+    positions = {
+        name: int(read_manifest(store, name)["segments"][0].get("log_position", 0))
+        for name in ["v1", "v1-2", "newer", *stale_exports]
+    }
+    assert [name for name, position in positions.items() if position > 0] == ["v1-2", "newer"]
+    new = start_cluster(**SMALL_CLUSTER)
+    wait_for_active_version(new, "model-a")
+    new.run_command("rollout", "newer")
+    check_version(new, newer)
+
+
 def test_repeated_migration_withdraws_the_upsert_that_the_old_cluster_did(store, start_cluster):
     build_previous_versions(store, "v1")
     kept = build_previous_upsert(store, "kept", store.versions["v1"], 1)

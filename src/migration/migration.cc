@@ -246,8 +246,7 @@ absl::Status MigrateUpserts(store::Store& store, const LegacyCluster& cluster,
   const change_log::StatePointer state = writer.GetState();
   // A position is valid in one log only, and other clusters of the store may use the version.
   if (state->change_position() > 0 && cluster.is_only_cluster) {
-    converter.SetExportPoint(cluster.table.active().manifest().digest(),
-                             state->history().cluster_id(),
+    converter.SetExportPoint(cluster.table, state->history().cluster_id(),
                              change_log::GetPoint(state->history(), FindMigratedPosition(writer)));
   }
   return absl::OkStatus();

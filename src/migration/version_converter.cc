@@ -18,6 +18,7 @@
 #include "migration/legacy_shard.h"
 #include "migration/legacy_store.h"
 #include "migration/migration_check.h"
+#include "migration/upsert_history.h"
 #include "net/json/json.h"
 #include "version/id_overrides.h"
 
@@ -224,6 +225,11 @@ absl::StatusOr<version::StoredManifest> VersionConverter::ConvertVersion(
   for (int shard = 0; shard < source.segments_size(); ++shard) {
     converted_shards_[keys[shard]] = {manifest.segments(shard),
                                       builder.samples.segment_answers(shard)};
+  }
+  if (table_.has_active() && !export_points_.contains(legacy_digest)) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const bool is_newer, IsNewerThanUpserts(store_, table_, source));
+    if (is_newer)
+      export_points_[legacy_digest] = export_points_.at(table_.active().manifest().digest());
   }
   ExportPoint exported;
   if (const auto found = export_points_.find(legacy_digest); found != export_points_.end()) {

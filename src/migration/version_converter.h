@@ -24,11 +24,14 @@ class VersionConverter {
   VersionConverter(store::Store& store, uint64_t memory_limit_bytes)
       : store_(store), memory_limit_bytes_(memory_limit_bytes) {}
 
-  // The manifest `legacy_digest` includes the log `log_cluster_id` up to `point`, and so do its
-  // upserts. That spares them the replay. Every other version has the export position 0.
-  void SetExportPoint(std::string legacy_digest, std::string log_cluster_id,
+  // The log `log_cluster_id` has the upserts of `table` up to `point`. That becomes the export
+  // position of the active version, of each version that IsNewerThanUpserts, and of their upserts.
+  // Every other version has the export position 0.
+  void SetExportPoint(legacy::RoutingTable table, std::string log_cluster_id,
                       internal::LogPoint point) {
-    export_points_[std::move(legacy_digest)] = {std::move(log_cluster_id), std::move(point)};
+    table_ = std::move(table);
+    export_points_[table_.active().manifest().digest()] = {std::move(log_cluster_id),
+                                                           std::move(point)};
   }
 
   // Converts the versions below versions/ that no earlier run has, each after its base. Returns
@@ -66,6 +69,7 @@ class VersionConverter {
   const uint64_t memory_limit_bytes_;
   // By ListShardKeys. Refreshes share most of their shards.
   std::map<std::string, ConvertedShard> converted_shards_;
+  legacy::RoutingTable table_;
   // By the digest of the old manifest.
   std::map<std::string, ExportPoint> export_points_;
 };
