@@ -13,8 +13,10 @@ fork, names each missing position, raises no producer's sequence, and exits with
 Two options were rejected. Rewriting the copy under a new term proves a loss even if the store has the entry and is only down.
 Serving from the bridged log would skip a takedown in the gap.
 
-**Limit.** A damaged entry that no intact one follows has no known term, so it proves a loss only if the store's log is shorter
-when the process starts. Once the restored cluster has passed its position, only the process's log names it.
+**Limit.** A damaged entry that no intact one follows has no known term, so `LacksDamagedEntry` needs other proof when the
+process starts: the store's log is shorter, lacks the entry before it, or starts a term there with another digest and another body.
+If the damage has erased the digest too, or `gc` or a merge has passed the position, only the process's log names the entry.
+Reporting those too would stop writes after an ordinary power loss.
 Entries beyond a gap in the *store* still move to `orphans/`, because a backup restores to a prefix.
 
-**Tests.** `test_restore_recovers_the_entries_after_one_that_is_lost_everywhere`, and `DamagedCopyTest`.
+**Tests.** `test_restore_recovers_the_entries_after_one_that_is_lost_everywhere`, `DamagedCopyTest` and `DamagedLastEntryTest`.

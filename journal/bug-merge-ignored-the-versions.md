@@ -11,7 +11,7 @@ names a change only if a retained version has a later export of that item. One o
 low, so they replayed over merged writes. It now holds back only its own producer.
 
 **Cost.** About 8 bytes for each merged change, and about 12 bytes of a node's memory for each item that awaits its vector. A node of
-0.4.0 ignores the condition, so finish an upgrade before a merge.
+0.4.0 ignores the condition, so [such a merge waits for its upgrade](bug-merge-reverted-an-export-on-old-nodes.md).
 
 **Tests.** `test_export_replaces_only_the_lost_writes_of_its_alias_and_shards`, `test_export_of_another_alias_replaces_no_lost_write`,
 `test_lost_update_of_an_absent_item_stays_without_effect` and `MergeModelTest`.

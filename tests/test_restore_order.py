@@ -301,6 +301,26 @@ def test_export_replaces_only_the_lost_writes_of_its_alias_and_shards(cluster, s
     check_items_are_absent(cluster, [kept_id, refreshed_id])
 
 
+def test_refresh_inherits_a_position_that_a_merged_fork_also_had(cluster, store):
+    *servers, holder = cluster.servers
+    backup = ClusterBackup(cluster)
+    for _ in range(40):
+        lost_position = delete_item(holder, 5)
+    continue_from_backup(cluster, backup, holder, servers)
+    position = get_log_position(cluster)
+    assert position < lost_position
+    shard = (CATALOG.shards[5] + 1) % CATALOG.shard_count
+    store.build_refresh("r1", store.versions["v1"], CATALOG, [shard], log_position=position)
+    cluster.run_command("rollout", "r1")
+    merge_processes(cluster, [holder])
+    shard = (shard + 1) % CATALOG.shard_count
+    for base, name in [("r1", "r2"), ("r2", "r3")]:
+        position = get_log_position(cluster)
+        store.build_refresh(name, store.versions[base], CATALOG, [shard], log_position=position)
+        cluster.run_command("rollout", name)
+    check_items_are_absent(cluster, [5])
+
+
 def test_export_of_another_alias_replaces_no_lost_write(cluster, store):
     *servers, holder = cluster.servers
     backup = ClusterBackup(cluster)
@@ -435,6 +455,19 @@ def test_command_takes_no_position_that_a_paused_server_holds(cluster):
     cluster.run_command("restore")
     cluster.run_command("blocklist", "add", 6)
     check_items_are_absent(cluster, [5, 6])
+
+
+def test_commands_resume_once_the_silent_servers_have_stopped(cluster):
+    for server in cluster.servers:
+        server.pause()
+    restart_processes(cluster.controllers)
+    wait_for_problem(cluster, "recovery_blocked")
+    for server in cluster.servers:
+        server.kill()
+    command = ["attribute", "create", "size:int64"]
+    wait_until(
+        lambda: cluster.run_command(*command, expected_status=None).returncode == 0, "the command"
+    )
 
 
 def test_split_build_from_a_lost_position_is_refused(cluster, store, tmp_path):

@@ -45,6 +45,31 @@ absl::StatusOr<Entry> ParsePlaceholder(const std::string& bytes) {
   return entry;
 }
 
+// Returns whether `remote_store` provably lacks the damaged entry that follows `history` on `disk`.
+// The term of that entry is unknown.
+bool LacksDamagedEntry(const LogStore& remote_store, const LogStore& disk,
+                       const internal::LogHistory& history) {
+  const absl::StatusOr<StoredHistory> remote = remote_store.LoadHistory();
+  if (!remote.ok()) return false;
+  if (remote->history.end().position() <= history.end().position()) return true;
+  const uint64_t position = GetNextPosition(history);
+  // A merge may have taken the entry from another process.
+  if (remote->history.cluster_id() != history.cluster_id() ||
+      IsReusedPosition(remote->history, position)) {
+    return false;
+  }
+  if (!ContainsPoint(remote->history, history.end())) return true;
+  const absl::StatusOr<EntryPointer> stored = remote_store.ReadEntry(position);
+  const absl::StatusOr<std::string> bytes = disk.ReadObject(GetEntryKey(position));
+  // A term has one entry per position. A crash may leave a file that is empty or has only zeros.
+  if (!stored.ok() || !bytes.ok() || (*stored)->header.point().term() == history.end().term() ||
+      bytes->size() < kEntryDigestBytes || bytes->find_first_not_of('\0') >= kEntryDigestBytes) {
+    return false;
+  }
+  return !bytes->starts_with((*stored)->GetDigest()) &&
+         !bytes->ends_with(std::string_view((*stored)->bytes).substr(kEntryDigestBytes));
+}
+
 }  // namespace
 
 std::optional<internal::ReadLogResponse> DescribeDamagedCopy(const LogStore& disk,
@@ -73,10 +98,7 @@ std::optional<internal::ReadLogResponse> DescribeDamagedCopy(const LogStore& dis
   if (!copy.placeholder_entries().empty()) return copy;
   // An intact entry that does not follow is of another log.
   if (!absl::IsDataLoss(disk.ReadEntry(GetNextPosition(history)).status())) return std::nullopt;
-  // Nothing shows the term of a damaged last entry, so only a shorter log proves its loss.
-  const absl::StatusOr<StoredHistory> remote = remote_store.LoadHistory();
-  if (!remote.ok() || remote->history.end().position() > history.end().position())
-    return std::nullopt;
+  if (!LacksDamagedEntry(remote_store, disk, history)) return std::nullopt;
   internal::LogEntry next;
   next.set_previous_digest(std::string(kEntryDigestBytes, '\0'));
   next.mutable_point()->set_term(history.end().term());

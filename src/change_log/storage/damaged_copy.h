@@ -14,7 +14,7 @@ namespace lockstep::change_log {
 
 // Continues `log`, the intact start of `disk`, across its damaged entries. Returns the response to
 // a request with `reads_damaged_copy`, or nothing unless an intact entry follows them or
-// `remote_store` ends before them.
+// `remote_store` provably lacks them.
 std::optional<internal::ReadLogResponse> DescribeDamagedCopy(const LogStore& disk,
                                                              const StoredHistory& log,
                                                              const LogStore& remote_store);

@@ -16,6 +16,8 @@ struct RetainedExports {
   uint64_t newest_position = 0;
   // Returns the newest position at which an item was exported. If null, that is `newest_position`.
   std::function<uint64_t(const std::string& id)> find_position;
+  // An error if a node would ignore MergeCondition. It fails a merge that an export depends on.
+  absl::Status condition_support;
 };
 
 struct MergedChanges {

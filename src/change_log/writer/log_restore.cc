@@ -75,6 +75,7 @@ absl::Status MergeFork(TaskScheduler& scheduler, const LogStore& store, StoredLo
   LOCKSTEP_ASSIGN_OR_RETURN(const RetainedExports exports, find_export(log.fold.GetState()));
   const LogReader reader = store.MakeReader(log);
   const uint64_t base_position = FindCommonPosition(reader.GetHistory(), fork.GetHistory());
+  if (exports.newest_position > base_position) LOCKSTEP_RETURN_IF_ERROR(exports.condition_support);
   LOCKSTEP_ASSIGN_OR_RETURN(const LogFold fork_fold, fork.ReadFold());
   const MergeContext context{scheduler, store,     reader,        log.fold,
                              fork,      fork_fold, base_position, missing_positions};

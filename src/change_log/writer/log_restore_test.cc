@@ -429,6 +429,28 @@ TEST_F(LogRestoreTest, ChangeBeforeAnExportIsNamedAndItsSequenceIsNotPassed) {
   EXPECT_THAT(ReplayPrices(*writer_, export_position_), ElementsAre(Pair("x", 1)));
 }
 
+TEST_F(LogRestoreTest, MergeBeforeAnExportRequiresNodesThatEvaluateItsConditions) {
+  log_.SaveBackup();
+  WritePrice("x", 1);
+  CopyLogToNode("a");
+  LoseEntriesSinceBackup();
+  log_.ReplaceLeader(writer_);
+  const TestNode& node = log_.StartNode("a");
+  ASSERT_TRUE(WaitUntil([&] { return node.follower->GetStatus()->history.has_end(); }));
+  const std::vector<std::shared_ptr<LogSource>> sources = {node.follower};
+  RetainedExports exports = {.newest_position = writer_->GetState()->history().end().position(),
+                             .condition_support = absl::FailedPreconditionError("old node")};
+  const auto find_export = [&](const internal::LogState&) { return exports; };
+  RestoreResult result;
+  EXPECT_EQ(RestoreLog(log_.MakeOptions(), sources, find_export, result),
+            exports.condition_support);
+  EXPECT_EQ(result.recovered_entry_count, 0);
+  exports.newest_position = 0;
+  EXPECT_OK(RestoreLog(log_.MakeOptions(), sources, find_export, result));
+  log_.ReplaceLeader(writer_);
+  EXPECT_THAT(ReplayPrices(*writer_), ElementsAre(Pair("x", 1)));
+}
+
 TEST_F(LogRestoreTest, DamagedLastEntryOfTheOnlyCopyIsNamed) {
   log_.SaveBackup();
   for (const int64_t price : {1, 2}) WritePrice("x", price);
@@ -444,6 +466,51 @@ TEST_F(LogRestoreTest, DamagedLastEntryOfTheOnlyCopyIsNamed) {
   EXPECT_THAT(omissions_, ElementsAre(testing::HasSubstr("the entry at lost position 3,")));
   ASSERT_TRUE(TestLog::WaitForNode(node, *writer_));
   EXPECT_THAT(ReplayPrices(*node.follower), ElementsAre(Pair("x", 1)));
+}
+
+class DamagedLastEntryTest : public LogRestoreTest {
+ protected:
+  // Inverts the byte at `offset` in the copy of the log's last entry on the stopped node "a".
+  void DamageLastEntry(size_t offset) {
+    const std::string key =
+        GetClusterPrefix("shop/1") + GetEntryKey(writer_->GetState()->history().end().position());
+    const store::TestStore& disk = log_.StartNode("a").disk;
+    ASSERT_TRUE(WaitUntil([&] { return disk->GetObjectInfo(key).ok(); }));
+    const auto copy = store::OpenStore(disk->GetUri()).value();
+    log_.StopNode("a");
+    std::string bytes = store::ReadWholeObject(*copy, key, kMaxObjectBytes).value();
+    bytes.at(offset) = static_cast<char>(~bytes.at(offset));
+    ASSERT_OK(copy->PutObject(key, bytes, store::PutMode::kReplace));
+  }
+
+  void CheckLossIsNamed(int lost_entry_count) {
+    log_.SaveBackup();
+    for (int price = 1; price <= lost_entry_count; ++price) WritePrice("x", price);
+    DamageLastEntry(kEntryDigestBytes);
+    LoseEntriesSinceBackup();
+    log_.ReplaceLeader(writer_);
+    for (const int64_t price : {1, 2, 3}) WritePrice("y", price);
+    const TestNode& node = log_.StartNode("a");
+    ASSERT_TRUE(WaitUntil([&] { return node.follower->GetStatus()->is_diverged; }));
+    RestoreFrom(node);
+    EXPECT_THAT(omissions_, ElementsAre(testing::HasSubstr(fmt::format(
+                                "the entry at lost position {},", 1 + lost_entry_count))));
+    EXPECT_TRUE(TestLog::WaitForNode(node, *writer_));
+  }
+
+  void CheckNodeFollows(size_t offset) {
+    log_.ReplaceLeader(writer_);
+    DamageLastEntry(offset);
+    WritePrice("x", 1);
+    EXPECT_TRUE(TestLog::WaitForNode(log_.StartNode("a"), *writer_));
+  }
+};
+
+TEST_F(DamagedLastEntryTest, IsNamedAfterTheLogHasReusedItsPosition) { CheckLossIsNamed(1); }
+TEST_F(DamagedLastEntryTest, IsNamedAfterOtherLostEntries) { CheckLossIsNamed(2); }
+TEST_F(DamagedLastEntryTest, WrongDigestOfAStoredEntryIsNoLoss) { CheckNodeFollows(0); }
+TEST_F(DamagedLastEntryTest, WrongBodyOfAStoredEntryIsNoLoss) {
+  CheckNodeFollows(kEntryDigestBytes);
 }
 
 class DamagedCopyTest : public LogRestoreTest {

@@ -83,6 +83,18 @@ Reports SelectUnansweredReports(const Reports& reports, const Survey& survey) {
   return selected;
 }
 
+// A node of release 0.4.0 ignores MergeCondition. Its report has none of these fields.
+absl::Status CheckConditionSupport(const Reports& reports) {
+  for (const auto& [name, report] : reports.nodes) {
+    if (report->has_memory_headroom_bytes() || report->disk_id() != 0) continue;
+    return absl::FailedPreconditionError(
+        fmt::format("node {} runs release 0.4.0, and would apply lost writes over a later export; "
+                    "restart every node with this release, and repeat the command",
+                    name));
+  }
+  return absl::OkStatus();
+}
+
 // The processes hold the placement that etcd has lost.
 bool AwaitsProcessTables(const Survey& survey, const LoggedTable& logged) {
   const auto is_current = [&](const cluster::TablePointer& table) {
@@ -171,8 +183,8 @@ void LeaderLog::RunLoop(const std::stop_token& stop_token) {
     std::optional<internal::LogCommands> commands;
     {
       const absl::MutexLock lock(&mutex_);
-      const bool is_open = term_ == nullptr || term_->writer != nullptr;
-      changed_->WaitUntil(mutex_, is_open ? TimePoint::max() : retry_time, stop_token,
+      const bool is_idle = term_ == nullptr || (term_->writer != nullptr && !AwaitsSilentProcess());
+      changed_->WaitUntil(mutex_, is_idle ? TimePoint::max() : retry_time, stop_token,
                           [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
                             return queued_commands_ || !ended_terms_.empty() ||
                                    (term_ != nullptr && term_->id != term_id);
@@ -186,7 +198,11 @@ void LeaderLog::RunLoop(const std::stop_token& stop_token) {
     if (term == nullptr || stop_token.stop_requested()) continue;
     if (std::exchange(term_id, term->id) != term->id) start_time = scheduler_.GetTime();
     if (commands) RunAppend(*term, *std::move(commands), stop_token);
-    if (term->writer != nullptr) continue;
+    if (term->writer != nullptr) {
+      RestartTermIfProcessesStopped(*term);
+      retry_time = scheduler_.GetTime() + kRetryInterval;
+      continue;
+    }
 
     auto opened = std::make_shared<LogTerm>(*term);
     {
@@ -202,6 +218,27 @@ void LeaderLog::RunLoop(const std::stop_token& stop_token) {
     const absl::MutexLock lock(&mutex_);
     if (term_ == term) term_ = opened;
   }
+}
+
+bool LeaderLog::AwaitsSilentProcess() const {
+  return !has_appended_ && !is_appending_ && !term_->has_reached_process &&
+         !term_->silent_process_names.empty();
+}
+
+void LeaderLog::RestartTermIfProcessesStopped(const LogTerm& term) {
+  {
+    const absl::MutexLock lock(&mutex_);
+    if (term_.get() != &term || !AwaitsSilentProcess()) return;
+  }
+  const absl::StatusOr<LoggedTable> logged = ParseLoggedTable(*term.opened_state);
+  if (!logged.ok()) return;
+  const Survey survey =
+      SurveyProcesses(mirror_.GetView(), logged->table, coordinator_, options_.connect);
+  for (const auto& [address, process] : survey.processes) {
+    if (process.has_timed_out || process.source != nullptr) return;
+  }
+  const absl::MutexLock lock(&mutex_);
+  if (term_.get() == &term && AwaitsSilentProcess()) ReplaceTerm(/*has_next=*/true);
 }
 
 // No other process may have received the entries that the writer has acknowledged.
@@ -392,7 +429,9 @@ absl::StatusOr<v1::RestoreResponse> LeaderLog::MergeSurvey(const v1::RestoreRequ
   };
   change_log::RestoreResult result;
   const auto find_export = [this](const internal::LogState& state) {
-    return ReadRetainedExports(state, writer_options_.store);
+    auto exports = ReadRetainedExports(state, writer_options_.store);
+    if (exports.ok()) exports->condition_support = CheckConditionSupport(mirror_.GetView().reports);
+    return exports;
   };
   absl::Status status;
   do {

@@ -74,6 +74,10 @@ class LeaderLog {
  private:
   void RunLoop(const std::stop_token& stop_token);
   void ReplaceTerm(bool has_next) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Requires a term. Returns whether it may not append, because only silent processes were found.
+  bool AwaitsSilentProcess() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
+  // Repeats the survey of such a term, and begins a new one if every process refuses connections.
+  void RestartTermIfProcessesStopped(const LogTerm& term);
   void RecordLoss(const LogTerm& term);
   void RunAppend(const LogTerm& term, internal::LogCommands commands,
                  const std::stop_token& stop_token);
