@@ -464,7 +464,8 @@ absl::Status AdminService::AdmitRollout(const rpc::BlockingCall& call,
     const std::string& digest = candidate.version.manifest().digest();
     const bool is_admitted = cluster::ContainsManifest(table.staged_versions(), digest) ||
                              cluster::ContainsManifest(table.active_versions(), digest);
-    return is_admitted ? AdmitVersion(version.stored.manifest, version.source_digest, log, commands)
+    return is_admitted ? AdmitVersion(version.stored.manifest, version.source_digest,
+                                      version.inherited_positions, log, commands)
                        : absl::OkStatus();
   };
   return RunCommand(header, command, response, admit_version);

@@ -14,6 +14,7 @@ namespace lockstep::controller {
 namespace {
 
 absl::Status CheckExportPositions(const internal::Manifest& manifest,
+                                  const std::set<uint64_t>& inherited_positions,
                                   const internal::LogState& log) {
   const internal::LogHistory& history = log.history();
   if (!manifest.log_cluster_id().empty() && manifest.log_cluster_id() != history.cluster_id()) {
@@ -35,7 +36,8 @@ absl::Status CheckExportPositions(const internal::Manifest& manifest,
           "it with the output of `lockstep log-position` from before its export",
           manifest.name(), position, history.end().position()));
     }
-    if (change_log::IsReusedPosition(history, position) ||
+    const bool is_inherited = inherited_positions.contains(position);
+    if ((!is_inherited && change_log::IsReusedPosition(history, position)) ||
         (position == manifest.log_point().position() &&
          !change_log::ContainsPoint(history, manifest.log_point()))) {
       return absl::FailedPreconditionError(fmt::format(
@@ -43,7 +45,7 @@ absl::Status CheckExportPositions(const internal::Manifest& manifest,
           "again, with a new position",
           manifest.name(), position));
     }
-    if (change_log::PrecedesMergedChanges(history, position)) {
+    if (!is_inherited && change_log::PrecedesMergedChanges(history, position)) {
       return absl::FailedPreconditionError(fmt::format(
           "version {} has --log-position {}, after which a restore has merged older changes; "
           "export it again, with a new position",
@@ -105,6 +107,7 @@ absl::Status CheckLogReachesBack(const internal::Manifest& manifest,
 }
 
 absl::Status AdmitVersion(const internal::Manifest& manifest, const std::string& source_digest,
+                          const std::set<uint64_t>& inherited_positions,
                           const internal::LogState& log, internal::LogCommands& commands) {
   const bool was_accepted = std::ranges::count(log.accepted_manifest_digests(), source_digest) > 0;
   if (!manifest.has_log_position() && !was_accepted) {
@@ -117,7 +120,7 @@ absl::Status AdmitVersion(const internal::Manifest& manifest, const std::string&
     }
     commands.add_accepted_manifest_digests(source_digest);
   }
-  LOCKSTEP_RETURN_IF_ERROR(CheckExportPositions(manifest, log));
+  LOCKSTEP_RETURN_IF_ERROR(CheckExportPositions(manifest, inherited_positions, log));
   return AdmitSpace(manifest, was_accepted, log, commands);
 }
 

@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "common/status.h"
@@ -17,8 +18,10 @@ absl::Status CheckLogReachesBack(const internal::Manifest& manifest, const inter
 
 // Fails with FAILED_PRECONDITION unless the log can complete `manifest`, and its probes are those
 // of its space. Adds to `commands` what a rollout of it records. `source_digest` is the manifest
-// digest of the version that `manifest` rebuilds, or else its own.
+// digest of the version that `manifest` rebuilds, or else its own. `inherited_positions` are
+// export positions of the active version, for which every merge of the log has accounted.
 absl::Status AdmitVersion(const internal::Manifest& manifest, const std::string& source_digest,
+                          const std::set<uint64_t>& inherited_positions,
                           const internal::LogState& log, internal::LogCommands& commands);
 
 // These implement the methods of admin.proto by adding to `commands`.

@@ -198,8 +198,17 @@ absl::StatusOr<ValidatedVersion> ValidateVersion(store::Store& store, change_log
   LOCKSTEP_RETURN_IF_ERROR(GetTransientError(source.status()));
   // Nodes reject a version whose samples are unreadable.
   const std::string source_digest = source.ok() ? source->manifest_digest() : stored->blob.digest();
+  std::set<uint64_t> inherited_positions;
+  if (!writer.GetState()->history().merged_forks().empty() && alias.HasActive() &&
+      (manifest.build_id() == alias.GetActive().build_id() ||
+       source_digest != stored->blob.digest())) {
+    const auto active = version::ReadManifestBlob(store, alias.GetActive().manifest());
+    LOCKSTEP_RETURN_IF_ERROR(GetTransientError(active.status()));
+    if (active.ok()) inherited_positions = ListExportPositions(*active);
+  }
   internal::LogCommands commands;
-  LOCKSTEP_RETURN_IF_ERROR(AdmitVersion(manifest, source_digest, *writer.GetState(), commands));
+  LOCKSTEP_RETURN_IF_ERROR(
+      AdmitVersion(manifest, source_digest, inherited_positions, *writer.GetState(), commands));
   LOCKSTEP_RETURN_IF_ERROR(CheckChangesFit(writer, entry));
   LOCKSTEP_RETURN_IF_ERROR(CheckPendingItems(store, writer.GetState()->schema(), manifest, entry));
   LOCKSTEP_RETURN_IF_ERROR(MapStoreError(ReadEarlierBases(store, alias, entry)));
@@ -230,7 +239,8 @@ absl::StatusOr<ValidatedVersion> ValidateVersion(store::Store& store, change_log
         store, manifest, alias.GetActive().name(), alias.GetActive().manifest());
     LOCKSTEP_RETURN_IF_ERROR(GetTransientError(candidate.source_check));
   }
-  return ValidatedVersion{std::move(candidate), *std::move(stored), source_digest};
+  return ValidatedVersion{std::move(candidate), *std::move(stored), source_digest,
+                          std::move(inherited_positions)};
 }
 
 absl::Status CheckProbesOfVersions(store::Store& store, const internal::RoutingTable& table,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "change_log/writer/log_writer.h"
@@ -13,6 +14,8 @@ struct ValidatedVersion {
   version::StoredManifest stored;
   // The manifest digest of the version that it rebuilds, or else its own.
   std::string source_digest;
+  // The export positions of the active version, if this one is of its build or is a rebuild.
+  std::set<uint64_t> inherited_positions;
   // It is the active version or a base of that. Only `candidate` is then set, and is not validated.
   bool is_repetition = false;
 };
