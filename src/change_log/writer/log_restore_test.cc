@@ -622,13 +622,18 @@ TEST_F(LogRestoreTest, EntriesAfterAGapThatNoSourceFillsAreReported) {
 }
 
 TEST_F(LogRestoreTest, EntryBeyondAGapOfAnyLengthIsReported) {
-  WritePrice("x", 1);
+  // Without a checkpoint, every reader lists the entries.
+  log_.ReplaceLeader(writer_, /*checkpoint_entry_count=*/5);
+  while (writer_->GetState()->history().checkpoint_position() == 0) WritePrice("x", 1);
+  log_.ReplaceLeader(writer_);
+  const std::string warning =
+      fmt::format("the log ends at position {},", writer_->GetState()->history().end().position());
   const std::string prefix = GetClusterPrefix("shop/1");
   const std::string key = GetEntryKey(1'000'003);
   ASSERT_OK(log_.store.PutObject(prefix + key, "entry", store::PutMode::kIfAbsent));
   RestoreResult result;
   ASSERT_OK(RestoreLog(log_.MakeOptions(), {}, nullptr, result));
-  EXPECT_THAT(result.warnings, ElementsAre(testing::HasSubstr("the log ends at position 2")));
+  EXPECT_THAT(result.warnings, ElementsAre(testing::HasSubstr(warning)));
   EXPECT_FALSE(log_.store.GetObjectInfo(prefix + key).ok());
   EXPECT_OK(log_.store.GetObjectInfo(prefix + std::string(kOrphanPrefix) + key));
 }
