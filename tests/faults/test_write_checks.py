@@ -115,6 +115,7 @@ DEFECTIVE_RECORDS = {
     ),
     "P9 repeated position": dict(writes=[WRITE, replace(WRITE, start_time=5, end_time=6)]),
     "P9 shortened log": dict(statuses=[make_status(5) | {"log_position": POSITION - 1}]),
+    "P9 no position without a fault": dict(statuses=[make_status(5) | {"log_position": 0}]),
     "P14 understated staleness": dict(requests=[replace(STALE_ANSWER, staleness_ms=1900)]),
     "P14 position decreases": dict(requests=[make_written_answer(5), STALE_ANSWER]),
     "P14 stale after visible": dict(writes=[VISIBLE_WRITE], requests=[STALE_ANSWER]),

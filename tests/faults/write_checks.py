@@ -24,8 +24,9 @@ def check_write_durability(record):
             yield Violation("P9", later.start_time, message)
     for status in record.statuses:
         position = find_acknowledged_position(record, status["start_time"])
-        # A leader that has not read the log has no spaces, and reports position 0.
+        # A new leader that has not read the log has no spaces, and reports position 0.
         is_unknown = status["log_position"] == 0 and not status.get("spaces")
+        is_unknown = is_unknown and record.list_faults(0, status["end_time"])
         if status["log_position"] < position and not is_unknown:
             message = f"the log ends at {status['log_position']} after {position} was acknowledged"
             yield Violation("P9", status["start_time"], message)

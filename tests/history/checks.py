@@ -72,9 +72,9 @@ class HistoryChecker:
         # For each promise that holds for 99% of the answers: whether it holds, and the call.
         self.samples = collections.defaultdict(list)
 
-    def get_required(self, values, call):
+    def get_required(self, values, call, age_s=0):
         start_time = self.timeline.get_last_fork_time(call)
-        return values.get_highest(call.start_time, start_time)
+        return values.get_highest(call.start_time - age_s, start_time)
 
     def list_allowed_versions(self, call, alias):
         """Returns the last version that a command activated before call, and later candidates."""
