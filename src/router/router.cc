@@ -148,7 +148,22 @@ absl::Status Router::CheckReadiness() const {
       !std::ranges::all_of(table->nodes(), &internal::NodeEntry::suspect)) {
     return absl::UnavailableError("the router has no connection to any node");
   }
-  return absl::OkStatus();
+  return reporter_.HasReachableNode() ? CheckStartPosition() : absl::OkStatus();
+}
+
+absl::Status Router::CheckStartPosition() const {
+  const absl::MutexLock lock(&start_watch_mutex_);
+  if (start_watch_ == nullptr) {
+    start_watch_ =
+        std::make_shared<PositionWatch>(options_.engine.shared_pins->GetVisiblePosition());
+    workers_.front()->WatchPosition(start_watch_);
+    // Spares a router that is not behind a second probe.
+    start_watch_->visibility.WaitForNotificationWithTimeout(kCancellationPollInterval);
+  }
+  if (start_watch_->visibility.HasBeenNotified()) return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("the nodes have not applied log position {}, at which the router started",
+                  start_watch_->position));
 }
 
 void Router::StartReports() {

@@ -56,6 +56,8 @@ class Router final : public cluster::Role {
   }
 
  private:
+  // Fails until the nodes have the position below which a new router answers nothing.
+  absl::Status CheckStartPosition() const;
   void StartReports();
   void SubmitHttpCall(SearchCall call);
   void NotifyRoutesChange();
@@ -70,6 +72,8 @@ class Router final : public cluster::Role {
   std::unique_ptr<BulkCallRunner> bulk_runner_ = std::make_unique<BulkCallRunner>();
   std::unique_ptr<WriteForwarder> write_forwarder_;
   std::unique_ptr<GrpcApi> grpc_api_;
+  mutable absl::Mutex start_watch_mutex_;
+  mutable std::shared_ptr<PositionWatch> start_watch_ ABSL_GUARDED_BY(start_watch_mutex_);
   std::atomic<uint64_t> started_http_count_ = 0;
   std::atomic<bool> is_stopping_ = false;
   std::jthread report_thread_;

@@ -63,7 +63,7 @@ void Engine::SetRoutes(RoutesPointer routes, TimePoint now) {
   next_use_record_times_.clear();
   ++status_revision_;
   outbox_.SetRoutes(*routes_);
-  positions_.ClearCachedPins();
+  positions_.SetRoutes(routes_);
   pin_announcement_time_ = std::min(pin_announcement_time_, now + kPinAnnouncementInterval);
   runner_.SetBlocklist(routes_->blocklist);
   const std::vector<NodeIndex> moved_nodes = monitor_.SetRoutes(routes_, now);

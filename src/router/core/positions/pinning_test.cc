@@ -346,6 +346,29 @@ TEST(LogReportTest, PositionChangesOnceASecondAndStateAtOnce) {
   EXPECT_TRUE(builder.BuildReport({}, log, start + 1001ms).log().is_diverged());
 }
 
+TEST_F(PinningTest, QueryOfOneVersionDoesNotPassTheReplicasOfAnother) {
+  const internal::VersionEntry version = cluster_.AddVersion("v2", "b");
+  // Node 0 has all of v2 and none of v1.
+  for (internal::NodeEntry& node : *cluster_.table.mutable_nodes()) {
+    for (internal::Assignment& assignment : *node.mutable_assignments()) {
+      assignment.set_routable(assignment.segment_digest().starts_with("v1"));
+    }
+  }
+  internal::NodeEntry& fast_node = *cluster_.table.mutable_nodes(0);
+  fast_node.clear_assignments();
+  for (const internal::SegmentEntry& segment : version.segments()) {
+    internal::Assignment& assignment = *fast_node.add_assignments();
+    assignment.set_segment_digest(segment.digest());
+    assignment.set_routable(true);
+  }
+  cluster_.ActivateVersion(version);
+  ReportZones({3, 3, 3});
+  cluster_.ReportLogPosition(0, 8);
+  cluster_.AdvanceTime(2 * kMaxReplicaLag);
+  EXPECT_EQ(SearchPosition("b"), 3);
+  EXPECT_EQ(SearchPosition("a"), 3);
+}
+
 TEST_F(PinningTest, NoAnswerPrecedesTheExportOfAShard) {
   for (auto& [digest, prepared] : cluster_.prepared_versions) {
     auto refresh = std::make_shared<PreparedVersion>(*prepared);

@@ -37,15 +37,26 @@ std::optional<LogPin> PositionTracker::GetPin(const VersionRoutes& version, Time
     cached_pins_.clear();
     query_position_ = 0;
   }
-  for (const CachedPin& cached : cached_pins_) {
-    if (cached.version == &version) return cached.pin;
+  const CachedPin& cached = GetCachedPin(version, now);
+  if (cached.pin || !cached.report) return cached.pin;
+  ChosenReport report = *cached.report;
+  // A query's pin raises those of all versions, so it must not pass the replicas of another one.
+  for (const VersionRoutes& other : routes_->versions) {
+    if (other.role == VersionRole::kStaged) continue;
+    const std::optional<ChosenReport>& limit = GetCachedPin(other, now).report;
+    if (limit && limit->end.position() < report.end.position() &&
+        limit->end.position() >= report.oldest_position) {
+      report.end = limit->end;
+    }
   }
-  std::optional<LogPin> pin;
-  if (const NodeState* report = ChooseReport(version, now)) {
-    pin = shared_.RaisePin(*version.entry, GetLogEnd(*report), now);
-  }
-  cached_pins_.push_back({&version, pin});
-  return pin;
+  return GetCachedPin(version, now).pin = shared_.RaisePin(*version.entry, report.end, now);
+}
+
+PositionTracker::CachedPin& PositionTracker::GetCachedPin(const VersionRoutes& version,
+                                                          TimePoint now) {
+  const auto cached = std::ranges::find(cached_pins_, &version, &CachedPin::version);
+  if (cached != cached_pins_.end()) return *cached;
+  return cached_pins_.emplace_back(&version, ChooseReport(version, now));
 }
 
 void PositionTracker::RecordQueryPin(const LogPin& pin, TimePoint now) {
@@ -54,7 +65,8 @@ void PositionTracker::RecordQueryPin(const LogPin& pin, TimePoint now) {
   shared_.RaiseAllPins(pin, now);
 }
 
-const NodeState* PositionTracker::ChooseReport(const VersionRoutes& version, TimePoint now) {
+std::optional<PositionTracker::ChosenReport> PositionTracker::ChooseReport(
+    const VersionRoutes& version, TimePoint now) {
   const change_log::FollowerStatusPointer status = shared_.GetLogStatus();
   usable_nodes_.assign(version.nodes.size(), nullptr);
   uint64_t highest_position = 0;
@@ -77,7 +89,6 @@ const NodeState* PositionTracker::ChooseReport(const VersionRoutes& version, Tim
   std::erase_if(first_reports_,
                 [&](const FirstReport& report) { return report.position > highest_position; });
 
-  // Below this position, some shard has no replica that keeps the state.
   uint64_t oldest_position = 0;
   shard_reports_.clear();
   for (const std::vector<NodeIndex>& replicas : version.replicas) {
@@ -105,14 +116,9 @@ const NodeState* PositionTracker::ChooseReport(const VersionRoutes& version, Tim
   // If the shards have no position in common, those that are behind are unavailable.
   std::erase_if(shard_reports_,
                 [&](const NodeState* state) { return GetPosition(state) < oldest_position; });
-  if (shard_reports_.empty()) return nullptr;
-  // A query's pin raises those of all versions, so it also waits for the nodes of the others.
-  for (const NodeState* state : usable_nodes_) {
-    if (state != nullptr && GetPosition(state) >= std::max(lag_position_, oldest_position)) {
-      shard_reports_.push_back(state);
-    }
-  }
-  return std::ranges::min(shard_reports_, {}, GetPosition);
+  if (shard_reports_.empty()) return std::nullopt;
+  return ChosenReport{GetLogEnd(*std::ranges::min(shard_reports_, {}, GetPosition)),
+                      oldest_position};
 }
 
 std::optional<uint64_t> PositionTracker::FindLaggingPin(const Routes& routes, TimePoint now) {

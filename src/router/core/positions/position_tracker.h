@@ -13,17 +13,19 @@ namespace lockstep::router {
 // request with the default timeout waits for its `min_log_position`.
 inline constexpr Duration kMaxReplicaLag = std::chrono::milliseconds(150);
 
-// Chooses the log position of each version from the nodes' reports: the highest one that all
-// nodes have applied, so that a query and its hedges can go to any replica. Nodes that are
-// down or that lag do not count, unless only one of three or more would remain. See
-// journal/log-pinning.md. Not thread-safe.
+// Chooses the log position of each version from the nodes' reports: the highest one that all its
+// replicas, and those of the other versions in use, have applied, so that a query and its hedges
+// can go to any of them. Replicas that are down or that lag do not count, unless only one of three
+// or more would remain. See journal/log-pinning.md. Not thread-safe.
 class PositionTracker {
  public:
   // The references must outlive the tracker.
   PositionTracker(NodeMonitor& monitor, SharedPins& shared) : monitor_(monitor), shared_(shared) {}
 
-  // Call it with each new Routes.
-  void ClearCachedPins() { cached_pins_.clear(); }
+  void SetRoutes(RoutesPointer routes) {
+    routes_ = std::move(routes);
+    cached_pins_.clear();
+  }
   // Call it with the end of the log that each frame reports.
   void RecordNodePosition(uint64_t position, TimePoint now);
 
@@ -54,8 +56,15 @@ class PositionTracker {
   uint64_t GetReportRevision() const { return monitor_.GetRevision() + monitor_.GetLogRevision(); }
 
  private:
+  struct ChosenReport {
+    internal::LogPoint end;
+    // Below it, some shard has no replica that keeps the state.
+    uint64_t oldest_position = 0;
+  };
   struct CachedPin {
     const VersionRoutes* version = nullptr;
+    std::optional<ChosenReport> report;
+    // Set by GetPin, if there is a report.
     std::optional<LogPin> pin;
   };
   struct FirstReport {
@@ -65,11 +74,14 @@ class PositionTracker {
 
   // Raises `lag_position_` to the reports that are older than kMaxReplicaLag.
   void ExpireReports(TimePoint now);
-  // Returns the node whose entry the version is pinned at, or null.
-  const NodeState* ChooseReport(const VersionRoutes& version, TimePoint now);
+  // The result is valid until the next call.
+  CachedPin& GetCachedPin(const VersionRoutes& version, TimePoint now);
+  // Returns the highest entry at which the version's replicas answer, if any can.
+  std::optional<ChosenReport> ChooseReport(const VersionRoutes& version, TimePoint now);
 
   NodeMonitor& monitor_;
   SharedPins& shared_;
+  RoutesPointer routes_;
   // Of the positions above `lag_position_`, ascending.
   std::deque<FirstReport> first_reports_;
   // A node that has not reached this position lags.
