@@ -62,7 +62,7 @@ def test_slow_queries_are_logged_with_stages_and_traceparent(store, start_cluste
         assert 'code=OK version="v1" k=7' in line and 'slowest_node="node-0"' in line
 
 
-def test_metrics_count_queries_by_space_and_version(store, start_cluster):
+def test_metrics_count_queries_by_alias_and_space(store, start_cluster):
     store.build_version("v1", make_catalog())
     store.build_version("v2", make_catalog(space="model-b"))
     cluster = start_cluster(nodes=1, replicas=1, routers=1)
@@ -77,13 +77,13 @@ def test_metrics_count_queries_by_space_and_version(store, start_cluster):
     def read_counts():
         return [
             cluster.routers[0].get_metric(
-                f"lockstep_router_version_{name}", version=version, space=space
+                f"lockstep_router_version_{name}", alias="default", space=space
             )
-            for version, space in [("v1", "model-a"), ("v2", "model-b")]
+            for space in ["model-a", "model-b"]
             for name in ["query_seconds_count", "failures_total"]
         ]
 
-    wait_until(lambda: read_counts() == [2, 0, 3, 1], "the counts by version")
+    wait_until(lambda: read_counts() == [2, 0, 3, 1], "the counts by space")
     (controller,) = cluster.controllers
     for labels in [{"role": "active", "version": "v2"}, {"role": "previous", "version": "v1"}]:
         get_items = partial(controller.get_metric, "lockstep_controller_version_items", **labels)
