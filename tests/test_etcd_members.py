@@ -81,7 +81,8 @@ def test_emptied_members_form_a_cluster_although_one_restarts(start_cluster):
             self.wfile.write(state)
 
     url = urllib.parse.urlsplit(get_peer_url(restarted))
-    with http.server.HTTPServer((url.hostname, url.port), StateHandler) as server:
+    # The paused member may hold a connection without a request.
+    with http.server.ThreadingHTTPServer((url.hostname, url.port), StateHandler) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         for member in (first, stalled):
             member.restart(wait_until_ready=False)
