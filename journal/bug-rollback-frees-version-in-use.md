@@ -4,6 +4,9 @@
 
 **Cause.** Only a rollout checked that the previous version is idle. An alias holds two versions, so staging a third frees it.
 
-**Fix.** The rollback exits with 75, and names the two ways on. It needs reported fallback queries for that: the idle period alone would delay every such rollback for 10 s after an activation.
+**Fix.** The rollback exits with 75, and names the two ways on. A first form also required a positive rate of fallback queries, and a second tester showed that it missed
+clients with under one query a second. It now uses the same idle period as a rollout.
+
+**Cost.** Such a rollback needs `retire` in the first 10 s after a change of the space.
 
 **Test.** `test_rollback_to_a_third_version_keeps_a_previous_version_in_use`.

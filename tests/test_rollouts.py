@@ -219,7 +219,6 @@ def test_rollback_to_a_third_version_keeps_a_previous_version_in_use(store, star
     cluster.run_command("retire")
     with BackgroundLoad(cluster, {"model-a": QUERIES["model-a"]}) as load:
         cluster.run_command("rollout", "v2")
-        cluster.wait_for_status(lambda status: status["fallback_qps"] > 0)
         assert "in use" in cluster.run_command("rollback", "--to=v0", expected_status=75).stderr
         load.wait_for_queries()
     assert load.check_answers() == {"v1"}

@@ -51,21 +51,19 @@ v1::CommandResponse MakeUnchangedResponse(TableUpdate& update, const std::string
   return MakeResponse(is_unconfirmed ? open->id() : 0, message);
 }
 
-// Staging a third version frees the previous one at once. Unlike a rollout, a rollback does not
-// wait for the idle period unless routers report such queries.
+// Staging a third version frees the previous one at once.
 absl::Status CheckPreviousIsUnused(const TableUpdate& update,
                                    const internal::VersionEntry& target) {
   const cluster::Alias alias = update.GetAlias();
-  const auto has_fallbacks = [](const auto& entry) { return entry.second->fallback_qps() > 0; };
   if (!alias.HasPrevious() || IsSameVersion(target, alias.GetPrevious()) ||
-      IsPreviousVersionIdle(update) ||
-      std::ranges::none_of(update.reports.routers, has_fallbacks)) {
+      IsPreviousVersionIdle(update)) {
     return absl::OkStatus();
   }
-  return absl::AbortedError(fmt::format(
-      "busy: the previous version {0} (space {1}) is in use, and loading version {2} would free "
-      "it; run `rollback --to {0}`, or free it with the retire command",
-      alias.GetPrevious().name(), alias.GetPrevious().space(), target.name()));
+  return absl::AbortedError(
+      fmt::format("busy: the previous version {0} (space {1}) may be in use, and loading version "
+                  "{2} would free "
+                  "it; run `rollback --to {0}`, or free it with the retire command",
+                  alias.GetPrevious().name(), alias.GetPrevious().space(), target.name()));
 }
 
 CommandResult BeginRollback(TableUpdate& update, const internal::VersionReference& target,
