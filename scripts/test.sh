@@ -193,7 +193,8 @@ run_asan_tests() {
 
 run_asan_cluster_tests() {
   # The omitted tests limit the router's memory to less than AddressSanitizer's quarantine needs.
-  LOCKSTEP_BINARY=build/asan/lockstep run_confined_pytest 3 -m 'not slow' -k 'not large_list_of_strings' \
+  LOCKSTEP_BINARY=build/asan/lockstep run_confined_pytest 3 -m 'not slow' \
+    -k 'not large_list_of_strings and not million_blocked_strings' \
     tests/test_{search_api,router_clients,node_clients,filters,blocklist,takedowns,server}.py \
     tests/test_{python_catalog,write_api,write_rollouts,staged_version}.py
 }
