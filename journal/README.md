@@ -29,6 +29,8 @@ describes the code of its time; [the manual](../docs/README.md) describes the pr
 ## The change log
 
 - [The change log](change-log.md)
+- [Writes that arrive after the build](late-writes.md)
+- [Finding the end of a long log](log-end-search.md)
 - [One authority: the store's log](one-authority.md)
 - [Aliases](aliases.md)
 - [Applying the log in a node](applying-the-log.md)
@@ -75,6 +77,8 @@ describes the code of its time; [the manual](../docs/README.md) describes the pr
 - [Measuring the recall of real queries](live-recall.md)
 - [A second cell for each written row](ivf-second-cells.md)
 - [Calibration on the whole catalog](ivf-whole-catalog-calibration.md)
+- [Cells for small scattered clusters](ivf-scattered-clusters.md)
+- [Hits below the scores that calibration has measured](ivf-uncalibrated-tails.md)
 
 ## Builds and the store
 
@@ -138,6 +142,8 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Queries for an added topic scanned every list](bug-added-topic-scans-every-list.md)
 - [An address list with a space after the comma had no failover](bug-address-list-with-spaces.md)
 - [The loss of every disk undid upserts, and the advice named an obsolete cluster](bug-all-empty-nodes-start-new-cluster.md)
+- [An answer differed between a batch and a lone call](bug-answer-depends-on-failed-plans.md)
+- [Two errors after an applied write looked like refusals](bug-applied-write-looks-refused.md)
 - [Five arguments that were ignored without an error](bug-arguments-ignored-silently.md)
 - [A refresh of assigned shards waited for a vector that its base lacked too](bug-assigned-refresh-waits-for-moved-item.md)
 - [Assigned shards with frequent tags counted twice their memory](bug-assigned-shards-overcount-tags.md)
@@ -151,22 +157,29 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A batch without a timeout outlasted the drain (Q14)](bug-batch-outlasts-drain.md)
 - [One batch was recorded as the day's peak](bug-batch-recorded-as-peak.md)
 - [A blocked item hid its whole group](bug-blocked-hit-hides-group.md)
+- [A store that blocks hung a repair](bug-blocked-store-hangs-repair.md)
+- [A build filled the mount of the store's root](bug-build-filled-the-root-mount.md)
 - [`build_version` lacked six flags of the builder](bug-build-version-lacks-keywords.md)
 - [Three small faults of the builder](bug-builder-small-refusals.md)
 - [Calibration ignored the memory limit](bug-calibration-memory.md)
 - [`capacity` needed more hosts for a lower rate (N2)](bug-capacity-not-monotonic.md)
 - [A process with an unusable certificate is ready](bug-certificate-without-host.md)
+- [A checkpoint dropped a write that only a replay had replaced](bug-checkpoint-dropped-what-a-replay-replaced.md)
 - [A cleared tag returned in a new space, and replicas disagreed about it](bug-cleared-tag-returns-in-new-space.md)
+- [Clearing tags exceeded the memory limit](bug-cleared-tags-exceed-memory.md)
 - [Clients took the epoch of a router that was cut off](bug-client-stale-epoch.md)
 - [A step of the wall clock freed the previous version](bug-clock-step-ends-retention.md)
 - [New clusters in a few percent of an upsert escaped its measurement](bug-clusters-in-large-upsert-missed.md)
 - [A backup of a stopped cluster disabled the leader's wait for a node](bug-cold-backup-skips-wait.md)
 - [Commands acted on a version or a cluster that their caller did not choose](bug-command-acts-on-unchosen-target.md)
+- [A command forked a restored log while all servers were paused](bug-command-forked-a-restored-log.md)
 - [Commands before the refill of etcd exited with 0 and did not apply](bug-commands-before-refill.md)
 - [`rollback` and `abort` missed a rollout that was being validated](bug-commands-miss-validating-rollout.md)
+- [Commands waited for servers that had stopped](bug-commands-waited-for-stopped-servers.md)
 - [Writes stayed refused until a restart, and a tag write exceeded the limit](bug-compaction-cannot-make-progress.md)
 - [The content gate counted dead rows](bug-content-gate-dead-rows.md)
 - [A controller died of SIGSEGV just after it had accepted a rollout](bug-controller-worker-shutdown.md)
+- [A consumer with `cooperative-sticky` sometimes aborted when it stopped](bug-cooperative-consumer-aborts-at-stop.md)
 - [One corrupt part stopped takedowns, rollouts and checkpoints](bug-corrupt-checkpoint-part.md)
 - [One corrupt entry deleted a process's whole copy of the log](bug-corrupt-entry-deletes-disk-copy.md)
 - [One client made the queries of others late or shed (O3)](bug-costly-client-delays-others.md)
@@ -194,6 +207,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [An upsert from Parquet without rows dropped the deletions of a config file](bug-empty-parquet-upsert-drops-deletions.md)
 - [An empty group of `any_of_groups` passed every item](bug-empty-tag-group.md)
 - [`encode_and_search` kept a withdrawn space, and Python duplicated calls under overload](bug-encode-and-search-retries.md)
+- [The intact entries after a corrupt one were lost](bug-entries-after-a-corrupt-one.md)
 - [Every process parsed a whole entry twice, and a checkpoint held all its changes](bug-entries-parsed-whole.md)
 - [The skip of epochs discarded an acknowledged upsert](bug-epoch-skip-discards-upsert.md)
 - [Two builds with an equal shard counted as one](bug-equal-shard-counts-as-one-build.md)
@@ -210,11 +224,14 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Long batches, many blocked strings and item queries failed needlessly](bug-failures-on-healthy-cluster.md)
 - [`gc` freed no full store after a change of leader](bug-fence-stops-gc-on-a-full-store.md)
 - [Fetches of attributes failed on nodes of an earlier release (P8)](bug-fetch-from-earlier-release.md)
+- [A rollout's fetches stalled writes and takedowns](bug-fetches-starve-the-log.md)
 - [A Parquet write erased or kept the wrong tags](bug-file-write-changes-wrong-tags.md)
 - [A category filter ended its search early](bug-filter-hides-missing-hits.md)
 - [The first command after the loss of every disk can be refused](bug-first-command-after-loss-of-all-disks.md)
 - [Processes of release 0.1.0 were not refused (W13)](bug-first-release-not-refused.md)
 - [A node of another cluster stopped every router that restarted](bug-foreign-node-stops-routers.md)
+- [Full memory refused deletions](bug-full-memory-refuses-deletions.md)
+- [A full node drops merged lists that are in use](bug-full-node-drops-lists.md)
 - [`status` missed a full store](bug-full-store-not-reported.md)
 - [Deleted rows excused extreme norms](bug-gate-counts-dead-hits.md)
 - [Estimates of the gates refused three right versions](bug-gate-estimates-refuse-right-versions.md)
@@ -223,14 +240,18 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [`gc` deleted a version that was about to be used](bug-gc-deletes-needed-version.md)
 - [`gc` could not free a full store](bug-gc-on-a-full-store.md)
 - [`gc` deleted the active version's segments beside a copy of the store](bug-gc-on-copied-store.md)
+- [`GetItems` delayed ordinary searches](bug-get-items-delays-searches.md)
+- [An HTTP client that shut down its sending side got CANCELLED](bug-half-closed-http-client-is-cancelled.md)
 - [`activate` skipped the lost-upsert check for an upsert of a held refresh](bug-held-refresh-skips-upsert-check.md)
 - [Held rollouts reported another version's outcome](bug-held-rollout-status.md)
 - [Every `helm upgrade` fails once the status exceeds 64 KiB](bug-helm-hook-needs-a-file.md)
 - [An id named another item](bug-id-names-other-item.md)
 - [`--inherit-other-blocklists` inherited nothing after a takedown (L15)](bug-inheritance-skipped-after-takedown.md)
+- [Four values meant different things in different interfaces](bug-interfaces-differ-on-rare-values.md)
 - [An interrupted `gc` left its lock](bug-interrupted-gc-leaves-lock.md)
 - [The Kafka consumer applied a corrupt record](bug-kafka-applies-corrupt-record.md)
 - [The Kafka consumer exited once a transaction's marker had expired](bug-kafka-exits-after-expired-marker.md)
+- [The consumer skipped changes by a schema under which it never wrote them](bug-kafka-skips-changes-behind-a-waiting-message.md)
 - [The Kafka consumer skipped messages without an error](bug-kafka-skips-messages-of-another-stream.md)
 - [The Kafka consumer skipped changes that were valid, or would have been](bug-kafka-skips-valid-changes.md)
 - [An upsert of one tag field gave another field two values](bug-kept-tag-field-gets-two-values.md)
@@ -239,8 +260,11 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A few rows with large norms multiplied the cost of `ivf` queries](bug-large-norms-multiply-cost.md)
 - [One large reply stalled a router's other queries](bug-large-reply-stalls-loops.md)
 - [The simulation of 1,000 nodes took over 30 minutes](bug-large-simulation-slow.md)
+- [A million blocked strings took over 200 MiB in a router](bug-large-takedown-in-a-router.md)
 - [A large upsert from a second model of a clustered catalog became active](bug-large-upsert-of-clustered-model.md)
+- [A large write held takedowns](bug-large-write-holds-takedowns.md)
 - [One large price file killed every server](bug-large-write-kills-all-servers.md)
+- [A large write of vectors shed ordinary queries](bug-large-write-sheds-queries.md)
 - [After a skip of epochs, a late router never delivered its upsert](bug-late-router-never-registers.md)
 - [A new leader acknowledged writes at positions that running servers held](bug-leader-reused-held-positions.md)
 - [A healthy node of another cluster at a dead node's address stopped routers](bug-live-foreign-node-stops-routers.md)
@@ -263,19 +287,26 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [An older export undid upserts of vectors that moved by far over 1%](bug-lost-vector-upserts.md)
 - [A rollback from a lost full version was refused for lack of memory](bug-lost-version-fills-memory.md)
 - [A merge blocked an id again without a warning](bug-merge-blocked-an-id-without-a-warning.md)
+- [A merge applied each change to all versions or to none](bug-merge-ignored-the-versions.md)
 - [A merge put another model's vectors into a space](bug-merge-mixed-models.md)
 - [`restore` replaced newer writes, exports and unblocks with older ones](bug-merge-preferred-older-changes.md)
+- [A merge reverted an export on nodes of 0.4.0](bug-merge-reverted-an-export-on-old-nodes.md)
 - [Merged lists were larger than a node counted](bug-merged-lists-exceed-estimate.md)
 - [An upsert without vectors took rows out of the outlier cell](bug-metadata-upsert-drops-outliers.md)
+- [Each version made new metric series](bug-metric-series-per-version.md)
 - [After `migrate`, a build could not be withdrawn](bug-migrated-history-has-no-lineage.md)
+- [Migrated upserts replaced the values of a newer export](bug-migrated-upserts-replaced-a-newer-export.md)
+- [`migrate` forgot the deletion of a string id that no version had](bug-migration-forgot-a-hashed-deletion.md)
 - [The new cluster retired a version that clients of the old one used](bug-migration-retires-version-in-use.md)
 - [A minority of another model's rows was activated](bug-minority-of-another-model.md)
 - [A waiting rollout activated on the counts of lagging nodes](bug-missing-vector-gate-ignores-lag.md)
+- [An activation did not count the writes of its last two seconds](bug-missing-vector-gate-races-with-writes.md)
 - [A misspelt `--tag-field` was accepted in silence (open for upserts)](bug-misspelt-tag-field.md)
 - [Processes of the previous release missed tags and takedowns (W13)](bug-mixed-releases.md)
 - [Updates made a narrow range filter 36 times as slow](bug-narrow-range-after-updates.md)
 - [Near duplicates below a probe's threshold were lost](bug-near-duplicates-below-the-threshold.md)
 - [Near duplicates in the outlier cell missed the recall](bug-near-duplicates-in-the-outlier-cell.md)
+- [A new server loaded nothing while the store was down](bug-new-server-needs-the-store.md)
 - [On NFS, a cut-off server took a cached "no such file" for the end of the log](bug-nfs-lookup-cache-hides-staleness.md)
 - [Nothing was repaired while a version was held](bug-no-repair-while-held.md)
 - [A node exceeded the limit that it had just lowered (O11)](bug-node-exceeds-lowered-limit.md)
@@ -285,6 +316,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Nodes could not restart without the store or a controller (O18)](bug-node-restart-without-control-plane.md)
 - [A job with last week's model removed its items](bug-old-model-writer-removes-items.md)
 - [An older export undid upserts after an attribute changed its type](bug-old-value-in-another-type.md)
+- [A build from an older export reverted served updates](bug-older-export-reverts-served-update.md)
 - [Ties of negative ids, and ids of a pinned version](bug-order-and-id-types.md)
 - [Large upserts of ordinary rows became outliers under `l2`](bug-ordinary-l2-upserts-become-outliers.md)
 - [Another model's vectors entered a version of cells](bug-other-model-on-cells.md)
@@ -292,6 +324,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A refresh from another model passed in a shard with small norms](bug-other-model-with-small-norms.md)
 - [Two overlapping `gc` runs deleted the blobs of the active version](bug-overlapping-gc.md)
 - [Upserts published a manifest that nothing could read](bug-oversized-manifest.md)
+- [The takedown of a padded id outlasted its removal](bug-padded-id-blocks-its-number.md)
 - [`lockstep-parquet` dropped input and exited 0](bug-parquet-dropped-input.md)
 - [Parquet ids of `decimal32` or `decimal64`, and tag parts of only nulls, were refused](bug-parquet-refuses-valid-types.md)
 - [After SIGTERM, the builder of `lockstep-parquet` ran on and published](bug-parquet-sigterm-leaves-builder.md)
@@ -302,8 +335,13 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A peak during a hold or a failure made the capacity seem ten times higher](bug-peak-without-cpu-time.md)
 - [An activation erased a pending item, or one of its values](bug-pending-item-skips-fit-check.md)
 - [Pending items were loaded past the memory limit](bug-pending-items-exceed-memory-limit.md)
+- [A build took its pending items from the wrong version, or from none](bug-pending-items-from-wrong-version.md)
+- [The loss of the one replica that was ahead failed queries](bug-pin-on-one-replica.md)
+- [A plan was accepted although its last hit was far below the prediction](bug-plan-accepted-below-its-prediction.md)
+- [A version with position 0 was bound to the default cluster](bug-position-zero-binds-cluster.md)
 - [Upserts of release 0.2.0 were protected only by a sample](bug-previous-release-upserts-sampled.md)
 - [The previous version was freed while a client used it](bug-previous-version-freed-in-use.md)
+- [The search for the log's end delayed a failover on NFS](bug-probes-delayed-a-failover-on-nfs.md)
 - [Four documented conditions raised no alert](bug-problems-raise-no-alert.md)
 - [`publish` ignored `--trust-space`](bug-publish-ignores-trust-space.md)
 - [Python could not list every blocked id](bug-python-blocklist-listing.md)
@@ -333,19 +371,25 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A recovery drill took over the running cluster (L16)](bug-recovery-drill-takes-over-cluster.md)
 - [A refill of etcd adopted the cluster of one leftover server](bug-refill-adopts-earlier-cluster.md)
 - [After a refresh with the same rows, an item ignored its updates](bug-refresh-inherits-uncreated-ids.md)
+- [A refresh mixed models in the rows that writes had changed](bug-refresh-mixes-models-in-written-rows.md)
 - [A refresh of assigned shards changed items of other shards](bug-refresh-of-assigned-shards.md)
 - [The refresh of cells is calibrated without its outliers](bug-refresh-of-cells-ignores-outliers.md)
 - [A refresh did not measure the vectors that it replaced](bug-refresh-unmeasured-replaced-vectors.md)
+- [Every refresh was refused after a merge](bug-refresh-was-refused-after-a-merge.md)
 - [Refreshed product variants became outliers](bug-refreshed-variants-become-outliers.md)
 - [A deletion lost its protection after 256 refreshes](bug-refreshes-displace-upsert-logs.md)
+- [A refused rollout's job withdrew the version from another alias](bug-refused-rollout-withdraws-other-alias.md)
 - [Blocked best items lowered the recall on many nodes](bug-rejections-on-many-nodes.md)
 - [A relisted item blocked every return to its space](bug-relisted-item-blocks-return.md)
+- [An item that was listed again regained its old fields](bug-relisted-item-regains-old-fields.md)
 - [`remove-node` was refused for a dead router with the name of a live node](bug-remove-node-refused-for-dead-router.md)
 - [A new cluster on a removed host took over the original](bug-removed-host-leads-to-cluster.md)
 - [A node that a 0.2.0 leader removed joined again as draining](bug-removed-node-rejoins-draining.md)
+- [A repeated build failed after later writes](bug-repeated-build-differs-after-writes.md)
 - [A repeated `publish` did not renew the age of its version](bug-repeated-publish-keeps-age.md)
 - [A repeated `rollout` failed at its own activation](bug-repeated-rollout-at-activation.md)
 - [Repeating the documented rollout job withdraws healthy versions](bug-repeated-rollout-withdraws-versions.md)
+- [Repeated tags counted towards the tag limit](bug-repeated-tags-are-refused.md)
 - [A repeated write lost the tags of an iterator](bug-repeated-write-loses-iterator-tags.md)
 - [`blocklist replace` erased a concurrent takedown (L6)](bug-replace-erases-concurrent-takedown.md)
 - [`blocklist replace` unblocked a readable list](bug-replace-ignores-readable-list.md)
@@ -361,6 +405,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A rolling restart lost every replica](bug-restart-cannot-replay-admitted-writes.md)
 - [A restarted server answered from its old epoch (W4)](bug-restarted-server-old-epoch.md)
 - [`restore` omitted a lost rollout, or activated a lost version](bug-restore-chose-the-wrong-rollouts.md)
+- [A restore in place, and a partial version, were not noticed](bug-restore-in-place-was-not-noticed.md)
 - [A restore lost the drain of a node that had joined after the backup](bug-restore-loses-drain-of-joined-node.md)
 - [A restore of etcd undid `remove-node` of a router](bug-restore-returns-removed-router.md)
 - [A restore of etcd and the store erased a takedown that the servers held](bug-restore-reuses-blocklist-sequence.md)
@@ -371,6 +416,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A resumed rollout replaced its own lost rollback](bug-resumed-rollout-replaced-a-rollback.md)
 - [A retried command acted twice (L7)](bug-retried-command-acts-twice.md)
 - [The documented upsert job failed when it was retried](bug-retried-upsert-job.md)
+- [A node that returned without a restart exceeded its memory limit](bug-returning-node-exceeds-its-limit.md)
 - [A returning router served a takedown from after a restore](bug-returning-router-misses-takedown.md)
 - [A returning process with a lost command stopped the running routers](bug-returning-table-stops-routers.md)
 - [Right versions were rejected on cells and after an upgrade](bug-right-versions-rejected.md)
@@ -384,6 +430,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A rollback dropped an upsert that had been withdrawn and restored](bug-rollback-drops-restored-upsert.md)
 - [The rollback after a refused rollout erases the refusal](bug-rollback-erases-refusal.md)
 - [A rollback or an activation erased written ids and values](bug-rollback-erases-written-value.md)
+- [A rollback freed a previous version that clients still used](bug-rollback-frees-version-in-use.md)
 - [`rollback --from "" --past-upserts` withdrew whatever was active](bug-rollback-from-empty-name.md)
 - [A rollback from a lost version was refused once its base was retired](bug-rollback-from-lost-version-refused.md)
 - [The rollback guards misjudged returns](bug-rollback-guards-after-return.md)
@@ -396,13 +443,16 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [The rollback of an exact catch-up was refused after a withdrawal during its hold](bug-rollback-refused-after-withdrawal.md)
 - [A rollback to the active version crashed every controller](bug-rollback-to-active-version.md)
 - [A rollback to the resident version hung after a node died](bug-rollback-waits-for-memory.md)
+- [A rollout at 1.4 times the memory refused writes, or was refused for the changes](bug-rollout-beside-changes.md)
 - [Nothing refused a rollout that could not carry the peak with one node down (O9)](bug-rollout-ignores-peak.md)
 - [A router kept every node name that it had seen](bug-router-node-list-grows.md)
+- [A router answered at a lower log position than before](bug-router-position-decreases.md)
 - [A router was ready before it could answer (O20)](bug-router-ready-too-early.md)
 - [Routers were unready after a rollback from a lost refresh](bug-routers-unready-for-lost-version.md)
 - [S3: a wrong range crashed `build`, and credentials stalled takedowns (O6)](bug-s3-ranges-and-credentials.md)
 - [A slow completion or an invalid listing failed a build on S3](bug-s3-slow-or-invalid-response.md)
 - [A sample of the shards gave the wrong recall](bug-sampled-calibration.md)
+- [A server that was killed just after a restart did not answer with only the store](bug-saved-table-blocks-restart.md)
 - [A second cluster took the identity of a running one](bug-second-cluster-resumes-running-one.md)
 - [A second skip of epochs discarded acknowledged upserts](bug-second-epoch-skip-discards-upsert.md)
 - [A replaced server that still served was forgotten](bug-serving-server-forgotten.md)
@@ -430,15 +480,18 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A staged rebuild brought back a withdrawn upsert](bug-staged-rebuild-undoes-rollback.md)
 - [A staged rollback target answered with an epoch](bug-staged-rollback-target-has-epoch.md)
 - [A staged version answered before it was warm](bug-staged-version-answers-partially.md)
+- [Staging time grew with the square of a node's replicas](bug-staging-time-is-quadratic.md)
 - [A starting server told a recovering leader that it had no table](bug-starting-server-answers-empty-table.md)
 - [`status` omitted a stopped router of 0.2.0 that failed takedowns](bug-status-hides-router-of-previous-release.md)
 - [`status` omitted a stopped standby, a cause and a time](bug-status-omits-causes.md)
 - [The status page hid a dead router and a rejected version (N1)](bug-status-page-hides-faults.md)
+- [`status` showed a log position before an acknowledged write](bug-status-position-preceded-a-write.md)
 - [Stock gRPC clients never left a hung router (O5)](bug-stock-clients-stay-on-hung-router.md)
 - [Stock gRPC clients never left an unready router (O5)](bug-stock-clients-stay-on-unready-router.md)
 - [A repeated build did not sync its version's directory](bug-store-directory-sync.md)
 - [A controller did not exit while its store hung](bug-store-outage-delays-exit.md)
 - [After a restore of the store, no version could be rolled out (O17)](bug-store-restore-blocks-rollouts.md)
+- [An applied write was reported as failed after a stream reset](bug-stream-reset-hides-applied-write.md)
 - [A takedown of many similar string ids failed a running batch](bug-string-takedown-fails-batch.md)
 - [STS's throttling ends a build](bug-sts-throttling-ends-a-build.md)
 - [A failed save was never retried, and a hung one kept a server stale (W11)](bug-table-save-not-retried.md)
@@ -446,6 +499,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A removal of absent tags bypassed the tag limit](bug-tag-limit-bypass.md)
 - [Tags of one hashed shard needed more memory than a node counted](bug-tag-memory-undercounted.md)
 - [One removal of tags stopped the log on every node](bug-tag-removal-stalls-every-node.md)
+- [A tag update rewrote all tags of its item](bug-tag-update-rewrites-all-tags.md)
 - [An outdated digest confirmed a takedown (W10)](bug-takedown-confirmed-by-old-digest.md)
 - [A takedown during the restore of an etcd snapshot exited with 0 unconfirmed](bug-takedown-confirmed-by-stale-mirror.md)
 - [A running batch returned a blocked item (W8)](bug-takedown-during-batch.md)
@@ -456,14 +510,18 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A series of takedowns kept a large batch from being answered](bug-takedowns-starve-batches.md)
 - [The backup command failed beside a large write](bug-temporary-parts-fail-a-backup.md)
 - [A truncated refresh of cells became active](bug-truncated-refresh-of-cells.md)
+- [A version's types refused or hid values](bug-types-refuse-or-hide-values.md)
 - [Unblocking one id exposed another (W2)](bug-unblock-exposes-other-item.md)
 - [`blocklist remove` returned before the item was back (W7)](bug-unblock-returns-early.md)
 - [Large replies closed connections and exceeded the router's memory](bug-unbounded-replies.md)
+- [A lost rollout replaced a later command that had changed nothing](bug-unchanged-command-had-no-order.md)
 - [The version before a build was wrong or unknown after a return](bug-unknown-version-before-build.md)
 - [An active version that no node could load blocked its own rollback](bug-unloadable-version-blocks-rollback.md)
+- [Short-lived clients made the log forget a named producer](bug-unnamed-clients-evict-producers.md)
 - [An unreachable process with a newer table stopped the leader (O7)](bug-unreachable-process-blocks-leader.md)
 - [A recovery discarded the last takedown if its blob or record was damaged](bug-unreadable-takedown-discarded.md)
 - [`activate` during a store outage counted as a failed rollout](bug-unsaved-activation-counts-as-failed.md)
+- [Unused slots hid a narrow filter](bug-unused-slots-hide-a-narrow-filter.md)
 - [A resumed `up` blocked takedowns, or did not start](bug-up-cannot-resume.md)
 - [`up` forgot `--etcd-binary`](bug-up-forgets-etcd-binary.md)
 - [A resumed `up` overwrote its saved settings](bug-up-resume-overwrites-settings.md)
@@ -484,10 +542,13 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Frequent upserts kept an unused previous version](bug-upserts-keep-previous-version.md)
 - [Values changed silently, and ordinary input was refused (W5, O12)](bug-values-change-silently.md)
 - [Values changed their type in refreshes and upserts](bug-values-change-type.md)
+- [Some values and files meant different things in different interfaces](bug-values-differ-between-interfaces.md)
 - [Queries timed out while a distant client's flow-control window grew](bug-window-starts-slowly.md)
 - [A discarded upsert log expired early](bug-withdrawn-log-expires-early.md)
 - [A version becomes active after its withdrawal has succeeded](bug-withdrawn-rollout-activates-after-failover.md)
+- [A write after the build lost or changed an item](bug-write-after-the-build.md)
 - [A write was acknowledged and dropped because of its sequence](bug-write-dropped-by-its-sequence.md)
+- [One fast writer made answers stale without bound, and then failed searches](bug-writer-outruns-nodes.md)
 - [Writers stayed on a cut-off or paused router](bug-writers-stay-on-cut-off-router.md)
 - [Writes switched the content gate off](bug-writes-switch-off-content-gate.md)
 - [Written rows lowered the recall](bug-written-best-hits.md)

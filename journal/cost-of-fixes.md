@@ -57,3 +57,20 @@ Microseconds per query: the median and the range of three alternating runs. The 
 | A range of 10% | 379 (319 to 468) | 321 (315 to 350) |
 
 An earlier, quieter run without a filter gave 181 (180 to 183) against 183 (179 to 185) for `04e90c5b`. This measures the index alone, without written rows.
+
+## Wider searches and further cells
+
+`ivf_benchmark --float16 --parts 4 --batch 32 --filters` on the same kind of 1.5M items, k = 300, AVX2, on a separate 32-core machine with noisy neighbours.
+Microseconds per query, as above, and the scanned rows.
+
+| Case | `44a003a4` | `ee14d69a` | Rows |
+|---|---|---|---|
+| No filter | 59 (56 to 63) | 62 (48 to 123) | 17,785 and 17,840 |
+| A random 10% | 157 (149 to 186) | 186 (136 to 190) | 53,817 and 54,162 |
+| A correlated 10% | 170 (168 to 196) | 227 (165 to 247) | 86,900 and 88,958 |
+| An unusual 10% | 493 (375 to 817) | 540 (403 to 602) | 358,740 and 367,305 |
+
+The ranges overlap in each case, so these runs neither show nor exclude a cost; the rows grew by 0.3 to 2.4%. The quietest pair of runs differs by -18 to +8%.
+Tight topics cost more. A tester counted the search cost at 1M rows: 2.4 times with a 10% filter at k = 300, and 4.2 times with a 2% filter at k = 30.
+With assigned shards it was 2.4 times with a 30% filter at k = 10, and 1.2 times without a filter. The old code already met the recall gates there.
+The filter on rows with changed tags, and the router's choice of a position, also changed and are not timed.
