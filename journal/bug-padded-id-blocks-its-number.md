@@ -6,6 +6,9 @@ Found by a tester of the fixes for rare values.
 
 **Cause.** While both id types were resident, only a removal required the canonical form of an integer.
 
-**Fix.** A takedown requires it too, unless an active version has integer ids. In that case "007" may name the integer, and a missed takedown is worse than an extra one. `blocklist remove 7` then ends it.
+**Failed fix.** A takedown required it too, unless an active version had integer ids. A second tester then showed that `blocklist add 0007` missed the item in the
+previous version, which returned it after a rollback. A missed takedown is worse than an extra one, so that change is undone.
 
-**Test.** `test_takedown_of_a_padded_string_blocks_no_number_once_strings_are_active`.
+**Now.** The text is ambiguous while both id types are resident, and the manual says so. `blocklist remove 7` ends the extra takedown.
+
+**Test.** `test_removal_of_a_padded_string_keeps_the_takedown_of_its_number`.

@@ -206,19 +206,6 @@ def test_removal_of_a_padded_string_keeps_the_takedown_of_its_number(cluster, st
     assert list_blocked_ids(cluster) == [7]
 
 
-def test_takedown_of_a_padded_string_blocks_no_number_once_strings_are_active(
-    cluster, store, tmp_path
-):
-    catalog = make_catalog()
-    (ids_path := tmp_path / "ids.txt").write_text("\n".join(map(str, catalog.ids)))
-    store.build_version("strings", Catalog(catalog.vectors, None, "model-b"), string_ids=ids_path)
-    cluster.run_command("rollout", "strings", "--accept-content-change")
-    cluster.run_command("blocklist", "add", "007")
-    assert cluster.run_command("blocklist", "list").stdout.split() == ["007"]
-    cluster.run_command("blocklist", "remove", "007")
-    assert list_blocked_ids(cluster) == []
-
-
 def test_list_fails_if_its_output_cannot_be_written(cluster):
     cluster.run_command("blocklist", "add", 7)
     with open("/dev/full", "w") as output:

@@ -1,5 +1,4 @@
 #include <memory>
-#include <set>
 #include <vector>
 
 #include "cli/admin_runner.h"
@@ -24,14 +23,6 @@ absl::StatusOr<IdTypes> FetchIdTypes(AdminClient& admin) {
   return GetIdTypes(status);
 }
 
-bool AreAllActiveIdsStrings(const v1::ClusterStatus& status) {
-  std::set<std::string> id_types;
-  for (const v1::AliasStatus& alias : status.aliases()) {
-    if (!alias.active().version().empty()) id_types.insert(alias.active().id_type());
-  }
-  return id_types.size() == 1 && *id_types.begin() == version::GetIdTypeName(v1::ID_TYPE_STRING);
-}
-
 absl::StatusOr<cluster::BlockedItems> CollectIds(const BlocklistFlags& flags, IdTypes types) {
   cluster::BlockedItems items;
   if (!flags.file.empty()) LOCKSTEP_RETURN_IF_ERROR(ReadIdFile(flags.file, types, items));
@@ -46,13 +37,9 @@ absl::StatusOr<cluster::BlockedItems> CollectIds(const BlocklistFlags& flags, Id
 absl::Status UpdateBlocklist(AdminClient& admin, const BlocklistFlags& flags) {
   if (flags.id_arguments.empty() && flags.file.empty()) throw CLI::RequiredError("ID or --file");
   const bool removes = flags.action == "remove";
-  LOCKSTEP_ASSIGN_OR_RETURN(const v1::ClusterStatus status,
-                            admin.GetStatus(/*omit_replicas=*/true));
-  IdTypes types = GetIdTypes(status);
-  // The integer 7 is also the id of the string "7", which is another item than "007". If "007" may
-  // name either, a takedown blocks both, and a removal unblocks only the string.
-  types.requires_canonical_integers =
-      types.has_strings && (removes || AreAllActiveIdsStrings(status));
+  LOCKSTEP_ASSIGN_OR_RETURN(IdTypes types, FetchIdTypes(admin));
+  // The integer 7 is also the id of the string "7", whose takedown must outlast that of "007".
+  types.requires_canonical_integers = removes && types.has_strings;
   // The list may still hold string ids of a version that is no longer resident.
   if (removes) types.has_strings = true;
   LOCKSTEP_ASSIGN_OR_RETURN(const cluster::BlockedItems items, CollectIds(flags, types));
