@@ -45,12 +45,13 @@ and a reassigned address is not probed, so each takedown exited with 75. A node 
 whose address was reassigned. The disk alone is not enough: a block-level copy has the same id while the original may still answer.
 Test: `NodeProcessTest.SuccessorOnTheSameDiskProvesTheExitOnceTheAddressIsReassigned`.
 
-Two related cases were fixed later:
+Two related cases:
 
-- If the old addresses neither refused connections nor belonged to a node, the entries stayed until `remove-node`. A process now records its
-  incarnation on its disk when it exits, and its successor reports that. The successor deletes the record, so a process that crashes leaves none.
-  Test: `test_takedown_succeeds_after_a_whole_cluster_moves_to_new_addresses`.
-- Without a controller, a node's stop took the whole 5 s, because the leader's key is a prefix of another. An exact match alone would lose the
+- Open: if the old addresses neither refuse connections nor belong to a node, the entries stay until `remove-node`. We tried a record of the exit on the
+  disk, which the successor reports. A tester then started a replacement from a cold snapshot while the original ran in a partition, and a takedown succeeded
+  without the original. The record proves the exit of one process, and not that none runs at its address, so we undid it.
+  `test_takedown_succeeds_after_a_whole_cluster_moves_to_new_addresses` is an expected failure.
+- Fixed: without a controller, a node's stop took the whole 5 s, because the leader's key is a prefix of another. An exact match alone would lose the
   record of the exit in a slow election, so the node waits while etcd lists any controller.
   Test: `test_server_stops_before_the_exit_timeout_without_a_controller`.
 

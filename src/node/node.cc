@@ -73,7 +73,6 @@ class NodeRole final : public Node {
   void StopServing() override {
     report_thread_ = {};
     query_server_.reset();
-    runtime_.GetRejoinGate().RecordExit(incarnation_);
     if (last_report_) cluster::ReportExit(runtime_.GetMember(), *last_report_);
     manager_.GetLiveManager().Stop();
   }
@@ -197,7 +196,7 @@ class NodeRole final : public Node {
     internal::NodeReport report;
     report.set_name(server_.name);
     report.set_zone(options_.zone);
-    report.set_incarnation(incarnation_);
+    report.set_incarnation(absl::Uniform<uint64_t>(absl::BitGen()));
     report.set_query_address(server_.GetAdvertisedAddress(query_server_->GetPort()));
     report.set_grpc_address(runtime_.GetPeerAddress());
     report.set_search_thread_count(options_.thread_count);
@@ -244,7 +243,6 @@ class NodeRole final : public Node {
   StagingPacer pacer_;
   ReplicaManager manager_;
   std::unique_ptr<QueryServer> query_server_;
-  const uint64_t incarnation_ = absl::Uniform<uint64_t>(absl::BitGen());
   // Set by `report_thread_` if the node has reported that it stops.
   std::optional<internal::NodeReport> last_report_;
   std::jthread report_thread_;

@@ -6,14 +6,9 @@
 #include "absl/random/random.h"
 #include "common/file.h"
 #include "index/columns/string_ids.h"
-#include "lockstep/internal/reports.pb.h"
 
 namespace lockstep::cluster {
 namespace {
-
-constexpr const char* kExitsFileName = "exits";
-// The restarts of a node that no controller needs to see.
-constexpr size_t kMaxExitCount = 8;
 
 // An inode number is unique only within the file system or the boot that `scope` names.
 uint64_t HashInode(const std::string& scope, const std::filesystem::path& path) {
@@ -32,25 +27,6 @@ uint64_t LoadOrCreateDiskId(const std::filesystem::path& data_directory) {
     if (!WriteFileAtomically(path, random_id).ok()) return 0;
   }
   return HashInode(random_id, data_directory);
-}
-
-absl::Status SaveExitedIncarnations(const std::filesystem::path& data_directory,
-                                    std::span<const uint64_t> incarnations) {
-  incarnations = incarnations.last(std::min(incarnations.size(), kMaxExitCount));
-  internal::NodeReport record;
-  record.mutable_exited_incarnations()->Add(incarnations.begin(), incarnations.end());
-  return WriteFileAtomically(data_directory / kExitsFileName, record.SerializeAsString());
-}
-
-std::vector<uint64_t> TakeExitedIncarnations(const std::filesystem::path& data_directory) {
-  const std::filesystem::path path = data_directory / kExitsFileName;
-  internal::NodeReport record;
-  std::error_code error;
-  if (!record.ParseFromString(ReadFile(path).value_or("")) ||
-      !std::filesystem::remove(path, error)) {
-    return {};
-  }
-  return {record.exited_incarnations().begin(), record.exited_incarnations().end()};
 }
 
 uint64_t ReadNetworkId() {

@@ -5,10 +5,6 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <span>
-#include <vector>
-
-#include "common/status.h"
 
 namespace lockstep::cluster {
 
@@ -18,12 +14,6 @@ uint64_t LoadOrCreateDiskId(const std::filesystem::path& data_directory);
 
 // Returns an id that processes share only if they compete for the same ports, or 0 without /proc.
 uint64_t ReadNetworkId();
-
-// Saves the last few of `incarnations`. See NodeReport.exited_incarnations.
-absl::Status SaveExitedIncarnations(const std::filesystem::path& data_directory,
-                                    std::span<const uint64_t> incarnations);
-// Returns and deletes the saved ones, so that a process that does not exit in order leaves none.
-std::vector<uint64_t> TakeExitedIncarnations(const std::filesystem::path& data_directory);
 
 // Returns whether the process of `report` is the one that `earlier` describes, or proves its exit.
 // Each is a NodeReport or a NodeEntry. An address alone proves nothing, because it can move while

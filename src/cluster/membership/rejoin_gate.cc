@@ -61,7 +61,6 @@ RejoinGate::RejoinGate(const ServerOptions& server, bool has_node, store::Store&
       follow_table_(std::move(follow_table)),
       disk_id_(has_node ? LoadOrCreateDiskId(server.data_directory) : 0),
       network_id_(ReadNetworkId()),
-      exited_incarnations_(TakeExitedIncarnations(server.data_directory)),
       is_open_(!has_node) {
   if (!state_.ParseFromString(ReadFile(state_path_).value_or(""))) state_.Clear();
 }
@@ -123,13 +122,6 @@ bool RejoinGate::PrepareDeregistration(const Member& member, uint64_t incarnatio
   return status.ok();
 }
 
-void RejoinGate::RecordExit(uint64_t incarnation) const {
-  std::vector<uint64_t> incarnations = exited_incarnations_;
-  incarnations.push_back(incarnation);
-  // Without the record, the leader probes this process's address.
-  SaveExitedIncarnations(server_.data_directory, incarnations).IgnoreError();
-}
-
 absl::Status RejoinGate::RecordRestart(internal::RestartedNode node) {
   const absl::MutexLock lock(&mutex_);
   if (!is_open_ || !accepts_restarts_ || node.cluster_id() != table_->cluster_id()) {
@@ -157,8 +149,6 @@ absl::Status RejoinGate::RecordRestart(internal::RestartedNode node) {
 void RejoinGate::CompleteReport(internal::NodeReport& report) const {
   report.set_disk_id(disk_id_);
   report.set_network_id(network_id_);
-  report.mutable_exited_incarnations()->Assign(exited_incarnations_.begin(),
-                                               exited_incarnations_.end());
   const absl::MutexLock lock(&mutex_);
   *report.mutable_restarted_nodes() = state_.restarted_nodes();
 }

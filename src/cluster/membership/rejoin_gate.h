@@ -5,7 +5,6 @@
 #include <optional>
 #include <string>
 #include <thread>
-#include <vector>
 
 #include "absl/synchronization/mutex.h"
 #include "cluster/membership/member.h"
@@ -41,9 +40,6 @@ class RejoinGate {
   // that it can restart during that outage. RecordRestart fails from now on. Blocks.
   bool PrepareDeregistration(const Member& member, uint64_t incarnation);
 
-  // Records on the disk that no query can start in this process, for the next one's reports.
-  void RecordExit(uint64_t incarnation) const;
-
   // Saves the announcement of another node.
   absl::Status RecordRestart(internal::RestartedNode node);
   // Adds the announcements and the ids of process_identity.h. Call it after `report.log` is set.
@@ -65,7 +61,6 @@ class RejoinGate {
   const TableHandler follow_table_;
   const uint64_t disk_id_;
   const uint64_t network_id_;
-  const std::vector<uint64_t> exited_incarnations_;
   mutable absl::Mutex mutex_;
   // Has `restarted_nodes`, the `incarnation` of the last known stop, and `stopping` from that stop
   // until the next process has rejoined.

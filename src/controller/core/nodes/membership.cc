@@ -64,14 +64,12 @@ internal::NodeEntry MakeReplacedNode(const internal::RoutingTable& table,
   return node;
 }
 
-// Proves the exit of a process that has recorded it, or whose address another has taken, as when
-// nodes exchange addresses. The disk's id alone does not, because a block-level copy has it too.
+// Proves the exit of a process whose address another has taken, as when nodes exchange addresses.
+// A block-level copy of a disk has the same id, so an address that can be probed is probed instead.
 bool HasSuccessorOnItsDisk(const Reports& reports, const internal::NodeEntry& node) {
-  return node.disk_id() != 0 && std::ranges::any_of(reports.nodes, [&](const auto& entry) {
-           const internal::NodeReport& report = *entry.second;
-           return report.disk_id() == node.disk_id() &&
-                  (node.is_address_reassigned() ||
-                   std::ranges::count(report.exited_incarnations(), node.incarnation()) > 0);
+  return node.is_address_reassigned() && node.disk_id() != 0 &&
+         std::ranges::any_of(reports.nodes, [&](const auto& entry) {
+           return entry.second->disk_id() == node.disk_id();
          });
 }
 
@@ -168,7 +166,6 @@ void UpdateNodes(TableUpdate& update) {
       node.set_has_stopped(any->second->has_exited() &&
                            !HoldsDeferredRestart(update.reports, *any->second));
       node.set_stopped_incarnation(node.has_stopped() ? any->second->incarnation() : 0);
-      node.set_incarnation(any->second->incarnation());
       CopyProcessIdentity(*any->second, node);
     }
     if (report == nullptr) continue;
@@ -195,7 +192,6 @@ bool RecordRestart(const Reports& reports, const internal::RestartedNode& restar
   if (node.has_stopped() && (restart.stopped_incarnation() == 0 ||
                              restart.stopped_incarnation() == node.stopped_incarnation())) {
     node.set_has_stopped(false);
-    node.clear_incarnation();
     CopyProcessIdentity(restart, node);
   }
   return !node.has_stopped() && node.grpc_address() == restart.grpc_address();
