@@ -210,19 +210,23 @@ def test_previous_version_stays_while_a_client_needs_it(store, start_cluster):
         cluster.search(QUERIES["model-a"][0])
 
 
-def test_rollback_to_a_third_version_keeps_a_previous_version_in_use(store, start_cluster):
+@pytest.mark.parametrize("is_requested", [False, True])
+def test_rollback_to_a_third_version_keeps_a_previous_version_in_use(
+    store, start_cluster, is_requested
+):
     build_two_spaces(store)
     store.build_version("v0", make_catalog(seed=2, space="model-c"))
-    cluster = start_cluster()
-    cluster.run_command("rollout", "v0")
-    cluster.run_command("rollout", "v1")
-    cluster.run_command("retire")
-    with BackgroundLoad(cluster, {"model-a": QUERIES["model-a"]}) as load:
-        cluster.run_command("rollout", "v2")
+    cluster = start_cluster(controller_flag=["--idle-period=1h"])
+    for command in ["rollout v0", "rollout v1", "retire", "rollout v2"]:
+        cluster.run_command(*command.split())
+    if is_requested:
+        with BackgroundLoad(cluster, {"model-a": QUERIES["model-a"]}):
+            cluster.wait_for_status(lambda status: status["fallback_qps"] > 0)
+        # As between two queries of a rare client.
+        cluster.wait_for_status(lambda status: status["fallback_qps"] == 0)
         assert "in use" in cluster.run_command("rollback", "--to=v0", expected_status=75).stderr
-        load.wait_for_queries()
-    assert load.check_answers() == {"v1"}
-    cluster.run_command("retire")
+        assert cluster.search(QUERIES["model-a"][0]).version == "v1"
+        cluster.run_command("retire")
     cluster.run_command("rollback", "--to=v0")
 
 

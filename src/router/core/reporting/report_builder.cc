@@ -32,7 +32,7 @@ void ReportBuilder::AddStatistics(const Statistics& statistics, TimePoint now) {
   window_ordinary_count_ += statistics.all_stages.query_count;
   window_errors_.last_failure.Update(statistics.observations.last_failure);
   window_fallback_count_ += statistics.fallback_count;
-  for (const uint64_t epoch : statistics.requested_previous_epochs) last_uses_[epoch] = {now};
+  for (const uint64_t epoch : statistics.requested_previous_epochs) last_uses_[epoch] = {now, /*was_requested=*/true};
 }
 
 const internal::RouterReport& ReportBuilder::BuildReport(const internal::RoutingTable& table,
@@ -77,6 +77,7 @@ void ReportBuilder::ReportPreviousVersions(const internal::RoutingTable& table, 
     internal::PreviousVersionUse& use = *report_.add_previous_versions();
     use.set_activation_epoch(version.activation_epoch());
     use.set_idle_seconds(last_use->second.idle_seconds);
+    use.set_was_requested(last_use->second.was_requested);
   }
 }
 

@@ -36,6 +36,7 @@ class ReportBuilder {
 
   struct VersionUse {
     TimePoint time;
+    bool was_requested = false;
     // As of the end of the last window.
     double idle_seconds = 0;
   };
