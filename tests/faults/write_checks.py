@@ -22,12 +22,13 @@ def check_write_durability(record):
         if later.log_position <= earlier.log_position:
             message = f"{later.name} has position {later.log_position} after {earlier.log_position}"
             yield Violation("P9", later.start_time, message)
+    may_be_unknown = record.faults and any(status["log_position"] for status in record.statuses)
     for status in record.statuses:
         position = find_acknowledged_position(record, status["start_time"])
         # A new leader that has not read the log has no spaces, and reports position 0.
         is_unknown = status["log_position"] == 0 and not status.get("spaces")
         is_unknown = is_unknown and record.list_faults(0, status["end_time"])
-        if status["log_position"] < position and not is_unknown:
+        if status["log_position"] < position and not (is_unknown and may_be_unknown):
             message = f"the log ends at {status['log_position']} after {position} was acknowledged"
             yield Violation("P9", status["start_time"], message)
 
