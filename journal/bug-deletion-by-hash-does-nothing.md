@@ -21,7 +21,8 @@ digest omits the mark, because a repetition may find other items.
 The first attempt submitted the read without `ValidateCall`, and the router crashed.
 
 **Cost.** With string ids, a change other than a put whose id is a number from 2^63 on takes one read for each 1,000 ids
-and each alias, and fails with `UNAVAILABLE` while that read does. Other writes read nothing. A put of a hash still
+and each alias. A first form failed the write with that read, and a tester showed that a query overload then stopped the whole stream of a shop with
+64-bit numbers as string ids. The write now goes on unmarked (`test_write_of_a_20_digit_string_id_needs_no_node`). Other writes read nothing. A put of a hash still
 creates an item, and a hash passes while an active version has integer ids or the router has not seen the item yet.
 
 **Tests.** In tests/test_cluster_schema.py: `test_hash_of_a_string_id_is_not_taken_for_another_string`,

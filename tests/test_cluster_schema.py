@@ -501,6 +501,15 @@ def test_hash_as_text_is_refused_and_a_string_id_of_20_digits_is_not(cluster, cl
     assert read_item(client, numeric_ids[0]).state == lockstep.ItemState.ABSENT
 
 
+def test_write_of_a_20_digit_string_id_needs_no_node(cluster):
+    build_export(cluster, "v1", ids=STRING_IDS)
+    cluster.run_command("rollout", "v1")
+    for node in cluster.nodes:
+        node.kill()
+    body = {"changes": [{"delete": {"id": str(2**64 - 1)}}]}
+    assert not send_write(cluster.routers[0], body).errors
+
+
 def test_cleared_tag_stays_cleared_in_a_new_space_with_many_fields(cluster, client):
     other_tags = [f"facet_number_{index}=x" for index in range(50)]
     tags = clear_topic_before_a_change_of_space(cluster, client, other_tags)

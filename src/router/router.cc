@@ -43,9 +43,9 @@ Router::Router(const RouterOptions& options, cluster::Runtime& runtime, bool tri
           [this](TimePoint deadline, const std::function<bool()>& is_cancelled,
                  v1::WriteRequest& request) {
             const RoutesPointer routes = routes_source_.GetSnapshot().routes;
-            if (routes == nullptr) return absl::OkStatus();
-            return MarkIdHashes(*routes->table, std::bind_front(&Router::SubmitHttpCall, this),
-                                deadline, is_cancelled, request);
+            if (routes == nullptr) return;
+            MarkIdHashes(*routes->table, std::bind_front(&Router::SubmitHttpCall, this), deadline,
+                         is_cancelled, request);
           })) {}
 
 absl::Status Router::StartWorkers() {

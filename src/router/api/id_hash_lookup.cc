@@ -73,35 +73,30 @@ struct HashFinder {
 
 }  // namespace
 
-absl::Status MarkIdHashes(const internal::RoutingTable& table,
-                          const std::function<void(SearchCall)>& submit_call, TimePoint deadline,
-                          const std::function<bool()>& is_cancelled, v1::WriteRequest& request) {
+void MarkIdHashes(const internal::RoutingTable& table,
+                  const std::function<void(SearchCall)>& submit_call, TimePoint deadline,
+                  const std::function<bool()>& is_cancelled, v1::WriteRequest& request) {
   const auto has_string_ids = [](const internal::VersionEntry& version) {
     return version.columns().id_type() == v1::ID_TYPE_STRING;
   };
-  if (!std::ranges::all_of(table.active_versions(), has_string_ids)) return absl::OkStatus();
+  if (!std::ranges::all_of(table.active_versions(), has_string_ids)) return;
   std::vector<std::string_view> ids;
   for (const v1::Change& change : request.changes()) {
     if (MayHaveIdHash(change)) ids.push_back(change_log::GetChangeId(change));
   }
-  if (ids.empty()) return absl::OkStatus();
+  if (ids.empty()) return;
   std::ranges::sort(ids);
   ids.erase(std::ranges::unique(ids).begin(), ids.end());
   HashFinder finder = {submit_call, deadline, is_cancelled};
   for (const internal::VersionEntry& version : table.active_versions()) {
-    if (const absl::Status status = finder.FindHashes(version.name(), ids); !status.ok()) {
-      return absl::UnavailableError(
-          fmt::format("the write was not applied: cannot check whether ids such as {} are hashes "
-                      "of string ids: {}",
-                      ids.front(), status));
-    }
+    // Writes must not depend on the capacity for queries, nor on every shard.
+    finder.FindHashes(version.name(), ids).IgnoreError();
   }
   for (v1::Change& change : *request.mutable_changes()) {
     if (!change.has_put() && finder.hashes.contains(change_log::GetChangeId(change))) {
       change.set_has_integer_id(true);
     }
   }
-  return absl::OkStatus();
 }
 
 }  // namespace lockstep::router

@@ -118,7 +118,7 @@ absl::StatusOr<v1::WriteResponse> WriteForwarder::RunJob(QueuedJob& queued) {
       request.has_part() ? request.part().is_last() : !request.changes().empty();
   if (appends_entry) WaitForNodes(job);
   const auto is_cancelled = [&] { return is_stopping_ || *job.is_cancelled; };
-  LOCKSTEP_RETURN_IF_ERROR(mark_id_hashes_(job.deadline, is_cancelled, request));
+  mark_id_hashes_(job.deadline, is_cancelled, request);
   LOCKSTEP_ASSIGN_OR_RETURN(v1::WriteResponse response,
                             leader_.AppendWrite(request, job.deadline, is_cancelled));
   if (appends_entry) pacer_.RecordAcknowledgement(response.log_position(), Clock::now());

@@ -38,7 +38,7 @@ struct WriteJob {
 class WriteForwarder {
  public:
   // Blocks, and does what MarkIdHashes does.
-  using MarkFunction = std::function<absl::Status(
+  using MarkFunction = std::function<void(
       TimePoint deadline, const std::function<bool()>& is_cancelled, v1::WriteRequest& request)>;
 
   // `get_leader_address` returns an empty string while there is none.

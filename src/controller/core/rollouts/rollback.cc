@@ -51,14 +51,15 @@ v1::CommandResponse MakeUnchangedResponse(TableUpdate& update, const std::string
   return MakeResponse(is_unconfirmed ? open->id() : 0, message);
 }
 
-// Staging a third version frees the previous one at once. Unlike a rollout, a rollback does not wait
-// for the idle period of a version that no request has asked for.
+// Staging a third version frees the previous one at once. Unlike a rollout, a rollback does not
+// wait for the idle period of a version that no request has asked for.
 absl::Status CheckPreviousIsUnused(const TableUpdate& update,
                                    const internal::VersionEntry& target) {
   const cluster::Alias alias = update.GetAlias();
   const auto has_request = [&](const auto& entry) {
     return std::ranges::any_of(entry.second->previous_versions(), [&](const auto& use) {
-      return use.activation_epoch() == alias.GetPrevious().activation_epoch() && use.was_requested();
+      return use.activation_epoch() == alias.GetPrevious().activation_epoch() &&
+             use.was_requested();
     });
   };
   if (!alias.HasPrevious() || IsSameVersion(target, alias.GetPrevious()) ||

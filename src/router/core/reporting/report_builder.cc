@@ -32,7 +32,8 @@ void ReportBuilder::AddStatistics(const Statistics& statistics, TimePoint now) {
   window_ordinary_count_ += statistics.all_stages.query_count;
   window_errors_.last_failure.Update(statistics.observations.last_failure);
   window_fallback_count_ += statistics.fallback_count;
-  for (const uint64_t epoch : statistics.requested_previous_epochs) last_uses_[epoch] = {now, /*was_requested=*/true};
+  for (const uint64_t epoch : statistics.requested_previous_epochs)
+    last_uses_[epoch] = {now, /*was_requested=*/true};
 }
 
 const internal::RouterReport& ReportBuilder::BuildReport(const internal::RoutingTable& table,
