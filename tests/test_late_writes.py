@@ -438,3 +438,23 @@ def test_repeated_build_restores_a_lost_manifest_after_the_creation_of_a_row(sto
     (store.path / "manifests" / "v2.json").unlink()
     export.build_export(store, "v2", SPACE)
     check_guarantee(read_manifest(store, "v2") == manifest, "the manifest of v2 differs")
+
+
+def test_update_before_the_creation_of_an_omitted_item_stays_void_after_a_restart(
+    store, start_cluster
+):
+    model = make_item_model()
+    cluster = start_cluster_with_two_spaces(store, start_cluster, model)
+    model.write_changes(cluster, make_update("5000", add_tags=["stock=no"]))
+    model.write_changes(cluster, make_creation("5000"))
+    omit_items(model, "5000").build_export(store, "v2", SPACE)
+    roll_out(cluster, "v2")
+    for fields in ({"add_tags": ["sale"]}, {}):
+        model.write_changes(cluster, make_update("5000", 10**6, create_if_absent=True, **fields))
+    model.write_changes(cluster, make_add_vector("5000", 10**6, SPACE))
+    for _ in range(CHECKPOINT_ENTRY_COUNT):
+        model.write_changes(cluster, make_update("9", price=1.5), wait_until_visible=False)
+    wait_until(lambda: list(store.path.glob("clusters/*/checkpoints/[0-9]*")), "a checkpoint")
+    cluster.nodes[0].erase_data()
+    cluster.nodes[0].restart()
+    model.check_cluster(cluster, "v2", SPACE)

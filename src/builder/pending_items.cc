@@ -293,6 +293,8 @@ class PendingItemFinder {
       }
       if (is_exported) continue;
       exists = change_log::MayCreateItem(change) || (exists && !change.has_delete_());
+      // A node may apply the records to an item that a later change has created.
+      if (!exists && change.has_update()) continue;
       if (!change.has_add_vector()) item.records.push_back(record);
       if (auto tagging = added_columns_.SelectVectorTags(change))
         *item.records.emplace_back().mutable_change() = *std::move(tagging);
