@@ -137,6 +137,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [`abort` returned before the routers applied it](bug-abort-returns-early.md)
 - [An aborted rollout ended the protection of a lost or incomplete upsert log](bug-aborted-rollout-discards-log.md)
 - [An aborted validation counted as a full rollout, and hid a held one](bug-aborted-validation-misreported.md)
+- [An activation beside a large write fails searches](bug-activation-beside-a-large-write.md)
 - [An acknowledged activation was lost with all disks (L5)](bug-activation-lost-with-all-disks.md)
 - [An activation removed the items that were written in the last minute](bug-activation-omits-recent-writes.md)
 - [Queries for an added topic scanned every list](bug-added-topic-scans-every-list.md)
@@ -402,6 +403,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [An upsert rejected a held rebuild that was still resident](bug-resident-rebuild-rejected.md)
 - [A held version, another alias or a rollback made valid writes invalid](bug-resident-versions-invalidate-writes.md)
 - [The test of resources over 400 cutovers failed without a leak](bug-resource-test-measured-caches.md)
+- [A restart applied an update that had preceded the item's creation](bug-restart-applies-void-update.md)
 - [A rolling restart lost every replica](bug-restart-cannot-replay-admitted-writes.md)
 - [A restarted server answered from its old epoch (W4)](bug-restarted-server-old-epoch.md)
 - [`restore` omitted a lost rollout, or activated a lost version](bug-restore-chose-the-wrong-rollouts.md)

@@ -1,5 +1,7 @@
 #include "controller/core/status/log_state.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "cluster/testing/default_alias.h"
 #include "common/testing/assertions.h"
 #include "controller/core/nodes/takedown_confirmation.h"
@@ -113,6 +115,17 @@ TEST_F(LogStateTest, RolloutIntoAnotherSpaceCountsEachUnreportedRemoval) {
   cluster_.RunUntilStable();
   EXPECT_EQ(GetActiveName(), "v3");
   EXPECT_EQ(cluster_.GetSnapshot().table->active_versions(0).max_vector_removal_count(), 1 + 3);
+}
+
+// An expected failure; see the README's known issues.
+TEST_F(LogStateTest, ActivationWaitsForTheNodesThatHoldBackTheRoutersPosition) {
+  // One node loads its new replicas at an entry that the others have not applied.
+  SetFollowsLog(false);
+  cluster_.nodes.begin()->second.follows_log = true;
+  cluster_.AppendLogEntry();
+  cluster_.RunUntilStable();
+  RunRollout(MakeRefresh("r1", second_, {0, 1, 2}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetActiveName(), "v2"), "r1");
 }
 
 TEST_F(LogStateTest, RefreshWaitsOnlyForTheVectorsOfTheShardsThatItReplaces) {
