@@ -229,6 +229,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A Parquet write erased or kept the wrong tags](bug-file-write-changes-wrong-tags.md)
 - [A category filter ended its search early](bug-filter-hides-missing-hits.md)
 - [The first command after the loss of every disk can be refused](bug-first-command-after-loss-of-all-disks.md)
+- [A leader that had started first refused writes once all nodes were down](bug-first-leader-refuses-writes-without-nodes.md)
 - [Processes of release 0.1.0 were not refused (W13)](bug-first-release-not-refused.md)
 - [A node of another cluster stopped every router that restarted](bug-foreign-node-stops-routers.md)
 - [Full memory refused deletions](bug-full-memory-refuses-deletions.md)

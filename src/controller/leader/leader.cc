@@ -556,9 +556,11 @@ absl::Status Leader::FinishStep(Step step, Decision decision) {
     step.log_term->writer->SetWriteRefusal(CheckMemoryForWrites(step.snapshot));
     step.snapshot.log = step.log_term->writer->GetState();
   }
-  const bool has_all_commands =
-      has_writer && log_.HasAppended() &&
+  const bool has_appended = has_writer && log_.HasAppended();
+  term_->has_heard_from_processes |=
+      has_appended &&
       HasHeardFromProcesses(*step.log_term, term_->first_reports, step.snapshot, term_->start_time);
+  const bool has_all_commands = has_appended && term_->has_heard_from_processes;
   const absl::Status first_entry_check = CheckFirstEntry(step);
   PublishState(std::make_shared<LeaderState>(term_->id, std::move(step.snapshot),
                                              std::move(decision.progress), has_writer,

@@ -121,6 +121,8 @@ class Leader {
     std::optional<TimePoint> copy_time;
     // The nodes' reports at the start of the term.
     decltype(Reports::nodes) first_reports;
+    // Stays true when the reports that showed it expire.
+    bool has_heard_from_processes = false;
     // The log's last table, once etcd's has been compared with it.
     std::optional<LoggedTable> logged;
     TimePoint logged_time;
