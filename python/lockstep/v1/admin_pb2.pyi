@@ -262,6 +262,7 @@ class PlannedWave(google.protobuf.message.Message):
     LOADED_BYTES_FIELD_NUMBER: builtins.int
     AFTER_ACTIVATION_FIELD_NUMBER: builtins.int
     CAPACITY_QPS_FIELD_NUMBER: builtins.int
+    FULL_CAPACITY_QPS_FIELD_NUMBER: builtins.int
     unloaded_replica_count: builtins.int
     """Replicas removed to free memory for this wave."""
 
@@ -273,6 +274,9 @@ class PlannedWave(google.protobuf.message.Message):
     capacity_qps: builtins.float
     """The predicted rate that the active version can carry during the wave, with one node down."""
 
+    full_capacity_qps: builtins.float
+    """The same without the failure of a node."""
+
     def __init__(self,
         *,
         unloaded_replica_count: builtins.int = ...,
@@ -280,8 +284,9 @@ class PlannedWave(google.protobuf.message.Message):
         loaded_bytes: builtins.int = ...,
         after_activation: builtins.bool = ...,
         capacity_qps: builtins.float = ...,
+        full_capacity_qps: builtins.float = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["after_activation",b"after_activation","capacity_qps",b"capacity_qps","loaded_bytes",b"loaded_bytes","loaded_replica_count",b"loaded_replica_count","unloaded_replica_count",b"unloaded_replica_count"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["after_activation",b"after_activation","capacity_qps",b"capacity_qps","full_capacity_qps",b"full_capacity_qps","loaded_bytes",b"loaded_bytes","loaded_replica_count",b"loaded_replica_count","unloaded_replica_count",b"unloaded_replica_count"]) -> None: ...
 global___PlannedWave = PlannedWave
 
 class PlannedNode(google.protobuf.message.Message):
@@ -345,6 +350,7 @@ class RolloutPlan(google.protobuf.message.Message):
     WAVES_FIELD_NUMBER: builtins.int
     NODES_FIELD_NUMBER: builtins.int
     CAPACITY_QPS_FIELD_NUMBER: builtins.int
+    FULL_CAPACITY_QPS_FIELD_NUMBER: builtins.int
     PEAK_QPS_FIELD_NUMBER: builtins.int
     CONTENT_CHECKS_FIELD_NUMBER: builtins.int
     version: typing.Text
@@ -359,6 +365,7 @@ class RolloutPlan(google.protobuf.message.Message):
     capacity_qps: builtins.float
     """As in PlannedWave, before the rollout."""
 
+    full_capacity_qps: builtins.float
     peak_qps: builtins.float
     """The rate that every wave must carry: the peak of the last 24 hours, or 0 if it was negligible."""
 
@@ -374,10 +381,11 @@ class RolloutPlan(google.protobuf.message.Message):
         waves: typing.Optional[typing.Iterable[global___PlannedWave]] = ...,
         nodes: typing.Optional[typing.Iterable[global___PlannedNode]] = ...,
         capacity_qps: builtins.float = ...,
+        full_capacity_qps: builtins.float = ...,
         peak_qps: builtins.float = ...,
         content_checks: typing.Optional[typing.Iterable[global___ContentCheck]] = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["capacity_qps",b"capacity_qps","changed_segment_count",b"changed_segment_count","content_checks",b"content_checks","nodes",b"nodes","peak_qps",b"peak_qps","shard_count",b"shard_count","version",b"version","waves",b"waves"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["capacity_qps",b"capacity_qps","changed_segment_count",b"changed_segment_count","content_checks",b"content_checks","full_capacity_qps",b"full_capacity_qps","nodes",b"nodes","peak_qps",b"peak_qps","shard_count",b"shard_count","version",b"version","waves",b"waves"]) -> None: ...
 global___RolloutPlan = RolloutPlan
 
 class Rollout(google.protobuf.message.Message):
@@ -778,6 +786,7 @@ class ReplicaStatus(google.protobuf.message.Message):
     STATE_FIELD_NUMBER: builtins.int
     ERROR_FIELD_NUMBER: builtins.int
     ROUTABLE_FIELD_NUMBER: builtins.int
+    AUXILIARY_FIELD_NUMBER: builtins.int
     version: typing.Text
     shard: builtins.int
     state: global___ReplicaState.ValueType
@@ -787,6 +796,9 @@ class ReplicaStatus(google.protobuf.message.Message):
     routable: builtins.bool
     """Routers may use it. A node that is down may only have lost etcd, and then still answers."""
 
+    auxiliary: builtins.bool
+    """An additional replica for saturated nodes, in spare memory. It does not count towards `replicas`."""
+
     def __init__(self,
         *,
         version: typing.Text = ...,
@@ -794,8 +806,9 @@ class ReplicaStatus(google.protobuf.message.Message):
         state: global___ReplicaState.ValueType = ...,
         error: typing.Text = ...,
         routable: builtins.bool = ...,
+        auxiliary: builtins.bool = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["error",b"error","routable",b"routable","shard",b"shard","state",b"state","version",b"version"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["auxiliary",b"auxiliary","error",b"error","routable",b"routable","shard",b"shard","state",b"state","version",b"version"]) -> None: ...
 global___ReplicaStatus = ReplicaStatus
 
 class NodeStatus(google.protobuf.message.Message):
@@ -1079,6 +1092,8 @@ class ClusterStatus(google.protobuf.message.Message):
     QUERY_QPS_FIELD_NUMBER: builtins.int
     FALLBACK_QPS_FIELD_NUMBER: builtins.int
     PEAK_QPS_FIELD_NUMBER: builtins.int
+    CAPACITY_QPS_FIELD_NUMBER: builtins.int
+    FULL_CAPACITY_QPS_FIELD_NUMBER: builtins.int
     CLUSTER_ID_FIELD_NUMBER: builtins.int
     LEADER_FIELD_NUMBER: builtins.int
     TABLE_NUMBER_FIELD_NUMBER: builtins.int
@@ -1128,6 +1143,12 @@ class ClusterStatus(google.protobuf.message.Message):
     peak_qps: builtins.float
     """Over the last 24 hours; the input of the capacity gate."""
 
+    capacity_qps: builtins.float
+    """As in PlannedWave, for the present replicas: the lowest over the aliases. 0 until the nodes
+    have measured the cost of a query under load.
+    """
+
+    full_capacity_qps: builtins.float
     cluster_id: typing.Text
     leader: typing.Text
     """The name of the elected controller."""
@@ -1201,6 +1222,8 @@ class ClusterStatus(google.protobuf.message.Message):
         query_qps: builtins.float = ...,
         fallback_qps: builtins.float = ...,
         peak_qps: builtins.float = ...,
+        capacity_qps: builtins.float = ...,
+        full_capacity_qps: builtins.float = ...,
         cluster_id: typing.Text = ...,
         leader: typing.Text = ...,
         table_number: builtins.int = ...,
@@ -1223,7 +1246,7 @@ class ClusterStatus(google.protobuf.message.Message):
         missing_controllers: typing.Optional[typing.Iterable[global___ControllerPage]] = ...,
         ) -> None: ...
     def HasField(self, field_name: typing_extensions.Literal["active",b"active","full_rollout",b"full_rollout","next",b"next","previous",b"previous","rollout",b"rollout"]) -> builtins.bool: ...
-    def ClearField(self, field_name: typing_extensions.Literal["active",b"active","aliases",b"aliases","blocked_id_count",b"blocked_id_count","cluster_id",b"cluster_id","cluster_name",b"cluster_name","controllers",b"controllers","epoch",b"epoch","failed_qps",b"failed_qps","fallback_qps",b"fallback_qps","full_rollout",b"full_rollout","history",b"history","leader",b"leader","live_recall",b"live_recall","log_position",b"log_position","min_replicas",b"min_replicas","missing_controllers",b"missing_controllers","missing_routers",b"missing_routers","next",b"next","nodes",b"nodes","peak_qps",b"peak_qps","previous",b"previous","problems",b"problems","query_qps",b"query_qps","refused_rollouts",b"refused_rollouts","rejected_qps",b"rejected_qps","replicas",b"replicas","rollout",b"rollout","routers",b"routers","spaces",b"spaces","table_number",b"table_number","warnings",b"warnings","wrong_space_qps",b"wrong_space_qps"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["active",b"active","aliases",b"aliases","blocked_id_count",b"blocked_id_count","capacity_qps",b"capacity_qps","cluster_id",b"cluster_id","cluster_name",b"cluster_name","controllers",b"controllers","epoch",b"epoch","failed_qps",b"failed_qps","fallback_qps",b"fallback_qps","full_capacity_qps",b"full_capacity_qps","full_rollout",b"full_rollout","history",b"history","leader",b"leader","live_recall",b"live_recall","log_position",b"log_position","min_replicas",b"min_replicas","missing_controllers",b"missing_controllers","missing_routers",b"missing_routers","next",b"next","nodes",b"nodes","peak_qps",b"peak_qps","previous",b"previous","problems",b"problems","query_qps",b"query_qps","refused_rollouts",b"refused_rollouts","rejected_qps",b"rejected_qps","replicas",b"replicas","rollout",b"rollout","routers",b"routers","spaces",b"spaces","table_number",b"table_number","warnings",b"warnings","wrong_space_qps",b"wrong_space_qps"]) -> None: ...
 global___ClusterStatus = ClusterStatus
 
 class SpaceStatus(google.protobuf.message.Message):

@@ -23,6 +23,7 @@ struct QueryLoad {
   // A query costs `search_seconds`, and `sub_query_seconds` for each of its nodes.
   double search_seconds = 1e-3;
   double sub_query_seconds = 0;
+  // The mean of NodeReport.available_thread_count.
   double threads_per_node = 1;
 
   bool operator==(const QueryLoad&) const = default;
@@ -54,6 +55,9 @@ struct PlacementNode {
   uint64_t limit_bytes = 0;
   NodeHealth health = NodeHealth::kLive;
   bool draining = false;
+  // The node searches as fast as `speed` times QueryLoad::threads_per_node threads on the median
+  // CPU. Measured, so it changes at any time.
+  double speed = 1;
 
   bool operator==(const PlacementNode&) const = default;
 };

@@ -29,6 +29,9 @@ struct TestNode {
   std::map<std::string, std::vector<internal::MissingVectorCount>> missing_vectors;
   double idle_seconds = 1e9;
   double busy_thread_count = 0;
+  // As in NodeReport. Each node has one search thread.
+  double available_thread_count = 0;
+  double cpu_seconds_per_search_cost = 0;
   // By version name: multiplies TestCluster::cpu_seconds_per_shard_query. The default is 1.
   std::map<std::string, double> cost_factors;
   std::set<std::string> warm_digests;

@@ -46,7 +46,7 @@ struct SegmentList {
     return position->second;
   }
 
-  void AddVersion(const internal::VersionEntry& version, bool PlacementSegment::* role,
+  void AddVersion(const internal::VersionEntry& version, bool PlacementSegment::*role,
                   const DigestSet& skipped_digests) {
     for (int shard = 0; shard < version.segments_size(); ++shard) {
       const internal::SegmentEntry& entry = version.segments(shard);
@@ -92,6 +92,7 @@ std::vector<PlacementNode> ReadNodes(const TableUpdate& update, uint64_t min_res
   std::map<std::string, uint32_t> zones;
   const std::vector<FailureDomain> domains =
       ListFailureDomains(update.table, update.options.placement.min_replicas);
+  const std::vector<double> speeds = EstimateNodeSpeeds(update);
   std::vector<PlacementNode> nodes;
   for (const internal::NodeEntry& node : update.table.nodes()) {
     const FailureDomain& domain = domains[nodes.size()];
@@ -107,7 +108,8 @@ std::vector<PlacementNode> ReadNodes(const TableUpdate& update, uint64_t min_res
                      .zone = zones.try_emplace(domain.name, zones.size()).first->second,
                      .limit_bytes = limit_bytes,
                      .health = node.suspect() ? missing_health : NodeHealth::kLive,
-                     .draining = node.draining() || domain.is_excluded || is_superseded});
+                     .draining = node.draining() || domain.is_excluded || is_superseded,
+                     .speed = speeds[nodes.size()]});
   }
   return nodes;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "common/median.h"
 #include "controller/core/nodes/membership.h"
 #include "controller/core/rollouts/capacity_gate.h"
 #include "controller/core/rollouts/versions.h"
@@ -20,6 +21,19 @@ constexpr double kMessageSeconds = 20e-6;
 // The previous version's rate is rounded to this share of the peak, so that noise causes no
 // planning.
 constexpr double kPreviousRateStep = 1.0 / 16;
+// Measured values are rounded to a power of this ratio, for the same reason.
+constexpr double kMeasurementStep = 1.02;
+
+double RoundMeasurement(double value) {
+  return std::pow(kMeasurementStep, std::round(std::log(value) / std::log(kMeasurementStep)));
+}
+
+// Requires a report.
+double ComputeMeanAvailableThreadCount(const Reports& reports) {
+  double thread_count = 0;
+  for (const auto& [name, report] : reports.nodes) thread_count += GetAvailableThreadCount(*report);
+  return thread_count / reports.nodes.size();
+}
 
 // Until the retention has passed, a rollback may return all queries to the previous version.
 double EstimatePreviousQps(const TableUpdate& update, double peak_qps) {
@@ -75,12 +89,36 @@ uint32_t CountSearchThreads(const Reports& reports) {
   return thread_count;
 }
 
+double GetAvailableThreadCount(const internal::NodeReport& report) {
+  return report.available_thread_count() > 0 ? report.available_thread_count()
+                                             : std::max(1U, report.search_thread_count());
+}
+
+std::vector<double> EstimateNodeSpeeds(const TableUpdate& update) {
+  std::vector<double> speeds(update.table.nodes_size(), 1);
+  if (update.reports.nodes.empty()) return speeds;
+  const double mean_thread_count = ComputeMeanAvailableThreadCount(update.reports);
+  std::vector<double> cpu_seconds;
+  for (const auto& [name, report] : update.reports.nodes) {
+    if (report->cpu_seconds_per_search_cost() > 0)
+      cpu_seconds.push_back(report->cpu_seconds_per_search_cost());
+  }
+  const double median_seconds = cpu_seconds.empty() ? 0 : ComputeMedian(std::move(cpu_seconds));
+  for (int index = 0; index < update.table.nodes_size(); ++index) {
+    const auto* report = FindLiveReport(update.reports, update.table.nodes(index).name());
+    if (report == nullptr) continue;
+    const double seconds = report->cpu_seconds_per_search_cost();
+    speeds[index] = RoundMeasurement(GetAvailableThreadCount(*report) / mean_thread_count *
+                                     (seconds > 0 ? median_seconds / seconds : 1));
+  }
+  return speeds;
+}
+
 QueryLoad EstimateQueryLoad(const TableUpdate& update) {
   const internal::RoutingTable& table = update.table;
   QueryLoad load{.sub_query_seconds = kMessageSeconds};
   if (!update.GetAlias().HasActive() || update.reports.nodes.empty()) return load;
-  load.threads_per_node =
-      std::max(1.0, 1.0 * CountSearchThreads(update.reports) / update.reports.nodes.size());
+  load.threads_per_node = RoundMeasurement(ComputeMeanAvailableThreadCount(update.reports));
   const std::optional<QueryCost> cost =
       EstimateQueryCost(update.reports, update.GetAlias().GetActive());
   if (cost) {
@@ -97,9 +135,9 @@ QueryLoad EstimateQueryLoad(const TableUpdate& update) {
   if (cost && peak.qps() > kMaxUnmeasuredRatio * peak.steady_qps()) {
     // Those threads were busy with a far lower rate, so the nodes' own timing stands in, up to the
     // cost at which they could still have answered the peak.
-    query_seconds =
-        std::max(query_seconds, std::min(load.search_seconds + (fan_out * load.sub_query_seconds),
-                                         CountSearchThreads(update.reports) / peak.qps()));
+    query_seconds = std::max(
+        query_seconds, std::min(load.search_seconds + (fan_out * load.sub_query_seconds),
+                                load.threads_per_node * update.reports.nodes.size() / peak.qps()));
   }
   if (query_seconds == 0) return load;
   load.sub_query_seconds = std::min(load.sub_query_seconds, query_seconds / fan_out);

@@ -2,6 +2,8 @@
 
 #pragma once
 
+#include <vector>
+
 #include "controller/core/table_update.h"
 #include "controller/planner/placement.h"
 
@@ -16,6 +18,13 @@ double SumOrdinaryQps(const Reports& reports);
 
 // The sum over the nodes that hold a lease.
 uint32_t CountSearchThreads(const Reports& reports);
+
+// Returns the value of NodeReport.busy_thread_count at which the node saturates. A node of an
+// earlier release has a whole core for each search thread.
+double GetAvailableThreadCount(const internal::NodeReport& report);
+
+// Returns PlacementNode::speed for each node of the table; 1 for a node without a report.
+std::vector<double> EstimateNodeSpeeds(const TableUpdate& update);
 
 // The aliases share the nodes, and clients may move between them, so each is planned for the load
 // of all.
