@@ -786,7 +786,6 @@ class ReplicaStatus(google.protobuf.message.Message):
     STATE_FIELD_NUMBER: builtins.int
     ERROR_FIELD_NUMBER: builtins.int
     ROUTABLE_FIELD_NUMBER: builtins.int
-    AUXILIARY_FIELD_NUMBER: builtins.int
     version: typing.Text
     shard: builtins.int
     state: global___ReplicaState.ValueType
@@ -796,9 +795,6 @@ class ReplicaStatus(google.protobuf.message.Message):
     routable: builtins.bool
     """Routers may use it. A node that is down may only have lost etcd, and then still answers."""
 
-    auxiliary: builtins.bool
-    """An additional replica for saturated nodes, in spare memory. It does not count towards `replicas`."""
-
     def __init__(self,
         *,
         version: typing.Text = ...,
@@ -806,9 +802,8 @@ class ReplicaStatus(google.protobuf.message.Message):
         state: global___ReplicaState.ValueType = ...,
         error: typing.Text = ...,
         routable: builtins.bool = ...,
-        auxiliary: builtins.bool = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["auxiliary",b"auxiliary","error",b"error","routable",b"routable","shard",b"shard","state",b"state","version",b"version"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["error",b"error","routable",b"routable","shard",b"shard","state",b"state","version",b"version"]) -> None: ...
 global___ReplicaStatus = ReplicaStatus
 
 class NodeStatus(google.protobuf.message.Message):
@@ -828,6 +823,7 @@ class NodeStatus(google.protobuf.message.Message):
     LIVE_BYTES_FIELD_NUMBER: builtins.int
     LOG_DISK_BYTES_FIELD_NUMBER: builtins.int
     DISK_FULL_FIELD_NUMBER: builtins.int
+    AUXILIARY_REPLICAS_FIELD_NUMBER: builtins.int
     name: typing.Text
     zone: typing.Text
     live: builtins.bool
@@ -856,6 +852,10 @@ class NodeStatus(google.protobuf.message.Message):
     disk_full: builtins.bool
     """The disk of its data directory is too full to cache segments."""
 
+    @property
+    def auxiliary_replicas(self) -> google.protobuf.internal.containers.RepeatedCompositeFieldContainer[global___ReplicaStatus]:
+        """Further replicas in spare memory, which take load from saturated nodes. Not part of `replicas`."""
+        pass
     def __init__(self,
         *,
         name: typing.Text = ...,
@@ -873,8 +873,9 @@ class NodeStatus(google.protobuf.message.Message):
         live_bytes: builtins.int = ...,
         log_disk_bytes: builtins.int = ...,
         disk_full: builtins.bool = ...,
+        auxiliary_replicas: typing.Optional[typing.Iterable[global___ReplicaStatus]] = ...,
         ) -> None: ...
-    def ClearField(self, field_name: typing_extensions.Literal["disk_full",b"disk_full","draining",b"draining","fetched_segment_count",b"fetched_segment_count","index_bytes",b"index_bytes","index_memory_limit_bytes",b"index_memory_limit_bytes","live",b"live","live_bytes",b"live_bytes","log_disk_bytes",b"log_disk_bytes","log_lag",b"log_lag","log_position",b"log_position","name",b"name","peak_index_bytes",b"peak_index_bytes","replicas",b"replicas","resident_set_bytes",b"resident_set_bytes","zone",b"zone"]) -> None: ...
+    def ClearField(self, field_name: typing_extensions.Literal["auxiliary_replicas",b"auxiliary_replicas","disk_full",b"disk_full","draining",b"draining","fetched_segment_count",b"fetched_segment_count","index_bytes",b"index_bytes","index_memory_limit_bytes",b"index_memory_limit_bytes","live",b"live","live_bytes",b"live_bytes","log_disk_bytes",b"log_disk_bytes","log_lag",b"log_lag","log_position",b"log_position","name",b"name","peak_index_bytes",b"peak_index_bytes","replicas",b"replicas","resident_set_bytes",b"resident_set_bytes","zone",b"zone"]) -> None: ...
 global___NodeStatus = NodeStatus
 
 class RouterStatus(google.protobuf.message.Message):
