@@ -126,10 +126,14 @@ absl::Status Runtime::StartRoles() {
     return GetTable()->number() == 0 ||
            change_log::ContainsPoint(GetLogFollower().GetStatus()->history, table.log_point());
   };
+  const auto adopt_visible_point = [this](const internal::LogPoint& point) {
+    for (Role* role : roles_) role->AdoptVisiblePoint(point);
+  };
   LOCKSTEP_ASSIGN_OR_RETURN(member_,
                             Member::Start({.server = server,
                                            .is_router = options_.has_router,
                                            .on_table = std::bind_front(&Runtime::AdoptTable, this),
+                                           .on_visible_point = adopt_visible_point,
                                            .is_server = options_.is_server,
                                            .accepts_peer_table = is_of_own_log}));
   has_joined_ = true;

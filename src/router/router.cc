@@ -114,6 +114,10 @@ void Router::AdoptTable(const cluster::TablePointer& table) {
   options_.engine.shared_pins->RetainVersions(*table);
 }
 
+void Router::AdoptVisiblePoint(const internal::LogPoint& point) {
+  options_.engine.shared_pins->AdoptVisiblePoint(point, Clock::now());
+}
+
 void Router::AdoptBlocklist(const cluster::BlocklistPointer& blocklist) {
   routes_source_.SetBlocklist(blocklist);
 }
@@ -154,8 +158,14 @@ absl::Status Router::CheckReadiness() const {
 absl::Status Router::CheckStartPosition() const {
   const absl::MutexLock lock(&start_watch_mutex_);
   if (start_watch_ == nullptr) {
-    start_watch_ =
-        std::make_shared<PositionWatch>(options_.engine.shared_pins->GetVisiblePosition());
+    const SharedPins& pins = *options_.engine.shared_pins;
+    const uint64_t position = pins.GetVisiblePosition();
+    // If a restore has lost the entry, the visible position falls, and the nodes never reach it.
+    if (position > pins.GetLogStatus()->history.end().position()) {
+      return absl::UnavailableError(
+          fmt::format("the router has not read log position {}, which is visible", position));
+    }
+    start_watch_ = std::make_shared<PositionWatch>(position);
     workers_.front()->WatchPosition(start_watch_);
     // Spares a router that is not behind a second probe.
     start_watch_->visibility.WaitForNotificationWithTimeout(kCancellationPollInterval);

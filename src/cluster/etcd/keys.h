@@ -11,6 +11,8 @@ inline constexpr const char* kTableKey = "/lockstep/table";
 inline constexpr const char* kLeaderKey = "/lockstep/leader";
 // The compressed copy of the table.
 inline constexpr const char* kTableCopyKey = "/lockstep/leader-table";
+// The serialized LogPoint of the last write that was reported visible.
+inline constexpr const char* kVisiblePointKey = "/lockstep/visible-point";
 // Followed by a process name: its serialized NodeReport or RouterReport, under its lease.
 inline constexpr const char* kNodeKeyPrefix = "/lockstep/nodes/";
 inline constexpr const char* kRouterKeyPrefix = "/lockstep/routers/";

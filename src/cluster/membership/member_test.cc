@@ -195,6 +195,32 @@ TEST_F(MemberTest, RegistersAgainAfterARevocationAndLeavesOnDestruction) {
   EXPECT_THAT(etcd_.ListPrefix(kRouterKeyPrefix)->entries, testing::IsEmpty());
 }
 
+TEST_F(MemberTest, RouterRegistersOnlyWithTheCurrentVisiblePoint) {
+  const auto write_point = [&](uint64_t position) {
+    internal::LogPoint point;
+    point.set_position(position);
+    const EtcdEntry entry{kVisiblePointKey, point.SerializeAsString()};
+    ASSERT_TRUE(WaitUntil([&] { return etcd_.PutIf({}, entry).ok(); }));
+  };
+  write_point(5);
+  std::atomic<uint64_t> adopted_position = 0;
+  const auto adopt_point = [&](const internal::LogPoint& point) {
+    adopted_position = point.position();
+    // Between the router's read of the key and its registration.
+    if (point.position() == 5) write_point(6);
+  };
+  const std::unique_ptr<Member> member =
+      *Member::Start({.server = {.name = "a",
+                                 .data_directory = directory_.GetPath() / "router",
+                                 .etcd_endpoints = {address_}},
+                      .is_router = true,
+                      .on_table = [](const TablePointer& /*table*/) {},
+                      .on_visible_point = adopt_point});
+  member->PublishReport(kRouterKeyPrefix, "report");
+  ASSERT_NE(WaitForReport("report"), 0);
+  EXPECT_EQ(adopted_position, 6U);
+}
+
 TEST_F(MemberTest, KeepsItsEpochWhenEtcdReturnsEmpty) {
   WriteTable(5);
   const std::unique_ptr<Member> member = StartRouter();

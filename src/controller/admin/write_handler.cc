@@ -12,25 +12,40 @@ constexpr Duration kVisibilityTimeout = 20s;
 constexpr Duration kAttemptTimeout = 1s;
 constexpr Duration kRetryInterval = 50ms;
 
+// Asks the routers of `reports` that are not in `confirmed_addresses`, and adds those that confirm.
+absl::Status ConfirmPosition(DiagnosticClient& client, const Reports& reports, uint64_t position,
+                             std::set<std::string>& confirmed_addresses) {
+  std::vector<const internal::RouterReport*> routers;
+  std::vector<std::string> addresses;
+  for (const auto& [name, router] : reports.routers) {
+    if (confirmed_addresses.contains(router->peer_address())) continue;
+    routers.push_back(router.get());
+    addresses.push_back(router->peer_address());
+  }
+  const std::vector<absl::Status> statuses =
+      client.WaitUntilVisible(addresses, position, kAttemptTimeout);
+  absl::Status status;
+  for (size_t index = 0; index < routers.size(); ++index) {
+    if (statuses[index].ok()) confirmed_addresses.insert(addresses[index]);
+    status.Update(AddContext(statuses[index], "router " + routers[index]->name()));
+  }
+  return status;
+}
+
 absl::Status WaitUntilVisible(Leader& leader, DiagnosticClient& client, uint64_t position) {
   TaskScheduler& scheduler = leader.GetScheduler();
   const TimePoint deadline = scheduler.GetTime() + kVisibilityTimeout;
   std::set<std::string> confirmed_addresses;
   while (true) {
     LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader.GetState());
-    std::vector<const internal::RouterReport*> routers;
-    std::vector<std::string> addresses;
-    for (const auto& [name, router] : state->snapshot.reports.routers) {
-      if (confirmed_addresses.contains(router->peer_address())) continue;
-      routers.push_back(router.get());
-      addresses.push_back(router->peer_address());
-    }
-    const std::vector<absl::Status> statuses =
-        client.WaitUntilVisible(addresses, position, kAttemptTimeout);
-    absl::Status status;
-    for (size_t index = 0; index < routers.size(); ++index) {
-      if (statuses[index].ok()) confirmed_addresses.insert(addresses[index]);
-      status.Update(AddContext(statuses[index], "router " + routers[index]->name()));
+    // This comes first: a router that registers answers nothing below the recorded position, so
+    // the nodes must have applied it.
+    absl::Status status =
+        ConfirmPosition(client, state->snapshot.reports, position, confirmed_addresses);
+    if (status.ok()) {
+      const absl::StatusOr<Reports> reports = leader.RecordVisiblePosition(position);
+      status = reports.ok() ? ConfirmPosition(client, *reports, position, confirmed_addresses)
+                            : reports.status();
     }
     if (status.ok()) return absl::OkStatus();
     if (scheduler.GetTime() >= deadline) {

@@ -39,6 +39,10 @@ void ApplyEntry(const cluster::EtcdEntry& entry, EtcdView& view) {
     view.table_revision = entry.deleted ? 0 : entry.revision;
   } else if (entry.key == cluster::kLeaderKey) {
     view.leader = entry.deleted ? cluster::EtcdEntry() : entry;
+  } else if (entry.key == cluster::kVisiblePointKey) {
+    const auto point = ParseEntry<internal::LogPoint>(entry);
+    view.visible_point = point != nullptr ? *point : internal::LogPoint();
+    view.visible_point_revision = entry.deleted ? 0 : entry.revision;
   } else if (entry.key.starts_with(node_prefix)) {
     ApplyReport(entry, entry.key.substr(node_prefix.size()), view.reports.nodes);
   } else if (entry.key.starts_with(router_prefix)) {

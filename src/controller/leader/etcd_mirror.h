@@ -17,6 +17,9 @@ struct EtcdView {
   int64_t table_revision = 0;
   // The value is the leader's name; the revision is 0 if there is no leader.
   cluster::EtcdEntry leader;
+  // The value of kVisiblePointKey. The revision is 0 if that key is absent.
+  internal::LogPoint visible_point;
+  int64_t visible_point_revision = 0;
   Reports reports;
   std::map<std::string, int64_t> router_lease_ids;
 };

@@ -252,6 +252,15 @@ absl::Status Leader::InspectUpdate(const std::function<absl::Status(TableUpdate&
   return inspect(update);
 }
 
+absl::StatusOr<Reports> Leader::RecordVisiblePosition(uint64_t position) {
+  const auto read_log = [this]() -> absl::StatusOr<std::shared_ptr<const internal::LogState>> {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto writer, GetWriter());
+    return writer->GetState();
+  };
+  LOCKSTEP_ASSIGN_OR_RETURN(EtcdView view, visible_point_writer_.RaisePoint(position, read_log));
+  return SelectValidReports(std::move(view.reports), *view.table);
+}
+
 absl::StatusOr<uint64_t> Leader::RecordRestart(const internal::RestartedNode& node) {
   const TaskMutexLock lock(&step_mutex_);
   LOCKSTEP_ASSIGN_OR_RETURN(const Step step, BeginStep());

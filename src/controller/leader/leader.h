@@ -10,6 +10,7 @@
 #include "controller/leader/etcd_mirror.h"
 #include "controller/leader/leader_log.h"
 #include "controller/leader/replaced_nodes.h"
+#include "controller/leader/visible_point_writer.h"
 #include "controller/leader/write_pacer.h"
 
 namespace lockstep::controller {
@@ -91,6 +92,9 @@ class Leader {
                                                  const EntryEditor& edit_entry = nullptr);
   // Calls `inspect` with an update that is then discarded.
   absl::Status InspectUpdate(const std::function<absl::Status(TableUpdate&)>& inspect);
+  // Records in etcd that the write at `position` is visible. Each router that registers later
+  // answers with it. Returns the reports, which list the routers that registered earlier.
+  absl::StatusOr<Reports> RecordVisiblePosition(uint64_t position);
   // Implements RejoinService.
   absl::StatusOr<uint64_t> RecordRestart(const internal::RestartedNode& node);
   // Implements AdminService.Restore.
@@ -172,6 +176,7 @@ class Leader {
   Election election_;
   LeaderLog log_;
   ReplacedNodeRemover replaced_node_remover_{scheduler_, options_.probe_addresses};
+  VisiblePointWriter visible_point_writer_{coordinator_, mirror_};
 
   TaskMutex step_mutex_{scheduler_};
   std::optional<Term> term_ ABSL_GUARDED_BY(step_mutex_);

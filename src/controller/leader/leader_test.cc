@@ -203,6 +203,31 @@ TEST_F(LeaderThreadsTest, ConcurrentCommandsSurviveChangesOfLeader) {
   }));
 }
 
+TEST_F(LeaderThreadsTest, VisiblePointOnlyRisesWithinTheLogAndListsEveryEarlierRouter) {
+  TestController& controller = controllers_.emplace_back(etcd_, *store_, "controller");
+  RollOutVersion("v1");
+  internal::LogPoint end;
+  ASSERT_OK(WaitForState([&](const Snapshot& snapshot) {
+    end = snapshot.log->history().end();
+    return end.position() > 1;
+  }));
+  internal::LogPoint lost_point;
+  lost_point.set_position(end.position() + 100);
+  ASSERT_OK(controller.coordinator.PutIf(
+      {}, {cluster::kVisiblePointKey, lost_point.SerializeAsString()}));
+  ASSERT_OK(controller.coordinator.PutIf({}, {std::string(cluster::kRouterKeyPrefix) + "new", ""}));
+  for (const uint64_t position : {end.position(), end.position() - 1}) {
+    ASSERT_OK(CallLeader([&](TestController& candidate) -> absl::Status {
+      LOCKSTEP_ASSIGN_OR_RETURN(const Reports reports,
+                                candidate.leader.RecordVisiblePosition(position));
+      EXPECT_TRUE(reports.routers.contains("new"));
+      return absl::OkStatus();
+    }));
+    EXPECT_EQ(controller.coordinator.ListPrefix(cluster::kVisiblePointKey)->entries.at(0).value,
+              end.SerializeAsString());
+  }
+}
+
 TEST_F(LeaderThreadsTest, FirstEntryWaitsForANodeThatHasReadItsLog) {
   // Returns the lowest count among the three nodes, once it exceeds `count`.
   const auto wait_for_loading_reports = [&](uint64_t count) {

@@ -333,6 +333,30 @@ TEST_F(PinningTest, WatchOutlastsAShardThatIsPausedAndThenNoAnswerIsOlder) {
   EXPECT_EQ(SearchPosition(), 6);
 }
 
+TEST_F(PinningTest, AdoptedVisiblePointHoldsQueriesUntilTheReplicasThatLagAreLeftOut) {
+  ConfirmPosition(5);
+  ReportZones({5, 5, 5});
+  EXPECT_EQ(SearchPosition(), 5);
+  internal::LogPoint point;
+  point.set_position(8);
+  options_.shared_pins->AdoptVisiblePoint(point, cluster_.GetTime());
+  ReportZones({8, 8, 5});
+  EXPECT_EQ(SearchPosition(), 8);
+}
+
+TEST_F(PinningTest, AdoptedVisiblePointThatTheLogHasLostHoldsNoQuery) {
+  ReportZones({5, 5, 5});
+  internal::LogPoint point;
+  point.set_position(8);
+  point.set_term(7);
+  options_.shared_pins->AdoptVisiblePoint(point, cluster_.GetTime());
+  cluster_.AdvanceTime(2s);
+  ConfirmPosition(5);
+  EXPECT_EQ(SearchPosition(), 5);
+  options_.shared_pins->AdoptVisiblePoint(point, cluster_.GetTime());
+  EXPECT_EQ(SearchPosition(), 5);
+}
+
 TEST(LogReportTest, PositionChangesOnceASecondAndStateAtOnce) {
   const TimePoint start;
   ReportBuilder builder(1, start);

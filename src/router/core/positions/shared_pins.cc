@@ -39,19 +39,21 @@ bool IsForeignPoint(const internal::LogHistory& history, const internal::LogPoin
           std::ranges::any_of(history.term_starts(), has_term));
 }
 
+bool SharedPins::IsLost(const change_log::FollowerStatus& status, const Floor& floor) {
+  internal::LogPoint point;
+  point.set_position(floor.pin.position);
+  point.set_term(floor.pin.term);
+  return IsForeignPoint(status.history, point) ||
+         HasShrunk(status, point.position(), floor.raise_time);
+}
+
 void SharedPins::SetLogStatus(change_log::FollowerStatusPointer status) {
-  const auto reset_if_lost = [&status = *status](Floor& floor) {
-    internal::LogPoint point;
-    point.set_position(floor.pin.position);
-    point.set_term(floor.pin.term);
-    if (IsForeignPoint(status.history, point) ||
-        HasShrunk(status, point.position(), floor.raise_time)) {
-      floor = {};
-    }
-  };
   const absl::MutexLock lock(&mutex_);
-  for (auto& [digest, floor] : floors_) reset_if_lost(floor);
-  reset_if_lost(query_floor_);
+  for (auto& [digest, floor] : floors_) {
+    if (IsLost(*status, floor)) floor = {};
+  }
+  if (IsLost(*status, query_floor_)) query_floor_ = {};
+  if (IsLost(*status, adopted_floor_)) adopted_position_ = 0;
   if (HasShrunk(*status, visible_position_, visible_raise_time_)) visible_position_ = 0;
   // An earlier process of this router may have answered at any position of the log.
   if (status->CanAnswer() && !std::exchange(has_caught_up_, true)) {
@@ -113,6 +115,16 @@ void SharedPins::RaiseVisiblePosition(uint64_t position, TimePoint now) {
   if (position <= visible_position_) return;
   visible_position_ = position;
   visible_raise_time_ = now;
+}
+
+void SharedPins::AdoptVisiblePoint(const internal::LogPoint& point, TimePoint now) {
+  const absl::MutexLock lock(&mutex_);
+  // etcd keeps a lost entry until the next write is reported visible.
+  if (point.position() == adopted_floor_.pin.position && point.term() == adopted_floor_.pin.term) {
+    return;
+  }
+  adopted_floor_ = {{point.position(), point.term()}, now};
+  adopted_position_ = IsLost(*status_, adopted_floor_) ? 0 : point.position();
 }
 
 }  // namespace lockstep::router

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <limits>
@@ -45,7 +46,13 @@ class SharedPins {
 
   // No query may be pinned below this position, in any version.
   void RaiseVisiblePosition(uint64_t position, TimePoint now);
-  uint64_t GetVisiblePosition() const { return visible_position_.load(std::memory_order_acquire); }
+  // The same for an entry that the leader reported visible while the router had no lease. It has no
+  // effect once the log is known to have lost that entry.
+  void AdoptVisiblePoint(const internal::LogPoint& point, TimePoint now);
+  uint64_t GetVisiblePosition() const {
+    return std::max(visible_position_.load(std::memory_order_acquire),
+                    adopted_position_.load(std::memory_order_acquire));
+  }
 
   uint64_t GetRevision() const { return revision_.load(std::memory_order_acquire); }
 
@@ -56,10 +63,13 @@ class SharedPins {
     TimePoint raise_time;
   };
 
+  static bool IsLost(const change_log::FollowerStatus& status, const Floor& floor);
   void RaiseFloor(Floor& floor, const Floor& candidate);
 
   std::atomic<uint64_t> revision_ = 0;
   std::atomic<uint64_t> visible_position_ = 0;
+  // That of `adopted_floor_`, or 0 if the log has lost it.
+  std::atomic<uint64_t> adopted_position_ = 0;
   mutable absl::Mutex mutex_;
   change_log::FollowerStatusPointer status_ ABSL_GUARDED_BY(mutex_) =
       std::make_shared<const change_log::FollowerStatus>();
@@ -67,6 +77,8 @@ class SharedPins {
   std::map<std::string, Floor> floors_ ABSL_GUARDED_BY(mutex_);
   // The highest pin of any query.
   Floor query_floor_ ABSL_GUARDED_BY(mutex_);
+  // Of the last AdoptVisiblePoint.
+  Floor adopted_floor_ ABSL_GUARDED_BY(mutex_);
   bool has_caught_up_ ABSL_GUARDED_BY(mutex_) = false;
   TimePoint visible_raise_time_ ABSL_GUARDED_BY(mutex_);
 };
