@@ -131,6 +131,12 @@ Table ListSummaryRows(const v1::ClusterStatus& status) {
   for (const v1::SpaceStatus& space : status.spaces())
     rows.push_back({"space", FormatSpace(space)});
   rows.push_back({"load", FormatLoad(status)});
+  if (status.full_capacity_qps() > 0) {
+    rows.push_back(
+        {"capacity",
+         fmt::format("{:.0f} QPS, and {:.0f} with one node down; the 24-hour peak is {:.0f}",
+                     status.full_capacity_qps(), status.capacity_qps(), status.peak_qps())});
+  }
   rows.push_back({"blocklist", fmt::format("{} ids", status.blocked_id_count())});
   for (const v1::Problem& problem : status.problems()) {
     rows.push_back({problem.critical() ? "critical" : "warning", problem.message()});
@@ -251,14 +257,15 @@ std::string FormatHistory(const v1::ClusterStatus& status) {
 }
 
 std::string FormatRolloutPlan(const v1::RolloutPlan& plan) {
-  Table waves = {
-      {"WAVE", "WHEN", "UNLOADED REPLICAS", "LOADED REPLICAS", "LOADED BYTES", "CAPACITY QPS"}};
+  Table waves = {{"WAVE", "WHEN", "UNLOADED REPLICAS", "LOADED REPLICAS", "LOADED BYTES",
+                  "CAPACITY QPS", "WITH ALL NODES"}};
   for (const v1::PlannedWave& wave : plan.waves()) {
     waves.push_back({std::to_string(waves.size()),
                      wave.after_activation() ? "after activation" : "before activation",
                      std::to_string(wave.unloaded_replica_count()),
                      std::to_string(wave.loaded_replica_count()), FormatSize(wave.loaded_bytes()),
-                     fmt::format("{:.0f}", wave.capacity_qps())});
+                     fmt::format("{:.0f}", wave.capacity_qps()),
+                     fmt::format("{:.0f}", wave.full_capacity_qps())});
   }
   Table nodes = {{"NODE", "NOW", "PEAK", "FINAL", "LIMIT"}};
   for (const v1::PlannedNode& node : plan.nodes()) {

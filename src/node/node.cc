@@ -42,6 +42,7 @@ class NodeRole final : public Node {
 
   absl::StatusOr<QueryServer*> StartQueryServer(
       std::vector<boost::asio::io_context*> shared_contexts) override {
+    loop_count_ = shared_contexts.empty() ? options_.thread_count : shared_contexts.size();
     LOCKSTEP_ASSIGN_OR_RETURN(
         query_server_,
         QueryServer::Start(
@@ -161,7 +162,7 @@ class NodeRole final : public Node {
   void ReconcileAndReport(const std::stop_token& stop_token) {
     SetThreadName("reconcile");
     const internal::NodeReport identity = MakeIdentity();
-    NodeReporter reporter(identity, runtime_.GetMember());
+    NodeReporter reporter(identity, loop_count_, runtime_.GetMember());
     TimePoint tick_time = Clock::now();
     bool is_disk_full = false;
     for (bool is_last = false; !is_last;) {
@@ -180,8 +181,7 @@ class NodeRole final : public Node {
         tick_time = now + kTickInterval;
         const QueryTotals totals = statistics_.GetTotals();
         reporter.ObserveLoad(
-            totals.cpu_time, [this] { return query_server_->GetScanTotals(); },
-            manager_.GetBatchCosts());
+            totals, [this] { return query_server_->GetScanTotals(); }, manager_.GetBatchCosts());
         pacer_.ObserveQueries(totals, now);
         staging_rate_gauge_.Set(pacer_.GetBytesPerSecond());
         is_disk_full = !cluster::CheckDiskReserve(server_.data_directory, 0).ok();
@@ -242,6 +242,7 @@ class NodeRole final : public Node {
   QueryStatistics statistics_;
   StagingPacer pacer_;
   ReplicaManager manager_;
+  uint32_t loop_count_ = 1;
   std::unique_ptr<QueryServer> query_server_;
   // Set by `report_thread_` if the node has reported that it stops.
   std::optional<internal::NodeReport> last_report_;

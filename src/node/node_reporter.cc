@@ -13,7 +13,8 @@ namespace lockstep::node {
 namespace {
 
 constexpr Duration kBusyWindow = std::chrono::seconds(2);
-// Each change of busy_thread_count is an etcd write, so it must be this share of the threads.
+// Each change of busy_thread_count is an etcd write, so it must be this share of the available
+// threads.
 constexpr double kMinBusyChange = 0.05;
 
 void UpdateGauges(const internal::NodeReport& report) {
@@ -50,12 +51,14 @@ void UpdateGauges(const internal::NodeReport& report) {
 
 }  // namespace
 
-NodeReporter::NodeReporter(internal::NodeReport identity, cluster::Member& member)
+NodeReporter::NodeReporter(internal::NodeReport identity, uint32_t loop_count,
+                           cluster::Member& member)
     : identity_(std::move(identity)),
       member_(member),
-      throttle_(absl::Uniform(absl::BitGen(), 0.0, 1.0)) {}
+      throttle_(absl::Uniform(absl::BitGen(), 0.0, 1.0)),
+      capacity_estimator_(identity_.search_thread_count(), loop_count) {}
 
-void NodeReporter::ObserveLoad(Duration loop_cpu_time,
+void NodeReporter::ObserveLoad(const QueryTotals& query_totals,
                                const std::function<ScanTotals()>& get_scan_totals,
                                const BatchCosts& batch_costs) {
   const TimePoint now = Clock::now();
@@ -74,21 +77,42 @@ void NodeReporter::ObserveLoad(Duration loop_cpu_time,
   }
   const double batch_size =
       step_seconds > 0 ? (scan.task_seconds - start.task_seconds) / step_seconds : 0;
-  const double busy_seconds =
-      ToSeconds(loop_cpu_time - std::exchange(window_start_loop_time_, loop_cpu_time)) +
-      ToSeconds(scan.cpu_time - start.cpu_time) * batch_costs.GetFullBatchFraction(batch_size);
-  const double busy_count = busy_seconds / ToSeconds(now - std::exchange(window_start_, now));
+  const double window_seconds = ToSeconds(now - std::exchange(window_start_, now));
+  const QueryTotals start_queries = std::exchange(window_start_queries_, query_totals);
+  const Duration start_process_time =
+      std::exchange(window_start_process_time_, GetProcessCpuTime());
+  const CoreUsage start_usage = std::exchange(window_start_usage_, ReadCoreUsage());
+  const CoreUsage& usage = window_start_usage_;
+  const double search_load = ToSeconds(scan.cpu_time - start.cpu_time) / window_seconds;
+  const LoadSample sample{
+      .core_count = usage.core_count,
+      .core_quota = usage.core_quota,
+      .search_load = search_load,
+      .full_batch_load = search_load * batch_costs.GetFullBatchFraction(batch_size),
+      .loop_load = ToSeconds(query_totals.cpu_time - start_queries.cpu_time) / window_seconds,
+      .process_load = ToSeconds(window_start_process_time_ - start_process_time) / window_seconds,
+      .host_load = (usage.busy_seconds - start_usage.busy_seconds) / window_seconds,
+      .stolen_core_count =
+          std::max(0.0, usage.stolen_seconds - start_usage.stolen_seconds) / window_seconds,
+      .search_cost_rate = (query_totals.search_cost - start_queries.search_cost) / window_seconds};
+  capacity_estimator_.AddSample(sample, now);
+  const double busy_count = sample.GetBusyThreadCount();
+  const double available_count = capacity_estimator_.GetAvailableThreadCount();
   GetGauge("lockstep_node_batch_size", "The mean number of searches that share a scan.")
       .Set(batch_size);
+  GetGauge("lockstep_node_available_threads", "The busy threads at which the node saturates.")
+      .Set(available_count);
   GetGauge("lockstep_node_load_ratio", "The query load over the capacity with full batches.")
-      .Set(busy_count / identity_.search_thread_count());
-  if (std::abs(busy_count - busy_thread_count_) > kMinBusyChange * identity_.search_thread_count())
+      .Set(busy_count / available_count);
+  if (std::abs(busy_count - busy_thread_count_) > kMinBusyChange * available_count)
     busy_thread_count_ = busy_count;
 }
 
 void NodeReporter::PublishReport(internal::NodeReport report) {
   report.MergeFrom(identity_);
   report.set_busy_thread_count(busy_thread_count_);
+  report.set_available_thread_count(capacity_estimator_.GetAvailableThreadCount());
+  report.set_cpu_seconds_per_search_cost(capacity_estimator_.GetCpuSecondsPerSearchCost());
   report.set_resident_set_bytes(GetResidentSetBytes());
   report.set_memory_headroom_bytes(headroom_sampler_.SampleBytes(Clock::now()));
   if (!throttle_.AdmitReport(report, *member_.GetTable(), Clock::now())) return;

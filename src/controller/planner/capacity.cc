@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <optional>
+#include <ranges>
 #include <vector>
 
 namespace lockstep::controller {
@@ -12,10 +13,13 @@ namespace {
 constexpr int kBalancingRoundCount = 20;
 // A node whose share of the bytes is this close to 1/n still needs only n nodes per query.
 constexpr double kShareTolerance = 0.95;
+// Limits the time of a prediction on a large cluster.
+constexpr size_t kMaxFailureCount = 12;
 
 // A node and the queries per second that it answers for each of its segments.
 struct NodeRates {
   NodeIndex node = 0;
+  double thread_count = 1;
   std::vector<SegmentIndex> segments;
   std::vector<double> rates;
   // Per query for its most searched segment. Above 1 if the nodes of a query hold more shards than
@@ -30,7 +34,7 @@ struct Bottleneck {
 
 class CapacityModel {
  public:
-  CapacityModel(const Placement& placement, bool PlacementSegment::* role)
+  CapacityModel(const Placement& placement, bool PlacementSegment::* role, bool uses_speeds)
       : load_(placement.GetPolicy().load), shares_(placement.GetSegments().size()) {
     double version_bytes = 0;
     for (SegmentIndex segment = 0; segment < shares_.size(); ++segment) {
@@ -41,7 +45,8 @@ class CapacityModel {
     for (const SegmentIndex segment : segments_)
       shares_[segment] = placement.GetSize(segment) / version_bytes;
     for (NodeIndex node = 0; node < placement.GetNodes().size(); ++node) {
-      NodeRates entry{.node = node};
+      const double speed = uses_speeds ? placement.GetNodes()[node].speed : 1;
+      NodeRates entry{.node = node, .thread_count = speed * load_.threads_per_node};
       double share = 0;
       for (const SegmentIndex segment : placement.GetNodeSegments(node)) {
         if (shares_[segment] == 0 ||
@@ -79,6 +84,31 @@ class CapacityModel {
     return best;
   }
 
+  // Returns the nodes whose failure leaves some segment the fewest threads per byte to search.
+  std::vector<NodeIndex> ListCriticalNodes() const {
+    const auto get_rate = [&](const NodeRates& node) {
+      double share = 0;
+      for (const SegmentIndex segment : node.segments) share += shares_[segment];
+      return node.thread_count / share;
+    };
+    std::vector<double> totals(shares_.size());
+    for (const NodeRates& node : nodes_) {
+      const double rate = get_rate(node);
+      for (const SegmentIndex segment : node.segments) totals[segment] += rate;
+    }
+    std::vector<std::pair<double, NodeIndex>> ranking;
+    for (const NodeRates& node : nodes_) {
+      const SegmentIndex segment =
+          std::ranges::min(node.segments, {}, [&](SegmentIndex other) { return totals[other]; });
+      ranking.emplace_back(totals[segment] - get_rate(node), node.node);
+    }
+    std::ranges::sort(ranking);
+    std::vector<NodeIndex> nodes;
+    for (const auto& [rate, node] : ranking | std::views::take(kMaxFailureCount))
+      nodes.push_back(node);
+    return nodes;
+  }
+
  private:
   // A node answers at least as many sub-queries as its most searched segment gets queries.
   void ShiftRates(const std::vector<double>& totals, NodeRates& node) const {
@@ -88,7 +118,7 @@ class CapacityModel {
       seconds += node.rates[index] * shares_[node.segments[index]] * load_.search_seconds;
     }
     seconds += std::ranges::max(node.rates) * node.sub_query_count * load_.sub_query_seconds;
-    for (double& rate : node.rates) rate *= load_.threads_per_node / seconds;
+    for (double& rate : node.rates) rate *= node.thread_count / seconds;
   }
 
   const QueryLoad load_;
@@ -98,18 +128,33 @@ class CapacityModel {
   std::vector<NodeRates> nodes_;
 };
 
+MeasuredCapacity PredictWithFailure(const Placement& placement, bool PlacementSegment::* role,
+                                    bool uses_speeds) {
+  const CapacityModel model(placement, role, uses_speeds);
+  const Bottleneck bottleneck = model.FindBottleneck(std::nullopt);
+  MeasuredCapacity capacity{bottleneck.qps, bottleneck.qps};
+  if (bottleneck.qps == 0 || !placement.AreAllNodesLive()) return capacity;
+  // Among unequal nodes, the worst failure may be far from the bottleneck.
+  std::vector<NodeIndex> nodes = uses_speeds ? model.ListCriticalNodes() : std::vector<NodeIndex>();
+  for (const Replica& replica : placement.GetReplicas(bottleneck.segment))
+    nodes.push_back(replica.node);
+  for (const NodeIndex node : nodes) {
+    // The loss of a shard's only replica gives 0 QPS, and min_replicas already covers that case.
+    if (const double qps = model.FindBottleneck(node).qps; qps > 0)
+      capacity.node_down_qps = std::min(capacity.node_down_qps, qps);
+  }
+  return capacity;
+}
+
 }  // namespace
 
 double PredictCapacity(const Placement& placement, bool PlacementSegment::* role) {
-  const CapacityModel model(placement, role);
-  auto [segment, capacity_qps] = model.FindBottleneck(std::nullopt);
-  if (capacity_qps == 0 || !placement.AreAllNodesLive()) return capacity_qps;
-  for (const Replica& replica : placement.GetReplicas(segment)) {
-    // The loss of a shard's only replica gives 0 QPS, and min_replicas already covers that case.
-    if (const double qps = model.FindBottleneck(replica.node).qps; qps > 0)
-      capacity_qps = std::min(capacity_qps, qps);
-  }
-  return capacity_qps;
+  return PredictWithFailure(placement, role, /*uses_speeds=*/false).node_down_qps;
+}
+
+MeasuredCapacity PredictMeasuredCapacity(const Placement& placement,
+                                         bool PlacementSegment::* role) {
+  return PredictWithFailure(placement, role, /*uses_speeds=*/true);
 }
 
 }  // namespace lockstep::controller

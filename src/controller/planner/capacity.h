@@ -8,6 +8,17 @@ namespace lockstep::controller {
 
 // Returns the queries per second that the warm replicas of a version can answer with one node down:
 // a node that is missing now, or else the one whose loss costs most. `role` selects the version.
+// All nodes count as equally fast, so that a choice between placements is stable.
 double PredictCapacity(const Placement& placement, bool PlacementSegment::* role);
+
+struct MeasuredCapacity {
+  // With the nodes that are live now.
+  double full_qps = 0;
+  // As PredictCapacity.
+  double node_down_qps = 0;
+};
+
+// Like PredictCapacity, but with each node's own speed, so the result changes with measurements.
+MeasuredCapacity PredictMeasuredCapacity(const Placement& placement, bool PlacementSegment::* role);
 
 }  // namespace lockstep::controller

@@ -138,7 +138,8 @@ TEST(CapacityTest, DryRunPredictsTheCapacityOfEachWave) {
 TEST(CapacityTest, RefusesWhatCannotCarryThePeakUnlessForcedOrThePeakHasPassed) {
   TestCluster cluster = StartCluster(12, 6, 0.49, 1.02);
   EXPECT_THAT(cluster.BeginRollout(MakeVersion(2)),
-              HasError(StatusCode::kResourceExhausted, "add 6 cores to the 12 search threads"));
+              HasError(StatusCode::kResourceExhausted,
+                       "add 1 to the cores and the --threads of each node"));
   EXPECT_EQ(cluster.write_count, 0);
 
   v1::RolloutOptions force;
@@ -367,8 +368,11 @@ INSTANTIATE_TEST_SUITE_P(OneToThreeNodesPerCopy, NodeFailureTest,
 constexpr double kPeakHourThreadCount = 7;
 TestCluster StartPeakHourCluster() {
   TestCluster cluster = StartCluster(24, 3, 0);
-  for (auto& [name, node] : cluster.nodes)
+  for (auto& [name, node] : cluster.nodes) {
     node.busy_thread_count = 91 / (24 * kPeakHourThreadCount);
+    // See CapacityEstimatorTest: 20 of 192 cores were stolen, and 114 were busy.
+    node.available_thread_count = node.busy_thread_count * (192 - 20) / 114;
+  }
   cluster.routers.at("router-0").query_qps = 80'000 / kPeakHourThreadCount;
   cluster.RunUntilStable();
   return cluster;
@@ -380,7 +384,6 @@ TEST(CapacityTest, PeakHourNeedsNoForce) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()) << status, "cannot carry the 24-hour peak");
 }
 
-// An expected failure; see docs/known-issues.md.
 // The main wave carried 59,000 QPS with all nodes up.
 TEST(CapacityTest, PredictionIsAtMostTheMeasuredCapacityOfAWave) {
   TestCluster cluster = StartPeakHourCluster();
@@ -392,7 +395,7 @@ TEST(CapacityTest, PredictionIsAtMostTheMeasuredCapacityOfAWave) {
   ASSERT_OK(plan);
   double capacity_qps = plan->capacity_qps();
   for (const auto& wave : plan->waves()) capacity_qps = std::min(capacity_qps, wave.capacity_qps());
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(capacity_qps * kPeakHourThreadCount, 59'000), "capacity_qps");
+  EXPECT_LE(capacity_qps * kPeakHourThreadCount, 59'000);
 }
 
 // An expected failure; see docs/known-issues.md.

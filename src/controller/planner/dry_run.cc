@@ -1,7 +1,6 @@
 #include "controller/planner/dry_run.h"
 
 #include <algorithm>
-#include <cmath>
 #include <map>
 #include <numeric>
 
@@ -31,7 +30,7 @@ class Prediction {
     }
     placement_ = FinishLoads(placement, std::move(nodes), placement.GetSegments());
     plan_.set_peak_qps(placement.GetPolicy().load.peak_qps);
-    plan_.set_capacity_qps(PredictCapacity(placement_, &PlacementSegment::in_active));
+    SetCapacity(plan_);
   }
 
   const Placement& GetPlacement() const { return placement_; }
@@ -61,6 +60,14 @@ class Prediction {
   }
 
  private:
+  template <typename Message>
+  void SetCapacity(Message& message) const {
+    const MeasuredCapacity capacity =
+        PredictMeasuredCapacity(placement_, &PlacementSegment::in_active);
+    message.set_capacity_qps(capacity.node_down_qps);
+    message.set_full_capacity_qps(capacity.full_qps);
+  }
+
   void RecordWave(const Placement& before) {
     for (SegmentIndex segment = 0; segment < before.GetSegments().size(); ++segment) {
       for (const Replica& replica : before.GetReplicas(segment)) {
@@ -81,7 +88,7 @@ class Prediction {
     }
     if (wave_.loaded_replica_count() == 0) return;
     wave_.set_after_activation(!before.HasStagedVersion());
-    wave_.set_capacity_qps(PredictCapacity(placement_, &PlacementSegment::in_active));
+    SetCapacity(wave_);
     *plan_.add_waves() = std::exchange(wave_, {});
   }
 
@@ -156,25 +163,16 @@ absl::StatusOr<v1::RolloutPlan> PredictRollout(const Placement& placement) {
   return PredictOutcome(placement, NodeHealth::kLive);
 }
 
-absl::Status CheckPeakIsCarried(const v1::RolloutPlan& plan, double thread_count) {
-  const auto worst = std::ranges::min_element(plan.waves(), {}, &v1::PlannedWave::capacity_qps);
-  if (worst == plan.waves().end() ||
-      worst->capacity_qps() >= std::min(plan.peak_qps(), kUnchangedShare * plan.capacity_qps())) {
-    return absl::OkStatus();
-  }
-  uint64_t missing_bytes = 0;
-  for (const v1::PlannedNode& node : plan.nodes()) {
-    const uint64_t both_bytes = node.index_bytes() + node.final_index_bytes();
-    missing_bytes =
-        std::max(missing_bytes, both_bytes - std::min(both_bytes, node.index_memory_limit_bytes()));
-  }
-  return absl::ResourceExhaustedError(fmt::format(
-      "the rollout cannot carry the 24-hour peak of {:.0f} QPS with one node down: wave {} of its "
-      "best order carries {:.0f} QPS; add {:.0f} cores to the {:.0f} search threads, raise "
-      "--index-memory-limit by {} to hold both versions, or use --force",
-      plan.peak_qps(), worst - plan.waves().begin() + 1, worst->capacity_qps(),
-      std::ceil(thread_count * ((plan.peak_qps() / worst->capacity_qps()) - 1)), thread_count,
-      FormatSize(missing_bytes)));
+double GetLowestCapacityQps(const v1::RolloutPlan& plan) {
+  double capacity_qps = plan.capacity_qps();
+  for (const v1::PlannedWave& wave : plan.waves())
+    capacity_qps = std::min(capacity_qps, wave.capacity_qps());
+  return capacity_qps;
+}
+
+bool CarriesPeak(const v1::RolloutPlan& plan) {
+  return GetLowestCapacityQps(plan) >=
+         std::min(plan.peak_qps(), kUnchangedShare * plan.capacity_qps());
 }
 
 }  // namespace lockstep::controller

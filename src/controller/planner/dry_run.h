@@ -13,8 +13,10 @@ namespace lockstep::controller {
 // the rollout needs them, and lost nodes never.
 absl::StatusOr<v1::RolloutPlan> PredictRollout(const Placement& placement);
 
-// Fails with RESOURCE_EXHAUSTED, and with the cores or the memory that the cluster lacks, if a wave
-// lowers the capacity below the peak. `thread_count` is that of all nodes.
-absl::Status CheckPeakIsCarried(const v1::RolloutPlan& plan, double thread_count);
+// Returns the lowest capacity with one node down, before the rollout and in its waves.
+double GetLowestCapacityQps(const v1::RolloutPlan& plan);
+
+// Returns false if a wave lowers the capacity with one node down below the peak.
+bool CarriesPeak(const v1::RolloutPlan& plan);
 
 }  // namespace lockstep::controller

@@ -81,7 +81,8 @@ QueryTotals QueryStatistics::GetTotals() const {
           .finished_count = finished_count_,
           .answered_count = answered_count_,
           .latency_sum = Duration(latency_sum_),
-          .cpu_time = Duration(cpu_time_)};
+          .cpu_time = Duration(cpu_time_),
+          .search_cost = cost_counter_.Value()};
 }
 
 }  // namespace lockstep::node

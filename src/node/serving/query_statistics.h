@@ -17,6 +17,8 @@ struct QueryTotals {
   Duration latency_sum{};
   // Of the event loops, which call RecordFinished.
   Duration cpu_time{};
+  // The work of the answered sub-queries, in units of a scanned row.
+  double search_cost = 0;
 };
 
 // Counts sub-queries, for the metrics and for the decisions that depend on load. Thread-safe.

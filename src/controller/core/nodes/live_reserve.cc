@@ -30,6 +30,19 @@ bool KeepsCapacity(const Placement& before, const Placement& after) {
 
 }  // namespace
 
+uint64_t FindMaxLiveBytes(const Reports& reports) {
+  uint64_t live_bytes = 0;
+  for (const auto& [name, report] : reports.nodes)
+    live_bytes = std::max(live_bytes, report->live_bytes());
+  return live_bytes;
+}
+
+uint64_t ComputeFullLiveReserveBytes(const Reports& reports) {
+  const uint64_t live_bytes = FindMaxLiveBytes(reports);
+  // The staged version may replay as much again.
+  return 2 * (live_bytes + change_log::GetLiveMarginBytes(live_bytes));
+}
+
 void RaiseLiveReserve(TableUpdate& update, const Placement& placement) {
   const cluster::Alias alias = update.GetAlias();
   // All aliases share the reserve, and one that is staging was admitted with its present value.
@@ -39,9 +52,7 @@ void RaiseLiveReserve(TableUpdate& update, const Placement& placement) {
                          &v1::Rollout::phase) > 0) {
     return;
   }
-  uint64_t live_bytes = 0;
-  for (const auto& [name, report] : update.reports.nodes)
-    live_bytes = std::max(live_bytes, report->live_bytes());
+  const uint64_t live_bytes = FindMaxLiveBytes(update.reports);
   const uint64_t required_bytes = live_bytes + change_log::GetLiveMarginBytes(live_bytes);
   const uint64_t old_reserve_bytes = update.GetState().live_reserve_bytes();
   // A replica takes seconds to drain, so the reserve stays well ahead of the changes.

@@ -12,7 +12,7 @@ namespace lockstep::controller {
 namespace {
 
 // Each recorded change is a table write.
-constexpr double kRecordingStep = 1.1;
+constexpr double kRecordingStep = 1.03;
 // Of the peak over the highest rate whose CPU time was recorded; above the recording steps' error.
 constexpr double kMaxUnmeasuredRatio = 1.25;
 // The CPU time of a sub-query outside the index: its part of two frames and of the merge, as
@@ -26,13 +26,6 @@ constexpr double kMeasurementStep = 1.02;
 
 double RoundMeasurement(double value) {
   return std::pow(kMeasurementStep, std::round(std::log(value) / std::log(kMeasurementStep)));
-}
-
-// Requires a report.
-double ComputeMeanAvailableThreadCount(const Reports& reports) {
-  double thread_count = 0;
-  for (const auto& [name, report] : reports.nodes) thread_count += GetAvailableThreadCount(*report);
-  return thread_count / reports.nodes.size();
 }
 
 // Until the retention has passed, a rollback may return all queries to the previous version.
@@ -79,13 +72,13 @@ void RecordBusyThreads(TableUpdate& update) {
 double SumOrdinaryQps(const Reports& reports) {
   double qps = 0;
   for (const auto& [name, router] : reports.routers)
-    qps += router->query_qps() - router->bulk_qps();
+    qps += router->query_qps() - router->bulk_qps() - router->catch_up_qps();
   return qps;
 }
 
-uint32_t CountSearchThreads(const Reports& reports) {
-  uint32_t thread_count = 0;
-  for (const auto& [name, report] : reports.nodes) thread_count += report->search_thread_count();
+double SumAvailableThreads(const Reports& reports) {
+  double thread_count = 0;
+  for (const auto& [name, report] : reports.nodes) thread_count += GetAvailableThreadCount(*report);
   return thread_count;
 }
 
@@ -97,7 +90,8 @@ double GetAvailableThreadCount(const internal::NodeReport& report) {
 std::vector<double> EstimateNodeSpeeds(const TableUpdate& update) {
   std::vector<double> speeds(update.table.nodes_size(), 1);
   if (update.reports.nodes.empty()) return speeds;
-  const double mean_thread_count = ComputeMeanAvailableThreadCount(update.reports);
+  const double mean_thread_count =
+      SumAvailableThreads(update.reports) / update.reports.nodes.size();
   std::vector<double> cpu_seconds;
   for (const auto& [name, report] : update.reports.nodes) {
     if (report->cpu_seconds_per_search_cost() > 0)
@@ -118,7 +112,8 @@ QueryLoad EstimateQueryLoad(const TableUpdate& update) {
   const internal::RoutingTable& table = update.table;
   QueryLoad load{.sub_query_seconds = kMessageSeconds};
   if (!update.GetAlias().HasActive() || update.reports.nodes.empty()) return load;
-  load.threads_per_node = RoundMeasurement(ComputeMeanAvailableThreadCount(update.reports));
+  load.threads_per_node =
+      RoundMeasurement(SumAvailableThreads(update.reports) / update.reports.nodes.size());
   const std::optional<QueryCost> cost =
       EstimateQueryCost(update.reports, update.GetAlias().GetActive());
   if (cost) {
@@ -135,9 +130,9 @@ QueryLoad EstimateQueryLoad(const TableUpdate& update) {
   if (cost && peak.qps() > kMaxUnmeasuredRatio * peak.steady_qps()) {
     // Those threads were busy with a far lower rate, so the nodes' own timing stands in, up to the
     // cost at which they could still have answered the peak.
-    query_seconds = std::max(
-        query_seconds, std::min(load.search_seconds + (fan_out * load.sub_query_seconds),
-                                load.threads_per_node * update.reports.nodes.size() / peak.qps()));
+    query_seconds =
+        std::max(query_seconds, std::min(load.search_seconds + (fan_out * load.sub_query_seconds),
+                                         SumAvailableThreads(update.reports) / peak.qps()));
   }
   if (query_seconds == 0) return load;
   load.sub_query_seconds = std::min(load.sub_query_seconds, query_seconds / fan_out);

@@ -13,15 +13,14 @@ namespace lockstep::controller {
 // node makes queries more expensive, so such times are not recorded.
 void RecordBusyThreads(TableUpdate& update);
 
-// Returns the rate of answered queries, without bulk calls.
+// Returns the rate of answered queries, without bulk calls and the backlog of a stall.
 double SumOrdinaryQps(const Reports& reports);
-
-// The sum over the nodes that hold a lease.
-uint32_t CountSearchThreads(const Reports& reports);
 
 // Returns the value of NodeReport.busy_thread_count at which the node saturates. A node of an
 // earlier release has a whole core for each search thread.
 double GetAvailableThreadCount(const internal::NodeReport& report);
+// The sum over the nodes that hold a lease.
+double SumAvailableThreads(const Reports& reports);
 
 // Returns PlacementNode::speed for each node of the table; 1 for a node without a report.
 std::vector<double> EstimateNodeSpeeds(const TableUpdate& update);

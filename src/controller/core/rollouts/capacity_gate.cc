@@ -1,23 +1,32 @@
 #include "controller/core/rollouts/capacity_gate.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "common/median.h"
+#include "common/units.h"
+#include "controller/core/nodes/assignments.h"
+#include "controller/core/nodes/live_reserve.h"
 #include "controller/core/nodes/membership.h"
 #include "controller/core/nodes/query_load.h"
 #include "controller/core/status/status.h"
+#include "controller/planner/capacity.h"
+#include "controller/planner/dry_run.h"
 
 namespace lockstep::controller {
 namespace {
 
 constexpr int64_t kMillisecondsPerHour = 3'600'000;
 constexpr int kPeakHourCount = 24;
-constexpr double kPeakRecordingStep = 1.1;
+constexpr double kPeakRecordingStep = 1.03;
 constexpr double kMinRecordedQps = 10;
 constexpr double kMaxUtilization = 0.9;
 // The active version did serve the peak, whatever the estimate says, so only a version that is
 // clearly more expensive can fail the gate.
 constexpr double kMinCostRatio = 1.5;
+// A remedy exceeds the calculated need by this factor, for the steps in which nodes report their
+// capacity, the free memory that writes need, and the rounding of sizes.
+constexpr double kRemedyMargin = 1.05;
 
 std::optional<QueryCost> FindQueryCost(const internal::NodeReport& report,
                                        const internal::VersionEntry& version) {
@@ -88,6 +97,56 @@ internal::HourlyPeak GetPeakLoad(const internal::ControllerState& state, int64_t
   return highest;
 }
 
+void DescribeCapacity(const Snapshot& snapshot, const CoreOptions& options,
+                      v1::ClusterStatus& status) {
+  const Observations observations;
+  TableUpdate update{*snapshot.table, snapshot.reports,      observations, options,
+                     snapshot.now,    snapshot.wall_time_ms, *snapshot.log};
+  std::optional<MeasuredCapacity> lowest;
+  for (const cluster::Alias& alias : cluster::ListAliases(*snapshot.table)) {
+    update.alias_name = alias.GetName();
+    const Placement placement = ReadPlacement(update);
+    if (placement.GetPolicy().load.peak_qps == 0) continue;
+    const MeasuredCapacity capacity =
+        PredictMeasuredCapacity(placement, &PlacementSegment::in_active);
+    if (!lowest || capacity.node_down_qps < lowest->node_down_qps) lowest = capacity;
+  }
+  if (!lowest) return;
+  status.set_capacity_qps(lowest->node_down_qps);
+  status.set_full_capacity_qps(lowest->full_qps);
+}
+
+absl::Status CheckPeakIsCarried(const v1::RolloutPlan& plan, const Reports& reports) {
+  if (CarriesPeak(plan)) return absl::OkStatus();
+  const auto worst = std::ranges::min_element(plan.waves(), {}, &v1::PlannedWave::capacity_qps);
+  const uint64_t reserve_bytes = ComputeFullLiveReserveBytes(reports);
+  uint64_t missing_bytes = 0;
+  for (const v1::PlannedNode& node : plan.nodes()) {
+    const auto required_bytes = static_cast<uint64_t>(
+        kRemedyMargin * (node.index_bytes() + node.final_index_bytes() + reserve_bytes));
+    missing_bytes = std::max(
+        missing_bytes, required_bytes - std::min(required_bytes, node.index_memory_limit_bytes()));
+  }
+  // More nodes would raise the fan-out, and more cores on some would leave the others the limit.
+  double core_count = 0;
+  for (const auto& [name, report] : reports.nodes) {
+    core_count = std::max({core_count, GetAvailableThreadCount(*report),
+                           static_cast<double>(report->search_thread_count())});
+  }
+  const std::string cores_remedy =
+      worst->capacity_qps() == 0
+          ? ""
+          : fmt::format("add {:.0f} to the cores and the --threads of each node, ",
+                        std::ceil(core_count *
+                                  ((kRemedyMargin * plan.peak_qps() / worst->capacity_qps()) - 1)));
+  return absl::ResourceExhaustedError(fmt::format(
+      "the rollout cannot carry the 24-hour peak of {:.0f} QPS with one node down: wave {} of its "
+      "best order carries {:.0f} QPS, and {:.0f} with all nodes; {}raise "
+      "--index-memory-limit by {} to hold both versions, or use --force",
+      plan.peak_qps(), worst - plan.waves().begin() + 1, worst->capacity_qps(),
+      worst->full_capacity_qps(), cores_remedy, FormatSize(missing_bytes)));
+}
+
 std::optional<QueryCost> EstimateQueryCost(const Reports& reports,
                                            const internal::VersionEntry& version) {
   std::vector<double> whole_seconds;
@@ -108,7 +167,7 @@ absl::Status CheckCapacity(const TableUpdate& update, const internal::VersionEnt
   if (!IsClearlyMoreExpensive(update, staged, ratios)) return absl::OkStatus();
   const double staged_cost = EstimateCpuSecondsPerQuery(update.reports, staged);
   const double ratio = ComputeMedian(ratios);
-  const uint32_t thread_count = CountSearchThreads(update.reports);
+  const double thread_count = SumAvailableThreads(update.reports);
   const internal::HourlyPeak peak = GetPeakLoad(update.GetState(), update.wall_time_ms);
   // The rest of the threads that the peak kept busy worked outside the index, and still will.
   const double index_count = peak.qps() * staged_cost;
@@ -118,7 +177,7 @@ absl::Status CheckCapacity(const TableUpdate& update, const internal::VersionEnt
   if (needed_count <= thread_count) return absl::OkStatus();
   return absl::ResourceExhaustedError(fmt::format(
       "capacity gate: a query costs {:.2f} ms of CPU ({:.1f}x the active version), so the 24-hour "
-      "peak of {:.0f} QPS needs {:.1f} search threads, and the nodes have {}; add nodes or use "
+      "peak of {:.0f} QPS needs {:.1f} search threads, and the nodes have {:.3g}; add nodes or use "
       "--force",
       staged_cost * 1e3, ratio, peak.qps(), needed_count, thread_count));
 }

@@ -15,6 +15,14 @@ void RecordPeakLoad(TableUpdate& update);
 // Returns the maximum of each figure over the last 24 hours.
 internal::HourlyPeak GetPeakLoad(const internal::ControllerState& state, int64_t wall_time_ms);
 
+// Sets ClusterStatus.capacity_qps and full_capacity_qps.
+void DescribeCapacity(const Snapshot& snapshot, const CoreOptions& options,
+                      v1::ClusterStatus& status);
+
+// Fails with RESOURCE_EXHAUSTED, and with the cores or the memory that each node lacks, unless
+// CarriesPeak(plan).
+absl::Status CheckPeakIsCarried(const v1::RolloutPlan& plan, const Reports& reports);
+
 // CPU time in the index, without the network, the protocol and merging.
 struct QueryCost {
   // Of one query, if one host searches all shards.

@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <set>
 
-#include "change_log/writer/memory_admission.h"
 #include "common/units.h"
 #include "controller/core/core.h"
 #include "controller/core/nodes/assignments.h"
+#include "controller/core/nodes/live_reserve.h"
 #include "controller/core/nodes/membership.h"
-#include "controller/core/nodes/query_load.h"
+#include "controller/core/rollouts/capacity_gate.h"
 #include "controller/core/rollouts/lineage.h"
 #include "controller/core/rollouts/rollout.h"
 #include "controller/core/rollouts/unchanged_commands.h"
@@ -160,24 +160,28 @@ double ComputeMemoryShare(const TableUpdate& update) {
 
 // Leaves as much of the memory that changes need as the rollout allows.
 absl::StatusOr<v1::RolloutPlan> ChooseLiveReserve(TableUpdate& update) {
-  uint64_t live_bytes = 0;
-  for (const auto& [name, report] : update.reports.nodes)
-    live_bytes = std::max(live_bytes, report->live_bytes());
-  // The staged version may replay as much again.
-  const uint64_t active_bytes = live_bytes + change_log::GetLiveMarginBytes(live_bytes);
+  const uint64_t live_bytes = FindMaxLiveBytes(update.reports);
+  update.GetMutableState().clear_live_reserve_bytes();
+  absl::StatusOr<v1::RolloutPlan> unreserved_plan = PredictStaging(update);
+  // A forced rollout misses the peak in any case, and keeps a reserve that costs no capacity.
+  const auto keeps_capacity = [&](const v1::RolloutPlan& plan) {
+    return CarriesPeak(plan) || !unreserved_plan.ok() ||
+           GetLowestCapacityQps(plan) >= GetLowestCapacityQps(*unreserved_plan);
+  };
+  const uint64_t full_bytes = ComputeFullLiveReserveBytes(update.reports);
   for (const uint64_t reserve_bytes :
-       std::set<uint64_t, std::greater<>>{2 * active_bytes, active_bytes, active_bytes / 2, 0}) {
+       std::set<uint64_t, std::greater<>>{full_bytes, full_bytes / 2, full_bytes / 4, 0}) {
     update.GetMutableState().set_live_reserve_bytes(reserve_bytes);
     absl::StatusOr<v1::RolloutPlan> plan = PredictStaging(update);
-    if (!plan.ok() || !CheckPeakIsCarried(*plan, CountSearchThreads(update.reports)).ok()) continue;
+    if (!plan.ok() || !keeps_capacity(*plan)) continue;
     if (reserve_bytes == 0 && live_bytes > 0)
       LOCKSTEP_RETURN_IF_ERROR(CheckFitsBesideChanges(update, live_bytes));
     return plan;
   }
   update.GetMutableState().clear_live_reserve_bytes();
-  LOCKSTEP_ASSIGN_OR_RETURN(v1::RolloutPlan plan, PredictStaging(update));
-  if (live_bytes > 0) LOCKSTEP_RETURN_IF_ERROR(CheckFitsBesideChanges(update, live_bytes));
-  return plan;
+  if (unreserved_plan.ok() && live_bytes > 0)
+    LOCKSTEP_RETURN_IF_ERROR(CheckFitsBesideChanges(update, live_bytes));
+  return unreserved_plan;
 }
 
 // Keeps the alias to its share of the memory if that suffices, so that its hold or its previous
@@ -188,8 +192,7 @@ absl::StatusOr<v1::RolloutPlan> ChooseMemoryReserves(TableUpdate& update) {
   const double share = ComputeMemoryShare(update);
   staged.set_memory_share(share < 1 ? share : 0);
   absl::StatusOr<v1::RolloutPlan> plan = ChooseLiveReserve(update);
-  if (share < 1 &&
-      (!plan.ok() || !CheckPeakIsCarried(*plan, CountSearchThreads(update.reports)).ok())) {
+  if (share < 1 && (!plan.ok() || !CarriesPeak(*plan))) {
     staged.clear_memory_share();
     plan = ChooseLiveReserve(update);
   }
@@ -222,8 +225,7 @@ absl::StatusOr<v1::RolloutPlan> StageVersion(TableUpdate& update,
     cluster::SetByAlias(*update.table.mutable_staged_versions(), std::move(staged));
     InvalidateFailureReports(update, version);
     LOCKSTEP_ASSIGN_OR_RETURN(plan, ChooseMemoryReserves(update));
-    if (!options.force())
-      LOCKSTEP_RETURN_IF_ERROR(CheckPeakIsCarried(plan, CountSearchThreads(update.reports)));
+    if (!options.force()) LOCKSTEP_RETURN_IF_ERROR(CheckPeakIsCarried(plan, update.reports));
   }
   plan.set_version(version.name());
   plan.set_shard_count(version.segments_size());

@@ -224,6 +224,7 @@ v1::ClusterStatus DescribeCluster(const Snapshot& snapshot, const CoreOptions& o
   DescribeSpaces(*snapshot.log, status);
   status.set_cluster_name(table.cluster_name());
   status.set_peak_qps(GetPeakLoad(state, snapshot.wall_time_ms).qps());
+  if (!omit_replicas && status.peak_qps() > 0) DescribeCapacity(snapshot, options, status);
   status.set_cluster_id(table.cluster_id());
   status.set_table_number(table.number());
   status.set_replicas(options.placement.replicas);

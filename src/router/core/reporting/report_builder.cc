@@ -89,6 +89,10 @@ void ReportBuilder::FinishWindow(TimePoint now) {
   const double ordinary_qps =
       static_cast<double>(std::exchange(window_ordinary_count_, 0)) / seconds;
   report_.set_bulk_qps(std::max(0.0, report_.query_qps() - ordinary_qps));
+  const double rise_qps = ordinary_qps - std::exchange(ordinary_qps_, ordinary_qps);
+  // A window that only returns to the earlier rate has no surplus.
+  report_.set_catch_up_qps(std::clamp(rise_qps - deficit_qps_, 0.0, deficit_qps_));
+  deficit_qps_ = std::max(0.0, -rise_qps);
   report_.set_fallback_qps(static_cast<double>(std::exchange(window_fallback_count_, 0)) / seconds);
   const ErrorCounts errors = std::exchange(window_errors_, {});
   report_.set_failed_qps(static_cast<double>(errors.failed_count) / seconds);

@@ -51,6 +51,9 @@ class ReportBuilder {
   TimePoint window_start_;
   uint64_t window_ordinary_count_ = 0;
   uint64_t window_fallback_count_ = 0;
+  // The rate without bulk calls in the last window, and how far it had fallen since the one before.
+  double ordinary_qps_ = 0;
+  double deficit_qps_ = 0;
   ErrorCounts window_errors_;
   std::vector<float> window_latency_seconds_;
 };
