@@ -11,4 +11,4 @@ previous version, which returned it after a rollback. A missed takedown is worse
 
 **Now.** The text is ambiguous while both id types are resident, and the manual says so. `blocklist remove 7` ends the extra takedown.
 
-**Test.** `test_removal_of_a_padded_string_keeps_the_takedown_of_its_number`.
+**Tests.** `test_removal_of_a_padded_string_keeps_the_takedown_of_its_number` and `test_takedown_of_a_padded_id_blocks_its_number_in_the_previous_version`.

@@ -206,6 +206,24 @@ def test_removal_of_a_padded_string_keeps_the_takedown_of_its_number(cluster, st
     assert list_blocked_ids(cluster) == [7]
 
 
+def test_takedown_of_a_padded_id_blocks_its_number_in_the_previous_version(
+    cluster, store, version, tmp_path
+):
+    (ids_path := tmp_path / "ids.txt").write_text(
+        "\n".join(f"{item_id:08}" for item_id in version.catalog.ids)
+    )
+    catalog = Catalog(version.catalog.vectors, None, "model-b")
+    store.build_version("strings", catalog, string_ids=ids_path)
+    best_id = cluster.search(QUERY).ids[0]
+    cluster.run_command("rollout", "strings", "--accept-content-change", "--retain=1h")
+    cluster.run_command("blocklist", "add", f"{best_id:08}")
+    blocked_ids = cluster.run_command("blocklist", "list").stdout.split()
+    assert sorted(blocked_ids) == [f"{best_id:08}", str(best_id)]
+    check_routers(cluster, version, [best_id])
+    cluster.run_command("rollback", "--from=strings")
+    check_routers(cluster, version, [best_id])
+
+
 def test_list_fails_if_its_output_cannot_be_written(cluster):
     cluster.run_command("blocklist", "add", 7)
     with open("/dev/full", "w") as output:

@@ -217,11 +217,17 @@ def test_rollback_to_a_third_version_keeps_a_previous_version_in_use(
     build_two_spaces(store)
     store.build_version("v0", make_catalog(seed=2, space="model-c"))
     cluster = start_cluster(controller_flag=["--idle-period=1h"])
-    for command in ["rollout v0", "rollout v1", "retire", "rollout v2"]:
+    for command in ["rollout v0", "rollout v1", "retire"]:
         cluster.run_command(*command.split())
-    if is_requested:
-        with BackgroundLoad(cluster, {"model-a": QUERIES["model-a"]}):
+    if not is_requested:
+        cluster.run_command("rollout", "v2")
+    else:
+        with BackgroundLoad(cluster, {"model-a": QUERIES["model-a"]}) as load:
+            cluster.run_command("rollout", "v2")
             cluster.wait_for_status(lambda status: status["fallback_qps"] > 0)
+            assert "in use" in cluster.run_command("rollback", "--to=v0", expected_status=75).stderr
+            load.wait_for_queries()
+        assert load.check_answers() == {"v1"}
         # As between two queries of a rare client.
         cluster.wait_for_status(lambda status: status["fallback_qps"] == 0)
         assert "in use" in cluster.run_command("rollback", "--to=v0", expected_status=75).stderr
