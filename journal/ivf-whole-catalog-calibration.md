@@ -43,7 +43,15 @@ sample was half of this catalog.
 | Refresh, `--memory-limit 2GiB` | 87 | 16 | 1.4 | 0.956; 2.92% |
 | Refresh, `--memory-limit 256MiB` | 89 | 34 | 1.2, of which 0.5 is the cached temporary file | 0.956; 2.92% |
 
-A build reaches its peak before it calibrates. The sample's cost was constant above 3 GiB, and this one grows with the catalog. 45 million items were not measured.
+A build reaches its peak before it calibrates. The sample's cost was constant above 3 GiB, and this one grows with the catalog.
+
+## 45 million items from an object store
+
+The peak hour's `--step=publish` took 636 and 502 s for its two versions, on hosts of 8 cores that read about 100 MB/s from MinIO. The host was 87% idle. The merge
+read all 11.5 GB, and the exact search read them again, in requests of 4 MB to one segment at a time.
+
+The exact search now runs on the ranges that the merge has read, so there is one pass. A search without a merge, as in a refresh's check, reads from 16 segments at once.
+`StreamedCatalogTest.ReadsTheVectorsOnceForTheListsAndTheHits` counts the bytes.
 
 ## Served recall
 
@@ -54,5 +62,3 @@ The streamed build, which printed a mean of 0.956 at k = 300, with 600 other que
 | 1 | 0.974; 0.80 | 0.968; 0.87 | 0.960; 0.89 | 0.958; 0.91 | 0.955; 0.91 |
 | 4 | 0.988; 0.80 | 0.966; 0.87 | 0.957; 0.88 | 0.957; 0.90 | 0.955; 0.91 |
 | 16 | 0.990; 0.90 | 0.968; 0.87 | 0.960; 0.89 | 0.959; 0.90 | 0.958; 0.92 |
-
-No catalog of a real model above 3 GiB was measured.

@@ -58,7 +58,7 @@ absl::StatusOr<ItemQueries> SampleItems(StreamedCatalog& catalog, size_t segment
   for (const Segment* segment : segments) row_count += segment->GetRowCount();
   const size_t step = row_count / max_count + 1;
   ItemQueries items;
-  std::vector<StreamedCatalog::RowRange> ranges;
+  std::vector<SegmentRows> ranges;
   size_t row = 0;
   for (uint32_t segment = 0; segment < segments.size(); ++segment) {
     for (; row < segments[segment]->GetRowCount(); row += step) {
@@ -127,7 +127,7 @@ class Calibrator {
         target_gates_(RecallGates::ForTarget(input.target_recall)),
         gates_(target_gates_.ForQueryCount(queries.GetRowCount())) {}
 
-  // Needs its true hits before FitRequests.
+  // Before FitRequests, it needs its true hits, and `searched` its merged lists.
   RecallMeter& GetMeter() { return meter_; }
 
   // `base` may be null.
@@ -209,7 +209,7 @@ class Calibrator {
     return is_met;
   }
 
-  SearchedSegments searched_;
+  const SearchedSegments& searched_;
   MatrixView queries_;
   RecallMeter meter_;
   RecallGates target_gates_;
@@ -240,9 +240,7 @@ absl::StatusOr<Calibration> CalibrateIndex(StreamedCatalog& catalog,
         input.quantizer->GetSchema().dimension, input.target_recall, input.queries.values.size(),
         input.queries.dimension));
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto merged_lists, catalog.MergeLists(*input.quantizer));
-  const SearchedSegments searched = {input.quantizer, catalog.GetSegments(), merged_lists,
-                                     catalog.HasAllVectors()};
+  SearchedSegments searched = {input.quantizer, catalog.GetSegments(), {}, catalog.HasAllVectors()};
   LOCKSTEP_ASSIGN_OR_RETURN(
       ItemQueries items, SampleItems(catalog, input.item_segment_count,
                                      std::clamp(input.queries.GetRowCount() / 2, kMinItemQueryCount,
@@ -254,7 +252,10 @@ absl::StatusOr<Calibration> CalibrateIndex(StreamedCatalog& catalog,
   std::vector<SearchQuery> exact_queries = vectors.GetMeter().ListExactQueries(searched);
   const size_t vector_count = exact_queries.size();
   std::ranges::move(by_id.GetMeter().ListExactQueries(searched), std::back_inserter(exact_queries));
-  LOCKSTEP_ASSIGN_OR_RETURN(auto true_hits, catalog.FindTrueHits(exact_queries));
+  LOCKSTEP_ASSIGN_OR_RETURN(StreamedCatalog::ListsAndHits result,
+                            catalog.MergeListsAndFindTrueHits(*input.quantizer, exact_queries));
+  auto& [merged_lists, true_hits] = result;
+  searched.merged_lists = merged_lists;
   vectors.GetMeter().SetTrueHits(searched, std::span(true_hits).first(vector_count));
   by_id.GetMeter().SetTrueHits(searched, std::span(true_hits).subspan(vector_count));
   std::optional<CalibratedParameters> base;

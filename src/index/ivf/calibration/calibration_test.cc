@@ -4,6 +4,7 @@
 #include <oneapi/tbb/task_arena.h>
 
 #include <algorithm>
+#include <atomic>
 #include <random>
 
 #include "common/testing/assertions.h"
@@ -80,11 +81,13 @@ std::vector<TestItem> MakeSmallClusters(size_t count, uint64_t seed) {
   return items;
 }
 
-StreamedCatalog OpenCatalog(const TestIvfVersion& version, uint64_t memory_limit_bytes) {
+StreamedCatalog OpenCatalog(const TestIvfVersion& version, uint64_t memory_limit_bytes,
+                            std::atomic<uint64_t>* read_bytes = nullptr) {
   std::vector<StreamedCatalog::SegmentSource> sources;
   for (const TestSegment& shard : version.shards) {
     const std::span<const std::byte> bytes = shard.bytes.GetBytes();
-    const auto fill_range = [bytes](uint64_t offset, std::span<std::byte> output) {
+    const auto fill_range = [=](uint64_t offset, std::span<std::byte> output) {
+      if (read_bytes != nullptr) *read_bytes += output.size();
       std::ranges::copy(bytes.subspan(offset, output.size()), output.begin());
       return absl::OkStatus();
     };
@@ -145,12 +148,30 @@ TEST(StreamedCatalogTest, FindsTheHitsOfAllSegmentsInSteps) {
   for (const Hit& hit : hits) EXPECT_TRUE(version.segments[hit.location]->FindRow(hit.id));
 }
 
+TEST(StreamedCatalogTest, ReadsTheVectorsOnceForTheListsAndTheHits) {
+  const TestIvfVersion version = BuildClusteredVersion(20'000);
+  const uint64_t vector_bytes = 20'000 * version.segments[0]->GetVectorBytes(0).size();
+  std::atomic<uint64_t> read_bytes = 0;
+  StreamedCatalog catalog = OpenCatalog(version, vector_bytes, &read_bytes);
+  ASSERT_FALSE(catalog.HasAllVectors());
+  const std::vector<TestItem> items = MakeClusteredItems(1, kDimension, 3);
+  SearchQuery query = {.vector = items.front().vector, .limit = 500};
+  read_bytes = 0;
+  const StreamedCatalog::TrueHits hits =
+      GetValue(catalog.MergeListsAndFindTrueHits(*version.quantizer, {&query, 1})).true_hits;
+  // Consecutive ranges of a segment share a block.
+  EXPECT_LT(read_bytes, vector_bytes * 3 / 2);
+  query.segments = version.segments;
+  query.is_brute_force = true;
+  EXPECT_EQ(hits.front(), GetValue(Searcher().Search({&query, 1}, nullptr).front()).hits);
+}
+
 TEST(StreamedCatalogTest, RefusesADamagedVector) {
   TestIvfVersion version = BuildClusteredVersion(6000);
   StreamedCatalog catalog = OpenCatalog(version, 1);
   const std::span<std::byte> bytes = version.shards[1].bytes.GetBytes();
   bytes[version.segments[1]->GetVectorBytes(2000).data() - bytes.data()] ^= std::byte{1};
-  EXPECT_THAT(catalog.MergeLists(*version.quantizer),
+  EXPECT_THAT(catalog.MergeListsAndFindTrueHits(*version.quantizer, {}),
               HasError(absl::StatusCode::kDataLoss, "vectors of shard 1"));
 }
 

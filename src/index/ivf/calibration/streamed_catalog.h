@@ -11,6 +11,7 @@
 
 #include "absl/functional/function_ref.h"
 #include "common/status.h"
+#include "index/ivf/calibration/true_hit_finder.h"
 #include "index/quantizer.h"
 #include "index/segment/partial_segment.h"
 #include "index/types.h"
@@ -25,11 +26,12 @@ class StreamedCatalog {
     uint64_t size_bytes = 0;
   };
 
-  // Consecutive rows of one element of GetSegments.
-  struct RowRange {
-    uint32_t segment = 0;
-    uint32_t first_row = 0;
-    uint32_t row_count = 0;
+  // The hits of each query, best first, with the segment's index as Hit::location.
+  using TrueHits = std::vector<std::vector<Hit>>;
+
+  struct ListsAndHits {
+    std::vector<std::shared_ptr<const MergedLists>> merged_lists;
+    TrueHits true_hits;
   };
 
   // For segments that are in memory, and outlive this object.
@@ -45,18 +47,23 @@ class StreamedCatalog {
   bool HasAllVectors() const { return !is_streamed_; }
 
   // Returns the vectors of `ranges`, which are few and ordered by segment.
-  absl::StatusOr<std::vector<float>> ReadVectors(std::span<const RowRange> ranges);
-  // Returns the lists of a node that holds all segments. Lists that exceed half of the memory limit
-  // are in a temporary file.
-  absl::StatusOr<std::vector<std::shared_ptr<const MergedLists>>> MergeLists(
-      const Quantizer& quantizer);
-  // Returns the true hits of each query, best first, with the segment's index as Hit::location.
+  absl::StatusOr<std::vector<float>> ReadVectors(std::span<const SegmentRows> ranges);
   // `queries` are valid, and have no segments.
-  absl::StatusOr<std::vector<std::vector<Hit>>> FindTrueHits(std::span<const SearchQuery> queries);
+  absl::StatusOr<TrueHits> FindTrueHits(std::span<const SearchQuery> queries);
+  // The same with the lists of a node that holds all segments, in one read of the vectors. Lists
+  // that exceed half of the memory limit are in a temporary file.
+  absl::StatusOr<ListsAndHits> MergeListsAndFindTrueHits(const Quantizer& quantizer,
+                                                         std::span<const SearchQuery> queries);
 
  private:
+  uint64_t GetMaxStepBytes() const;
+  // Calls `visit_rows` for the vectors that it reads, in the order of each segment's rows.
+  absl::StatusOr<std::vector<std::shared_ptr<const MergedLists>>> MergeLists(
+      const Quantizer& quantizer, absl::FunctionRef<void(std::span<const SegmentRows>)> visit_rows);
+  absl::Status SearchRemainingRows(std::vector<uint32_t> searched_row_counts,
+                                   TrueHitFinder& finder);
   // Calls `visit` while the vectors of `ranges`, which are ordered by segment, are in memory.
-  absl::Status VisitRanges(std::span<const RowRange> ranges, absl::FunctionRef<void()> visit);
+  absl::Status VisitRanges(std::span<const SegmentRows> ranges, absl::FunctionRef<void()> visit);
 
   std::vector<const Segment*> segments_;
   // The owners of `segments_`, after Open.
