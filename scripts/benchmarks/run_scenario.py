@@ -2,10 +2,12 @@
 """Runs steps of a scenario on one host, or the whole scenario on this machine."""
 
 import argparse
+import dataclasses
 import functools
 import json
 import os
 import secrets
+import shutil
 import sys
 import time
 from collections.abc import Callable
@@ -49,7 +51,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "steps",
         type=lambda text: text.split(","),
-        help=f"local, report, or any of {','.join(host_steps)}",
+        help=f"local, local-catalog, report, or any of {','.join(host_steps)}",
     )
     parser.add_argument("scenarios", nargs="+", type=Path, help="TOML files; later ones override")
     parser.add_argument("--set", action="append", default=[], help="such as load.qps=1000")
@@ -61,13 +63,18 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--first-port", type=int, default=7000)
     parser.add_argument("--data-directory", type=Path, default="/var/tmp/lockstep-scenario")
+    parser.add_argument(
+        "--catalog-directory", type=Path, help="for local: keeps the built versions for later runs"
+    )
     parser.add_argument("--output-directory", type=Path, required=True)
     parser.add_argument("--lockstep", type=Path, default=REPOSITORY / "build/release/lockstep")
     parser.add_argument("--minio", type=Path, default=REPOSITORY / ".tools/bin/minio")
     parser.add_argument("--probe", type=Path, default=REPOSITORY / "build/release/round_trip_probe")
     parser.add_argument("--chart", type=Path, help="for report and local: a .png or .svg file")
     arguments = parser.parse_args()
-    if arguments.steps in (["local"], ["report"]):
+    if arguments.steps == ["local-catalog"] and arguments.catalog_directory is None:
+        parser.error("local-catalog requires --catalog-directory")
+    if arguments.steps in (["local"], ["local-catalog"], ["report"]):
         return arguments
     if unknown_steps := set(arguments.steps) - set(host_steps):
         parser.error(f"{min(unknown_steps)} is not one of the steps {', '.join(host_steps)}")
@@ -114,13 +121,37 @@ def run_locally(arguments: argparse.Namespace, settings: config.Settings) -> Non
         with ThreadPoolExecutor(len(contexts)) as executor:
             list(executor.map(step, contexts))
 
+    store_directory = (arguments.catalog_directory or arguments.data_directory).resolve() / "run"
+    built_directory = store_directory.with_name("built")
+
+    def get_store_context(context: Context) -> Context:
+        directory = store_directory / str(context.host.index)
+        directory.mkdir(parents=True, exist_ok=True)
+        return dataclasses.replace(context, data_directory=directory)
+
+    # MinIO replaces files and never rewrites them, so a copy of its directory can share them.
+    def link_files(source: Path, target: Path) -> None:
+        ignore = shutil.ignore_patterns("*.pid", "tmp")
+        shutil.copytree(source, target, ignore=ignore, copy_function=os.link, dirs_exist_ok=True)
+
+    is_built = arguments.catalog_directory is not None and built_directory.exists()
     try:
-        for step in SETUP_STEPS.values():
-            run_on_all_hosts(step)
+        if is_built:
+            link_files(built_directory, store_directory)
+        run_on_all_hosts(lambda context: servers.start_store(get_store_context(context)))
+        if not is_built:
+            for name in ("train", "build", "publish"):
+                run_on_all_hosts(SETUP_STEPS[name])
+            if arguments.catalog_directory is not None:
+                link_files(store_directory, built_directory)
+        if arguments.steps == ["local-catalog"]:
+            return
+        for name in ("start-cluster", "activate"):
+            run_on_all_hosts(SETUP_STEPS[name])
         run_on_all_hosts(functools.partial(TIMED_STEPS["run"], time.time() + START_DELAY_SECONDS))
     finally:
-        for step in TEARDOWN_STEPS.values():
-            run_on_all_hosts(step)
+        run_on_all_hosts(servers.stop_cluster)
+        run_on_all_hosts(lambda context: servers.stop_store(get_store_context(context)))
 
 
 def write_report(arguments: argparse.Namespace, settings: config.Settings) -> bool:
@@ -133,6 +164,8 @@ def write_report(arguments: argparse.Namespace, settings: config.Settings) -> bo
             arguments.output_directory, result["events"], settings["load"]["duration_seconds"]
         )
     )
+    windows = result["load"]["windows"]
+    print(breakdown.format_worst_windows(arguments.output_directory, windows, result["probe"]))
     print(report.format_report(result))
     if arguments.chart:
         from scenario.chart import draw_chart  # The hosts need not have Matplotlib.
@@ -161,6 +194,9 @@ def run_host_steps(arguments: argparse.Namespace, settings: config.Settings) -> 
 def main() -> int:
     arguments = parse_arguments()
     settings = config.read_settings(arguments.scenarios, arguments.set)
+    if arguments.steps == ["local-catalog"]:
+        run_locally(arguments, settings)
+        return 0
     if arguments.steps == ["local"]:
         run_locally(arguments, settings)
     elif arguments.steps != ["report"]:

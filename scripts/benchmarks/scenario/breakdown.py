@@ -16,6 +16,7 @@ Sample = dict[str, float]
 QUERIES = 'lockstep_router_stage_queries_total{queries="all"}'
 SUB_QUERIES = 'lockstep_node_sub_queries_total{outcome="ok"}'
 MIN_LISTED_CORES = 0.3
+WORST_WINDOW_COUNT = 6
 
 
 @dataclass
@@ -73,7 +74,10 @@ def format_stages(total: Sample, queries: str) -> str:
     )
 
 
-def format_interval(samples: dict[str, list[list[Sample]]], start: float, end: float) -> list[str]:
+def sum_usage(
+    samples: dict[str, list[list[Sample]]], start: float, end: float
+) -> tuple[list[HostUsage], Sample]:
+    """Returns the increases of each host, and their sum."""
     hosts = [HostUsage(name, Counter()) for name in samples]  # type: ignore[arg-type]
     total: Sample = Counter()  # type: ignore[assignment]
     for host in hosts:
@@ -81,6 +85,11 @@ def format_interval(samples: dict[str, list[list[Sample]]], start: float, end: f
             for name, increase in sum_increases(series, start, end).items():
                 host.increases[name] += increase
                 total[name] += increase
+    return hosts, total
+
+
+def format_interval(samples: dict[str, list[list[Sample]]], start: float, end: float) -> list[str]:
+    hosts, total = sum_usage(samples, start, end)
     seconds, query_count = end - start, max(1, total[QUERIES])
 
     def format_cores(names: Iterable[str]) -> str:
@@ -118,6 +127,37 @@ def format_interval(samples: dict[str, list[list[Sample]]], start: float, end: f
             "lockstep_node_sub_query_seconds_count",
         ),
     ]
+
+
+def format_worst_windows(directory: Path, windows: list[Sample], probe: list[Sample]) -> str:
+    """Describes the median window and the worst ones, one line each."""
+    samples = read_samples(directory)
+    stages = ("wait", "plan", "retry", "network", "node_queue", "search")
+    lines = [
+        "window p99s: " + " ".join(f"{window['p99_ms']:.0f}" for window in windows),
+        f"second p50 p99 probe | slowest: {' '.join(stages)} | work hedges denied | background",
+    ]
+    ranked = sorted(zip(windows, probe, strict=False), key=lambda pair: -pair[0]["p99_ms"])
+    for window, probe_window in [ranked[len(ranked) // 2], *ranked[:WORST_WINDOW_COUNT]]:
+        start = round(window["offset_seconds"])
+        _, total = sum_usage(samples, start, start + WINDOW_SECONDS)
+        slowest_count = max(1, total['lockstep_router_stage_queries_total{queries="slowest"}'])
+        query_count = max(1, total[QUERIES])
+        stage_prefix = 'lockstep_router_stage_seconds_total{queries="slowest",stage='
+        stage_seconds = [total[f'{stage_prefix}"{stage}"}}'] for stage in stages]
+        threads = [name for name in total if re.match("running (?!search|router)", name)]
+        lines.append(
+            f"{start} {window['p50_ms']:.1f} {window['p99_ms']:.0f} {probe_window['p99_ms']:.0f} | "
+            + " ".join(f"{1e3 * seconds / slowest_count:.0f}" for seconds in stage_seconds)
+            + f" | {total['lockstep_node_search_cost_total'] / query_count / 1e3:.0f}k"
+            + f" {total['lockstep_router_hedges_total'] / query_count:.1%}"
+            + f" {total['lockstep_router_denied_hedges_total']:.0f} | "
+            + " ".join(
+                f"{name.split()[-1]} {total[name] / WINDOW_SECONDS:.1f}"
+                for name in sorted(threads, key=lambda name: -total[name])[:2]
+            )
+        )
+    return "\n".join(lines)
 
 
 def format_breakdown(directory: Path, events: dict[str, float], duration_seconds: int) -> str:

@@ -90,7 +90,13 @@ def start_store(context: Context) -> None:
         MINIO_CI_CD="on",
     )
     if context.get_rank("store") == 0:
-        wait_until(lambda: context.request_store("PUT", "").returncode == 0, "the bucket", 120)
+        wait_until(
+            lambda: any(
+                context.request_store(method, "").returncode == 0 for method in ("PUT", "GET")
+            ),
+            "the bucket",
+            120,
+        )
 
 
 def make_etcd_command(context: Context) -> list[str]:
