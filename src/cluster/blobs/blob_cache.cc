@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "absl/functional/function_ref.h"
 #include "cluster/blobs/blob_receiver.h"
 #include "common/backoff.h"
 #include "common/digest.h"
@@ -53,6 +54,80 @@ absl::Status ReceiveFromSource(const std::string& source, const std::vector<Rang
   return status;
 }
 
+// Writes a cache file from consecutive chunks, and verifies them.
+class CacheFileWriter {
+ public:
+  CacheFileWriter(const BlobRequest& request, fs::path directory, AtomicFile file)
+      : request_(request), directory_(std::move(directory)), file_(std::move(file)) {}
+
+  // Continues where the last source failed.
+  absl::Status ReadSource(const RangeReader& read_range) {
+    return read_range({.offset = size_bytes_}, [this](std::string_view chunk) {
+      chunk_ += chunk;
+      size_bytes_ += chunk.size();
+      if (chunk_.size() >= store::kMaxChunkBytes) status_ = WriteChunk();
+      return status_;
+    });
+  }
+  // An error that no other source can remedy.
+  const absl::Status& GetStatus() const { return status_; }
+
+  absl::Status CommitFile() {
+    LOCKSTEP_RETURN_IF_ERROR(WriteChunk());
+    if (const std::string digest = digester_.FinishDigest(); digest != request_.blob.digest()) {
+      return absl::DataLossError(
+          fmt::format("blob {} is corrupt: its checksum is {}", request_.blob.digest(), digest));
+    }
+    const absl::Status status = file_.CommitIfAbsent();
+    file_.DropCachedPages();
+    return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
+  }
+
+ private:
+  absl::Status WriteChunk() {
+    const uint64_t blob_bytes = request_.blob.size_bytes();
+    if (size_bytes_ > blob_bytes) {
+      return absl::DataLossError(fmt::format("blob {} is corrupt: it is longer than {} bytes",
+                                             request_.blob.digest(), blob_bytes));
+    }
+    LOCKSTEP_RETURN_IF_ERROR(
+        CheckDiskReserve(directory_, blob_bytes - size_bytes_ + chunk_.size()));
+    digester_.AddBytes(chunk_);
+    LOCKSTEP_RETURN_IF_ERROR(file_.AppendBytes(chunk_));
+    file_.DropCachedPages();
+    const size_t chunk_bytes = chunk_.size();
+    chunk_.clear();
+    return request_.on_chunk ? request_.on_chunk(chunk_bytes) : absl::OkStatus();
+  }
+
+  const BlobRequest& request_;
+  const fs::path directory_;
+  AtomicFile file_;
+  Digester digester_;
+  // The last of the `size_bytes_` received bytes, which the file lacks.
+  std::string chunk_;
+  uint64_t size_bytes_ = 0;
+  absl::Status status_;
+};
+
+// Returns whether `read_peer` has succeeded for one of the request's peers. Asks those that lack
+// the blob again until the request's `store_delay` has passed.
+bool PollPeers(const BlobRequest& request, absl::FunctionRef<bool()> is_cancelled,
+               absl::FunctionRef<absl::Status(const std::string& address)> read_peer) {
+  const TimePoint deadline = Clock::now() + request.store_delay;
+  Backoff backoff(5ms, 100ms);
+  for (std::vector<std::string> addresses = request.peer_addresses; !addresses.empty();) {
+    for (const std::string& address : std::exchange(addresses, {})) {
+      if (is_cancelled()) return false;
+      const absl::Status status = read_peer(address);
+      if (status.ok()) return true;
+      if (absl::IsNotFound(status) && Clock::now() < deadline) addresses.push_back(address);
+    }
+    if (!addresses.empty()) std::this_thread::sleep_for(backoff.TakeDelay());
+  }
+  return false;
+}
+
 }  // namespace
 
 absl::Status ReadCachedFile(const File& file, uint64_t offset, uint64_t chunk_bytes,
@@ -80,6 +155,28 @@ absl::StatusOr<LoadedBlob> BlobCache::LoadBlob(const BlobRequest& request) {
   if (request.offers_memory) blob.offer = OfferMemory(digest, blob.buffer.GetBytes());
   LOCKSTEP_RETURN_IF_ERROR(FillBuffer(request, blob));
   return blob;
+}
+
+absl::Status BlobCache::CacheBlob(const BlobRequest& request) {
+  const std::string& digest = request.blob.digest();
+  if (!IsDigest(digest)) return absl::DataLossError(fmt::format("invalid digest {:?}", digest));
+  if (OpenCachedBlob(digest).ok()) return absl::OkStatus();
+  LOCKSTEP_ASSIGN_OR_RETURN(AtomicFile file, AtomicFile::Create(directory_ / digest));
+  CacheFileWriter writer(request, directory_, std::move(file));
+  absl::Status status;
+  const auto is_cancelled = [&] {
+    status = writer.GetStatus();
+    if (status.ok() && request.on_chunk) status = request.on_chunk(0);
+    return !status.ok();
+  };
+  const auto read_peer = [&](const std::string& address) {
+    return writer.ReadSource(MakePeerStream(address, request.blob));
+  };
+  if (!PollPeers(request, is_cancelled, read_peer)) {
+    if (!status.ok() || is_cancelled()) return status;
+    LOCKSTEP_RETURN_IF_ERROR(writer.ReadSource(MakeStoreStream(request, kStoreStallTimeout)));
+  }
+  return writer.CommitFile();
 }
 
 std::unique_ptr<BlobOffer> BlobCache::OfferMemory(const std::string& digest,
@@ -182,20 +279,12 @@ bool BlobCache::FetchFromAllSources(const BlobRequest& request, BlobReceiver& re
 
 // Each source resumes where the one before it failed.
 bool BlobCache::FetchFromPeers(const BlobRequest& request, BlobReceiver& receiver) {
-  const TimePoint deadline = Clock::now() + request.store_delay;
-  Backoff backoff(5ms, 100ms);
-  for (std::vector<std::string> addresses = request.peer_addresses; !addresses.empty();) {
-    for (const std::string& address : std::exchange(addresses, {})) {
-      if (!receiver.GetCancellation().ok()) return false;
-      std::vector<RangeReader> streams(kConnectionsPerPeer);
-      std::ranges::generate(streams, [&] { return MakePeerStream(address, request.blob); });
-      const absl::Status status = ReceiveFromSource("peer", streams, receiver);
-      if (status.ok()) return true;
-      if (absl::IsNotFound(status) && Clock::now() < deadline) addresses.push_back(address);
-    }
-    if (!addresses.empty()) std::this_thread::sleep_for(backoff.TakeDelay());
-  }
-  return false;
+  const auto is_cancelled = [&] { return !receiver.GetCancellation().ok(); };
+  return PollPeers(request, is_cancelled, [&](const std::string& address) {
+    std::vector<RangeReader> streams(kConnectionsPerPeer);
+    std::ranges::generate(streams, [&] { return MakePeerStream(address, request.blob); });
+    return ReceiveFromSource("peer", streams, receiver);
+  });
 }
 
 absl::Status BlobCache::FetchFromStore(const BlobRequest& request, BlobReceiver& receiver) {

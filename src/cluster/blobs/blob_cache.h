@@ -81,6 +81,11 @@ class BlobCache {
   // Any other error is transient, or is the one that `on_chunk` returned.
   absl::StatusOr<LoadedBlob> LoadBlob(const BlobRequest& request);
 
+  // Copies a blob that the disk cache lacks into it, from the peers or else the store, without
+  // holding it in memory. Ignores the fields of `request` that concern memory or complete peers.
+  // Fails with RESOURCE_EXHAUSTED if the disk is too full.
+  absl::Status CacheBlob(const BlobRequest& request);
+
   // Opens the cached file, which has not been verified, or fails with NOT_FOUND.
   absl::StatusOr<File> OpenCachedBlob(const std::string& digest) const;
 

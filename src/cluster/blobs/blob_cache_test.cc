@@ -60,6 +60,27 @@ TEST_F(BlobCacheTest, SecondLoadNeedsNoStore) {
   ExpectLoad({blob_}, false);
 }
 
+TEST_F(BlobCacheTest, CachesABlobFromTheStoreOrAPeer) {
+  ASSERT_OK(peer_cache_.CacheBlob({blob_}));
+  fs::remove_all(GetPath("store"));
+  EXPECT_TRUE(absl::IsUnavailable(cache_.CacheBlob({blob_})));
+  ASSERT_OK(cache_.CacheBlob({blob_, {GetPeerAddress()}}));
+  ASSERT_OK(cache_.CacheBlob({blob_}));
+  ExpectLoad({blob_}, false);
+}
+
+TEST_F(BlobCacheTest, CachesNoCorruptOrCancelledBlob) {
+  const auto cancel = [](size_t size_bytes) {
+    return size_bytes > 0 ? absl::CancelledError("cancelled") : absl::OkStatus();
+  };
+  EXPECT_TRUE(absl::IsCancelled(cache_.CacheBlob({blob_, {GetPeerAddress()}, cancel})));
+  CorruptFile(GetPath("peer") / blob_.digest());
+  EXPECT_TRUE(absl::IsCancelled(cache_.CacheBlob({blob_, {GetPeerAddress()}, cancel})));
+  EXPECT_THAT(cache_.CacheBlob({blob_, {GetPeerAddress()}}),
+              HasError(absl::StatusCode::kDataLoss, "checksum"));
+  EXPECT_TRUE(fs::is_empty(GetPath("cache")));
+}
+
 TEST_F(BlobCacheTest, ReplacesACorruptCachedFile) {
   CorruptFile(GetPath("cache") / blob_.digest());
   ExpectLoad({blob_}, true);

@@ -215,8 +215,9 @@ std::vector<NodeIndex> ListDividingNodes(const Placement& placement, const Place
   return nodes;
 }
 
-// Old replicas are trimmed as late as possible: the canary and the free memory come first.
-bool StartStagingWave(Placement& placement, const Placement& target) {
+// Old replicas are trimmed as late as possible: the canary, the free memory and the prefetches come
+// first. Returns whether a wave has started, or waits for the prefetches.
+bool StartStagingWave(Placement& placement, const Placement& target, bool is_prefetching) {
   const std::vector<NodeIndex> dividing_nodes = ListDividingNodes(placement, target);
   for (const WaveScope scope : {WaveScope::kCanary, WaveScope::kFreeMemory}) {
     if (scope == WaveScope::kCanary && IsCanaryWarm(placement)) continue;
@@ -230,6 +231,7 @@ bool StartStagingWave(Placement& placement, const Placement& target) {
   }
   Placement after = placement;
   const uint32_t load_count = StartWave(after, target, Priority::kStagedMinimum, WaveScope::kAll);
+  if (is_prefetching && load_count > 0) return true;
   // If the activation needs evictions that wait for a lagging node, an earlier trim of the other
   // nodes would only prolong the time at min_replicas.
   if (Placement finished = FinishLoads(placement);
@@ -355,7 +357,8 @@ PlanResult PlanNextWave(Placement& placement, const PlanConditions& conditions) 
   Shortfall shortfall;
   if (placement.HasStagedVersion()) {
     const StagingTarget target = SolveStaging(placement);
-    if (target.placement && StartStagingWave(placement, *target.placement)) return {};
+    if (target.placement && StartStagingWave(placement, *target.placement, conditions.prefetching))
+      return {};
     shortfall = target.placement ? MeasureShortfall(placement, placement.GetPolicy().min_replicas)
                                  : target.shortfall;
     if (is_lagging &&

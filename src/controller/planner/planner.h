@@ -20,6 +20,8 @@ struct PlanConditions {
   bool frozen = false;
   // A live node still holds the memory of a removed replica.
   bool unloading = false;
+  // A live node copies the segments of later waves to its disk, so no replica is trimmed for them.
+  bool prefetching = false;
   // A node that has long been the only one that loads. No wave waits for it.
   std::optional<NodeIndex> lagging_node;
 

@@ -272,6 +272,21 @@ TEST(PlannerTest, RationedRolloutFinishesAfterANodeReturnsEmpty) {
   }
 }
 
+TEST(PlannerTest, OnlyTheTrimWaitsForPrefetches) {
+  for (const double memory_factor : {1.4, 2.5}) {
+    TestCluster cluster = StartCluster(12, memory_factor);
+    cluster.GetNode(3).is_prefetching = true;
+    ASSERT_OK(cluster.BeginRollout(MakeEvenVersion("v2", 1)));
+    cluster.AdvanceTime(10s);
+    EXPECT_GT(cluster.CountLoads(), 2);
+    EXPECT_EQ(cluster.fewest_active_replicas, 3);
+    EXPECT_EQ(cluster.GetRollout().phase() == v1::ROLLOUT_PHASE_STAGING, memory_factor < 2);
+    cluster.GetNode(3).is_prefetching = false;
+    cluster.AdvanceTime(10min);
+    EXPECT_EQ(cluster.GetRollout().phase(), v1::ROLLOUT_PHASE_COMPLETE);
+  }
+}
+
 TEST(PlannerTest, WaitsWithoutTrimmingWhileTheVersionCannotFit) {
   TestCluster cluster = StartCluster(12, 1.4);
   ASSERT_OK(cluster.BeginRollout(MakeEvenVersion("v2", 1)));

@@ -220,6 +220,7 @@ internal::NodeReport TestCluster::ReconcileNode(const std::string& name, TestNod
   }
   *report.mutable_log() = node.log;
   report.set_busy_thread_count(node.busy_thread_count);
+  report.set_is_prefetching(node.is_prefetching);
   report.set_available_thread_count(node.available_thread_count);
   report.set_cpu_seconds_per_search_cost(node.cpu_seconds_per_search_cost);
   for (const internal::VersionEntry* version : cluster::ListVersions(GetTable())) {

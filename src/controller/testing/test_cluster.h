@@ -18,6 +18,7 @@ struct TestNode {
   // The node finishes no load.
   bool stalled = false;
   bool stopping = false;
+  bool is_prefetching = false;
   // The node loads the manifest of the staged version.
   bool loads_next_manifest = true;
   // The node applies each entry of the log within one step. Otherwise `log` stays as it is.

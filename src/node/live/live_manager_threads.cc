@@ -156,6 +156,7 @@ void LiveManager::RunCatchUpThread(const std::stop_token& stop_token) {
       };
       if (!changed_condition_.WaitUntil(mutex_, stop_token, TimePoint::max(), has_batch)) return;
     }
+    const TimePoint start_time = Clock::now();
     absl::Status status;
     try {
       status = CatchUpWithinLimit(batch, stop_token);
@@ -165,7 +166,11 @@ void LiveManager::RunCatchUpThread(const std::stop_token& stop_token) {
     GetCounter("lockstep_node_log_replays_total", "Replays for new replicas, by outcome.",
                {{"outcome", status.ok() ? "replayed" : "failed"}})
         .Increment();
-    if (!status.ok() && !absl::IsCancelled(status)) {
+    if (status.ok()) {
+      spdlog::info("replayed the change log for {} shards of version {:?} in {:.3f} s",
+                   batch.size(), batch.front().version->manifest.name(),
+                   ToSeconds(Clock::now() - start_time));
+    } else if (!absl::IsCancelled(status)) {
       spdlog::warn("cannot replay the change log for {} shards of version {:?}: {}", batch.size(),
                    batch.front().version->manifest.name(), status);
       // The version's content is not at fault, whatever the code.

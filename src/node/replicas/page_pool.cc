@@ -38,15 +38,18 @@ absl::StatusOr<PageBuffer> PagePool::AllocateBuffer(size_t size_bytes) {
 }
 
 void PagePool::RecycleBuffer(PageBuffer buffer) {
-  while (buffer.GetBytes().size() >= kHugePageBytes) {
-    PageBuffer page = buffer.TakeFirstHugePage();
-    madvise(page.GetBytes().data(), kHugePageBytes, MADV_FREE);
-    std::this_thread::sleep_for(kRecycleInterval);
-    const absl::MutexLock lock(&mutex_);
-    pages_.push_back(std::move(page));
-    spare_gauge_.Set(pages_.size() * kHugePageBytes);
-    pages_available_.NotifyAll();
-  }
+  const absl::MutexLock lock(&mutex_);
+  while (buffer.GetBytes().size() >= kHugePageBytes) pages_.push_back(buffer.TakeFirstHugePage());
+  spare_gauge_.Set(pages_.size() * kHugePageBytes);
+  pages_available_.NotifyAll();
+}
+
+// The lock keeps a load from writing the page before the mark, which would discard its bytes.
+bool PagePool::MarkPage() {
+  const absl::MutexLock lock(&mutex_);
+  if (marked_count_ == pages_.size()) return false;
+  madvise(pages_[marked_count_++].GetBytes().data(), kHugePageBytes, MADV_FREE);
+  return true;
 }
 
 uint64_t PagePool::GetSpareBytes() const {
@@ -60,6 +63,7 @@ PageBuffer PagePool::TakePage() {
   if (pages_.empty()) return {};
   PageBuffer page = std::move(pages_.front());
   pages_.pop_front();
+  marked_count_ -= marked_count_ > 0;
   spare_gauge_.Set(pages_.size() * kHugePageBytes);
   return page;
 }
@@ -68,12 +72,21 @@ void PagePool::RunReleaseThread(uint64_t bytes_per_second, const std::stop_token
   SetThreadName("release");
   LowerThreadPriority();
   const Duration interval = FromSeconds(static_cast<double>(kHugePageBytes) / bytes_per_second);
-  while (SleepFor(interval, stop_token)) {
-    TakePage();
+  const auto has_unmarked_page = [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+    return marked_count_ < pages_.size();
+  };
+  TimePoint release_time = Clock::now() + interval;
+  while (!stop_token.stop_requested()) {
+    if (MarkPage()) SleepFor(kRecycleInterval, stop_token);
+    if (Clock::now() >= release_time) {
+      TakePage();
+      release_time = Clock::now() + interval;
+    }
     const absl::MutexLock lock(&mutex_);
-    pages_available_.WaitUntil(mutex_, stop_token, TimePoint::max(),
-                               [this]()
-                                   ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return !pages_.empty(); });
+    const bool is_empty = pages_.empty();
+    pages_available_.WaitUntil(mutex_, stop_token, is_empty ? TimePoint::max() : release_time,
+                               has_unmarked_page);
+    if (is_empty) release_time = Clock::now() + interval;
   }
 }
 

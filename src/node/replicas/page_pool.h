@@ -24,7 +24,7 @@ class PagePool {
   // The content is unspecified, and may change until it is overwritten. Fails like
   // CheckMemoryHeadroom.
   absl::StatusOr<PageBuffer> AllocateBuffer(size_t size_bytes);
-  // The kernel may reclaim the memory at once if it needs it.
+  // Returns at once. Within moments, the kernel may reclaim the memory if it needs it.
   void RecycleBuffer(PageBuffer buffer);
 
   uint64_t GetSpareBytes() const;
@@ -32,6 +32,8 @@ class PagePool {
  private:
   // Returns an empty buffer if the pool is empty.
   PageBuffer TakePage();
+  // Lets the kernel reclaim one more page. Returns false if it may reclaim all.
+  bool MarkPage();
   void RunReleaseThread(uint64_t bytes_per_second, const std::stop_token& stop_token);
 
   prometheus::Gauge& spare_gauge_ = GetGauge(
@@ -40,6 +42,8 @@ class PagePool {
   StoppableCondition pages_available_;
   // One huge page each.
   std::deque<PageBuffer> pages_ ABSL_GUARDED_BY(mutex_);
+  // The first this many of them have been marked with MADV_FREE.
+  size_t marked_count_ ABSL_GUARDED_BY(mutex_) = 0;
   std::jthread release_thread_;
 };
 

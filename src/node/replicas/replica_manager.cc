@@ -25,6 +25,10 @@ constexpr uint32_t kMaxFetchConcurrency = 4;
 constexpr Duration kTrimInterval = 30s;
 constexpr Duration kMaxReportedIdleTime = 1h;
 
+uint32_t CountConcurrentFetches(const ReplicaManagerOptions& options) {
+  return std::clamp(options.thread_count, kMinFetchConcurrency, kMaxFetchConcurrency);
+}
+
 internal::ManifestReport ReportManifest(const LoadedVersion& version,
                                         const internal::RoutingTable& table, TimePoint now) {
   internal::ManifestReport report;
@@ -71,7 +75,7 @@ ReplicaManager::ReplicaManager(const ReplicaManagerOptions& options, cluster::Bl
                    .faults = faults,
                    .get_table = [this] { return GetTable(); }},
       reconciler_(options.node_name, options.index_memory_limit_bytes,
-                  std::clamp(options.thread_count, kMinFetchConcurrency, kMaxFetchConcurrency)),
+                  CountConcurrentFetches(options)),
       list_merger_({options.node_name, reconciler_, page_pool_, unmapper_,
                     std::bind_front(&ReplicaManager::ApplyChange, this),
                     std::bind_front(&StagingPacer::CountMergeThreads, &pacer)}),
@@ -91,6 +95,7 @@ ReplicaManager::ReplicaManager(const ReplicaManagerOptions& options, cluster::Bl
                            return reconciler_.GetLiveLimit();
                          },
                      .request_step = [this] { ApplyChange([] {}); }}),
+      prefetcher_(environment_, CountConcurrentFetches(options)),
       cost_monitor_(options.thread_count, faults, [this] { ApplyChange([] {}); }),
       cache_thread_(std::bind_front(&ReplicaManager::RunCacheThread, this)) {
   boost::asio::post(unmapper_, [] {
@@ -116,6 +121,7 @@ ReplicaManager::~ReplicaManager() {
 }
 
 void ReplicaManager::SetTable(cluster::TablePointer table) {
+  environment_.pacer.SetBelowReplicaCount(IsBelowReplicaCount(*table));
   ApplyChange([&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     table_.swap(table);
     ScheduleStagedVersions();
@@ -176,6 +182,9 @@ internal::NodeReport ReplicaManager::RunStep(TimePoint deadline,
     const absl::MutexLock lock(&mutex_);
     caught_up_ = has_caught_up;
   }
+  const bool is_prefetching = prefetcher_.RunStep(
+      step.table, step.report.index_memory_limit_bytes(), step.is_loading, Clock::now());
+  step.report.set_is_prefetching(is_prefetching && !environment_.pacer.IsBelowReplicaCount());
   cost_monitor_.AmendReport(*step.table, snapshot_holder_.GetSnapshot(), step.report);
   return std::move(step.report);
 }
@@ -230,6 +239,7 @@ ReplicaManager::Step ReplicaManager::ReconcileReplicas(const LiveUsage& live_usa
   for (const auto& version : versions)
     *report.add_manifests() = ReportManifest(*version, *table_, now);
   report.set_fetched_segment_count(fetched_segment_count_);
+  step.is_loading = !staging_threads_.empty();
   // A node without a table cannot know what it lacks.
   step.has_caught_up = table_->number() > 0 && !reconciler_.IsLoadingVersionInUse(*table_);
   for (const internal::VersionEntry& active : table_->active_versions())

@@ -12,6 +12,7 @@
 #include "node/replicas/cost_monitor.h"
 #include "node/replicas/list_merger.h"
 #include "node/replicas/replica_stager.h"
+#include "node/replicas/segment_prefetcher.h"
 
 namespace lockstep::node {
 
@@ -26,9 +27,9 @@ struct ReplicaManagerOptions {
 };
 
 // Carries out the Reconciler's decisions. Low-priority threads do the work: one per replica that is
-// being staged, one that merges lists, one that measures costs, one that unmaps memory, and one
-// that loads manifests and trims the disk cache. Thread-safe, except that RunStep calls must not
-// overlap.
+// being staged or prefetched, one that merges lists, one that measures costs, one that unmaps
+// memory, and one that loads manifests and trims the disk cache. Thread-safe, except that RunStep
+// calls must not overlap.
 class ReplicaManager {
  public:
   // The referenced objects outlive the manager.
@@ -67,6 +68,7 @@ class ReplicaManager {
     ReplicaSnapshot replica_snapshot;
     internal::NodeReport report;
     bool has_caught_up = false;
+    bool is_loading = false;
   };
 
   void WaitForChange(TimePoint deadline, const std::stop_token& stop_token);
@@ -108,7 +110,8 @@ class ReplicaManager {
   ListMerger list_merger_;
   LiveManager live_manager_;
   std::atomic<bool> has_lost_replica_ = false;
-  // These two are used by RunStep only.
+  // These three are used by RunStep only.
+  SegmentPrefetcher prefetcher_;
   ShortageGate shortage_gate_{environment_.node_name};
   CostMonitor cost_monitor_;
   std::jthread cache_thread_;

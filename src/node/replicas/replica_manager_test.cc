@@ -116,6 +116,48 @@ TEST_F(ReplicaManagerTest, RetiredVersionStaysLoadedWhileItsReplicaDrains) {
   EXPECT_TRUE(versions.RetainVersions(table_, Clock::now() + 5min).empty());
 }
 
+// The node and a mirror hold shards 0 and 1 of the active version, and the canary is warm.
+class PrefetchTest : public ReplicaManagerTest {
+ protected:
+  void BeginRationedRollout(bool is_segment_lost) {
+    EditActive(table_) = version_.PublishTo(*store_);
+    const internal::VersionEntry staged = TestVersion("b", {30, 40, 50}).PublishTo(*store_);
+    EditStaged(table_) = staged;
+    EditStaged(table_).mutable_segments(1)->set_id_overrides_size_bytes(1 << 30);
+    if (is_segment_lost)
+      std::filesystem::remove(store_path_ / store::GetBlobKey(staged.segments(1).digest()));
+    internal::NodeEntry& mirror =
+        AssignSegments(table_,
+                       {GetActive(table_).segments(0).digest(),
+                        GetActive(table_).segments(1).digest(), staged.segments(0).digest()},
+                       "mirror");
+    mirror.set_suspect(true);
+    mirror.mutable_assignments(2)->set_routable(true);
+    StartManager();
+    AssignShards(GetActive(table_), {0, 1});
+    ASSERT_TRUE(manager_->RunStep(Clock::now(), {}).is_prefetching());
+    ASSERT_TRUE(RunUntil([&] { return !report_.is_prefetching(); }));
+  }
+};
+
+TEST_F(PrefetchTest, LaterWaveReadsOnlyTheDiskCache) {
+  ASSERT_NO_FATAL_FAILURE(BeginRationedRollout(/*is_segment_lost=*/false));
+  EXPECT_FALSE(blob_cache_.OpenCachedBlob(GetStaged(table_).segments(2).digest()).ok());
+  EditStaged(table_).mutable_segments(1)->clear_id_overrides_size_bytes();
+  const std::string digest = GetStaged(table_).segments(1).digest();
+  std::filesystem::remove(store_path_ / store::GetBlobKey(digest));
+  AssignShards(GetStaged(table_), {1});
+  EXPECT_TRUE(RunUntil([&] {
+    return report_.replicas_size() == 1 && report_.replicas(0).segment_digest() == digest &&
+           report_.replicas(0).state() == REPLICA_STATE_WARM;
+  }));
+}
+
+TEST_F(PrefetchTest, FailureEndsTheWait) {
+  ASSERT_NO_FATAL_FAILURE(BeginRationedRollout(/*is_segment_lost=*/true));
+  EXPECT_FALSE(blob_cache_.OpenCachedBlob(GetStaged(table_).segments(1).digest()).ok());
+}
+
 TEST_F(ReplicaManagerTest, WarmReplicasEnterTheSnapshot) {
   StageShards({0, 2});
   ASSERT_TRUE(WaitForState(REPLICA_STATE_WARM));

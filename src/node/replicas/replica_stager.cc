@@ -25,6 +25,9 @@ constexpr size_t kUnpausedRoundCount = 16;
 // Memory is used as it is written, so other loads and processes can take the headroom during a
 // fetch.
 constexpr uint64_t kHeadroomCheckIntervalBytes = 8 << 20;
+// A prefetch waits for a mirror's copy for this multiple of the segment's time at the full rate,
+// which the mirror shares among several segments.
+constexpr double kPrefetchDelayFactor = 8;
 
 void CountGateOutcome(const std::string& outcome) {
   GetCounter("lockstep_node_warm_gate_total", "Replicas that left the warm gate, by outcome.",
@@ -42,7 +45,11 @@ class ReplicaStager {
   absl::StatusOr<std::unique_ptr<OwnedReplica>> RunSteps(const StateCallback& on_state) {
     LOCKSTEP_ASSIGN_OR_RETURN(const auto version, environment_.versions.LoadVersion(
                                                       action_.manifest, *environment_.get_table()));
+    const TimePoint start_time = Clock::now();
     LOCKSTEP_ASSIGN_OR_RETURN(cluster::LoadedBlob blob, FetchSegment(*version));
+    spdlog::info("read {} from {} in {:.3f} s", DescribeLoad(action_),
+                 blob.fetched ? "the network" : "the disk cache",
+                 ToSeconds(Clock::now() - start_time));
     GetCounter("lockstep_node_segment_reads_total", "Verified segments by their source.",
                {{"source", blob.fetched ? "remote" : "disk_cache"}})
         .Increment();
@@ -63,6 +70,22 @@ class ReplicaStager {
     on_state(internal::REPLICA_STATE_WARMING, false);
     LOCKSTEP_RETURN_IF_ERROR(WaitUntilWarm(*version, owned->replica));
     return owned;
+  }
+
+  absl::Status CacheSegment(const Prefetch& prefetch) {
+    cluster::BlobRequest request = {
+        .peer_addresses = prefetch.peer_addresses,
+        .on_chunk = [this](size_t chunk_bytes) { return PaceChunk(chunk_bytes); },
+        .on_store_read = [this] { return YieldToAppend(); }};
+    request.blob.set_digest(action_.segment.digest());
+    request.blob.set_size_bytes(action_.segment.size_bytes());
+    if (!prefetch.reads_store) {
+      request.store_delay = FromSeconds(kPrefetchDelayFactor * request.blob.size_bytes() /
+                                        environment_.pacer.GetBytesPerSecond());
+    }
+    absl::Status status;
+    RunFetch([&] { return status = environment_.blob_cache.CacheBlob(request); });
+    return status;
   }
 
  private:
@@ -91,17 +114,24 @@ class ReplicaStager {
         .complete_peer_count = sources.serving_peer_count,
         .adds_store_to_peers = is_awaited,
         .offers_memory = true};
+    absl::StatusOr<cluster::LoadedBlob> loaded;
+    RunFetch([&] { return (loaded = environment_.blob_cache.LoadBlob(request)).status(); });
+    return loaded;
+  }
+
+  // Calls `fetch` at the priority that the pacer chooses, and again if it has starved.
+  void RunFetch(const std::function<absl::Status()>& fetch) {
     has_idle_priority_ = !action_.repair && environment_.pacer.ShouldUseIdlePriority(Clock::now());
     if (has_idle_priority_) {
       // A thread cannot raise its priority again, so this one stays in reserve for a starved fetch.
-      auto blob = std::async(std::launch::async, [&] {
-                    SetIdleThreadPriority();
-                    return environment_.blob_cache.LoadBlob(request);
-                  }).get();
-      if (!absl::IsAborted(blob.status())) return blob;
+      auto status = std::async(std::launch::async, [&] {
+        SetIdleThreadPriority();
+        return fetch();
+      });
+      if (!absl::IsAborted(status.get())) return;
       has_idle_priority_ = false;
     }
-    return environment_.blob_cache.LoadBlob(request);
+    fetch().IgnoreError();
   }
 
   absl::Status PauseThread(Duration pause) const {
@@ -190,19 +220,31 @@ class ReplicaStager {
   std::atomic<uint64_t> fetched_bytes_ = 0;
 };
 
+template <typename Task>
+auto CatchResourceErrors(const Task& task) -> decltype(task()) {
+  try {
+    return task();
+  } catch (const std::bad_alloc&) {
+    return absl::ResourceExhaustedError("out of memory: an allocation failed");
+  } catch (const std::system_error& error) {
+    return absl::ResourceExhaustedError(fmt::format("cannot start a thread: {}", error.what()));
+  }
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<OwnedReplica>> StageReplica(const ReplicaEnvironment& environment,
                                                            const LoadAction& action,
                                                            const StateCallback& on_state,
                                                            const std::stop_token& stop_token) {
-  try {
-    return ReplicaStager(environment, action, stop_token).RunSteps(on_state);
-  } catch (const std::bad_alloc&) {
-    return absl::ResourceExhaustedError("out of memory: an allocation failed");
-  } catch (const std::system_error& error) {
-    return absl::ResourceExhaustedError(fmt::format("cannot start a thread: {}", error.what()));
-  }
+  return CatchResourceErrors(
+      [&] { return ReplicaStager(environment, action, stop_token).RunSteps(on_state); });
+}
+
+absl::Status PrefetchSegment(const ReplicaEnvironment& environment, const Prefetch& prefetch,
+                             const std::stop_token& stop_token) {
+  return CatchResourceErrors(
+      [&] { return ReplicaStager(environment, prefetch.load, stop_token).CacheSegment(prefetch); });
 }
 
 }  // namespace lockstep::node

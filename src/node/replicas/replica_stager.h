@@ -6,6 +6,7 @@
 #include <stop_token>
 
 #include "cluster/blobs/blob_cache.h"
+#include "node/core/prefetch_plan.h"
 #include "node/core/reconciler.h"
 #include "node/fault_injector.h"
 #include "node/replica_snapshot.h"
@@ -52,5 +53,9 @@ absl::StatusOr<std::unique_ptr<OwnedReplica>> StageReplica(const ReplicaEnvironm
                                                            const LoadAction& action,
                                                            const StateCallback& on_state,
                                                            const std::stop_token& stop_token);
+
+// Blocks until the segment is in the disk cache. It is paced like a load.
+absl::Status PrefetchSegment(const ReplicaEnvironment& environment, const Prefetch& prefetch,
+                             const std::stop_token& stop_token);
 
 }  // namespace lockstep::node

@@ -29,7 +29,8 @@ constexpr Duration kAppendPauseCapacity = std::chrono::seconds(2);
 }  // namespace
 
 StagingPacer::StagingPacer(uint64_t bytes_per_second, double cpu_share, uint32_t thread_count)
-    : bytes_per_second_(bytes_per_second == kRateByThreadCount
+    : has_default_rate_(bytes_per_second == kRateByThreadCount),
+      bytes_per_second_(has_default_rate_
                             ? kRatePerThread * std::max(thread_count, kMinRateThreadCount)
                             : bytes_per_second),
       cpu_core_count_(cpu_share * thread_count),
@@ -43,12 +44,29 @@ void StagingPacer::ObserveQueries(const QueryTotals& totals, TimePoint now) {
              kIdleConcurrency * thread_count_ * (now - std::exchange(observation_time_, now));
 }
 
+void StagingPacer::SetBelowReplicaCount(bool is_below) {
+  const absl::MutexLock lock(&mutex_);
+  is_below_replica_count_ = is_below;
+}
+
+bool StagingPacer::IsBelowReplicaCount() const {
+  const absl::MutexLock lock(&mutex_);
+  return is_below_replica_count_;
+}
+
+double StagingPacer::GetRate(Resource resource) const {
+  if (resource == kLoadCpuSeconds && is_below_replica_count_)
+    return std::max(cpu_core_count_, thread_count_ / 2.0);
+  if (resource >= kLoadCpuSeconds) return cpu_core_count_;
+  const bool is_raised =
+      is_idle_ || (resource == kLoadBytes && is_below_replica_count_ && has_default_rate_);
+  return bytes_per_second_ * (is_raised ? kIdleRateFactor : 1);
+}
+
 Duration StagingPacer::ChargeWork(Resource resource, double amount, TimePoint now) {
   const absl::MutexLock lock(&mutex_);
-  const bool is_cpu_time = resource >= kLoadCpuSeconds;
-  if (is_cpu_time && is_idle_) return {};
-  const double rate =
-      is_cpu_time ? cpu_core_count_ : bytes_per_second_ * (is_idle_ ? kIdleRateFactor : 1);
+  if (resource >= kLoadCpuSeconds && is_idle_) return {};
+  const double rate = GetRate(resource);
   TimePoint& refill_time = refill_times_[resource];
   refill_time = std::max(refill_time, now - kBurstDuration) + FromSeconds(amount / rate);
   return std::max(Duration(), refill_time - now);
@@ -73,13 +91,13 @@ Duration StagingPacer::YieldToAppend(TimePoint now) {
 
 Duration StagingPacer::GetStartDelay(size_t node_index, size_t node_count) const {
   const absl::MutexLock lock(&mutex_);
-  if (!has_queries_) return {};
+  if (!has_queries_ || is_below_replica_count_) return {};
   return std::min<Duration>(kStartInterval, kMaxStartDelay / node_count) * node_index;
 }
 
 bool StagingPacer::ShouldUseIdlePriority(TimePoint now) const {
   const absl::MutexLock lock(&mutex_);
-  return !is_idle_ && now >= starvation_end_;
+  return !is_idle_ && !is_below_replica_count_ && now >= starvation_end_;
 }
 
 bool StagingPacer::DetectStarvation(Duration cpu_time, Duration run_queue_time, TimePoint now) {
@@ -91,12 +109,13 @@ bool StagingPacer::DetectStarvation(Duration cpu_time, Duration run_queue_time, 
 
 uint32_t StagingPacer::CountMergeThreads(bool is_urgent) const {
   const absl::MutexLock lock(&mutex_);
-  return is_idle_ || is_urgent ? thread_count_ : 1;
+  if (is_idle_ || is_urgent) return thread_count_;
+  return is_below_replica_count_ ? (thread_count_ + 1) / 2 : 1;
 }
 
 double StagingPacer::GetBytesPerSecond() const {
   const absl::MutexLock lock(&mutex_);
-  return bytes_per_second_ * (is_idle_ ? kIdleRateFactor : 1);
+  return GetRate(kLoadBytes);
 }
 
 }  // namespace lockstep::node

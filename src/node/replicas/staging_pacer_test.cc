@@ -54,6 +54,23 @@ TEST_F(StagingPacerTest, NearlyIdleNodeStagesFasterAndWithoutACpuLimit) {
   EXPECT_EQ(pacer_.ChargeWork(StagingPacer::kLoadCpuSeconds, 1, now_), 0s);
 }
 
+TEST_F(StagingPacerTest, BusyNodeStagesOnHalfOfItsThreadsBelowTheReplicaCount) {
+  RunTick(1000);
+  ASSERT_TRUE(pacer_.ShouldUseIdlePriority(now_));
+  pacer_.SetBelowReplicaCount(true);
+  EXPECT_FALSE(pacer_.ShouldUseIdlePriority(now_));
+  EXPECT_EQ(pacer_.GetStartDelay(5, 6), 0s);
+  EXPECT_EQ(pacer_.CountMergeThreads(/*is_urgent=*/false), 2);
+  EXPECT_EQ(pacer_.ChargeWork(StagingPacer::kLoadCpuSeconds, 2, now_), 980ms);
+  // Only the default rate rises.
+  EXPECT_EQ(pacer_.GetBytesPerSecond(), kRate);
+  StagingPacer default_pacer(StagingPacer::kRateByThreadCount, 0.1, 4);
+  default_pacer.ObserveQueries(totals_, now_);
+  const double paced_rate = default_pacer.GetBytesPerSecond();
+  default_pacer.SetBelowReplicaCount(true);
+  EXPECT_EQ(default_pacer.GetBytesPerSecond(), StagingPacer::kIdleRateFactor * paced_rate);
+}
+
 TEST_F(StagingPacerTest, ThreadsShareEachBucketAndNoBucketDelaysAnother) {
   RunTick(1000);
   for (const Duration expected : {980ms, 1980ms}) {

@@ -377,6 +377,16 @@ void RejectLastingShortfall(TableUpdate& update, const Shortfall& shortfall) {
     FailRollout(update, *rollout, v1::ROLLOUT_PHASE_REJECTED, reason);
 }
 
+// A rollback does not wait for prefetches.
+bool WaitsForPrefetches(TableUpdate& update) {
+  const v1::Rollout* rollout = FindPendingRollout(update);
+  return rollout != nullptr && !rollout->rollback() &&
+         std::ranges::any_of(update.table.nodes(), [&](const internal::NodeEntry& node) {
+           const internal::NodeReport* report = FindLiveReport(update.reports, node.name());
+           return report != nullptr && report->is_prefetching();
+         });
+}
+
 // Plans the replicas of the alias. With `is_queued`, it starts only repairs.
 PlanResult PlanReplicas(TableUpdate& update, CachingPlanner& planner, bool is_queued,
                         RolloutProgress& progress) {
@@ -385,8 +395,11 @@ PlanResult PlanReplicas(TableUpdate& update, CachingPlanner& planner, bool is_qu
   const PlanResult plan = planner.PlanNextWave(
       placement, {.frozen = IsFrozen(update.table),
                   .unloading = is_queued || IsUnloading(update),
+                  .prefetching = WaitsForPrefetches(update),
                   .lagging_node = update.observations.FindLaggingNode(update.table, update.now)});
   WritePlacement(placement, update);
+  if (update.GetAlias().HasVersions())
+    update.table.set_replica_count(placement.GetPolicy().replicas);
   // The shortfall that a missing node causes ends with its return.
   if (plan.shortfall.replica_count > 0 &&
       std::ranges::none_of(update.table.nodes(), &internal::NodeEntry::suspect)) {
