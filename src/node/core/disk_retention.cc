@@ -1,6 +1,7 @@
 #include "node/core/disk_retention.h"
 
 #include "cluster/table.h"
+#include "node/core/prefetch_plan.h"
 
 namespace lockstep::node {
 
@@ -29,10 +30,11 @@ std::optional<RetainedBlobs> DiskRetention::ListRetainedBlobs(const internal::Ro
     for (const auto& segment : version->segments()) retained.digests.insert(segment.digest());
   }
   // Outside a rollout, an active segment that is not assigned has moved to another node
-  // permanently.
+  // permanently. One below the replica count may have been prefetched for the restoration.
   const std::vector<cluster::Alias> aliases = cluster::ListAliases(table);
+  const bool is_restoring = IsBelowReplicaCount(table);
   for (const cluster::Alias& alias : aliases) {
-    if (alias.HasStaged() || alias.HasPrevious()) continue;
+    if (is_restoring || alias.HasStaged() || alias.HasPrevious()) continue;
     for (const auto& segment : alias.GetActive().segments())
       retained.digests.erase(segment.digest());
   }

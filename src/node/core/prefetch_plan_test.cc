@@ -2,6 +2,7 @@
 
 #include "cluster/testing/default_alias.h"
 #include "common/testing/assertions.h"
+#include "node/core/disk_retention.h"
 #include "node/testing/test_table.h"
 
 namespace lockstep::node {
@@ -72,6 +73,15 @@ TEST_F(PrefetchPlanTest, ListsTheRestorationWhileThePreviousVersionIsResident) {
   EXPECT_THAT(ListDigests("x"), UnorderedElementsAre("b2", "b4"));
   table_.clear_previous_versions();
   EXPECT_THAT(ListDigests("x"), IsEmpty());
+}
+
+TEST_F(PrefetchPlanTest, DiskCacheKeepsUnassignedSegmentsUntilTheReplicaCountIsRestored) {
+  table_.clear_staged_versions();
+  ServeSegments("x", {"a0", "a2"});
+  DiskRetention retention("x");
+  EXPECT_TRUE(retention.ListRetainedBlobs(table_).value().digests.contains("a4"));
+  ServeSegments("u", {"a1", "a3", "a4", "a5"});
+  EXPECT_FALSE(retention.ListRetainedBlobs(table_).value().digests.contains("a4"));
 }
 
 TEST_F(PrefetchPlanTest, OnlyAWithdrawnReplicaLowersTheReplicaCount) {
