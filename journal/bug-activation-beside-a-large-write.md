@@ -1,13 +1,20 @@
 # An activation beside a large write fails searches
 
 **Found by** a tester of recorded histories. A refresh, or another alias's rollout, activated while a hot shard's nodes applied 100,000 to 200,000 vectors.
-Every search of the new version failed for 0.7 to 3.8 s. It is a regression: commit 44a003a4 ends such a rollout only after the write is applied.
+Every search of the new version failed for 0.7 to 4.1 s. It was a regression: commit 44a003a4 ends such a rollout only after the write is applied.
 
-**Cause,** by reading. The router's position stays at that of the lagging nodes. The new replicas were loaded on nodes that had already applied the write, and have
-no earlier state. A node reports one oldest position for all its replicas.
+**Cause.** A router pins all versions in use at one position, which stayed at that of the lagging nodes. The new replicas were loaded on nodes that had already applied the
+write, and have no earlier state. A refresh whose export includes the write fails in the same way, because no answer may precede an export.
 
-**Open; no fix was tried.** The activation must wait until the nodes of every version in use have the first position of the new replicas. That needs the
-position in the rollout's state, since reports under a stream never agree, and a rule by which one stuck node delays nothing. The changes that probably exposed it
-are not undone: without them, a large write sheds queries and holds takedowns whether or not a rollout runs.
+**Fix.** A node reports, for each version, the lowest position at which all its replicas answer. The leader activates a staged version only when every shard of it, and of each
+version in use, has that position on as many replicas as a router needs: two, or one if there are at most two. So one stuck node delays nothing. The position is fixed when
+a replica loads, so a stream of writes does not move it, and the rule needs no state in the leader. A rollback to the resident version does not wait.
 
-**Test.** `LogStateTest.ActivationWaitsForTheNodesThatHoldBackTheRoutersPosition` is an expected failure.
+**Not chosen.**
+
+- Replaying one entry at a time, so that a new replica has the earlier states. A write of 64 MiB causes a checkpoint, which has none.
+- Awaiting the end of the log at which staging finished. It needs no new field, but every rollout beside a stream would wait for the next report of every node.
+
+**Cost.** The activation waits until the write is applied, and up to a second more for the nodes' reports. `status` names the nodes. Nodes of an earlier release report no position, so nothing waits for their replicas.
+
+**Tests.** `LogStateTest.ActivationWaitsForTheNodesThatHoldBackTheRoutersPosition` and `ReplicaManagerTest.ReplicaIsWarmOnlyWithTheLogAndItsMissingVectors`.

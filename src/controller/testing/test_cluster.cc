@@ -203,6 +203,7 @@ void TestCluster::CollectReports() {
 
 internal::NodeReport TestCluster::ReconcileNode(const std::string& name, TestNode& node) {
   internal::NodeReport report;
+  report.set_name(name);
   report.set_zone(node.zone);
   report.set_query_address(name);
   report.set_table_number(GetTable().number());
@@ -228,6 +229,7 @@ internal::NodeReport TestCluster::ReconcileNode(const std::string& name, TestNod
     internal::ManifestReport& manifest = *report.add_manifests();
     manifest.set_manifest_digest(version->manifest().digest());
     manifest.set_idle_seconds(node.idle_seconds);
+    manifest.set_first_log_position(node.first_log_position);
     for (const internal::MissingVectorCount& count : node.missing_vectors[version->name()])
       *manifest.add_missing_vectors() = count;
     const auto is_warm = [&](const internal::SegmentEntry& segment) {

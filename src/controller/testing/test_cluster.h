@@ -24,6 +24,8 @@ struct TestNode {
   // The node applies each entry of the log within one step. Otherwise `log` stays as it is.
   bool follows_log = true;
   internal::LogReport log;
+  // As in ManifestReport, of every version.
+  uint64_t first_log_position = 0;
   uint64_t live_bytes = 0;
   bool is_memory_full = false;
   // By version name.

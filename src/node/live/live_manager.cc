@@ -27,6 +27,16 @@ void ReportMissingVectors(const ServedVersion& version, internal::ManifestReport
   }
 }
 
+uint64_t FindFirstPosition(const ServedVersion& version) {
+  uint64_t position = 0;
+  for (const LiveReplicaPointer& replica : version.snapshots->GetReplicas()) {
+    if (replica == nullptr) continue;
+    const auto& segment = version.loaded->manifest.segments(static_cast<int>(replica->GetShard()));
+    position = std::max({position, replica->GetFirstPosition(), segment.log_position()});
+  }
+  return position;
+}
+
 void ReportTags(const LiveReplicaSet::ReplicasByKey& replicas, internal::NodeReport& report) {
   std::set<uint64_t> ids;
   index::TagSizes sizes;
@@ -171,7 +181,9 @@ void LiveManager::PublishReplicas(ReplicaSnapshot replica_snapshot,
   std::set<std::string> keys;
   for (ServedVersion& version : replica_snapshot.versions) {
     AttachReplicas(version, keys);
-    ReportMissingVectors(version, FindManifestReport(*version.loaded, report));
+    internal::ManifestReport& manifest = FindManifestReport(*version.loaded, report);
+    ReportMissingVectors(version, manifest);
+    manifest.set_first_log_position(FindFirstPosition(version));
   }
   for (PendingReplica& pending : pending_replicas_)
     pending.is_deferred = deferred_digests.contains(pending.GetSegment().blob().digest());

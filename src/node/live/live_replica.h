@@ -58,6 +58,8 @@ class LiveReplica {
   // Commits replayed changes, which give no state of an earlier position. Precedes GetSnapshot.
   void CommitReplay(uint64_t first_exact_position);
 
+  // GetSnapshot returns null below this position.
+  uint64_t GetFirstPosition() const { return first_position_; }
   // The replica has all entries up to `position`. Returns null if it lacks the state there.
   std::shared_ptr<const index::ShardSnapshot> GetSnapshot(uint64_t position) const {
     return position < first_position_ ? nullptr : live_shard_->GetSnapshot(position);

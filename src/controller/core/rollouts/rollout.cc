@@ -8,6 +8,7 @@
 #include "controller/core/nodes/assignments.h"
 #include "controller/core/nodes/live_reserve.h"
 #include "controller/core/nodes/membership.h"
+#include "controller/core/rollouts/activation_position.h"
 #include "controller/core/rollouts/capacity_gate.h"
 #include "controller/core/rollouts/served_columns.h"
 #include "controller/core/rollouts/versions.h"
@@ -251,6 +252,8 @@ std::string AdvanceStaging(TableUpdate& update, v1::Rollout& rollout,
       std::ranges::min(CountServingReplicas(update.table, update.reports, version)) > 0) {
     return waiting_for;
   }
+  if (std::string waiting_for = DescribePositionWait(update); !waiting_for.empty())
+    return waiting_for;
   ActivateVersion(update, rollout);
   auto& active = *cluster::FindByAlias(*update.table.mutable_active_versions(), update.alias_name);
   active.clear_max_vector_removal_count();

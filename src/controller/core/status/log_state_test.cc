@@ -1,7 +1,5 @@
 #include "controller/core/status/log_state.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "cluster/testing/default_alias.h"
 #include "common/testing/assertions.h"
 #include "controller/core/nodes/takedown_confirmation.h"
@@ -117,15 +115,29 @@ TEST_F(LogStateTest, RolloutIntoAnotherSpaceCountsEachUnreportedRemoval) {
   EXPECT_EQ(cluster_.GetSnapshot().table->active_versions(0).max_vector_removal_count(), 1 + 3);
 }
 
-// An expected failure; see the README's known issues.
 TEST_F(LogStateTest, ActivationWaitsForTheNodesThatHoldBackTheRoutersPosition) {
   // One node loads its new replicas at an entry that the others have not applied.
   SetFollowsLog(false);
-  cluster_.nodes.begin()->second.follows_log = true;
+  TestNode& current_node = cluster_.nodes.begin()->second;
+  current_node.follows_log = true;
   cluster_.AppendLogEntry();
   cluster_.RunUntilStable();
+  current_node.first_log_position = current_node.log.end().position();
   RunRollout(MakeRefresh("r1", second_, {0, 1, 2}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetActiveName(), "v2"), "r1");
+  EXPECT_EQ(GetActiveName(), "v2");
+  EXPECT_THAT(cluster_.GetRollout().waiting_for(), HasSubstr("nodes to apply log position"));
+
+  // Routers leave out one replica that lags.
+  SetFollowsLog(true);
+  cluster_.nodes.rbegin()->second.follows_log = false;
+  cluster_.RunUntilStable();
+  EXPECT_EQ(GetActiveName(), "r1");
+}
+
+TEST_F(LogStateTest, ActivationDoesNotWaitForAnExportPositionThatTheLogHasLost) {
+  for (auto& [name, node] : cluster_.nodes) node.first_log_position = 1'000'000;
+  RunRollout(third_);
+  EXPECT_EQ(GetActiveName(), "v3");
 }
 
 TEST_F(LogStateTest, RefreshWaitsOnlyForTheVectorsOfTheShardsThatItReplaces) {
