@@ -72,10 +72,12 @@ std::string SummarizeReplicas(const v1::NodeStatus& node) {
     ++counts[{replica.version(), replica.state()}];
   }
   std::vector<std::string> groups;
-  groups.reserve(counts.size());
+  groups.reserve(counts.size() + 1);
   for (const auto& [key, count] : counts) {
     groups.push_back(fmt::format("{} {} {}", count, key.first, GetEnumName(key.second)));
   }
+  if (!node.auxiliary_replicas().empty())
+    groups.push_back(fmt::format("{} auxiliary", node.auxiliary_replicas_size()));
   return groups.empty() ? "none" : fmt::to_string(fmt::join(groups, ", "));
 }
 

@@ -34,6 +34,11 @@ void RecordAssignmentChanges(const internal::RoutingTable& table) {
   for (const internal::NodeEntry& node : table.nodes()) {
     for (const internal::Assignment& assignment : node.assignments()) {
       if (assignment.table_number() != table.number()) continue;
+      if (assignment.is_auxiliary()) {
+        spdlog::info("table {}: {} an auxiliary replica on {}", table.number(),
+                     assignment.draining() ? "draining" : "loading", node.name());
+        continue;
+      }
       ++(assignment.draining() ? draining_count : added_count);
       if (assignment.repair()) ++repair_count;
     }

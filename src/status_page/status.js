@@ -235,7 +235,8 @@ function renderProcesses(status) {
     Node: (node) => node.name,
     State: (node) => [node.live ? "live" : markSeverity("down", "critical"), node.draining ? ", draining" : ""],
     Zone: (node) => node.zone,
-    Replicas: (node) => node.replicas.length,
+    Replicas: ({ replicas, auxiliary_replicas: auxiliary }) =>
+      auxiliary?.length ? `${replicas.length} + ${auxiliary.length} auxiliary` : replicas.length,
     "Index memory": ({ index_bytes: value, index_memory_limit_bytes: max }) => [
       createElement("meter", { max, value }),
       `${formatSize(value)} of ${formatSize(max)}`,

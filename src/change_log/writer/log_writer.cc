@@ -128,6 +128,12 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
     if (!queue_.empty()) changed_->NotifyAll();
   }
 
+  bool IsWriteWaitingForMemory() const override {
+    const absl::MutexLock lock(&mutex_);
+    return std::ranges::any_of(queue_,
+                               [](const AppendPointer& append) { return !append->admission.ok(); });
+  }
+
   absl::Status GetMemoryRefusal() const override {
     const absl::MutexLock lock(&mutex_);
     return scheduler_.GetTime() < memory_refusal_expiry_ ? memory_refusal_ : absl::OkStatus();

@@ -67,8 +67,9 @@ class LogWriter : public LogSource {
   // deletions are unaffected.
   virtual void SetWriteRefusal(absl::Status refusal) = 0;
   // A write that a node has no memory for fails with RESOURCE_EXHAUSTED. One that fits without the
-  // writes after the node's report waits for a later report.
+  // writes after the node's report, or in its reclaimable memory, waits for a later report.
   virtual void SetClusterMemory(ClusterMemory memory) = 0;
+  virtual bool IsWriteWaitingForMemory() const = 0;
   // The error of the last write, if that was refused for its size within the last minute.
   virtual absl::Status GetMemoryRefusal() const = 0;
   // Implements WriteService.Write, apart from `wait_until_visible`.

@@ -1,5 +1,6 @@
 #include "change_log/writer/log_writer.h"
 
+#include <future>
 #include <thread>
 
 #include "change_log/storage/log_garbage.h"
@@ -281,6 +282,23 @@ TEST_F(LogWriterTest, WriteWaitsForAReportOrIsRefusedForItsSize) {
   });
   for (int id = 2; id < 5; ++id) EXPECT_OK(writer_->AppendCommands(MakeTakedown(id)));
   writer_->SetClusterMemory(memory);
+}
+
+TEST_F(LogWriterTest, WriteWaitsForReclaimableMemory) {
+  ClusterMemory memory = {.versions = {VersionLayout(internal::VersionEntry())},
+                          .nodes = {{"node-1", {.shards = {{0}}, .reclaimable_bytes = 1 << 20}}}};
+  memory.versions[0].id_type = v1::ID_TYPE_STRING;
+  writer_->SetClusterMemory(memory);
+  EXPECT_FALSE(writer_->IsWriteWaitingForMemory());
+  std::future<absl::Status> result = std::async(
+      std::launch::async, [&] { return writer_->AppendWrite(MakePriceWrite("x", 1)).status(); });
+  while (!writer_->IsWriteWaitingForMemory())
+    ASSERT_EQ(result.wait_for(std::chrono::milliseconds(1)), std::future_status::timeout);
+  NodeMemory& node = memory.nodes.at("node-1");
+  std::swap(node.free_bytes, node.reclaimable_bytes);
+  writer_->SetClusterMemory(memory);
+  EXPECT_OK(result.get());
+  EXPECT_FALSE(writer_->IsWriteWaitingForMemory());
 }
 
 TEST_F(LogWriterTest, CheckpointsReplaceEntriesAtEveryExportPosition) {

@@ -182,34 +182,46 @@ void CostEstimator::AddEntryCosts(std::vector<NodeCost>& costs) const {
   }
 }
 
-std::vector<NodeCost> CostEstimator::ListCosts() const {
+NodeCost CostEstimator::SumCosts(std::span<const std::vector<uint32_t>> shards,
+                                 std::span<const std::vector<uint64_t>> shard_costs) const {
   const uint64_t first_row_count = has_vectors_ ? kFirstBufferRowCount : 0;
+  NodeCost cost = {.reads_tags = reads_tags_, .has_only_deletions = has_only_deletions_};
+  for (size_t index = 0; index < shards.size(); ++index) {
+    const VersionLayout& version = memory_.versions[index];
+    const std::vector<uint64_t>& sizes = shard_costs[index];
+    // A pointer for each block of each column, and the first buffer.
+    const uint64_t setup_bytes = (version.shard_row_count / kBlockRowCount * sizeof(void*) *
+                                  (has_only_deletions_ ? 1 : version.attribute_count + 2)) +
+                                 (first_row_count * version.row_bytes);
+    if (version.has_assigned_shards && !shards[index].empty()) {
+      cost.size_bytes += sizes.front();
+      cost.setup_bytes += std::min(shards[index].size(), change_count_) * setup_bytes;
+      continue;
+    }
+    for (const uint32_t shard : shards[index]) {
+      cost.size_bytes += sizes[shard];
+      if (sizes[shard] > 0) cost.setup_bytes += setup_bytes;
+    }
+  }
+  return cost;
+}
+
+std::vector<NodeCost> CostEstimator::ListCosts() const {
   std::vector<std::vector<uint64_t>> shard_costs;
   shard_costs.reserve(shard_costs_.size());
   for (size_t index = 0; index < shard_costs_.size(); ++index)
     shard_costs.push_back(ListShardBytes(index));
   std::vector<NodeCost> costs;
   for (const auto& [name, node] : memory_.nodes) {
-    NodeCost cost = {
-        .node_name = name, .reads_tags = reads_tags_, .has_only_deletions = has_only_deletions_};
-    for (size_t index = 0; index < node.shards.size(); ++index) {
-      const VersionLayout& version = memory_.versions[index];
-      const std::vector<uint64_t>& sizes = shard_costs[index];
-      // A pointer for each block of each column, and the first buffer.
-      const uint64_t setup_bytes = (version.shard_row_count / kBlockRowCount * sizeof(void*) *
-                                    (has_only_deletions_ ? 1 : version.attribute_count + 2)) +
-                                   (first_row_count * version.row_bytes);
-      if (version.has_assigned_shards && !node.shards[index].empty()) {
-        cost.size_bytes += sizes.front();
-        cost.setup_bytes += std::min(node.shards[index].size(), change_count_) * setup_bytes;
-        continue;
-      }
-      for (const uint32_t shard : node.shards[index]) {
-        cost.size_bytes += sizes[shard];
-        if (sizes[shard] > 0) cost.setup_bytes += setup_bytes;
-      }
+    NodeCost cost = SumCosts(node.shards, shard_costs);
+    if (cost.size_bytes == 0) continue;
+    cost.node_name = name;
+    if (!node.regular_shards.empty()) {
+      const NodeCost regular = SumCosts(node.regular_shards, shard_costs);
+      cost.auxiliary_bytes =
+          cost.size_bytes + cost.setup_bytes - regular.size_bytes - regular.setup_bytes;
     }
-    if (cost.size_bytes > 0) costs.push_back(std::move(cost));
+    costs.push_back(std::move(cost));
   }
   AddEntryCosts(costs);
   return costs;
@@ -234,12 +246,15 @@ absl::Status MemoryLedger::CheckCosts(std::span<const NodeCost> costs, const Clu
     if (node == memory.nodes.end()) continue;
     uint64_t free_bytes =
         node->second.free_bytes + (cost.has_only_deletions ? node->second.deletion_bytes : 0);
+    if (!counts_pending_costs) free_bytes += node->second.reclaimable_bytes;
     if (const auto pending = pending_costs_.find(cost.node_name);
         counts_pending_costs && pending != pending_costs_.end()) {
       free_bytes -= std::min(free_bytes, pending->second.size_bytes);
     }
-    const uint64_t size_bytes =
+    uint64_t size_bytes =
         cost.size_bytes + cost.setup_bytes + (cost.reads_tags ? node->second.tag_table_bytes : 0);
+    if (!counts_pending_costs || node->second.regular_shards.empty())
+      size_bytes -= cost.auxiliary_bytes;
     if (size_bytes <= free_bytes) continue;
     return absl::ResourceExhaustedError(fmt::format(
         "writes are refused because the index memory of {} has {} left for changes, and one "

@@ -60,6 +60,10 @@ struct NodeMemory {
   uint64_t deletion_bytes = 0;
   // For each of ClusterMemory::versions, the shards that are assigned to the node.
   std::vector<std::vector<uint32_t>> shards;
+  // What `free_bytes` grows by within seconds if a write waits for memory.
+  uint64_t reclaimable_bytes = 0;
+  // `shards` from then on. Empty if the node has no auxiliary replicas, and so keeps them all.
+  std::vector<std::vector<uint32_t>> regular_shards;
 };
 
 // What the nodes have reported last.
@@ -87,6 +91,8 @@ struct NodeCost {
   bool has_only_deletions = false;
   // What the process holds beyond its index memory limit while a large entry passes through it.
   uint64_t entry_bytes = 0;
+  // The part of `size_bytes` and `setup_bytes` that only auxiliary replicas need.
+  uint64_t auxiliary_bytes = 0;
 };
 
 // Sums the costs of the changes of one write, and keeps none of them. Not thread-safe.
@@ -107,6 +113,9 @@ class CostEstimator {
 
   // By shard. With assigned shards, one element has the cost of all.
   std::vector<uint64_t> ListShardBytes(size_t version_index) const;
+  // `shard_costs` has the result of ListShardBytes for each version.
+  NodeCost SumCosts(std::span<const std::vector<uint32_t>> shards,
+                    std::span<const std::vector<uint64_t>> shard_costs) const;
   void AddEntryCosts(std::vector<NodeCost>& costs) const;
 
   const ClusterMemory& memory_;
@@ -125,7 +134,8 @@ class MemoryLedger {
   // Drops the costs that `memory` includes.
   void SettleCosts(const ClusterMemory& memory);
   // Fails with RESOURCE_EXHAUSTED if a node lacks the memory. With `counts_pending_costs`, the next
-  // reports may change that, since the costs are upper bounds.
+  // reports may change that, since the costs are upper bounds. Without, it assumes that the
+  // nodes have unloaded their auxiliary replicas.
   absl::Status CheckCosts(std::span<const NodeCost> costs, const ClusterMemory& memory,
                           bool counts_pending_costs) const;
   // `log_position` never decreases.

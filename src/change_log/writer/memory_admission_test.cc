@@ -60,6 +60,27 @@ TEST_F(MemoryAdmissionTest, OnlyDeletionsUseTheMargin) {
   EXPECT_THAT(CheckChanges(change, 1), HasError(StatusCode::kResourceExhausted, "node-1"));
 }
 
+TEST_F(MemoryAdmissionTest, WriteNeedsMemoryForAuxiliaryReplicasOnlyUntilTheyAreUnloaded) {
+  memory_.versions[0].shard_count = 2;
+  CostEstimator estimator(memory_);
+  for (int id = 0; id < 100; ++id) {
+    v1::Change change;
+    change.mutable_delete_()->set_id(std::to_string(id));
+    estimator.AddChange(change);
+  }
+  NodeMemory& node = memory_.nodes["node-1"];
+  const NodeCost regular_cost = estimator.ListCosts().at(0);
+  const NodeMemory regular_node = {.free_bytes = regular_cost.size_bytes + regular_cost.setup_bytes,
+                                   .shards = {{0}}};
+  node = {.free_bytes = regular_node.free_bytes, .shards = {{0, 1}}, .regular_shards = {{0}}};
+  const std::vector<NodeCost> costs = estimator.ListCosts();
+  EXPECT_OK(MemoryLedger().CheckCosts(costs, memory_, /*counts_pending_costs=*/false));
+  EXPECT_THAT(MemoryLedger().CheckCosts(costs, memory_, /*counts_pending_costs=*/true),
+              HasError(StatusCode::kResourceExhausted, "node-1"));
+  node = regular_node;
+  EXPECT_OK(MemoryLedger().CheckCosts(costs, memory_, /*counts_pending_costs=*/true));
+}
+
 TEST_F(MemoryAdmissionTest, LargeEntryNeedsMemoryInProcessesWithoutItsShards) {
   v1::Change change;
   change.mutable_delete_()->set_id(std::string(kMiB, 'x'));

@@ -65,6 +65,7 @@ TableUpdate Core::BeginUpdate(const Snapshot& snapshot) {
 
 Decision Core::FinishUpdate(const Snapshot& snapshot, TableUpdate update) {
   Decision decision{.progress = AdvanceRollouts(update, planners_)};
+  auxiliary_planner_.UpdateReplicas(update, snapshot.is_write_waiting_for_memory);
   decision.progress.stale_nodes = observations_.ListStaleNodes(snapshot.now);
   decision.progress.slow_routers = observations_.ListSlowRouters(snapshot.now);
   decision.progress.stopped_router = observations_.FindStoppedRouter(snapshot.now);

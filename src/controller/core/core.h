@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "controller/core/nodes/auxiliary_replicas.h"
 #include "controller/core/rollouts/rollout.h"
 #include "controller/core/table_update.h"
 
@@ -29,7 +30,7 @@ struct Decision {
 using CommandFunction = std::function<CommandResult(TableUpdate&)>;
 
 // The decisions of one leader during one term. It does no I/O and reads no clock, and the only
-// state that it keeps between calls is timers and a cache. Not thread-safe.
+// state that it keeps between calls is timers, averages and a cache. Not thread-safe.
 class Core {
  public:
   explicit Core(CoreOptions options) : options_(options) {}
@@ -50,6 +51,7 @@ class Core {
   CoreOptions options_;
   Observations observations_;
   AliasPlanners planners_;
+  AuxiliaryPlanner auxiliary_planner_;
 };
 
 absl::Status CheckCommandHeader(const internal::RoutingTable& table,

@@ -121,6 +121,7 @@ void Observations::RecordLoadingNodes(const Snapshot& snapshot) {
   for (const internal::NodeEntry& node : snapshot.table->nodes()) {
     const internal::NodeReport* report = FindLiveReport(snapshot.reports, node.name());
     const auto is_loading = [&](const internal::Assignment& assignment) {
+      if (assignment.is_auxiliary()) return false;
       // A segment that a refresh shares stays warm while the node prepares it for that version.
       for (const auto& [staged, shards] : staged_versions) {
         const auto shard = shards.find(assignment.segment_digest());

@@ -53,6 +53,8 @@ struct Snapshot {
   absl::Status log_health;
   // As LogWriter::GetMemoryRefusal. Only status reports have it.
   absl::Status memory_refusal;
+  // As LogWriter::IsWriteWaitingForMemory.
+  bool is_write_waiting_for_memory = false;
   // As LogWriter::GetCheckpointDamage. Only status reports have it.
   absl::Status checkpoint_damage;
 };

@@ -370,6 +370,7 @@ absl::StatusOr<Leader::Step> Leader::BeginStep() {
     const bool is_appending = log_.IsAppending();
     snapshot.log = writer->GetState();
     snapshot.log_health = writer->GetHealth();
+    snapshot.is_write_waiting_for_memory = writer->IsWriteWaitingForMemory();
     if (IsTermOutdated(step)) {
       log_.BeginTerm();
       return BeginStep();

@@ -398,7 +398,6 @@ TEST(CapacityTest, PredictionIsAtMostTheMeasuredCapacityOfAWave) {
   EXPECT_LE(capacity_qps * kPeakHourThreadCount, 59'000);
 }
 
-// An expected failure; see docs/known-issues.md.
 TEST(CapacityTest, ShardsOfSaturatedMirrorsGetAReplicaOnAnIdleNode) {
   TestCluster cluster = StartCluster(24, 3, 0.5);
   const auto list_holders = [&] { return cluster.ListHolders(GetActive(cluster.GetTable()))[0]; };
@@ -409,7 +408,7 @@ TEST(CapacityTest, ShardsOfSaturatedMirrorsGetAReplicaOnAnIdleNode) {
   }
   cluster.cpu_seconds_per_shard_query["v1"] = kQuerySeconds / kShardCount;
   for (int step = 0; step < 6; ++step) cluster.AdvanceTime(10min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(list_holders(), slow_nodes), "slow_nodes");
+  EXPECT_NE(list_holders(), slow_nodes);
 }
 
 // Returns the fewest bytes that a node has free after changes have grown beside a held version.

@@ -22,34 +22,42 @@ constexpr size_t kMaxDivisionCount = 4;
 // By segment digest.
 using ShardMap = absl::flat_hash_map<std::string_view, uint32_t>;
 
-// Returns the shards that are assigned to `node` and are not draining, in ascending order.
+enum class ReplicaKind : uint8_t { kRegular, kRoutableRegular, kAuxiliary };
+
+// Returns the shards of `kind` that are assigned to `node` and are not draining, in ascending
+// order.
 std::vector<uint32_t> ListHeldShards(const internal::NodeEntry& node, const ShardMap& shard_map,
-                                     bool only_routable = false) {
+                                     ReplicaKind kind) {
   std::vector<uint32_t> shards;
   for (const internal::Assignment& assignment : node.assignments()) {
     const auto shard = shard_map.find(assignment.segment_digest());
     if (shard == shard_map.end() || assignment.draining()) continue;
-    if (!only_routable || assignment.routable()) shards.push_back(shard->second);
+    if (assignment.is_auxiliary() == (kind == ReplicaKind::kAuxiliary) &&
+        (kind != ReplicaKind::kRoutableRegular || assignment.routable())) {
+      shards.push_back(shard->second);
+    }
   }
   std::ranges::sort(shards);
   return shards;
 }
 
 // Divides the shards of `version` that `node` holds by the nodes which serve a subset of them, or
-// will do so when the version becomes active.
+// will do so when the version becomes active. Auxiliary replicas are a division of their own, and
+// change no other.
 std::vector<std::vector<uint32_t>> DivideShards(const internal::RoutingTable& table,
                                                 const internal::VersionEntry& version,
                                                 const internal::NodeEntry& node) {
   ShardMap shard_map;
   for (int shard = 0; shard < version.segments_size(); ++shard)
     shard_map.emplace(version.segments(shard).digest(), shard);
-  const std::vector<uint32_t> shards = ListHeldShards(node, shard_map);
+  const std::vector<uint32_t> shards = ListHeldShards(node, shard_map, ReplicaKind::kRegular);
   std::map<uint32_t, std::vector<std::string_view>> subset_holders;
   const bool is_in_use =
       !cluster::ContainsManifest(table.staged_versions(), version.manifest().digest());
   for (const internal::NodeEntry& other : table.nodes()) {
-    const std::vector<uint32_t> subset =
-        ListHeldShards(other, shard_map, /*only_routable=*/is_in_use && &other != &node);
+    const std::vector<uint32_t> subset = ListHeldShards(
+        other, shard_map,
+        is_in_use && &other != &node ? ReplicaKind::kRoutableRegular : ReplicaKind::kRegular);
     if (kMaxDivisionCount * subset.size() < shards.size() || !std::ranges::includes(shards, subset))
       continue;
     for (const uint32_t shard : subset) subset_holders[shard].push_back(other.name());
@@ -57,8 +65,9 @@ std::vector<std::vector<uint32_t>> DivideShards(const internal::RoutingTable& ta
   std::map<std::vector<std::string_view>, std::vector<uint32_t>> divisions;
   for (const auto& [shard, holders] : subset_holders) divisions[holders].push_back(shard);
   std::vector<std::vector<uint32_t>> result;
-  result.reserve(divisions.size());
+  result.reserve(divisions.size() + 1);
   for (auto& [holders, division] : divisions) result.push_back(std::move(division));
+  result.push_back(ListHeldShards(node, shard_map, ReplicaKind::kAuxiliary));
   return result;
 }
 

@@ -65,6 +65,16 @@ TEST(MergeGroupsTest, ARefreshAddsAGroupOfItsOwnSegments) {
               ElementsAre(SizeIs(3), ElementsAre(Key("r0"), Key("r1"))));
 }
 
+TEST(MergeGroupsTest, AuxiliaryReplicasAreAGroupOfTheirOwnAndDivideNoOther) {
+  internal::RoutingTable table;
+  EditActive(table) = MakeMergeableVersion("a", 6);
+  AssignSegments(table, {"a0", "a1", "a2", "a3"}).mutable_assignments(3)->set_is_auxiliary(true);
+  ServeSegments(table, {"a0"}, "other");
+  table.mutable_nodes()->rbegin()->mutable_assignments(0)->set_is_auxiliary(true);
+  EXPECT_THAT(ListMergeGroups(table, kTestNodeName),
+              ElementsAre(SizeIs(3), ElementsAre(Key("a3"))));
+}
+
 TEST(MergeGroupsTest, ARepairedReplicaOfOtherMirrorsIsAGroupOfItsOwnAndDividesNoneOfTheirs) {
   internal::RoutingTable table;
   EditActive(table) = MakeMergeableVersion("a", 6);

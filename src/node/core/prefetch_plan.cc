@@ -15,8 +15,10 @@ using CountMap = absl::flat_hash_map<std::string_view, uint32_t>;
 CountMap CountRoutableReplicas(const internal::RoutingTable& table) {
   CountMap counts;
   for (const internal::NodeEntry& node : table.nodes()) {
-    for (const internal::Assignment& assignment : node.assignments())
-      counts[assignment.segment_digest()] += assignment.routable() && !assignment.draining();
+    for (const internal::Assignment& assignment : node.assignments()) {
+      counts[assignment.segment_digest()] +=
+          assignment.routable() && !assignment.draining() && !assignment.is_auxiliary();
+    }
   }
   return counts;
 }
@@ -35,7 +37,8 @@ std::vector<const internal::NodeEntry*> ListMirrors(const internal::RoutingTable
     std::set<uint32_t> shards;
     for (const internal::Assignment& assignment : holder.assignments()) {
       const auto shard = shards_by_digest.find(assignment.segment_digest());
-      if (shard != shards_by_digest.end()) shards.insert(shard->second);
+      if (shard != shards_by_digest.end() && !assignment.is_auxiliary())
+        shards.insert(shard->second);
     }
     return shards;
   };
@@ -54,6 +57,10 @@ void AppendPrefetches(const internal::RoutingTable& table, const internal::NodeE
   if (outgoing.segments_size() != incoming.segments_size()) return;
   CountMap routable_counts = CountRoutableReplicas(table);
   const AssignmentMap assignments = IndexAssignments(node);
+  const auto has_regular_replica = [&](const std::string& digest) {
+    const auto found = assignments.find(digest);
+    return found != assignments.end() && !found->second->is_auxiliary();
+  };
   bool is_canary_warm = false;
   std::vector<int> shards;
   uint64_t size_bytes = 0;
@@ -61,7 +68,7 @@ void AppendPrefetches(const internal::RoutingTable& table, const internal::NodeE
     const std::string& old_digest = outgoing.segments(shard).digest();
     const std::string& digest = incoming.segments(shard).digest();
     is_canary_warm |= digest != old_digest && routable_counts[digest] > 0;
-    if (!assignments.contains(old_digest) || assignments.contains(digest)) continue;
+    if (!has_regular_replica(old_digest) || assignments.contains(digest)) continue;
     shards.push_back(shard);
     size_bytes += cluster::GetIndexBytes(incoming.segments(shard));
   }
@@ -76,7 +83,7 @@ void AppendPrefetches(const internal::RoutingTable& table, const internal::NodeE
   }
   size_t turn = 0;
   for (int shard = 0; shard < incoming.segments_size(); ++shard) {
-    turn += assignments.contains(outgoing.segments(shard).digest());
+    turn += has_regular_replica(outgoing.segments(shard).digest());
     if (!std::ranges::binary_search(shards, shard)) continue;
     prefetches.push_back({.load = {.segment = incoming.segments(shard),
                                    .shard = static_cast<uint32_t>(shard),

@@ -9,14 +9,15 @@ namespace {
 
 bool IsRetained(const AssignmentMap& assignments, const std::string& digest) {
   const auto found = assignments.find(digest);
-  return found != assignments.end() && !found->second->draining();
+  return found != assignments.end() && !found->second->draining() && !found->second->is_auxiliary();
 }
 
 // Counts those on other nodes, also if they are loading, but not the sources of moves.
 size_t CountPeerReplicas(const internal::RoutingTable& table, const std::string& node_name,
                          const std::string& digest) {
   const auto is_replica = [&](const internal::Assignment& assignment) {
-    return assignment.segment_digest() == digest && !assignment.draining() && !assignment.leaving();
+    return assignment.segment_digest() == digest && !assignment.draining() &&
+           !assignment.leaving() && !assignment.is_auxiliary();
   };
   return std::ranges::count_if(table.nodes(), [&](const internal::NodeEntry& node) {
     return node.name() != node_name && !node.suspect() &&

@@ -22,6 +22,11 @@ constexpr uint64_t kLiveReserveDivisor = 50;
 
 using DigestSet = absl::flat_hash_set<std::string_view>;
 
+// The planner counts the memory of the other assignments as free.
+bool IsPlanned(const internal::Assignment& assignment) {
+  return !assignment.draining() && !assignment.is_auxiliary();
+}
+
 // Returns the segments that other aliases plan. A segment that several aliases share belongs to the
 // first version that lists it, which has the highest claim.
 DigestSet ListSegmentsOfOtherAliases(const TableUpdate& update) {
@@ -46,7 +51,7 @@ struct SegmentList {
     return position->second;
   }
 
-  void AddVersion(const internal::VersionEntry& version, bool PlacementSegment::*role,
+  void AddVersion(const internal::VersionEntry& version, bool PlacementSegment::* role,
                   const DigestSet& skipped_digests) {
     for (int shard = 0; shard < version.segments_size(); ++shard) {
       const internal::SegmentEntry& entry = version.segments(shard);
@@ -207,6 +212,8 @@ void WriteNode(const Placement& placement, NodeIndex node, uint64_t table_number
     if (skipped_digests.contains(assignment.segment_digest())) continue;
     const auto segment = std::ranges::find(unassigned, assignment.segment_digest(), get_digest);
     const bool kept = segment != unassigned.end();
+    if (assignment.is_auxiliary() && !kept) continue;
+    assignment.set_is_auxiliary(false);
     if (assignment.draining() == kept) {
       assignment.set_draining(!kept);
       assignment.set_routable(is_gradual && !kept && assignment.routable());
@@ -246,7 +253,7 @@ Placement MakePlacement(const TableUpdate& update, const std::vector<cluster::Al
   for (int node = 0; node < table.nodes_size(); ++node) {
     const internal::NodeReport* report = FindLiveReport(update.reports, table.nodes(node).name());
     for (const internal::Assignment& assignment : table.nodes(node).assignments()) {
-      if (assignment.draining() || skipped_digests.contains(assignment.segment_digest())) continue;
+      if (!IsPlanned(assignment) || skipped_digests.contains(assignment.segment_digest())) continue;
       replicas.emplace_back(
           list.FindOrAddSegment(assignment.segment_digest(), assignment.size_bytes()),
           Replica{static_cast<NodeIndex>(node), GetStatus(report, assignment),
@@ -273,7 +280,7 @@ std::vector<uint64_t> CountBytesOfOtherAliases(const TableUpdate& update) {
   for (const internal::NodeEntry& node : update.table.nodes()) {
     uint64_t& size_bytes = sizes.emplace_back();
     for (const internal::Assignment& assignment : node.assignments()) {
-      if (!assignment.draining() && digests.contains(assignment.segment_digest()))
+      if (IsPlanned(assignment) && digests.contains(assignment.segment_digest()))
         size_bytes += assignment.size_bytes();
     }
   }

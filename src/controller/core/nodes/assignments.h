@@ -22,6 +22,7 @@ void RepairAcrossAliases(TableUpdate& update);
 void EvictForLiveReserve(const TableUpdate& update, Placement& placement);
 
 // Assigns the replicas of `placement`, and starts to drain the alias's assignments that it lacks.
+// An auxiliary replica becomes a regular one if `placement` has it, and is otherwise unchanged.
 void WritePlacement(const Placement& placement, TableUpdate& update);
 
 }  // namespace lockstep::controller

@@ -220,6 +220,7 @@ void CompleteJoins(TableUpdate& update, bool is_plan_settled) {
   for (const internal::NodeEntry& node : update.table.nodes()) {
     const internal::NodeReport* report = FindLiveReport(update.reports, node.name());
     for (const internal::Assignment& assignment : node.assignments()) {
+      if (assignment.is_auxiliary()) continue;
       const std::string& digest = assignment.segment_digest();
       const bool is_loading = report != nullptr && !assignment.routable() &&
                               digests_in_use.contains(digest) &&
@@ -372,7 +373,7 @@ void VisitServingReplicas(
     if (report == nullptr) continue;
     for (const internal::Assignment& assignment : node.assignments()) {
       const auto shard = shards.find(assignment.segment_digest());
-      if (shard != shards.end() && assignment.routable() &&
+      if (shard != shards.end() && assignment.routable() && !assignment.is_auxiliary() &&
           IsShardComplete(*report, version, shard->second)) {
         visit(shard->second, *report);
       }

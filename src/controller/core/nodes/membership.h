@@ -75,7 +75,8 @@ std::vector<std::string> ListMissingNodes(const internal::RoutingTable& table);
 // Lists the first few names, and counts the others.
 std::string FormatNames(std::span<const std::string> names);
 
-// Visits the routable replicas of `version` on live nodes that can answer for it.
+// Visits the routable replicas of `version` on live nodes that can answer for it, without the
+// auxiliary ones.
 void VisitServingReplicas(
     const internal::RoutingTable& table, const Reports& reports,
     const internal::VersionEntry& version,

@@ -9,6 +9,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
 #include "cluster/table.h"
+#include "controller/core/nodes/auxiliary_replicas.h"
 #include "controller/core/nodes/membership.h"
 #include "controller/core/rollouts/versions.h"
 
@@ -46,6 +47,12 @@ std::vector<std::string> ListUncheckedNodes(const Snapshot& snapshot) {
     }
   }
   return names;
+}
+
+// Returns whether the node has auxiliary replicas, or still reports a replica that the table has
+// removed, which may have been one.
+bool IsHoldingSpareMemory(const internal::NodeEntry& node, const internal::NodeReport& report) {
+  return HasAuxiliaryReplicas(node) || report.replicas_size() > node.assignments_size();
 }
 
 }  // namespace
@@ -104,7 +111,9 @@ MissingVectors CountRemovedItems(const internal::RoutingTable& table, const Repo
 absl::Status CheckMemoryForWrites(const Snapshot& snapshot) {
   std::vector<std::string> names;
   for (const auto& [name, report] : snapshot.reports.nodes) {
-    if (report->is_memory_full() && !report->stopping()) names.push_back(name);
+    if (!report->is_memory_full() || report->stopping()) continue;
+    const internal::NodeEntry* node = cluster::FindNode(*snapshot.table, name);
+    if (node == nullptr || !HasAuxiliaryReplicas(*node)) names.push_back(name);
   }
   if (names.empty()) return absl::OkStatus();
   return absl::ResourceExhaustedError(fmt::format(
@@ -130,11 +139,18 @@ change_log::ClusterMemory DescribeClusterMemory(const Snapshot& snapshot) {
     node.log_position = report->live_log_position();
     node.tag_table_bytes = report->tag_table_bytes();
     node.shards.resize(memory.versions.size());
+    if (HasAuxiliaryReplicas(entry)) node.regular_shards.resize(memory.versions.size());
     uint64_t assigned_bytes = 0;
+    uint64_t regular_bytes = 0;
     for (const internal::Assignment& assignment : entry.assignments()) {
-      if (!assignment.draining()) assigned_bytes += assignment.size_bytes();
-      if (const auto shard = shards.find(assignment.segment_digest()); shard != shards.end())
-        node.shards[shard->second.first].push_back(shard->second.second);
+      const uint64_t size_bytes = assignment.draining() ? 0 : assignment.size_bytes();
+      assigned_bytes += size_bytes;
+      regular_bytes += assignment.is_auxiliary() ? 0 : size_bytes;
+      const auto shard = shards.find(assignment.segment_digest());
+      if (shard == shards.end()) continue;
+      node.shards[shard->second.first].push_back(shard->second.second);
+      if (!node.regular_shards.empty() && !assignment.is_auxiliary())
+        node.regular_shards[shard->second.first].push_back(shard->second.second);
     }
     const uint64_t live_bytes = report->live_bytes();
     const auto count_free_bytes = [&](uint64_t margin_bytes) {
@@ -145,6 +161,12 @@ change_log::ClusterMemory DescribeClusterMemory(const Snapshot& snapshot) {
     node.free_bytes = count_free_bytes(change_log::GetLiveMarginBytes(live_bytes));
     node.deletion_bytes =
         count_free_bytes(change_log::GetDeletionMarginBytes(live_bytes)) - node.free_bytes;
+    if (IsHoldingSpareMemory(entry, *report)) {
+      const uint64_t used_bytes =
+          regular_bytes + live_bytes + node.free_bytes + change_log::GetLiveMarginBytes(live_bytes);
+      node.reclaimable_bytes =
+          std::max(report->index_memory_limit_bytes(), used_bytes) - used_bytes;
+    }
     if (report->has_memory_headroom_bytes())
       memory.headroom_bytes[entry.name()] = report->memory_headroom_bytes();
     memory.tag_sizes.RaiseTo(ReadTagSizes(*report));

@@ -119,7 +119,8 @@ void DescribeReplicas(const internal::NodeEntry& node, const internal::NodeRepor
       if (shard == shards.end()) continue;
       const internal::ReplicaReport* replica =
           report == nullptr ? nullptr : FindReplicaReport(*report, assignment);
-      v1::ReplicaStatus& entry = *status.add_replicas();
+      v1::ReplicaStatus& entry =
+          *(assignment.is_auxiliary() ? status.add_auxiliary_replicas() : status.add_replicas());
       entry.set_version(version_name);
       entry.set_shard(shard->second);
       entry.set_state(GetReplicaState(assignment, report != nullptr, replica));
