@@ -223,3 +223,32 @@ One node at twice its capacity for 9 s, in virtual time, over 40 seeds:
 So the target holds for searches of up to about 8 ms, and the scenario's slowed ones take about 11 before any wait for a core. The change in the last column was not
 adopted: it does not reach 100 ms, and lets fewer stalled groups start the limit at a high rate, which was not measured. Meeting the target there needs a signal that does
 not wait in the queue, such as a frame that a node sends when its queue becomes long.
+
+## A stall is not an overload
+
+[Stalled hosts shed queries](bug-stalls-shed-queries.md) that the cluster answered in full without any limit. All figures are in virtual time. *Stalls* is the failed share of eight sole
+replicas at 40% load, four of which stall for 50 to 100 ms in a quarter of the time. *Twice* is the p99 over 4 s of a step from 60% to 200% of the capacity.
+
+| Design | `rollout, lost zone` fails | Stalls | Twice, ms |
+|---|---|---|---|
+| A fixed target of 10 ms | 7.0% | 46% | 58 |
+| The limit doubles in each latency without a queue | 5.7% | | |
+| Also: only a large backlog is an overload, and calls near their timeout start first | 5.3% | | |
+| Also: shedding ends after 200 ms; and only a queue that has stood for 300 ms lowers the limit | 2.5%; 2.8% | | |
+| Instead: a target of 200 ms that falls to 10 as the arrivals exceed the completions by 40% | 0 | 23% | 87 |
+| Also: each completion without a queue forgives one arrival | 0.1% | 3.6% | 91 |
+| The same with 25%, and eight arrivals | | 12% | 66 |
+| Instead: 30%, and arrivals do not count while nothing completes (chosen) | 0 | 0 | 67 |
+
+The first guess was that the limit only recovers too slowly. But any limit near the mean need starves nodes that run in turns, and the lower throughput then looks like
+an overload. Time constants and thresholds only traded one column for the other. What separates the two cases is that an overloaded node keeps answering.
+
+**The start of an overload.** A completed query shows the queue of one latency ago. It is now scaled by the growth of the queries in flight since its start, as far as the arrivals exceed the completions, and a
+completion counts for its search time. The p99 of the table in the previous section became 42, 61 and 89 ms; without the scaling it is 51, 71 and 125. Three of the 40 seeds still exceed 100 ms with
+searches of 15 ms.
+
+| `experiments/replica_choice`: p99, ms | Before | After |
+|---|---|---|
+| Twice the capacity; with a node down | 65; 94 | 52; 72 |
+| Five times the capacity | 200 | 106 |
+| Searches of 40 ms | 233 | 152 |

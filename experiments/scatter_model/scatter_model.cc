@@ -21,8 +21,9 @@ constexpr uint32_t kSetCount = 8;
 constexpr uint32_t kServerCount = 3 * kSetCount;
 constexpr size_t kLoopsPerServer = 2;
 constexpr size_t kClientCount = 16;
-// One simulated query stands for a client's group of calls.
 constexpr int kGroupSize = 8;
+// Of a search of six shards, as measured in the three roles of a rollout.
+constexpr double kFixedWorkShare = 0.45;
 constexpr Duration kGroupInterval = 1600us;
 constexpr Duration kStep = 100us;
 constexpr Duration kWarmUpTime = 1s;
@@ -34,6 +35,8 @@ enum class Cuts : uint8_t {
   kRollout,
   // A node shares two thirds of its shards with one node of the next zone.
   kUnequal,
+  // Equal, and one host each of the sets 1 to 3 also has two shards of set 0.
+  kAuxiliary,
 };
 
 struct Scenario {
@@ -43,20 +46,36 @@ struct Scenario {
   // The busy fraction of an average node with equal cuts, outside the bursts.
   double utilization = 0.3;
   Cuts cuts = Cuts::kEqual;
-  // The last server stops answering after the warm-up, and its connections stay open.
-  bool loses_host = false;
+  // The last servers stop answering after the warm-up, and their connections stay open.
+  uint32_t lost_server_count = 0;
+  // These hosts of set 0 take three times as long for a search.
+  uint32_t slow_host_count = 0;
+  // Multiplies the length of the stalls, and not their sum.
+  double stall_length_factor = 1;
+  // The simulated queries that stand for a client's group of calls. Admission control counts them.
+  int query_count = 1;
 };
 
-constexpr std::array<Scenario, 9> kScenarios = {{
+constexpr std::array<Scenario, 19> kScenarios = {{
     {"quiet", 0.002},
     {"usual"},
     {"noisy", 0.025, 0.25},
     {"busy", 0.008, 0.42},
-    {"dead host", 0.008, 0.28, Cuts::kEqual, true},
+    {"dead host", 0.008, 0.28, Cuts::kEqual, 1},
     {"rollout", 0.008, 0.22, Cuts::kRollout},
     {"rollout, busy", 0.004, 0.33, Cuts::kRollout},
-    {"rollout, dead host", 0.008, 0.15, Cuts::kRollout, true},
+    {"rollout, dead host", 0.008, 0.15, Cuts::kRollout, 1},
     {"unequal cuts", 0.008, 0.3, Cuts::kUnequal},
+    {"long stalls", 0.03, 0.3, Cuts::kEqual, 0, 0, 8, 4},
+    {"rollout, lost zone", 0.02, 0.14, Cuts::kRollout, kSetCount, 0, 8, 4},
+    {"slow hosts", 0.004, 0.45, Cuts::kEqual, 0, 2, 1, 4},
+    {"slow set", 0.004, 0.25, Cuts::kEqual, 0, 3, 1, 4},
+    {"auxiliary, idle", 0.004, 0.3, Cuts::kAuxiliary},
+    {"auxiliary, slow set", 0.004, 0.42, Cuts::kAuxiliary, 0, 3, 1, 4},
+    {"rollout, peak", 0.004, 0.5, Cuts::kRollout, 0, 0, 1, 4},
+    {"rollout, slow host", 0.004, 0.3, Cuts::kRollout, 0, 1, 1, 4},
+    {"overload", 0.004, 1.6, Cuts::kEqual, 0, 0, 1, 4},
+    {"rollout, overload", 0.004, 1, Cuts::kRollout, 0, 0, 1, 4},
 }};
 
 Duration DrawLogNormal(Duration median, double sigma, std::mt19937_64& random) {
@@ -69,7 +88,7 @@ using BatchId = std::pair<size_t, uint64_t>;
 class Host {
  public:
   // The logarithm of the odds of being stalled is a random walk that forgets in two seconds.
-  Host(double stalled_fraction, TimePoint time, std::mt19937_64& random) {
+  Host(double stalled_fraction, double length_factor, TimePoint time, std::mt19937_64& random) {
     constexpr double kSigma = 1.7;
     constexpr Duration kTick = 1ms;
     const double memory = std::exp(-ToSeconds(kTick) / 2);
@@ -79,7 +98,7 @@ class Host {
     for (const TimePoint end = time + kEndTime + 5s; time < end; time += kTick) {
       level = level * memory + normal(random) * std::sqrt(1 - memory * memory);
       const double odds = std::min(3.0, stalled_fraction * std::exp(level));
-      const Duration median = FromSeconds(0.003 + 0.006 * odds / (1 + odds));
+      const Duration median = FromSeconds(length_factor * (0.003 + 0.006 * odds / (1 + odds)));
       const double probability = odds * ToSeconds(kTick) / (1.4 * ToSeconds(median));
       if (time < stall_end || !std::bernoulli_distribution(probability)(random)) continue;
       stall_end = time + DrawLogNormal(median, 0.8, random);
@@ -144,7 +163,12 @@ struct Results {
   Duration deferral{};
 };
 
+bool HoldsAuxiliaryShard(Cuts cuts, uint32_t node, uint32_t shard) {
+  return cuts == Cuts::kAuxiliary && shard % kSetCount == 0 && node == 1 + shard / kSetCount / 2;
+}
+
 bool HoldsShard(Cuts cuts, uint32_t node, uint32_t shard) {
+  if (HoldsAuxiliaryShard(cuts, node, shard)) return true;
   const uint32_t zone = node / kSetCount;
   const bool is_in_small_part = shard / kSetCount % 3 == 0;
   if (cuts == Cuts::kUnequal && is_in_small_part) shard += zone;
@@ -167,7 +191,7 @@ class Model {
     while (hosts_.size() < kServerCount + kClientCount) {
       // The clients' hosts have less to do.
       hosts_.emplace_back(scenario.stalled_fraction / (hosts_.size() < kServerCount ? 1 : 4),
-                          GetTime() + kSlowStartDuration, random_);
+                          scenario.stall_length_factor, GetTime() + kSlowStartDuration, random_);
     }
     for (size_t loop = 0; loop < loops_.size(); ++loop) ConnectLoop(loop);
   }
@@ -193,7 +217,7 @@ class Model {
 
   TimePoint GetTime() const { return loops_.front().GetTime(); }
   bool IsDead(size_t server) const {
-    return scenario_.loses_host && server == kServerCount - 1 && time_ >= kWarmUpTime;
+    return server >= kServerCount - scenario_.lost_server_count && time_ >= kWarmUpTime;
   }
 
   TimePoint Transmit(size_t source, size_t target, TimePoint now) {
@@ -214,15 +238,18 @@ class Model {
         assignments.rbegin()->set_routable(true);
       }
       // The slowest host takes 1.7 times as long as the fastest.
-      const double slowness = std::pow(1.7, node * 7 % 11 / 10.0 - 0.5);
+      const bool is_slow = node % kSetCount == 0 && node / kSetCount < scenario_.slow_host_count;
+      const double slowness = is_slow ? 3 : std::pow(1.7, node * 7 % 11 / 10.0 - 0.5);
       const double seconds = 3 * scenario_.utilization * slowness * ToSeconds(kStep);
       loop.nodes[node].straggler_probability = 0.01;
       loop.nodes[node].scan_batch = [=, this, &loop](const internal::RequestFrame& frame) {
         loop.nodes[node].received_queries.clear();
         // A burst of 1.5 times the rate takes a tenth of each second.
-        const double size = frame.queries_size() * (time_ % 1s >= 900ms ? 1.5 : 0.945);
+        const double size =
+            frame.queries_size() * (time_ % 1s >= 900ms ? 1.5 : 0.945) / scenario_.query_count;
+        const double work = std::lerp(frame.shards_size() / 6.0, 1.0, kFixedWorkShare);
         return hosts_[node].ScanBatch({index, frame.request_id()},
-                                      FromSeconds(seconds * size * (2 + frame.shards_size()) / 8),
+                                      FromSeconds(seconds * size * work),
                                       DrawLogNormal(2300us, 0.25, random_), loop.GetTime());
       };
       loop.nodes[node].cancel_batch = [=, this, &loop](uint64_t request_id) {
@@ -243,7 +270,9 @@ class Model {
   void EndWarmUp() {
     for (FakeCluster& loop : loops_) {
       loop.engine.TakeStatistics();
-      if (scenario_.loses_host) loop.nodes.back().state = FakeNode::State::kPaused;
+      for (size_t server = 0; server < kServerCount; ++server) {
+        if (IsDead(server)) loop.nodes[server].state = FakeNode::State::kPaused;
+      }
     }
   }
 
@@ -261,7 +290,7 @@ class Model {
     FakeCluster& loop = loops_[server + kServerCount * (client % kLoopsPerServer)];
     const auto receive_response = [=, this, &loop](absl::StatusCode code) {
       const Duration latency = loop.GetTime() - now;
-      for (int call = 0; call < kGroupSize; ++call) {
+      for (int call = 0; call < kGroupSize / scenario_.query_count; ++call) {
         clients_[client].RecordAttemptResult(server, code, latency, loop.GetTime());
         if (code == absl::StatusCode::kOk) clients_[client].RecordCallLatency(latency);
       }
@@ -273,13 +302,15 @@ class Model {
       }
     };
     loop.ScheduleEvent(Transmit(host, server, now) - now, [=, this, &loop] {
-      SearchCall call = {.arrival_time = loop.GetTime()};
-      *call.batch.add_requests() = MakeRequest(1);
-      call.on_finish = [=, this, &loop](const absl::Status& status, v1::BatchSearchResponse&) {
-        loop.ScheduleEvent(Transmit(server, host, loop.GetTime()) - loop.GetTime(),
-                           std::bind_front(receive_response, status.code()));
-      };
-      loop.engine.StartCall(std::move(call), loop.GetTime());
+      for (int query = 0; query < scenario_.query_count; ++query) {
+        SearchCall call = {.arrival_time = loop.GetTime()};
+        *call.batch.add_requests() = MakeRequest(1);
+        call.on_finish = [=, this, &loop](const absl::Status& status, v1::BatchSearchResponse&) {
+          loop.ScheduleEvent(Transmit(server, host, loop.GetTime()) - loop.GetTime(),
+                             std::bind_front(receive_response, status.code()));
+        };
+        loop.engine.StartCall(std::move(call), loop.GetTime());
+      }
     });
   }
 
@@ -308,8 +339,8 @@ void RunScenario(const Scenario& scenario) {
   const double late_count = std::ranges::count_if(latencies, [](auto time) { return time > 30ms; });
   const double first_count = results.sub_query_count - results.hedge_count;
   fmt::print(
-      "{:18} round trip p99 {:4.1f}; p50 {:4.1f}, p99 {:5.1f}, p99.9 {:5.1f} ms; {:5.2f}% late; "
-      "{:5.2f} nodes; {:4.1f}% hedges; deferral {:.2f} ms; {:.1f}% failed\n",
+      "{:19} round trip p99 {:4.1f}; p50 {:4.1f}, p99 {:5.1f}, p99.9 {:5.1f} ms; {:5.2f}% late; "
+      "{:5.2f} nodes; {:4.1f}% hedges; deferral {:.2f} ms; {:.2f}% failed\n",
       scenario.name, FindQuantileMs(results.round_trips, 0.99), FindQuantileMs(latencies, 0.5),
       FindQuantileMs(latencies, 0.99), FindQuantileMs(latencies, 0.999), 100 * late_count / count,
       first_count / count, 100 * results.hedge_count / first_count,

@@ -92,6 +92,7 @@ absl::Status Engine::AdmitCall(PinnedCall& pinned, TimePoint now) {
   pinned.is_bulk = IsBulkCall(call.batch);
   if (!pinned.is_bulk) {
     bulk_window_.RecordOrdinaryCall(now);
+    admission_.RecordArrival(call.batch.requests_size(), now);
     return GetCallCount() > kMaxCallCount ? admission_.MakeOverloadError() : absl::OkStatus();
   }
   if (admission_.IsOverloaded(now)) {
@@ -215,6 +216,7 @@ void Engine::PinCall(PinnedCall& pinned, TimePoint now) {
   ++pinned_counts_[routes_->table->number()];
   running_calls_.splice(running_calls_.end(), waiting_calls_, pinned.position);
   if (pinned.is_bulk) return bulk_window_.AddCall(pinned, now);
+  pinned.preceding_query_count = runner_.GetOrdinaryCount();
   while (pinned.started_count < pinned.GetRoutedCount()) StartNextQuery(pinned, now);
 }
 
@@ -396,7 +398,9 @@ void Engine::RecordOutcome(const QueryOutcome& outcome, TimePoint now) {
     // A query waits for one turn of the event loop as a request, and for one as a reply.
     admission_.RecordCompletion({.latency = latency - stages.wait,
                                  .queue_delay = outcome.queue_delay + 2 * work_duration_,
-                                 .search_time = stages.search},
+                                 .search_time = stages.search,
+                                 .max_deferral = GetMaxDeferral(outcome.call->call),
+                                 .preceding_query_count = outcome.call->preceding_query_count},
                                 runner_.GetOrdinaryCount(), now);
   }
   if (outcome.status.ok() && !outcome.is_bulk) {

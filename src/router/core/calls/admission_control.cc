@@ -1,6 +1,7 @@
 #include "router/core/calls/admission_control.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace lockstep::router {
@@ -10,11 +11,25 @@ using namespace std::chrono_literals;
 
 // Enough to keep every node busy although their queues differ.
 constexpr Duration kTargetDelay = 10ms;
+// The target delay without an excess of arrivals is this part of a call's maximum deferral, which
+// is below the delay at which nodes refuse.
+constexpr double kToleratedDeferralFraction = 0.4;
+constexpr Duration kMaxToleratedDelay = 200ms;
+// The time constant of the counts.
+constexpr Duration kCountDecayTime = 500ms;
+// From this excess of arrivals, relative to the completions, only kTargetDelay is tolerated.
+constexpr double kClearExcessRatio = 0.3;
+// Overloaded nodes keep answering. A gap between completions that exceeds both this time and this
+// multiple of the mean gap is a stall.
+constexpr Duration kMinStallTime = 20ms;
+constexpr double kMinStallGapRatio = 10;
+// Bounds the extrapolation from a query that few others preceded.
+constexpr double kMaxQueueGrowth = 4;
 // The queue delay from which the limit applies. Below it, a burst is answered sooner in the order
 // of its arrival, because the limit makes its oldest calls wait for its end.
 constexpr Duration kLimitThreshold = 25ms;
-// The limit starts at this `congested_time_`. One group of queries adds at most the step, so a
-// single stall cannot start it.
+// The limit starts at this `congested_time_`. One group of queries adds at most the step or its
+// search time, so a single stall cannot start it.
 constexpr Duration kMaxCongestedTime = 20ms;
 constexpr Duration kMaxCongestedStep = 4ms;
 // With 1, the limit would reach the target delay in one latency, and overshoot.
@@ -34,19 +49,60 @@ constexpr double kSpareInFlightCount = 1;
 
 }  // namespace
 
+void AdmissionControl::DecayCounts(TimePoint now) {
+  if (now <= decay_time_) return;
+  const double factor =
+      std::exp(-ToSeconds(now - std::exchange(decay_time_, now)) / ToSeconds(kCountDecayTime));
+  arrival_count_ *= factor;
+  completion_count_ *= factor;
+}
+
+void AdmissionControl::RecordArrival(size_t query_count, TimePoint now) {
+  DecayCounts(now);
+  const Duration gap = now - completion_time_;
+  const bool is_stalled = gap > kMinStallTime && ToSeconds(gap) * completion_count_ >
+                                                     kMinStallGapRatio * ToSeconds(kCountDecayTime);
+  if (!is_stalled) arrival_count_ += static_cast<double>(query_count);
+}
+
+double AdmissionControl::GetOverloadLevel() const {
+  return std::min(1.0, (arrival_count_ / completion_count_ - 1) / kClearExcessRatio);
+}
+
+Duration AdmissionControl::GetTargetDelay(const CompletedQuery& query) const {
+  const Duration tolerated_delay =
+      std::min({FromSeconds(kToleratedDeferralFraction * ToSeconds(query.max_deferral)),
+                kMaxToleratedDelay, overload_latency_});
+  // The next batch of long searches must be able to form while the current one runs.
+  return std::max({kTargetDelay, query.search_time,
+                   FromSeconds((1 - GetOverloadLevel()) * ToSeconds(tolerated_delay))});
+}
+
 void AdmissionControl::RecordCompletion(const CompletedQuery& query, size_t in_flight_count,
                                         TimePoint now) {
-  // The next batch of long searches must be able to form while the current one runs.
-  const Duration target_delay = std::max(kTargetDelay, query.search_time);
-  const Duration step = std::min(kMaxCongestedStep, now - std::exchange(completion_time_, now));
-  const bool is_congested = query.queue_delay > std::max(kLimitThreshold, target_delay);
+  DecayCounts(now);
+  arrival_count_ = std::max(arrival_count_, ++completion_count_);
+  const bool is_limited = now < limit_end_;
+  const Duration target_delay = GetTargetDelay(query);
+  // A completed query shows the queue of one latency ago. In an overload without a limit, that has
+  // since grown like the queries in flight.
+  const double growth = std::clamp(
+      static_cast<double>(in_flight_count) / static_cast<double>(query.preceding_query_count + 1),
+      1.0, kMaxQueueGrowth);
+  const Duration queue_delay = FromSeconds(
+      ToSeconds(query.queue_delay) * (is_limited ? 1 : std::lerp(1, growth, GetOverloadLevel())));
+  const Duration latency = query.latency + queue_delay - query.queue_delay;
+
+  const Duration step = std::min(std::max(kMaxCongestedStep, query.search_time),
+                                 now - std::exchange(completion_time_, now));
+  const bool is_congested = queue_delay > std::max(kLimitThreshold, target_delay);
   congested_time_ =
       std::clamp(congested_time_ + (is_congested ? step : -step), Duration(), kMaxCongestedTime);
 
   // By Little's law, this fraction of the queries in flight is the queue beyond the target.
-  const double excess = ToSeconds(query.queue_delay - target_delay) /
-                        ToSeconds(std::max({query.latency, query.queue_delay, target_delay}));
-  if (now < limit_end_) {
+  const double excess = ToSeconds(queue_delay - target_delay) /
+                        ToSeconds(std::max({latency, queue_delay, target_delay}));
+  if (is_limited) {
     // The limit already allows for the queue that earlier queries met.
     if (excess > 0 && now - query.latency < limit_start_) return;
     in_flight_limit_ += kLimitGain * (kSpareInFlightCount / in_flight_limit_ - excess);

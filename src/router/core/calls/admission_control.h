@@ -15,6 +15,10 @@ struct CompletedQuery {
   Duration queue_delay{};
   // StageTimes::search.
   Duration search_time{};
+  // GetMaxDeferral of its call.
+  Duration max_deferral{};
+  // PinnedCall::preceding_query_count.
+  size_t preceding_query_count = 0;
 };
 
 // Keeps the queues behind the router short, in two steps. See journal/admission-control.md.
@@ -22,8 +26,11 @@ struct CompletedQuery {
 // Nothing is limited until most queries have met a long queue for a while, which shows that no
 // choice of replicas avoids it. The queries in flight are then limited. Each one that waited for
 // less than a target delay raises the limit, and each that waited longer lowers it, so the limit
-// binds only while queues exist. The other calls are deferred, and the newest starts first, so a
-// burst or a stall delays its own backlog and fails nothing.
+// binds only while queues exist. The other calls are deferred, and the newest starts first.
+//
+// A stalled host has a queue at any load, and a limit would leave it idle between its stalls. The
+// target delay is therefore long while queries complete as fast as they arrive, and falls with the
+// excess of the arrivals.
 //
 // A deferred call is shed after half its timeout, which affects no other call. Once calls have been
 // deferred without a break for half a second, the excess load is lasting. Calls that could not
@@ -36,6 +43,7 @@ class AdmissionControl {
   // `overload_latency` is EngineOptions::overload_latency.
   explicit AdmissionControl(Duration overload_latency) : overload_latency_(overload_latency) {}
 
+  void RecordArrival(size_t query_count, TimePoint now);
   void RecordCompletion(const CompletedQuery& query, size_t in_flight_count, TimePoint now);
 
   // Returns whether one more query may start.
@@ -55,7 +63,18 @@ class AdmissionControl {
   bool IsOverloaded(TimePoint now) const { return now < overload_end_; }
 
  private:
+  void DecayCounts(TimePoint now);
+  // From 0, if queries complete as fast as they arrive, to 1 in a clear overload. Requires a
+  // completion.
+  double GetOverloadLevel() const;
+  Duration GetTargetDelay(const CompletedQuery& query) const;
+
   const Duration overload_latency_;
+  // Of queries, exponentially decayed until `decay_time_`. The arrivals omit those during a
+  // stall, and are at least the completions.
+  double arrival_count_ = 0;
+  double completion_count_ = 0;
+  TimePoint decay_time_;
   TimePoint completion_time_;
   // Rises with the time in which queries meet a long queue, and falls with the other time.
   Duration congested_time_{};

@@ -1,7 +1,5 @@
 // The deferral and the shedding of calls under load.
 
-#include <gtest/gtest-spi.h>
-
 #include <algorithm>
 #include <cmath>
 
@@ -161,7 +159,52 @@ TEST_F(DispatcherTest, StartsABacklogOverSeveralTurnsWithoutWaiting) {
   for (const CallResult* result : results) EXPECT_OK(cluster.WaitForCall(*result).status);
 }
 
-// An expected failure; see docs/known-issues.md.
+// Stops node `node` for `duration` in each `period`, from `offset` on, for `total_duration`.
+void ScheduleStalls(FakeCluster& cluster, NodeIndex node, Duration offset, Duration duration,
+                    Duration period, Duration total_duration) {
+  for (Duration delay = offset; delay < total_duration; delay += period) {
+    cluster.ScheduleEvent(delay, [&cluster, node, duration] {
+      TimePoint& busy_until = cluster.nodes[node].busy_until;
+      busy_until = std::max(busy_until, cluster.GetTime()) + duration;
+    });
+  }
+}
+
+// As after the loss of a zone in a rollout: every query needs each of eight nodes.
+class SoleReplicaTest : public DispatcherTest {
+ protected:
+  static constexpr double kSoleCapacityQps = 4000;
+
+  SoleReplicaTest() {
+    FakeCluster& cluster = StartCluster({}, {8, 1, 8, 1});
+    for (FakeNode& node : cluster.nodes) node.shard_time = 50us;
+    cluster.transmit_frame = [](NodeIndex, bool, TimePoint now) { return now + 5ms; };
+    RunLoad(0.2 * kSoleCapacityQps, 1s);
+  }
+
+  // Half of the nodes lose a fifth to a quarter of their time.
+  void StallNodes(Duration total_duration) {
+    for (NodeIndex node = 0; node < 4; ++node) {
+      ScheduleStalls(*cluster_, node, node * 70ms, 50ms + node * 15ms, 230ms + node * 60ms,
+                     total_duration);
+    }
+  }
+};
+
+TEST_F(SoleReplicaTest, RepeatedStallsShedNothing) {
+  StallNodes(5s);
+  const Results results = RunLoad(0.2 * kSoleCapacityQps, 5s);
+  EXPECT_EQ(CountFailures(results), 0);
+  EXPECT_EQ(GetLateFraction(results, 150ms), 0);
+}
+
+TEST_F(SoleReplicaTest, SheddingEndsAlthoughStallsContinue) {
+  StallNodes(6s);
+  EXPECT_GT(CountFailures(RunLoad(1.5 * kSoleCapacityQps, 1s)), 0);
+  RunLoad(0.2 * kSoleCapacityQps, 2s);
+  EXPECT_EQ(CountFailures(RunLoad(0.2 * kSoleCapacityQps, 2s)), 0);
+}
+
 TEST_F(DispatcherTest, SlowSearchesMeetTheLatencyTargetAtTwiceTheCapacity) {
   constexpr Duration kSearchTime = 15ms;
   Results answers;
@@ -171,7 +214,7 @@ TEST_F(DispatcherTest, SlowSearchesMeetTheLatencyTargetAtTwiceTheCapacity) {
     if (result->status.ok()) answers.push_back(result);
   }
   ASSERT_GT(answers.size(), 400);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(GetLateFraction(answers, 100ms), 0.01), "GetLateFraction");
+  EXPECT_LE(GetLateFraction(answers, 100ms), 0.01);
 }
 
 }  // namespace

@@ -37,6 +37,8 @@ struct PinnedCall {
   absl::Status error;
   int failed_index = 0;
   // See reply_window.h.
+  // The ordinary queries that were in flight when the call started.
+  size_t preceding_query_count = 0;
   size_t reserved_reply_bytes = 0;
   // See call_cost.h.
   bool is_bulk = false;
