@@ -34,3 +34,24 @@ window's p99 was 8.1 ms (8.0-12.9), 9.8 ms (9.4-10.1) and 12.0 ms (11.9-12.1) in
 1.83, 2.08 and 2.30 ms. Latency stays in the price because it gives the best medians and fewer sub-queries
 with a slow node (4.9 against 5.1 per query in the model). Its range overlaps that of outstanding work
 alone, so the evidence against that policy is weak.
+
+## Lasting queues and auxiliary replicas
+
+On separate machines the round trip is 14 to 20 ms, so a queue of 10 ms raised a saturated mirror's price by only half. The price now also grows by its own value for each
+millisecond of the node's queue time, averaged over 32 frames. [An earlier attempt](noisy-hosts.md#what-did-not-help) used the latest load, to which all threads reacted at once.
+
+A node's auxiliary replicas compete like a further node. Treating them as its other shards would look like a crossing cut, and the covers would then prefer one zone.
+
+All figures are from `experiments/scatter_model`, one seed: p99 in ms, and the percent above 30 ms.
+
+| Design | `slow hosts` | `auxiliary, slow set` | `auxiliary, overload`: failed | `rollout, busy` |
+|---|---|---|---|---|
+| Latency and frames in flight | 65, 8.7 | 52, 9.8 | 19% | 41, 3.1 |
+| With the queue, at a unit of 2 ms | 56, 6.6 | 37, 4.2 | 19% | |
+| With the queue, at 0.7 ms (1 ms is chosen) | 52, 6.2 | 37, 3.7 | 19% | |
+| Without the queue, and a penalty of 1.5 for auxiliary replicas | | 68, 12.6 | 27% | |
+| Without the queue, and a part of a copy costs as much as its costliest other part | | 66, 11.9 | 24% | 44, 3.4 |
+
+The penalty was meant to spare idle clusters the further frames, but a query there has 8.01 sub-queries without it. The last row was meant to keep a batch from a fast part whose
+complement is slow; the maximum of noisy prices only sent too much to the whole hosts. `busy` and `noisy` did not change with the queue. In `experiments/replica_choice`, a killed node at 68% load
+went from 17 to 11 ms, and the goodput of an overload with a dead node from 35 to 40%. **Searches of 40 ms on 48 nodes went from 82 to 107 ms,** because single queues there are random.

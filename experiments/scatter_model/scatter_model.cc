@@ -56,7 +56,7 @@ struct Scenario {
   int query_count = 1;
 };
 
-constexpr std::array<Scenario, 19> kScenarios = {{
+constexpr std::array<Scenario, 20> kScenarios = {{
     {"quiet", 0.002},
     {"usual"},
     {"noisy", 0.025, 0.25},
@@ -72,6 +72,7 @@ constexpr std::array<Scenario, 19> kScenarios = {{
     {"slow set", 0.004, 0.25, Cuts::kEqual, 0, 3, 1, 4},
     {"auxiliary, idle", 0.004, 0.3, Cuts::kAuxiliary},
     {"auxiliary, slow set", 0.004, 0.42, Cuts::kAuxiliary, 0, 3, 1, 4},
+    {"auxiliary, overload", 0.004, 0.8, Cuts::kAuxiliary, 0, 3},
     {"rollout, peak", 0.004, 0.5, Cuts::kRollout, 0, 0, 1, 4},
     {"rollout, slow host", 0.004, 0.3, Cuts::kRollout, 0, 1, 1, 4},
     {"overload", 0.004, 1.6, Cuts::kEqual, 0, 0, 1, 4},
@@ -236,6 +237,7 @@ class Model {
         if (!HoldsShard(scenario_.cuts, node, shard)) continue;
         assignments.Add()->set_segment_digest(GetActive(loop.table).segments(shard).digest());
         assignments.rbegin()->set_routable(true);
+        assignments.rbegin()->set_is_auxiliary(HoldsAuxiliaryShard(scenario_.cuts, node, shard));
       }
       // The slowest host takes 1.7 times as long as the fastest.
       const bool is_slow = node % kSetCount == 0 && node / kSetCount < scenario_.slow_host_count;

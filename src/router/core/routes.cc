@@ -13,6 +13,7 @@ NodeRoute BuildNodeRoute(const internal::NodeEntry& entry, const NodeRoute* old_
   for (const internal::Assignment& assignment : entry.assignments()) {
     if (!assignment.routable()) continue;
     const std::string& digest = assignment.segment_digest();
+    if (assignment.is_auxiliary()) route.auxiliary_digests.insert(digest);
     const bool is_known = old_route != nullptr && old_route->slow_start_ends.contains(digest);
     route.slow_start_ends[digest] =
         is_known ? old_route->slow_start_ends.at(digest) : new_slow_start_end;
@@ -79,11 +80,19 @@ VersionRoutes BuildVersionRoutes(const internal::VersionEntry& entry,
       if (shard == shards_by_digest.end()) continue;
       held.shards.push_back(shard->second);
       version.replicas[shard->second].push_back(node);
+      if (nodes[node].auxiliary_digests.contains(digest)) {
+        held.auxiliary_shards.push_back(shard->second);
+        continue;
+      }
+      held.regular_shards.push_back(shard->second);
       remaining_sum += std::max(slow_start_end, now) - now;
     }
     std::ranges::sort(held.shards);
-    version.max_shard_count = std::max(version.max_shard_count, held.shards.size());
-    held.slow_start_end = now + remaining_sum / std::max<int64_t>(1, std::ssize(held.shards));
+    std::ranges::sort(held.regular_shards);
+    std::ranges::sort(held.auxiliary_shards);
+    version.max_shard_count = std::max(version.max_shard_count, held.regular_shards.size());
+    held.slow_start_end =
+        now + remaining_sum / std::max<int64_t>(1, std::ssize(held.regular_shards));
   }
   return version;
 }

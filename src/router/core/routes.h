@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -49,13 +50,18 @@ struct NodeRoute {
   // When each routable replica, by segment digest, finishes its slow start.
   std::map<std::string, TimePoint> slow_start_ends;
   std::string zone;
+  // Those of the routable replicas with Assignment.is_auxiliary.
+  std::set<std::string> auxiliary_digests;
 };
 
 // The routable replicas of one version on one node.
 struct NodeShards {
   // Ascending.
   std::vector<uint32_t> shards;
-  // The mean over those replicas.
+  // A partition of `shards`, by Assignment.is_auxiliary. The node searches each part on its own.
+  std::vector<uint32_t> regular_shards;
+  std::vector<uint32_t> auxiliary_shards;
+  // The mean over the regular replicas.
   TimePoint slow_start_end;
   // Equal for the nodes of one zone.
   size_t zone_index = 0;
@@ -73,7 +79,7 @@ struct VersionRoutes {
   std::vector<std::vector<NodeIndex>> replicas;
   // Indexed by NodeIndex.
   std::vector<NodeShards> nodes;
-  // Of the node that has the most.
+  // Of the node that has the most regular replicas.
   size_t max_shard_count = 1;
 
   bool IsWholeOn(NodeIndex node) const { return nodes[node].shards.size() == replicas.size(); }

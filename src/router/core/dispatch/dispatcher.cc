@@ -296,10 +296,11 @@ bool Dispatcher::PermitsHedge(const AttemptReference& leaf, const ReplicaChoice&
   size_t shard_count = 0;
   for (const ReplicaChoice::Group& group : choice.groups) {
     if (group.node == kNoNode) continue;
-    const Duration excess = monitor_.GetProcessingTime(group.node) - usual_search_time_;
+    const Duration excess = monitor_.GetProcessingTime(group.node, now) - usual_search_time_;
     min_age = std::max(min_age, ScaleDuration(kTargetSearchFactor, usual_search_time_) +
                                     ScaleDuration(kTargetExcessFactor, excess));
-    shard_count += leaf.query->task.version->nodes[group.node].shards.size();
+    shard_count += std::max<size_t>(
+        group.shard_count, leaf.query->task.version->nodes[group.node].regular_shards.size());
   }
   if (const double factor = hedge_budget_.GetDelayFactor(); factor > 1) {
     min_age = std::max(min_age, ScaleDuration(factor, GetHedgeDelay(attempt.node)));
@@ -355,9 +356,8 @@ bool Dispatcher::RecordReply(NodeIndex node, const internal::ReplyFrame& reply, 
         ScaleDuration(kLateQueueFactor, queue_time) + ScaleDuration(kLateSearchFactor, search_time);
     UpdateAverage(processing_limit_, limit, 32);
     UpdateAverage(usual_search_time_, search_time, 1024);
-    const Duration node_time = queue_time + search_time;
-    monitor_.RecordProcessingTime(node, node_time);
-    RecordLatency(frame, now - frame.send_time, node_time, now);
+    monitor_.RecordProcessingTime(node, queue_time, search_time, now);
+    RecordLatency(frame, now - frame.send_time, queue_time + search_time, now);
     ScheduleEarlyHedges(frame, now);
   }
   return true;
@@ -411,7 +411,7 @@ void Dispatcher::FinishAttempt(Attempt& attempt, TimePoint now) {
     // to its hedges would never appear slow.
     if (const Duration age = now - frame.send_time;
         frame.is_timed && age >= GetHedgeDelay(frame.node)) {
-      RecordLatency(frame, 2 * age, monitor_.GetProcessingTime(frame.node), now);
+      RecordLatency(frame, 2 * age, monitor_.GetProcessingTime(frame.node, now), now);
     }
   }
   frames_.erase(found);

@@ -88,6 +88,77 @@ TEST_F(DispatcherTest, NodeThatEveryQueryNeedsLeavesItsOtherShardsToAMirror) {
   EXPECT_EQ(GetLateFraction(RunLoad(2400, 2s)), 0);
 }
 
+// Four sets of three mirrors. Nodes 1 to 3 also have two shards each of set 0.
+class AuxiliaryReplicaTest : public DispatcherTest {
+ protected:
+  static constexpr std::array<NodeIndex, 3> kFirstSet = {0, 4, 8};
+
+  AuxiliaryReplicaTest() {
+    FakeCluster& cluster = StartCluster({}, {24, 3, 4, 2});
+    for (int node = 0; node < 12; ++node) {
+      auto& assignments = *cluster.table.mutable_nodes(node)->mutable_assignments();
+      assignments.Clear();
+      for (int shard = 0; shard < 24; ++shard) {
+        const bool is_auxiliary = shard < 6 && node == 1 + shard / 2;
+        if (!is_auxiliary && shard / 6 != node % 4) continue;
+        internal::Assignment& assignment = *assignments.Add();
+        assignment.set_segment_digest(GetActive(cluster.table).segments(shard).digest());
+        assignment.set_routable(true);
+        assignment.set_is_auxiliary(is_auxiliary);
+      }
+      cluster.nodes[node].shard_time = 25us;
+    }
+    cluster.PublishTable();
+    cluster.AdvanceTime(kSlowStartDuration);
+  }
+
+  // Returns the share of the last load's searches of shard 0 that its auxiliary replica got.
+  double GetAuxiliaryShare(const Results& results) const {
+    return std::ranges::count_if(cluster_->nodes[1].received_queries,
+                                 [](const auto& query) { return query.shards(0) == 0; }) /
+           static_cast<double>(results.size());
+  }
+};
+
+TEST_F(AuxiliaryReplicaTest, IdleSetKeepsItsLoad) {
+  const Results results = RunLoad(1000, 2s);
+  EXPECT_LT(GetAuxiliaryShare(results), 0.02);
+  for (NodeIndex node = 0; node < 12; ++node) EXPECT_NEAR(GetShare(node), 1, 0.15);
+}
+
+TEST_F(AuxiliaryReplicaTest, TakesWhatASaturatedSetCannot) {
+  // The set carries 2,000 QPS.
+  for (const NodeIndex node : kFirstSet) cluster_->nodes[node].shard_time = 150us;
+  const Results results = RunLoad(3500, 2s);
+  EXPECT_EQ(GetLateFraction(results), 0);
+  EXPECT_LT(GetAuxiliaryShare(results), 0.9);
+}
+
+TEST_F(AuxiliaryReplicaTest, AnswersAloneAndSharesTheFrameOfItsNode) {
+  FakeCluster& cluster = *cluster_;
+  for (const NodeIndex node : {0, 4, 8, 5, 9}) cluster.KillNode(node);
+  cluster.AdvanceTime(1s);
+  for (int count = 0; count < 20; ++count) {
+    cluster.nodes[1].received_queries.clear();
+    const absl::StatusOr<v1::SearchResponse> response = cluster.RunSearch(MakeRequest(40));
+    ASSERT_OK(response);
+    EXPECT_EQ(ListIds(*response), cluster.SearchByBruteForce("v1", 40));
+    ASSERT_EQ(cluster.nodes[1].received_queries.size(), 1);
+    EXPECT_THAT(cluster.nodes[1].received_queries[0].shards(),
+                ::testing::ElementsAre(0, 1, 6, 7, 8, 9, 10, 11));
+  }
+}
+
+TEST_F(DispatcherTest, SlowMirrorGetsNoMoreThanItCarriesBehindALongRoundTrip) {
+  FakeCluster& cluster = StartCluster({.hedging = HedgingMode::kOff}, {1, 3, 1, 1});
+  cluster.transmit_frame = [](NodeIndex, bool, TimePoint now) { return now + 10ms; };
+  // The mirrors carry 50, 500 and 500 QPS.
+  for (FakeNode& node : cluster.nodes) node.shard_time = 400us;
+  cluster.nodes[0].shard_time *= 10;
+  RunLoad(400, 2s);
+  EXPECT_LT(GetLateFraction(RunLoad(400, 10s), 50ms), 0.025);
+}
+
 TEST_F(DispatcherTest, ServerOfAScatteredVersionAndRouterDoNotReportForwarding) {
   for (const bool is_server : {false, true}) {
     StartCluster({}, {48, 3, is_server ? 4U : 1U, 1, is_server});

@@ -85,6 +85,23 @@ TEST_F(DispatcherTest, DoesNotHedgeAmongTheSlowReplicasOfOneShard) {
   EXPECT_LT(cluster.engine.TakeStatistics().hedge_count, 0.1 * results.size());
 }
 
+TEST_F(DispatcherTest, HedgesToAPeerWhoseLastReplyWasSlow) {
+  FakeCluster& cluster = StartCluster({}, {1, 2, 1, 1, /*is_server=*/true});
+  cluster.transmit_frame = [](NodeIndex node, bool, TimePoint now) {
+    return node == 0 ? now : now + 1ms;
+  };
+  RunLoad(100, 1s);
+  // The peer answers one query after a stall, and is then avoided.
+  cluster.nodes[0].max_queue_delay = Duration(-1);
+  cluster.nodes[1].busy_until = cluster.GetTime() + 200ms;
+  EXPECT_OK(cluster.RunSearch(MakeRequest(1)));
+  cluster.nodes[0].max_queue_delay = Duration::max();
+  cluster.AdvanceTime(kSlowStartDuration);
+  RunLoad(100, 1s);
+  cluster.nodes[0].straggler_probability = 1;
+  EXPECT_LT(cluster.WaitForCall(cluster.StartCall({MakeRequest(1)})).latency, 30ms);
+}
+
 TEST_F(DispatcherTest, AsksTheOnlyReplicaAgainAndCancelsTheLoser) {
   FakeCluster& cluster = StartCluster({}, {1, 1, 1, 1});
   cluster.nodes[0].straggler_probability = 1;

@@ -20,6 +20,11 @@ constexpr float kEstimateHalfLifeSeconds = 0.25F;
 // A thread has only a few replies of each node during a burst.
 constexpr float kRisingProcessingSmoothing = 0.5F;
 constexpr float kFallingProcessingSmoothing = 0.25F;
+// All threads see a queue late and at once, so a faster average would move their load to and fro.
+constexpr float kQueueSmoothing = 1.0F / 32;
+// The backlog of one stall says little about the node's capacity.
+constexpr float kMaxQueueSampleSeconds = 0.02F;
+constexpr float kQueueHalfLifeSeconds = 0.5F;
 
 }  // namespace
 
@@ -111,10 +116,31 @@ void NodeMonitor::RecordLatency(NodeIndex node, Duration latency, TimePoint now)
   if (node != local_node_) remote_seconds_ += (sample - remote_seconds_) * kMeanSmoothing;
 }
 
-void NodeMonitor::RecordProcessingTime(NodeIndex node, Duration time) {
-  float& seconds = nodes_[node].processing_seconds;
-  const float change = static_cast<float>(ToSeconds(time)) - seconds;
-  seconds += change * (change > 0 ? kRisingProcessingSmoothing : kFallingProcessingSmoothing);
+void NodeMonitor::RecordProcessingTime(NodeIndex node, Duration queue_time, Duration search_time,
+                                       TimePoint now) {
+  NodeState& state = nodes_[node];
+  const auto estimate = static_cast<float>(ToSeconds(GetProcessingTime(node, now)));
+  const auto sample = static_cast<float>(ToSeconds(queue_time + search_time));
+  state.processing_seconds =
+      std::lerp(estimate, sample,
+                sample > estimate ? kRisingProcessingSmoothing : kFallingProcessingSmoothing);
+  state.queue_seconds = std::lerp(
+      EstimateQueueSeconds(node, now),
+      std::min(static_cast<float>(ToSeconds(queue_time)), kMaxQueueSampleSeconds), kQueueSmoothing);
+  state.reply_time = now;
+}
+
+Duration NodeMonitor::GetProcessingTime(NodeIndex node, TimePoint now) const {
+  const NodeState& state = nodes_[node];
+  // The next sample of a slow node is not due before its processing time has passed.
+  const double age_seconds = ToSeconds(now - state.reply_time) - state.processing_seconds;
+  return FromSeconds(state.processing_seconds *
+                     std::exp2(-std::max(0.0, age_seconds) / kEstimateHalfLifeSeconds));
+}
+
+float NodeMonitor::EstimateQueueSeconds(NodeIndex node, TimePoint now) const {
+  const auto age_seconds = static_cast<float>(ToSeconds(now - nodes_[node].reply_time));
+  return nodes_[node].queue_seconds * kQueueHalfLifeSeconds / (kQueueHalfLifeSeconds + age_seconds);
 }
 
 void NodeMonitor::StartProbation(NodeIndex node, TimePoint now) {

@@ -39,6 +39,10 @@ struct NodeState {
   float sample_mean_seconds = 0;
   // A moving average of the queue and search times that the node's replies report.
   float processing_seconds = 0;
+  // A slower one of the queue times alone.
+  float queue_seconds = 0;
+  // The time of their last sample.
+  TimePoint reply_time;
   TimePoint slow_start_end;
   TimePoint last_frame_time;
   // The send time of the first ping since the last received frame.
@@ -70,7 +74,8 @@ class NodeMonitor {
   void AddFrame(NodeIndex node) { ++nodes_[node].frame_count; }
   void RemoveFrame(NodeIndex node) { --nodes_[node].frame_count; }
   void RecordLatency(NodeIndex node, Duration latency, TimePoint now);
-  void RecordProcessingTime(NodeIndex node, Duration time);
+  void RecordProcessingTime(NodeIndex node, Duration queue_time, Duration search_time,
+                            TimePoint now);
   void RecordLag(NodeIndex node, uint64_t log_end) { nodes_[node].missed_position = log_end; }
   // Reduces the node's share of new sub-queries, which then recovers over kSlowStartDuration.
   void StartProbation(NodeIndex node, TimePoint now);
@@ -79,10 +84,12 @@ class NodeMonitor {
   // was slow is tried again.
   float EstimateLatency(NodeIndex node, TimePoint now) const;
 
-  // The recent queue and search time of the node.
-  Duration GetProcessingTime(NodeIndex node) const {
-    return FromSeconds(nodes_[node].processing_seconds);
-  }
+  // The recent queue and search time of the node. It falls without new samples, because the hedges
+  // that it delays may be the node's only frames.
+  Duration GetProcessingTime(NodeIndex node, TimePoint now) const;
+
+  // The node's queue time over many frames. It falls without new samples.
+  float EstimateQueueSeconds(NodeIndex node, TimePoint now) const;
 
   // In seconds, over the last few dozen sub-queries of all nodes.
   float GetMeanLatency() const { return mean_latency_seconds_; }

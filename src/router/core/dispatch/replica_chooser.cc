@@ -17,6 +17,9 @@ constexpr float kLoadScoreJitter = 0.25F;
 // A node with few shards has this share of the work of the node with the most. If all nodes cost
 // the same, a whole copy would be saturated before the parts of another got any load.
 constexpr float kFixedWorkShare = 0.25F;
+// Each multiple of this in a node's lasting queue adds its load score once more. The latency alone
+// includes the round trip, so it moves load only when the queue is already as long as that.
+constexpr float kQueueUnitSeconds = 0.001F;
 // The additional load score at the beginning of a slow start, as a multiple.
 constexpr float kSlowStartPenalty = 5;
 // Above any load, and far below the factors of GetHealthFactor for a node that does not answer.
@@ -90,15 +93,17 @@ void ReplicaChooser::ResetCover(const Request& request, ReplicaChoice& choice) {
 float ReplicaChooser::BuildCover(const Request& request, NodeIndex first_node,
                                  ReplicaChoice& choice) {
   ResetCover(request, choice);
-  chosen_nodes_.clear();
+  chosen_holdings_.clear();
   size_t held_count = 0;
-  const auto take_node = [&](NodeIndex node) {
-    if (node == kNoNode) return;
-    chosen_nodes_.push_back(node);
-    held_count += request.version.nodes[node].shards.size();
-    TakeShards(request, node, choice);
+  const auto take_holding = [&](const Holding& holding) {
+    if (holding.node == kNoNode) return;
+    chosen_holdings_.push_back(holding);
+    held_count += holding.shards.size();
+    TakeShards(request, holding, choice);
   };
-  take_node(first_node);
+  if (first_node != kNoNode) {
+    take_holding({.node = first_node, .shards = request.version.nodes[first_node].regular_shards});
+  }
   // A node competes with the other replicas of the first shard that it could take, so the order
   // varies. Shards without a choice come last, or their node would take its other shards too.
   const auto start = request.shards.begin() + random_() % request.shards.size();
@@ -107,17 +112,18 @@ float ReplicaChooser::BuildCover(const Request& request, NodeIndex first_node,
          {std::span(start, request.shards.end()), std::span(request.shards.begin(), start)}) {
       for (const uint32_t shard : part) {
         if (is_uncovered_[shard] != 0 && (!requires_choice || HasChoice(request, shard)))
-          take_node(ChooseNode(request, shard, first_node));
+          take_holding(ChooseHolding(request, shard, first_node));
       }
     }
   }
   // A shard that several chosen nodes hold goes to the cheapest. This costs no further frame, and
   // relieves a node that every query needs because it has a shard's only replica.
   if (held_count > choice.shards.size()) {
-    std::ranges::sort(chosen_nodes_, {},
-                      [&](NodeIndex node) { return load_scores_[node].load_score; });
+    std::ranges::sort(chosen_holdings_, {}, [&](const Holding& holding) {
+      return std::pair(holding.is_auxiliary, load_scores_[holding.node].load_score);
+    });
     ResetCover(request, choice);
-    for (const NodeIndex node : chosen_nodes_) TakeShards(request, node, choice);
+    for (const Holding& holding : chosen_holdings_) TakeShards(request, holding, choice);
   }
   float cost = 0;
   float max_score = 0;
@@ -136,14 +142,29 @@ float ReplicaChooser::BuildCover(const Request& request, NodeIndex first_node,
   return cost;
 }
 
-void ReplicaChooser::TakeShards(const Request& request, NodeIndex node, ReplicaChoice& choice) {
-  const size_t first = choice.shards.size();
-  for (const uint32_t shard : request.version.nodes[node].shards) {
-    if (is_uncovered_[shard] == 0 || IsExcluded(request.constraints, node, shard)) continue;
+void ReplicaChooser::TakeShards(const Request& request, const Holding& holding,
+                                ReplicaChoice& choice) {
+  const size_t old_size = choice.shards.size();
+  for (const uint32_t shard : holding.shards) {
+    if (is_uncovered_[shard] == 0 || IsExcluded(request.constraints, holding.node, shard)) continue;
     is_uncovered_[shard] = 0;
     choice.shards.push_back(shard);
   }
-  if (choice.shards.size() > first) choice.groups.emplace_back(node, choice.shards.size() - first);
+  const uint32_t count = choice.shards.size() - old_size;
+  if (count == 0) return;
+  if (!request.version.nodes[holding.node].auxiliary_shards.empty()) {
+    auto first = choice.shards.begin();
+    for (ReplicaChoice::Group& group : choice.groups) {
+      if (group.node == holding.node) {
+        const auto middle = first + group.shard_count;
+        std::sort(first, std::rotate(middle, choice.shards.end() - count, choice.shards.end()));
+        group.shard_count += count;
+        return;
+      }
+      first += group.shard_count;
+    }
+  }
+  choice.groups.emplace_back(holding.node, count);
 }
 
 bool ReplicaChooser::HasChoice(const Request& request, uint32_t shard) {
@@ -152,24 +173,34 @@ bool ReplicaChooser::HasChoice(const Request& request, uint32_t shard) {
          }) > 1;
 }
 
-NodeIndex ReplicaChooser::ChooseNode(const Request& request, uint32_t shard, NodeIndex first_node) {
-  NodeIndex best_node = kNoNode;
+ReplicaChooser::Holding ReplicaChooser::GetHolding(const VersionRoutes& version, NodeIndex node,
+                                                   uint32_t shard) {
+  const NodeShards& held = version.nodes[node];
+  const bool is_auxiliary = std::ranges::binary_search(held.auxiliary_shards, shard);
+  return {node, is_auxiliary, is_auxiliary ? held.auxiliary_shards : held.regular_shards};
+}
+
+ReplicaChooser::Holding ReplicaChooser::ChooseHolding(const Request& request, uint32_t shard,
+                                                      NodeIndex first_node) {
+  Holding best_holding;
   float best_cost = kInfinity;
   float previous_count = 0;
   bool has_overlap = false;
   bool has_unequal_counts = false;
   for (const NodeIndex node : request.version.replicas[shard]) {
     if (IsExcluded(request.constraints, node, shard)) continue;
-    const std::vector<uint32_t>& held_shards = request.version.nodes[node].shards;
+    const Holding holding = GetHolding(request.version, node, shard);
     float covered_count = 0;
-    for (const uint32_t held : held_shards) covered_count += is_uncovered_[held];
+    for (const uint32_t held : holding.shards) covered_count += is_uncovered_[held];
     // A node whose shards are partly covered belongs to another copy, and leads to further nodes.
-    const float overlap = static_cast<float>(held_shards.size()) / covered_count;
-    has_overlap |= overlap > 1;
-    has_unequal_counts |= previous_count != 0 && previous_count != covered_count;
-    previous_count = covered_count;
+    const float overlap = static_cast<float>(holding.shards.size()) / covered_count;
+    if (!holding.is_auxiliary) {
+      has_overlap |= overlap > 1;
+      has_unequal_counts |= previous_count != 0 && previous_count != covered_count;
+      previous_count = covered_count;
+    }
     const float work =
-        std::lerp(static_cast<float>(held_shards.size()),
+        std::lerp(static_cast<float>(holding.shards.size()),
                   static_cast<float>(request.version.max_shard_count), kFixedWorkShare);
     float cost = GetLoadScore(request, node) * work / covered_count * overlap;
     if (first_node != kNoNode &&
@@ -177,12 +208,12 @@ NodeIndex ReplicaChooser::ChooseNode(const Request& request, uint32_t shard, Nod
       cost *= kOtherZonePenalty;
     }
     if (cost < best_cost) {
-      best_node = node;
+      best_holding = holding;
       best_cost = cost;
     }
   }
   has_crossing_cuts_ |= has_overlap && has_unequal_counts;
-  return best_node;
+  return best_holding;
 }
 
 float ReplicaChooser::GetLoadScore(const Request& request, NodeIndex node) {
@@ -208,6 +239,7 @@ float ReplicaChooser::ComputeHealthyScore(const Request& request, NodeIndex node
     load_score *=
         1 + kSlowStartPenalty * ToSeconds(end - request.now) / ToSeconds(kSlowStartDuration);
   }
+  load_score *= 1 + monitor_.EstimateQueueSeconds(node, request.now) / kQueueUnitSeconds;
   return load_score * monitor_.EstimateLatency(node, request.now);
 }
 

@@ -49,10 +49,11 @@ struct ReplicaChoice {
 };
 
 // Chooses one replica per shard, as a weighted set cover. Each node has a load score that rises
-// with its latency and its frames in flight. A node's packets, its risk of a delay and most of its
-// scan do not depend on how many of its shards a batch needs, so a cover costs the sum of its
-// nodes' scores. That is lowest for the nodes of one copy, unless they are much slower than others.
-// The time does not depend on the size of the cluster. Not thread-safe.
+// with its latency, its frames in flight and its lasting queue. A node's packets, its risk of a
+// delay and most of its scan do not depend on how many of its shards a batch needs, so a cover
+// costs the sum of its nodes' scores. That is lowest for the nodes of one copy, unless they are
+// much slower than others. A node's auxiliary replicas compete as those of a further node would,
+// and share its frame. The time does not depend on the size of the cluster. Not thread-safe.
 class ReplicaChooser {
  public:
   // `monitor` must outlive the chooser.
@@ -71,6 +72,13 @@ class ReplicaChooser {
     TimePoint now;
   };
 
+  // The regular or the auxiliary replicas of one node.
+  struct Holding {
+    NodeIndex node = kNoNode;
+    bool is_auxiliary = false;
+    std::span<const uint32_t> shards;
+  };
+
   struct CachedLoadScore {
     uint64_t score_generation = 0;
     float load_score = 0;
@@ -81,11 +89,13 @@ class ReplicaChooser {
   float ComputeHealthyScore(const Request& request, NodeIndex node);
   // Returns whether `shard` has several healthy replicas.
   bool HasChoice(const Request& request, uint32_t shard);
-  // Returns the best replica of `shard` for the uncovered shards, or kNoNode. It prefers the zone
-  // of `first_node`, unless that is kNoNode.
-  NodeIndex ChooseNode(const Request& request, uint32_t shard, NodeIndex first_node);
-  // Adds a group for the node's uncovered shards, if it has any.
-  void TakeShards(const Request& request, NodeIndex node, ReplicaChoice& choice);
+  // Returns the node's holding that has `shard`.
+  static Holding GetHolding(const VersionRoutes& version, NodeIndex node, uint32_t shard);
+  // Returns the best replica of `shard` for the uncovered shards, or one with kNoNode. It prefers
+  // the zone of `first_node`, unless that is kNoNode.
+  Holding ChooseHolding(const Request& request, uint32_t shard, NodeIndex first_node);
+  // Adds the holding's uncovered shards to the group of its node.
+  void TakeShards(const Request& request, const Holding& holding, ReplicaChoice& choice);
   void ResetCover(const Request& request, ReplicaChoice& choice);
   // Returns the cost of a greedy cover that begins with `first_node`, unless that is kNoNode.
   float BuildCover(const Request& request, NodeIndex first_node, ReplicaChoice& choice);
@@ -98,7 +108,7 @@ class ReplicaChooser {
   // Indexed by shard; all zero between covers.
   std::vector<uint8_t> is_uncovered_;
   std::vector<NodeIndex> first_nodes_;
-  std::vector<NodeIndex> chosen_nodes_;
+  std::vector<Holding> chosen_holdings_;
   // Some replica of a shard was partly covered, and another would have left a different rest.
   bool has_crossing_cuts_ = false;
   ReplicaChoice choice_;
