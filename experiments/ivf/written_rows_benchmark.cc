@@ -15,19 +15,20 @@
 
 #include "absl/container/flat_hash_set.h"
 #include "catalog.h"
+#include "common/median.h"
 #include "common/process.h"
 #include "index/catalog_planner.h"
 #include "index/ivf/calibration/calibration.h"
 #include "index/ivf/planning/search_parameters.h"
 #include "index/live/live_shard.h"
+#include "index/rescorer.h"
 #include "index/searcher.h"
 
 namespace lockstep::experiments {
 namespace {
 
 constexpr uint64_t kFirstNewId = uint64_t{1} << 40;
-constexpr size_t kBatchSize = 256;
-constexpr size_t kRepetitionCount = 5;
+constexpr size_t kTimedQueryCount = 1024;
 
 struct Options {
   CatalogOptions catalog = {.uses_float16 = true};
@@ -36,6 +37,10 @@ struct Options {
   // The items of one topic that reach this node, and the vectors between two compactions.
   size_t topic_size = 12;
   size_t commit_size = 250;
+  // The vectors after the last compaction.
+  size_t buffered_count = 0;
+  size_t batch_size = 256;
+  size_t repetition_count = 5;
   size_t checked_count = 200;
   uint32_t k = 300;
 };
@@ -85,6 +90,10 @@ class WrittenNode {
       }
     }
     CommitChanges();
+    for (size_t i = 0; percentage > 0 && i < options_.buffered_count; ++i)
+      WriteVector(i % shards_.size(), kFirstNewId + written_count_, DrawVector());
+    for (const auto& shard : shards_) shard->Commit(position_ + 1);
+    ++position_;
     segments_.clear();
     uint64_t size_bytes = 0;
     for (const auto& shard : shards_) {
@@ -96,35 +105,50 @@ class WrittenNode {
                1e6 * ToSeconds(GetProcessCpuTime() - start_time) /
                    std::max<double>(written_count_ - first_count, 1),
                size_bytes / std::max<size_t>(written_count_, 1));
+    std::fflush(stdout);
   }
 
-  // Alternates with the version alone, and prints the fastest of each.
+  // Alternates with the version alone, and prints the median of each.
   void PrintTime() const {
     const index::MatrixView vectors = {catalog_.queries, catalog_.schema.dimension};
-    constexpr size_t kQueryCount = 4 * kBatchSize;
-    std::vector<std::string> plans(kQueryCount);
-    for (size_t i = 0; i < kQueryCount; ++i)
-      plans[i] = MakePlan(MakeQuery(vectors.GetRow(i % vectors.GetRowCount()), options_.k));
-    index::Searcher searcher;
-    std::array<double, 2> microseconds = {1e30, 1e30};
-    std::array<uint64_t, 2> row_counts = {};
-    for (size_t run = 0; run < 2 * kRepetitionCount; ++run) {
-      const Duration start_time = GetThreadCpuTime();
-      std::vector<index::SearchQuery> queries(kBatchSize);
-      row_counts[run % 2] = 0;
-      for (size_t i = 0; i < kQueryCount; ++i) {
-        queries[i % kBatchSize] = MakeQuery(vectors.GetRow(i % vectors.GetRowCount()), options_.k);
-        queries[i % kBatchSize].plan = plans[i];
-        if (run % 2 == 0) queries[i % kBatchSize].segments = catalog_.segments;
-        if ((i + 1) % kBatchSize != 0) continue;
-        for (const auto& result : searcher.Search(queries, catalog_.quantizer.get()))
-          row_counts[run % 2] += result.value().scanned_row_count / kQueryCount;
-      }
-      microseconds[run % 2] = std::min(
-          microseconds[run % 2], 1e6 * ToSeconds(GetThreadCpuTime() - start_time) / kQueryCount);
+    std::vector<std::string> plans(kTimedQueryCount);
+    std::array<std::vector<index::SearchQuery>, 2> queries;
+    for (size_t i = 0; i < plans.size(); ++i) {
+      index::SearchQuery query = MakeQuery(vectors.GetRow(i % vectors.GetRowCount()), options_.k);
+      query.plan = plans[i] = MakePlan(query);
+      queries[1].push_back(query);
+      query.segments = catalog_.segments;
+      queries[0].push_back(query);
     }
-    fmt::print("  {:.1f} us, {:.2f} times the version alone; rows {} and {}\n", microseconds[1],
-               microseconds[1] / microseconds[0], row_counts[1], row_counts[0]);
+    index::Searcher searcher;
+    std::array<std::vector<double>, 2> microseconds;
+    std::array<index::SearchResult, 2> work;
+    for (size_t run = 0; run < 2 * options_.repetition_count; ++run) {
+      const Duration start_time = GetThreadCpuTime();
+      work[run % 2] = {};
+      for (std::span rest = queries[run % 2]; !rest.empty();) {
+        const std::span batch = rest.first(std::min(options_.batch_size, rest.size()));
+        rest = rest.subspan(batch.size());
+        for (auto& result : searcher.Search(batch, catalog_.quantizer.get())) {
+          result.value().hits.clear();
+          index::MergeResults(batch.front(), *std::move(result), work[run % 2]);
+        }
+      }
+      microseconds[run % 2].push_back(1e6 * ToSeconds(GetThreadCpuTime() - start_time) /
+                                      kTimedQueryCount);
+    }
+    for (size_t i = 0; i < work.size(); ++i) {
+      const auto count = static_cast<double>(kTimedQueryCount);
+      fmt::print(
+          "  {:13}: {:5.1f} us ({:.2f} times); rows {:.0f}, ranges {:.0f}, rounds {:.3f}, refined "
+          "{:.0f}, rescored {:.0f}\n",
+          i == 0 ? "version alone" : "with changes", ComputeMedian(microseconds[i]),
+          ComputeMedian(microseconds[i]) / ComputeMedian(microseconds[0]),
+          work[i].scanned_row_count / count, work[i].lookup_count / count,
+          work[i].round_count / count, work[i].refined_row_count / count,
+          work[i].rescored_row_count / count);
+    }
+    std::fflush(stdout);
   }
 
   void PrintRecalls() {
@@ -175,7 +199,7 @@ class WrittenNode {
     const double hit_count = share_ * k;
     index::SearchQuery query = {.segments = segments_, .vector = vector};
     query.k = k;
-    query.limit = std::min<uint32_t>(k, hit_count + 3 * std::sqrt(hit_count) + 2);
+    query.limit = std::min<uint32_t>(k, hit_count + 3.4 * std::sqrt(hit_count) + 5);
     query.calibration = &calibration_;
     query.merged_lists = lists_;
     return query;
@@ -250,10 +274,16 @@ int RunBenchmark(int argc, char** argv) {
   app.add_option("directory", options.catalog.directory)->required();
   app.add_option("--metric", options.catalog.metric);
   app.add_option("--cache", options.catalog.cache_directory);
+  app.add_option("--shards", options.catalog.shard_count);
+  app.add_option("--total-items", options.catalog.training.total_row_count,
+                 "Trains as for a larger catalog");
   app.add_option("--loaded-shards", options.catalog.loaded_shard_count);
   app.add_option("--percentages", options.percentages);
   app.add_option("--topic-size", options.topic_size);
   app.add_option("--commit-size", options.commit_size);
+  app.add_option("--buffered-vectors", options.buffered_count);
+  app.add_option("--batch", options.batch_size)->check(CLI::PositiveNumber);
+  app.add_option("--repetitions", options.repetition_count)->check(CLI::PositiveNumber);
   app.add_option("--checked-queries", options.checked_count);
   app.add_option("--threads", thread_count);
   CLI11_PARSE(app, argc, argv);
@@ -266,7 +296,7 @@ int RunBenchmark(int argc, char** argv) {
   for (const double percentage : options.percentages) {
     node.WriteVectors(percentage);
     node.PrintTime();
-    node.PrintRecalls();
+    if (options.checked_count > 0) node.PrintRecalls();
   }
   return 0;
 }

@@ -163,6 +163,9 @@ class MergedLists::Writer {
     for (List& list : merged_.lists_) {
       list.first_block = block_count;
       block_count += list.GetBlockCount();
+      uint16_t& bands = merged_.occupied_bands_.emplace_back();
+      for (uint32_t band = 0, begin = 0; band < kBandCount; begin = list.band_ends[band++])
+        bands |= (list.band_ends[band] > begin ? 1 : 0) << band;
     }
     const CodeLayout& layout = merged_.layout_ = model_.codebook.layout;
     LOCKSTEP_ASSIGN_OR_RETURN(

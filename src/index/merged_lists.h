@@ -107,6 +107,8 @@ class MergedLists {
 
   // At least one per cell. A cell's list may be empty.
   std::span<const List> GetLists() const { return lists_; }
+  // By element of GetLists: bit i is set if band i has a slot.
+  std::span<const uint16_t> GetOccupiedBands() const { return occupied_bands_; }
   CodeList GetCodes(size_t list) const;
   // By cell, with the outlier cell: the rows of each band, without second slots. Empty if there is
   // an extra list.
@@ -144,6 +146,7 @@ class MergedLists {
   size_t row_count_ = 0;
   size_t second_slot_count_ = 0;
   std::vector<List> lists_;
+  std::vector<uint16_t> occupied_bands_;
   std::vector<BandValues> list_sizes_;
   std::shared_ptr<const std::vector<float>> cell_centers_;
   // Of the outlier cell and the extra list.

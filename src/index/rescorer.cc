@@ -51,6 +51,28 @@ std::vector<Hit> SortHits(InstructionSet instruction_set, std::span<const Hit> h
   return sorted;
 }
 
+// Returns the element of ColumnChanges::newest_blocks that has the deletion of `row`, or null if
+// its segment has no deleted row.
+const std::atomic<ValueBlock*>* FindDeletionWord(const RowReference& row) {
+  const RowChanges* const changes = row.segment->GetChanges();
+  return changes != nullptr && changes->deleted_rows.row_count > 0
+             ? &changes->deleted_rows.newest_blocks[row.row / 64]
+             : nullptr;
+}
+
+void PrefetchHit(const RowReference& row) {
+  __builtin_prefetch(&row.GetId());
+  if (const auto* const word = FindDeletionWord(row)) __builtin_prefetch(word);
+}
+
+// Follows PrefetchHit. A prefetch of a null pointer would start a page walk.
+void PrefetchDeletionBlock(const RowReference& row) {
+  const auto* const word = FindDeletionWord(row);
+  if (word == nullptr) return;
+  const void* const block = word->load(std::memory_order_relaxed);
+  __builtin_prefetch(__builtin_unpredictable(block != nullptr) ? block : word);
+}
+
 }  // namespace
 
 void Rescorer::StartQuery(const SearchQuery& query, Metric metric, InstructionSet instruction_set,
@@ -76,7 +98,7 @@ void Rescorer::ComputeScores(std::span<const RowReference> rows) {
   for (size_t i = 0; i < std::min(kPrefetchDistance, rows.size()); ++i) rows[i].PrefetchVector();
   // Most of so few rows become hits, which need their ids.
   if (hits_.size() + rows.size() <= required_count_ + required_count_ / 4) {
-    for (const RowReference& row : rows) __builtin_prefetch(&row.GetId(), 0, 2);
+    for (const RowReference& row : rows) PrefetchHit(row);
   }
   for (size_t i = 0; i < rows.size(); ++i) {
     if (i + kPrefetchDistance < rows.size()) rows[i + kPrefetchDistance].PrefetchVector();
@@ -91,7 +113,8 @@ void Rescorer::ComputeScores(std::span<const RowReference> rows) {
 void Rescorer::AddScoredRows(std::span<const RowReference> rows, SortKey min_key) {
   indexes_.resize(rows.size() + kSelectionPadding);
   indexes_.resize(SelectKeys(instruction_set_, score_keys_, min_key, 0, indexes_.data()));
-  for (const uint32_t i : indexes_) __builtin_prefetch(&rows[i].GetId());
+  for (const uint32_t i : indexes_) PrefetchHit(rows[i]);
+  for (const uint32_t i : indexes_) PrefetchDeletionBlock(rows[i]);
   for (size_t first = 0; first < indexes_.size(); first += kIdBatchSize) {
     const std::span<const uint32_t> batch(&indexes_[first],
                                           std::min(kIdBatchSize, indexes_.size() - first));

@@ -80,6 +80,8 @@ void CountRepeatedQueries(size_t query_count) {
 
 std::vector<SearchResult> ExactSearcher::Search(std::span<const SearchQuery> queries,
                                                 Metric metric) {
+  if (std::ranges::none_of(queries, BenefitsFromEstimate))
+    return SearchInBatches(queries, metric, ScanExtent::kAllRows);
   const std::vector<SearchQuery> estimated = EstimateMinimumScores(queries, metric);
   std::vector<SearchResult> results = SearchInBatches(estimated, metric, ScanExtent::kAllRows);
 

@@ -3,6 +3,8 @@
 #include <immintrin.h>
 
 #include <algorithm>
+#include <cstring>
+#include <utility>
 
 namespace lockstep::index {
 namespace {
@@ -58,40 +60,79 @@ LOCKSTEP_TARGET_AVX512 size_t SelectAvx512(std::span<const SortKey> keys, SortKe
          SelectPortable(keys.subspan(first), threshold, first_index + first, indexes + count);
 }
 
-[[gnu::always_inline]] inline uint32_t CountReachingKeys(std::span<const SortKey> keys,
-                                                         SortKey threshold) {
-  uint32_t count = 0;
-  for (const SortKey key : keys) count += key >= threshold ? 1 : 0;
-  return count;
-}
+using Keys = SortKey __attribute__((ext_vector_type(kSelectionPadding)));
+
+// Some keys as whole vectors, so that no loop over them has a scalar remainder.
+class KeyVectors {
+ public:
+  // `keys` is not empty.
+  [[gnu::always_inline]] explicit KeyVectors(std::span<const SortKey> keys)
+      : whole_(keys.first(keys.size() - keys.size() % kSelectionPadding)) {
+    constexpr Keys kLanes = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+    const auto last_count = static_cast<SortKey>(keys.size() - whole_.size());
+    if (whole_.empty()) {
+      last_ = keys.front();
+      std::memcpy(&last_, keys.data(), keys.size_bytes());
+      new_lanes_ = kLanes < last_count;
+    } else {
+      std::memcpy(&last_, keys.last(kSelectionPadding).data(), sizeof(last_));
+      new_lanes_ = kLanes >= SortKey{kSelectionPadding} - last_count;
+    }
+  }
+
+  [[gnu::always_inline]] std::pair<SortKey, SortKey> FindBounds() const {
+    Keys minimums = last_;
+    Keys maximums = last_;
+    for (size_t i = 0; i < whole_.size(); i += kSelectionPadding) {
+      minimums = __builtin_elementwise_min(minimums, LoadKeys(i));
+      maximums = __builtin_elementwise_max(maximums, LoadKeys(i));
+    }
+    return {__builtin_reduce_min(minimums), __builtin_reduce_max(maximums)};
+  }
+
+  // `threshold` is above kLowestKey.
+  [[gnu::always_inline]] uint32_t CountReachingKeys(SortKey threshold) const {
+    Keys counts = (last_ > threshold - 1) & new_lanes_;
+    for (size_t i = 0; i < whole_.size(); i += kSelectionPadding)
+      counts += LoadKeys(i) > threshold - 1;
+    return -__builtin_reduce_add(counts);
+  }
+
+ private:
+  [[gnu::always_inline]] Keys LoadKeys(size_t first) const {
+    Keys keys;
+    std::memcpy(&keys, &whole_[first], sizeof(keys));
+    return keys;
+  }
+
+  std::span<const SortKey> whole_;
+  // Has the other keys in `new_lanes_`, and repeats keys in the rest.
+  Keys last_;
+  Keys new_lanes_;
+};
 
 }  // namespace
 
 SortKey FindThreshold(InstructionSet instruction_set, std::span<const SortKey> keys, size_t count,
                       size_t slack, SortKey min_threshold) {
+  if (keys.empty()) return kHighestKey;
   return CallVectorized(instruction_set, [=] {
-    SortKey minimum = kHighestKey;
-    SortKey maximum = kLowestKey;
-    for (const SortKey key : keys) {
-      minimum = std::min(minimum, key);
-      maximum = std::max(maximum, key);
-    }
+    const KeyVectors vectors(keys);
+    const auto [minimum, maximum] = vectors.FindBounds();
     // At least `count` keys reach `low`, and fewer exceed `high`.
     int64_t low = std::max(minimum, min_threshold);
     int64_t high = maximum;
-    size_t low_count = keys.size();
+    size_t low_count = low > minimum ? vectors.CountReachingKeys(low) : keys.size();
     for (int step = 0; low < high && low_count > count + slack; ++step) {
       SortKey middle = EncodeSortKey(DecodeSortKey(low) / 2 + DecodeSortKey(high) / 2);
       if (step >= kFloatBisectionCount || middle <= low || middle > high) {
         middle = high - (high - low) / 2;
       }
-      const uint32_t middle_count = CountReachingKeys(keys, middle);
-      if (middle_count >= count) {
-        low = middle;
-        low_count = middle_count;
-      } else {
-        high = middle - 1;
-      }
+      const uint32_t middle_count = vectors.CountReachingKeys(middle);
+      const bool is_low = __builtin_unpredictable(middle_count >= count);
+      low = is_low ? middle : low;
+      low_count = is_low ? middle_count : low_count;
+      high = is_low ? high : middle - 1;
     }
     return static_cast<SortKey>(low);
   });

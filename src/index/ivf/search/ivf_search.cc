@@ -25,6 +25,9 @@ constexpr float kCountDeviationCount = 4;
 // The misses grow by the share of the best rows that is rejected unexpectedly. The margin of
 // calibration covers this share.
 constexpr float kMaxRejectedShare = 0.04F;
+// Of a search's limit and its expected hits in the answer. Below it, fewer rescored rows would
+// lower the recall by over 0.001 (journal/ivf-sub-query-overhead.md).
+constexpr float kMinSpareHitRatio = 1.5F;
 
 // A pass would have to scan enough rows to meet kMaxUnscannedRowsPerHit passing ones per hit.
 bool HasFewPassingRows(const RowSet& rows, uint32_t limit) {
@@ -81,6 +84,11 @@ float IvfSearch::EstimateAnswerHitCount() const {
   const float catalog_fraction =
       static_cast<float>(rows_.GetMaxPassingCount()) / quantizer_->GetModel().row_count;
   return EstimateHitCount(query_->k, query_->limit + 1, catalog_fraction);
+}
+
+bool IvfSearch::HasSpareHits() const {
+  return is_plan_given_ &&
+         static_cast<float>(query_->limit) >= kMinSpareHitRatio * EstimateAnswerHitCount();
 }
 
 PlannerInput IvfSearch::MakePlannerInput() const {
@@ -278,6 +286,20 @@ bool IvfSearch::RescoreCandidates(IvfScratch& scratch) {
         FindThreshold(scratch.instruction_set, keys, std::min(step_size, rescoring_budget_),
                       step_size / 16, get_threshold());
     std::span<uint32_t> rows = select_candidates(min_key);
+    if (max_threshold == kInfinity && std::min(rows.size(), rescoring_budget_) >= step_size) {
+      // In single precision, the sum would depend on the order of the candidates.
+      double error_sum = 0;
+      for (const uint32_t index : rows) error_sum += estimates[index].error;
+      max_threshold = DecodeSortKey(min_key) -
+                      margin * static_cast<float>(error_sum) / static_cast<float>(rows.size());
+      // No true score rules out a row above it. Rescoring these at once raises the threshold of the
+      // next step, which lowers the recall of the last hits, so those must be spare ones.
+      if (HasSpareHits()) {
+        rows = select_candidates(FindThreshold(scratch.instruction_set, keys,
+                                               std::min(2 * step_size, rescoring_budget_), 0,
+                                               std::min(EncodeSortKey(max_threshold), min_key)));
+      }
+    }
     if (rows.size() > rescoring_budget_) {
       // Of equal keys, a choice that does not depend on the order of the candidates.
       std::ranges::nth_element(rows, rows.begin() + static_cast<ptrdiff_t>(rescoring_budget_), {},
@@ -285,17 +307,10 @@ bool IvfSearch::RescoreCandidates(IvfScratch& scratch) {
       rows = rows.first(rescoring_budget_);
     }
     if (rows.empty()) break;
-    // In single precision, the sum would depend on the order of the candidates.
-    double error_sum = 0;
     for (uint32_t& index : rows) {
       keys[index] = kLowestKey;
-      error_sum += estimates[index].error;
       rescored_estimates_.push_back(estimates[index]);
       index = estimates[index].slot;
-    }
-    if (max_threshold == kInfinity && rows.size() >= step_size) {
-      max_threshold = DecodeSortKey(min_key) -
-                      margin * static_cast<float>(error_sum) / static_cast<float>(rows.size());
     }
     const size_t kept_count = rows_.RemoveBlockedRows(rows);
     removed_row_count_ += rows.size() - kept_count;

@@ -83,6 +83,8 @@ class IvfSearch {
   void AdaptGivenPass();
   // Returns how many of the search's hits are expected among the best k of the catalog.
   float EstimateAnswerHitCount() const;
+  // Returns whether the last hits are rarely among those.
+  bool HasSpareHits() const;
   PlannerInput MakePlannerInput() const;
   // Drops all candidates and hits.
   void RestartPasses(InstructionSet instruction_set);

@@ -27,13 +27,14 @@ void SearchPass::StartQuery(const RowSet& rows, const QueryTerms& terms, const I
   cell_count_ = model.GetOutlierCell() + 1;
   size_t extra_list_count = 0;
   size_t slot_count = 0;
-  bool has_written_cells = false;
+  written_cell_tables_.clear();
   for (const RowSet::Table& table : rows.GetTables()) {
     if (table.merged != nullptr) extra_list_count += table.merged->GetLists().size() - cell_count_;
-    has_written_cells |= table.is_written && !table.merged->GetListSizes().empty();
+    if (table.is_written && !table.merged->GetListSizes().empty())
+      written_cell_tables_.push_back(&table - rows.GetTables().data());
     slot_count += table.matcher.GetRowCount();
   }
-  scanned_bands_.assign(has_written_cells ? cell_count_ : 0, 0);
+  scanned_bands_.assign(written_cell_tables_.empty() ? 0 : cell_count_, 0);
   extra_block_counts_.assign(extra_list_count, 0);
   partition_stride_ = kPartitionCount / CountPartitions(slot_count);
 }
@@ -45,8 +46,11 @@ void SearchPass::SelectRanges(std::span<const CellSelection> cells, float extra_
   const std::span<const RowSet::Table> tables = rows_->GetTables();
   for (const RowSet::Table& table : tables) {
     if (table.merged == nullptr || table.merged->GetListSizes().empty()) continue;
+    const std::span<const uint16_t> occupied_bands = table.merged->GetOccupiedBands();
     for (const CellSelection& cell : cells) {
-      const MergedLists::List& list = table.merged->GetLists()[cell.cell];
+      // Most selected bands of written rows are empty.
+      const bool is_read = (occupied_bands[cell.cell] & cell.bands) != 0;
+      const MergedLists::List& list = table.merged->GetLists()[is_read ? cell.cell : 0];
       __builtin_prefetch(&list.first_block, 0, 2);
       __builtin_prefetch(&list.band_ends.back(), 0, 2);
     }
@@ -132,10 +136,10 @@ void SearchPass::AddWrittenRanges(uint32_t cell, uint16_t bands) {
   const CellSelection selection = {cell, static_cast<uint16_t>(bands & ~scanned_bands_[cell]),
                                    scanned_bands_[cell]};
   scanned_bands_[cell] |= bands;
-  const std::span<const RowSet::Table> tables = rows_->GetTables();
-  for (uint32_t table = 0; table < tables.size(); ++table) {
-    if (!tables[table].is_written || tables[table].merged->GetListSizes().empty()) continue;
-    const MergedLists::List& list = tables[table].merged->GetLists()[cell];
+  for (const uint32_t table : written_cell_tables_) {
+    const MergedLists& merged = *rows_->GetTables()[table].merged;
+    if ((merged.GetOccupiedBands()[cell] & scanned_bands_[cell]) == 0) continue;
+    const MergedLists::List& list = merged.GetLists()[cell];
     AddCellRanges(table, selection, list.GetFirstSlot(), list.band_ends, kBlockSlotCount);
   }
 }

@@ -69,6 +69,8 @@ class SearchPass {
   std::array<std::pair<uint32_t, uint32_t>, kPartitionCount> partition_ranges_;
   uint64_t partition_mask_ = 0;
   uint64_t slot_count_ = 0;
+  // The indexes of the tables of written rows that are divided into cells.
+  std::vector<uint32_t> written_cell_tables_;
   // By cell: the bands whose written rows a pass has had. Empty unless those have cells.
   std::vector<uint16_t> scanned_bands_;
   // By table and extra list.
