@@ -17,6 +17,11 @@ namespace {
 
 // Once a pass has lasted this long, the estimate of its time was wrong, and all threads run.
 constexpr Duration kOverdueTime = CircularScan::kBusyRevolutionTime * 3 / 2;
+// A thread is late if its wake-up or its step has lasted this long.
+constexpr Duration kLateTime = std::chrono::milliseconds(1);
+constexpr Duration kStallCheckInterval = kLateTime / 2;
+// A thread follows a change of the process's affinity mask after at most this time.
+constexpr Duration kRebindInterval = std::chrono::seconds(1);
 // Fewer steps per phase take the mutex less often, and more balance the threads better.
 constexpr size_t kStepsPerThread = 6;
 // A step starts or finishes up to 8 short searches, which together take this long.
@@ -35,6 +40,12 @@ Duration ReadCpuTime(std::thread& thread) {
   timespec time{};
   if (pthread_getcpuclockid(thread.native_handle(), &clock) == 0) clock_gettime(clock, &time);
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+// Also true while the hypervisor has paused that core, from which the kernel cannot move it.
+bool IsOnCore(std::thread& thread) {
+  const Duration cpu_time = ReadCpuTime(thread);
+  return ReadCpuTime(thread) != cpu_time;
 }
 
 // Zero if the kernel omits it.
@@ -121,8 +132,14 @@ struct CircularScan::Thread {
   std::mutex signal_mutex;
   std::condition_variable condition;
   bool has_signal = false;
-  // It counts in `waking_thread_count_`. Guarded by the mutex of the scan.
+  // These are guarded by the mutex of the scan. While `is_waking`, the thread counts in
+  // `waking_thread_count_`.
   bool is_waking = false;
+  TimePoint wake_time;
+  // The maximum if it has no step.
+  TimePoint step_late_time = TimePoint::max();
+  // It has woken late, or has taken the cores of a stalled thread, so it is the last to be woken.
+  bool has_contended_cores = false;
   std::atomic<pid_t> id = 0;
   std::thread handle;
 };
@@ -130,6 +147,7 @@ struct CircularScan::Thread {
 CircularScan::CircularScan(Options options, const FaultInjector& faults)
     : options_(std::move(options)),
       faults_(faults),
+      core_binding_(options_.thread_count),
       admission_(options_.thread_count),
       threads_(options_.thread_count) {
   for (Thread& thread : threads_)
@@ -229,17 +247,33 @@ size_t CircularScan::CountNeededThreads(TimePoint now) const {
 
 void CircularScan::RunThread(Thread& thread) {
   thread.id = gettid();
-  if (options_.initialize_thread) options_.initialize_thread(&thread - threads_.data());
+  if (options_.initialize_thread) options_.initialize_thread();
   index::SearchScratch scratch;
   Step step;
+  TimePoint bind_time = options_.binds_cores ? TimePoint() : TimePoint::max();
   const std::scoped_lock lock(mutex_);
   for (TimePoint now = Clock::now(); !is_stopping_;) {
+    if (now >= bind_time) {
+      mutex_.unlock();
+      core_binding_.BindThread(&thread - threads_.data());
+      mutex_.lock();
+      now = Clock::now();
+      bind_time = now + kRebindInterval;
+      continue;
+    }
+    if (Thread* const stalled_thread = FindStalledThread(now)) {
+      SwapCores(thread, *stalled_thread, now);
+      now = Clock::now();
+      continue;
+    }
     if (!TakeStep(now, step)) {
       WaitForWork(thread, now);
       now = Clock::now();
       continue;
     }
     ++running_thread_count_;
+    thread.step_late_time = now + kLateTime;
+    thread.has_contended_cores = false;
     Thread* const idle_thread = ChooseThreadToWake(now);
     mutex_.unlock();
     if (idle_thread != nullptr) idle_thread->Wake();
@@ -259,7 +293,34 @@ void CircularScan::RunThread(Thread& thread) {
       mutex_.lock();
     }
     --running_thread_count_;
+    thread.step_late_time = TimePoint::max();
   }
+}
+
+bool CircularScan::IsStallCheckDue(TimePoint now) const {
+  return options_.binds_cores && now >= last_stall_check_time_ + kStallCheckInterval;
+}
+
+CircularScan::Thread* CircularScan::FindStalledThread(TimePoint now) {
+  if (!IsStallCheckDue(now)) return nullptr;
+  last_stall_check_time_ = now;
+  Thread* stalled_thread = nullptr;
+  for (Thread& thread : threads_) {
+    const TimePoint max_time = stalled_thread != nullptr ? stalled_thread->step_late_time : now;
+    if (thread.step_late_time < max_time && !IsOnCore(thread.handle)) stalled_thread = &thread;
+  }
+  return stalled_thread;
+}
+
+void CircularScan::SwapCores(Thread& thread, Thread& stalled_thread, TimePoint now) {
+  stalled_thread.step_late_time = now + kLateTime;
+  Thread* const idle_thread = ChooseThreadToWake(now);
+  mutex_.unlock();
+  if (idle_thread != nullptr) idle_thread->Wake();
+  core_binding_.SwapCores(&thread - threads_.data(), &stalled_thread - threads_.data(),
+                          stalled_thread.id);
+  mutex_.lock();
+  thread.has_contended_cores = true;
 }
 
 bool CircularScan::TakeStep(TimePoint now, Step& step) {
@@ -415,32 +476,41 @@ CircularScan::Thread* CircularScan::ChooseThreadToWake(TimePoint now) {
       (queued_cohorts_.empty() && std::ranges::none_of(active_cohorts_, &Cohort::HasStep))) {
     return nullptr;
   }
-  const size_t awake_count = running_thread_count_ + waking_thread_count_;
+  const size_t waking_count = now < last_wake_time_ + kLateTime ? waking_thread_count_ : 0;
+  const size_t awake_count = running_thread_count_ + waking_count;
   // A timer cannot help a lone cohort whose own step is late.
   const bool may_wait_for_others =
       active_cohorts_.size() > 1 || active_cohorts_.front().running_step_count == 0;
-  const bool needs_timer = may_wait_for_others && !has_timer_ && waking_thread_count_ == 0 &&
-                           awake_count < max_thread_count_;
-  if (awake_count >= CountNeededThreads(now) && !needs_timer) return nullptr;
+  const bool needs_timer =
+      may_wait_for_others && !has_timer_ && waking_count == 0 && awake_count < max_thread_count_;
+  const bool needs_stall_check = waking_count == 0 && IsStallCheckDue(now) &&
+                                 std::ranges::any_of(threads_, [&](const Thread& other) {
+                                   return other.step_late_time < now;
+                                 });
+  if (awake_count >= CountNeededThreads(now) && !needs_timer && !needs_stall_check) return nullptr;
   Thread* const thread = idle_threads_.back();
   idle_threads_.pop_back();
   ++waking_thread_count_;
   thread->is_waking = true;
+  thread->wake_time = last_wake_time_ = now;
   return thread;
 }
 
 void CircularScan::WaitForWork(Thread& thread, TimePoint now) {
+  const bool is_contended = std::exchange(thread.has_contended_cores, false);
   const TimePoint deadline =
       has_timer_ || now >= GetOverdueTime() ? TimePoint::max() : GetOverdueTime();
   const bool holds_timer = deadline != TimePoint::max();
   has_timer_ |= holds_timer;
-  idle_threads_.insert(holds_timer ? idle_threads_.begin() : idle_threads_.end(), &thread);
+  idle_threads_.insert(holds_timer || is_contended ? idle_threads_.begin() : idle_threads_.end(),
+                       &thread);
   mutex_.unlock();
   thread.WaitUntil(deadline);
   mutex_.lock();
   if (holds_timer) has_timer_ = false;
   if (std::exchange(thread.is_waking, false)) {
     --waking_thread_count_;
+    thread.has_contended_cores = Clock::now() >= thread.wake_time + kLateTime;
   } else {
     std::erase(idle_threads_, &thread);
   }

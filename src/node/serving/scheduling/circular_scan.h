@@ -11,6 +11,7 @@
 #include "common/spinning_mutex.h"
 #include "node/core/admission_control.h"
 #include "node/fault_injector.h"
+#include "node/serving/scheduling/core_binding.h"
 #include "node/serving/search/search_task.h"
 
 namespace lockstep::node {
@@ -43,14 +44,18 @@ class CircularScan {
   static constexpr size_t kMaxCohortSize = 1024;
 
   // Receives, on a search thread, the tasks of a cohort that have finished or whose next pass would
-  // exceed their `max_cost`. Tasks that need another pass follow in a later call.
+  // exceed the limit that ScanCosts derives from their `max_cost`. Tasks that need another pass
+  // follow in a later call.
   using Callback = std::function<void(std::vector<TaskPointer>)>;
 
   struct Options {
     size_t thread_count = 1;
-    // Runs first on each thread, with the thread's index.
-    std::function<void(size_t)> initialize_thread;
+    // Runs first on each thread.
+    std::function<void()> initialize_thread;
     Callback on_finished;
+    // Each thread has cores of its own. One that loses its core during a step, for which all
+    // cohorts may wait, gets those of a thread that has no step.
+    bool binds_cores = false;
   };
 
   // `faults` outlives the scan.
@@ -75,6 +80,10 @@ class CircularScan {
   struct Thread;
 
   void RunThread(Thread& thread);
+  bool IsStallCheckDue(TimePoint now) const;
+  // Returns a thread that is in a late step and not on a core, or null.
+  Thread* FindStalledThread(TimePoint now);
+  void SwapCores(Thread& thread, Thread& stalled_thread, TimePoint now);
   size_t GetMaxActiveCount(const SearchTask& task) const;
   void ActivateCohorts(TimePoint now, size_t min_cohort_count = 0);
   TimePoint GetOverdueTime() const;
@@ -94,6 +103,7 @@ class CircularScan {
   const Options options_;
   const FaultInjector& faults_;
   std::atomic<Duration> queue_delay_{};
+  CoreBinding core_binding_;
 
   // Guards all members below. The private methods require it, except RunThread and RunStep.
   SpinningMutex mutex_;
@@ -113,6 +123,8 @@ class CircularScan {
   size_t max_thread_count_ = options_.thread_count;
   size_t running_thread_count_ = 0;
   size_t waking_thread_count_ = 0;
+  TimePoint last_wake_time_;
+  TimePoint last_stall_check_time_;
   // The last has the warmest caches, and wakes first.
   std::deque<Thread*> idle_threads_;
   // An idle thread wakes at GetOverdueTime, in case the running ones are stalled or in long steps.

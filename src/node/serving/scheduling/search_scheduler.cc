@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/process.h"
-#include "node/serving/scheduling/core_partition.h"
 
 namespace lockstep::node {
 namespace {
@@ -15,20 +14,13 @@ using namespace std::chrono_literals;
 constexpr Duration kSharingHoldTime = 1s;
 
 // An event loop has the kernel's default slice, which is shorter, so it preempts a search at once.
-// Each thread has cores of its own, because the kernel otherwise queues two of them on one core
-// while others are idle. See journal/circular-scan.md.
-std::function<void(size_t)> MakeOrdinaryThreadInitializer(size_t thread_count) {
-  cpu_set_t cores{};
-  sched_getaffinity(0, sizeof(cores), &cores);
-  return [masks = PartitionCores(cores, thread_count)](size_t thread_index) {
-    SetThreadName("search");
-    SetThreadScheduling({.time_slice = 5ms});
-    sched_setaffinity(0, sizeof(cpu_set_t), &masks[thread_index]);
-  };
+void InitializeOrdinaryThread() {
+  SetThreadName("search");
+  SetThreadScheduling({.time_slice = 5ms});
 }
 
 // It gets a quarter of a contended core, so that bulk work still meets its deadlines.
-void InitializeBulkThread(size_t /*thread_index*/) {
+void InitializeBulkThread() {
   SetThreadName("search-bulk");
   SetThreadScheduling({.nice_increment = 5, .time_slice = 10ms});
 }
@@ -44,8 +36,11 @@ SearchScheduler::SearchScheduler(size_t thread_count, const FaultInjector& fault
                                  CircularScan::Callback on_finished)
     : thread_count_(thread_count),
       on_finished_(std::move(on_finished)),
-      ordinary_scan_({thread_count, MakeOrdinaryThreadInitializer(thread_count),
-                      std::bind_front(&SearchScheduler::DeliverOrdinaryTasks, this)},
+      // Unbound, the kernel queues two threads on one core while others are idle. See
+      // journal/circular-scan.md.
+      ordinary_scan_({thread_count, InitializeOrdinaryThread,
+                      std::bind_front(&SearchScheduler::DeliverOrdinaryTasks, this),
+                      /*binds_cores=*/true},
                      faults),
       bulk_scan_({thread_count, InitializeBulkThread, on_finished_}, faults) {}
 

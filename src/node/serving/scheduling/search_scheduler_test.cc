@@ -1,6 +1,8 @@
 #include "node/serving/scheduling/search_scheduler.h"
 
 #include <oneapi/tbb/task_arena.h>
+#include <sched.h>
+#include <unistd.h>
 
 #include <numeric>
 
@@ -231,6 +233,59 @@ TEST_F(SearchSchedulerTest, TaskBeyondItsCostLeavesItsCohortAndContinuesElsewher
   internal::SubReply reply;
   FillReply(costly_task, reply);
   version_.ExpectCorrectReply(costly_task.query, reply);
+}
+
+cpu_set_t GetThreadCores(pid_t thread_id) {
+  cpu_set_t cores{};
+  sched_getaffinity(thread_id, sizeof(cores), &cores);
+  return cores;
+}
+
+TEST_F(SearchSchedulerTest, StalledThreadGetsTheCoresOfAnother) {
+  const cpu_set_t allowed_cores = GetThreadCores(0);
+  if (CPU_COUNT(&allowed_cores) < 2) GTEST_SKIP() << "the process has one core";
+  std::atomic<pid_t> stalled_id = 0;
+  cpu_set_t first_cores{};
+  SearchScheduler scheduler(2, faults_, [&](std::vector<TaskPointer> tasks) {
+    if (tasks.size() == 2) {
+      first_cores = GetThreadCores(0);
+      stalled_id = gettid();
+      stalled_id.wait(gettid());
+    }
+    CollectTasks(std::move(tasks));
+  });
+  SubmitTasks(scheduler, 2);
+  ASSERT_TRUE(WaitUntil([&] { return stalled_id != 0; }));
+  EXPECT_LT(CPU_COUNT(&first_cores), CPU_COUNT(&allowed_cores));
+  size_t task_count = 2;
+  EXPECT_TRUE(WaitUntil([&] {
+    SubmitTasks(scheduler, 1);
+    ++task_count;
+    const cpu_set_t cores = GetThreadCores(stalled_id);
+    return !CPU_EQUAL(&cores, &first_cores);
+  }));
+  stalled_id = 0;
+  stalled_id.notify_all();
+  EXPECT_TRUE(WaitForTasks(task_count));
+}
+
+TEST_F(SearchSchedulerTest, ThreadFollowsAChangeOfTheAllowedCores) {
+  const cpu_set_t allowed_cores = GetThreadCores(0);
+  cpu_set_t one_core{};
+  CPU_SET(sched_getcpu(), &one_core);
+  std::atomic<int> core_count = 0;
+  SearchScheduler scheduler(1, faults_, [&](std::vector<TaskPointer> tasks) {
+    const cpu_set_t cores = GetThreadCores(0);
+    core_count = CPU_COUNT(&cores);
+    CollectTasks(std::move(tasks));
+  });
+  for (const cpu_set_t& cores : {allowed_cores, one_core, allowed_cores}) {
+    ASSERT_EQ(sched_setaffinity(0, sizeof(cores), &cores), 0);
+    EXPECT_TRUE(WaitUntil([&] {
+      SubmitTasks(scheduler, 1);
+      return WaitForTasks(finished_tasks_.size() + 1) && core_count == CPU_COUNT(&cores);
+    }));
+  }
 }
 
 TEST_F(SearchSchedulerTest, OrdinaryTaskFinishesWhileEveryBulkThreadIsBusy) {
