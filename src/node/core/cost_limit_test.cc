@@ -34,5 +34,39 @@ TEST(CostLimitTest, FollowsACostlierOrCheaperVersion) {
   }
 }
 
+TEST(CostLimitTest, SearchesAboveTheSoftLimitDoNotRaiseIt) {
+  CostLimit limit;
+  for (int round = 0; round < 100; ++round) {
+    for (int count = 0; count < 50; ++count) RunSearch(limit, 300'000);
+    for (int count = 0; count < 50; ++count) RunSearch(limit, 1'500'000);
+  }
+  EXPECT_NEAR(limit.GetMaxCost(kShardCount), 2'400'000, 200'000);
+}
+
+constexpr uint64_t kMaxCost = 2'400'000;
+
+// Returns how many of `search_count` searches a scan of 8 threads admits.
+size_t AdmitSearches(ScanCosts& costs, size_t search_count, uint64_t cost) {
+  size_t admitted_count = 0;
+  for (size_t i = 0; i < search_count; ++i)
+    admitted_count += costs.AdmitSearch(cost, kMaxCost, {}, /*thread_count=*/8) ? 1 : 0;
+  return admitted_count;
+}
+
+TEST(ScanCostsTest, IdleScanAdmitsAnySearchWithinItsMaximum) {
+  ScanCosts costs;
+  EXPECT_EQ(AdmitSearches(costs, 1, kMaxCost + 1), 0);
+  EXPECT_EQ(AdmitSearches(costs, 1, kMaxCost), 1);
+  EXPECT_EQ(AdmitSearches(costs, 5, 1'500'000), 5);
+}
+
+TEST(ScanCostsTest, FullScanLimitsTheShareOfElevatedSearchesAndKeepsTheCheapest) {
+  ScanCosts costs;
+  EXPECT_EQ(AdmitSearches(costs, 200, 300'000), 200);
+  EXPECT_LE(AdmitSearches(costs, 200, 1'500'000) * 1'500'000, 200 * 300'000 / 4);
+  EXPECT_EQ(AdmitSearches(costs, 1, 1'000'000), 1);
+  EXPECT_EQ(AdmitSearches(costs, 200, 300'000), 200);
+}
+
 }  // namespace
 }  // namespace lockstep::node

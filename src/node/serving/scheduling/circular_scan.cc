@@ -87,6 +87,7 @@ struct CircularScan::Cohort {
   // Those of the current phase.
   std::vector<TaskPointer> tasks;
   ScanBatch batch;
+  ScanCosts costs;
   // They wait for the end of the first pass, so that one frame has all replies.
   std::vector<TaskPointer> finished_tasks;
   size_t size_bytes = 0;
@@ -436,15 +437,18 @@ std::vector<TaskPointer> CircularScan::CompleteStep(const Step& step, TimePoint 
 std::vector<TaskPointer> CircularScan::StartPass(Cohort& cohort, TimePoint now) {
   std::vector<TaskPointer> leaving_tasks;
   cohort.pass_mask = 0;
+  active_costs_.SubtractCosts(std::exchange(cohort.costs, {}));
   for (TaskPointer& task : cohort.tasks) {
     if (task->IsFinished()) {
       cohort.finished_tasks.push_back(std::move(task));
-    } else if (task->cost > task->max_cost) {
+    } else if (!cohort.costs.AdmitSearch(task->cost, task->max_cost, active_costs_,
+                                         max_thread_count_)) {
       leaving_tasks.push_back(std::move(task));
     } else {
       cohort.pass_mask |= task->search->GetPartitionMask();
     }
   }
+  active_costs_.AddCosts(cohort.costs);
   std::erase(cohort.tasks, nullptr);
   const auto position =
       std::ranges::find(active_cohorts_, &cohort, [](const Cohort& other) { return &other; });

@@ -10,6 +10,7 @@
 
 #include "common/spinning_mutex.h"
 #include "node/core/admission_control.h"
+#include "node/core/cost_limit.h"
 #include "node/fault_injector.h"
 #include "node/serving/scheduling/core_binding.h"
 #include "node/serving/search/search_task.h"
@@ -114,6 +115,7 @@ class CircularScan {
   // In the order of their `pass_start_time`.
   std::list<Cohort> active_cohorts_;
   size_t active_task_count_ = 0;
+  ScanCosts active_costs_;
   // The next partition.
   size_t cursor_ = 0;
   std::vector<std::unique_ptr<index::QuerySearch>> free_searches_;

@@ -78,7 +78,7 @@ void SearchScheduler::DeliverOrdinaryTasks(std::vector<TaskPointer> tasks) {
     if (task->is_costly) {
       cost_limit_.RecordExcess();
     } else if (task->code == internal::SUB_REPLY_CODE_OK && HasCostLimit(*task)) {
-      cost_limit_.RecordSearch(task->result.GetCost() / task->CountVectors(),
+      cost_limit_.RecordSearch((task->result.GetCost() + task->GetHitCost()) / task->CountVectors(),
                                task->target->shards.size());
     }
   }

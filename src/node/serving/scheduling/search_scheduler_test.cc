@@ -235,6 +235,25 @@ TEST_F(SearchSchedulerTest, TaskBeyondItsCostLeavesItsCohortAndContinuesElsewher
   version_.ExpectCorrectReply(costly_task.query, reply);
 }
 
+TEST_F(SearchSchedulerTest, ElevatedTasksBeyondTheBudgetLeaveAndFinishedOnesFreeIt) {
+  // The hits dominate the cost of a task, which is two thirds of its maximum.
+  constexpr size_t kTaskCount = 30;
+  CircularScan scan({.thread_count = 2, .on_finished = MakeCallback()}, faults_);
+  std::vector<size_t> answered_counts;
+  for (int round = 0; round < 3; ++round) {
+    std::vector<TaskPointer> tasks;
+    for (size_t i = 0; i < kTaskCount; ++i) {
+      tasks.push_back(version_.MakeTask(replica_snapshot_, version_.MakeQuery(i, {0}, 5000)));
+      tasks.back()->max_cost = tasks.back()->GetHitCost() * 3 / 2;
+    }
+    scan.SubmitTasks(tasks, Clock::now());
+    ASSERT_TRUE(WaitForTasks(kTaskCount));
+    answered_counts.push_back(
+        std::ranges::count_if(std::exchange(finished_tasks_, {}), &SearchTask::IsFinished));
+  }
+  EXPECT_THAT(answered_counts, testing::ElementsAre(3, 3, 3));
+}
+
 cpu_set_t GetThreadCores(pid_t thread_id) {
   cpu_set_t cores{};
   sched_getaffinity(thread_id, sizeof(cores), &cores);

@@ -96,7 +96,7 @@ void StartTaskSearch(SearchTask& task, const FaultInjector& faults, index::Searc
   task.slowdown = ComputeSlowdown(*task.target, faults);
   const SlowdownScope slowdown(task.slowdown);
   if (task.search == nullptr) task.search = std::make_unique<index::QuerySearch>();
-  task.cost = 0;
+  task.cost = task.GetHitCost();
   const index::Quantizer* quantizer = task.target->version->loaded->quantizer.get();
   if (task.search->StartSearch(MakeSearchQuery(task), quantizer, scratch).ok()) {
     UpdateOutcome(task);

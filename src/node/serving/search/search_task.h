@@ -42,7 +42,7 @@ struct SearchTask {
   index::TagFilter filter;
   // The factor of injected faults.
   double slowdown = 1;
-  // The sum of QuerySearch::GetPassCost, including the next pass.
+  // GetHitCost plus the sum of QuerySearch::GetPassCost, including the next pass.
   uint64_t cost = 0;
   uint32_t pass_count = 0;
   uint64_t max_cost = std::numeric_limits<uint64_t>::max();
@@ -61,6 +61,11 @@ struct SearchTask {
   bool IsFinished() const { return code != internal::SUB_REPLY_CODE_UNSPECIFIED; }
   size_t CountVectors() const {
     return 1 + query.further_vectors_size() / std::max(1, query.vector_size());
+  }
+  // Selecting, sorting and sending the hits, which SearchResult::GetCost omits.
+  uint64_t GetHitCost() const {
+    constexpr uint64_t kCostPerHit = 200;
+    return kCostPerHit * query.limit();
   }
   index::SearchTraits GetSearchTraits() const { return target->version->loaded->GetSearchTraits(); }
 };
