@@ -11,17 +11,22 @@ Activations do not have the mistake, because a router's registration is conditio
 node without a lease stays awaited.
 
 **Fix.** Visibility now has the shape of an activation. Once the known routers have confirmed, the leader writes the entry to the etcd key `visible-point`, conditional on
-its leader key. It then asks the routers that registered before that revision. A router reads the key, makes it a lower bound of its queries, and registers
-only if the key is unchanged. It drops the bound if its log shows that a restore has lost the entry.
+its leader key. It then asks the routers that registered before that revision. A router reads the key, waits until its position has reached the entry,
+makes that a lower bound of its queries, and registers only if the key is unchanged. It drops the bound if its log shows that a restore has lost the entry.
+
+**Reproduction.** With a router and a node paused over three writes of 20,000 vectors, `status` listed the router 123 to 160 ms after they resumed, and its answers were stale until 150 ms.
+The scenario's own fault passed 26 times on a shared machine, where the router was slower than its nodes.
 
 **Not chosen.**
 
+- Adopting the bound at once, which was the first fix. After a partition of the control plane, a write can be reported visible while no router has a lease and no node has the entry.
+  Every router would then fail queries until the nodes had reconnected.
 - Registering only after the log follower has caught up. A write between that and the registration is still missed, and a router could not register while the leader and the store are down.
-- Writing the key before the routers confirm. A router that registers during a large write would fail its queries until the nodes have applied it.
+- Writing the key before the routers confirm. No router could register until the nodes had applied a large write.
 - Leaving a router that is behind out of `status`. That hides the symptom from the check.
 
 **Cost.** One etcd write for each entry that is reported visible; concurrent requests share it. One more read in a router's registration, which is repeated if the key changes
-within that round trip. A router that has a lease and reaches only nodes that are behind now fails queries, as one that kept its lease always did.
+within that round trip. A router that reaches only nodes that are behind stays without a lease.
 
-**Tests.** `test_router_that_registers_again_answers_with_the_writes_that_it_missed` fails without the fix on every run. `MemberTest.RouterRegistersOnlyWithTheCurrentVisiblePoint`,
-`LeaderThreadsTest.VisiblePointOnlyRisesWithinTheLogAndListsEveryEarlierRouter` and `PinningTest.AdoptedVisiblePoint*` cover the parts.
+**Tests.** `test_router_with_a_new_lease_answers_with_the_changes_that_it_missed[write]` fails without the fix. `MemberTest.RouterRegistersOnlyWithTheCurrentVisiblePoint`,
+`LeaderThreadsTest.VisiblePointOnlyRisesWithinTheLogAndListsEveryEarlierRouter` and `PinningTest.VisiblePoint*` cover the parts.

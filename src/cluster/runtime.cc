@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "change_log/history.h"
 #include "cluster/membership/table_file.h"
 #include "common/process.h"
@@ -127,13 +129,13 @@ absl::Status Runtime::StartRoles() {
            change_log::ContainsPoint(GetLogFollower().GetStatus()->history, table.log_point());
   };
   const auto adopt_visible_point = [this](const internal::LogPoint& point) {
-    for (Role* role : roles_) role->AdoptVisiblePoint(point);
+    return std::ranges::all_of(roles_, [&](Role* role) { return role->AdoptVisiblePoint(point); });
   };
   LOCKSTEP_ASSIGN_OR_RETURN(member_,
                             Member::Start({.server = server,
                                            .is_router = options_.has_router,
                                            .on_table = std::bind_front(&Runtime::AdoptTable, this),
-                                           .on_visible_point = adopt_visible_point,
+                                           .adopt_visible_point = adopt_visible_point,
                                            .is_server = options_.is_server,
                                            .accepts_peer_table = is_of_own_log}));
   has_joined_ = true;

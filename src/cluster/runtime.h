@@ -42,8 +42,8 @@ class Role : public DiagnosticHandler, public LogConsumer {
 
   // See MemberOptions::on_table.
   virtual void AdoptTable(const TablePointer& table) = 0;
-  // See MemberOptions::on_visible_point.
-  virtual void AdoptVisiblePoint(const internal::LogPoint& /*point*/) {}
+  // See MemberOptions::adopt_visible_point.
+  virtual bool AdoptVisiblePoint(const internal::LogPoint& /*point*/) { return true; }
   virtual absl::Status CheckReadiness() const = 0;
   // See PeerService::ChunkCallback.
   virtual void PaceUpload(size_t /*chunk_bytes*/) {}

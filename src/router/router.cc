@@ -15,6 +15,8 @@ namespace lockstep::router {
 namespace {
 
 constexpr Duration kDrainTimeout = std::chrono::seconds(10);
+// Of one attempt to register. It outlasts kMaxReplicaLag, and delays the process's other reports.
+constexpr absl::Duration kVisiblePointTimeout = absl::Milliseconds(200);
 constexpr absl::Duration kCancellationPollInterval = absl::Milliseconds(20);
 
 absl::Status CheckLogStatus(const change_log::FollowerStatus& status) {
@@ -114,8 +116,16 @@ void Router::AdoptTable(const cluster::TablePointer& table) {
   options_.engine.shared_pins->RetainVersions(*table);
 }
 
-void Router::AdoptVisiblePoint(const internal::LogPoint& point) {
-  options_.engine.shared_pins->AdoptVisiblePoint(point, Clock::now());
+bool Router::AdoptVisiblePoint(const internal::LogPoint& point) {
+  SharedPins& pins = *options_.engine.shared_pins;
+  // While its replicas are behind, the router answers without a lease instead of failing queries.
+  if (pins.OfferVisiblePoint(point, Clock::now())) {
+    const auto watch = std::make_shared<PositionWatch>(point.position(), /*is_lower_bound=*/false);
+    workers_.front()->WatchPosition(watch);
+    if (!watch->visibility.WaitForNotificationWithTimeout(kVisiblePointTimeout)) return false;
+  }
+  pins.AdoptOfferedPoint();
+  return true;
 }
 
 void Router::AdoptBlocklist(const cluster::BlocklistPointer& blocklist) {

@@ -44,7 +44,7 @@ class Router final : public cluster::Role {
   void DrainQueries() override;
   void StopServing() override;
   void AdoptTable(const cluster::TablePointer& table) override;
-  void AdoptVisiblePoint(const internal::LogPoint& point) override;
+  bool AdoptVisiblePoint(const internal::LogPoint& point) override;
   void AdoptBlocklist(const cluster::BlocklistPointer& blocklist) override;
   void UpdateLogStatus(const change_log::FollowerStatusPointer& status) override;
   absl::Status WaitUntilVisible(const internal::WaitUntilVisibleRequest& request,

@@ -181,24 +181,19 @@ class CoordinatedMember final : public Member {
     const auto table = std::ranges::find(listing.entries, kTableKey, &EtcdEntry::key);
     registration.conditions.push_back(
         {kTableKey, table == listing.entries.end() ? 0 : table->revision});
-    if (options_.on_visible_point) {
-      LOCKSTEP_ASSIGN_OR_RETURN(const int64_t revision, AdoptVisiblePoint());
-      registration.conditions.push_back({kVisiblePointKey, revision});
-    }
-    return registration;
-  }
+    if (!options_.adopt_visible_point) return registration;
 
-  // Returns the revision of kVisiblePointKey. The leader writes that key before it reports a write
-  // visible, so the write either precedes the registration and is adopted, or waits for the router.
-  absl::StatusOr<int64_t> AdoptVisiblePoint() {
-    LOCKSTEP_ASSIGN_OR_RETURN(const EtcdListing listing,
-                              coordinator_->ListPrefix(kVisiblePointKey));
-    const auto entry = std::ranges::find(listing.entries, kVisiblePointKey, &EtcdEntry::key);
-    if (entry == listing.entries.end()) return 0;
-    if (internal::LogPoint point; point.ParseFromString(entry->value)) {
-      options_.on_visible_point(point);
+    // Likewise, the leader writes this key before it reports a write visible, so the write either
+    // precedes the registration and is adopted, or waits for the router.
+    LOCKSTEP_ASSIGN_OR_RETURN(const EtcdListing points, coordinator_->ListPrefix(kVisiblePointKey));
+    const auto visible = std::ranges::find(points.entries, kVisiblePointKey, &EtcdEntry::key);
+    const bool has_point = visible != points.entries.end();
+    if (internal::LogPoint point; has_point && point.ParseFromString(visible->value) &&
+                                  !options_.adopt_visible_point(point)) {
+      return std::nullopt;
     }
-    return entry->revision;
+    registration.conditions.push_back({kVisiblePointKey, has_point ? visible->revision : 0});
+    return registration;
   }
 
   void FetchFromPeer(const std::string& address) {

@@ -21,9 +21,9 @@ struct MemberOptions {
   //
   // A router's key appears only after this callback has returned for etcd's current table.
   std::function<void(TablePointer)> on_table;
-  // If set, a router's key appears only after this has returned for the current value of
-  // kVisiblePointKey, if there is one. It must return promptly.
-  std::function<void(const internal::LogPoint&)> on_visible_point;
+  // If set, a router's key appears only after this has returned true for the current value of
+  // kVisiblePointKey, if there is one. It must return within a fraction of a second.
+  std::function<bool(const internal::LogPoint&)> adopt_visible_point;
   // The router is a node too, and follows the table as nodes do.
   bool is_server = false;
   // If set, a peer's table is adopted only if this returns true.

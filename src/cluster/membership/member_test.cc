@@ -204,10 +204,13 @@ TEST_F(MemberTest, RouterRegistersOnlyWithTheCurrentVisiblePoint) {
   };
   write_point(5);
   std::atomic<uint64_t> adopted_position = 0;
+  std::atomic<int> call_count = 0;
   const auto adopt_point = [&](const internal::LogPoint& point) {
+    if (call_count++ == 0) return false;
     adopted_position = point.position();
     // Between the router's read of the key and its registration.
     if (point.position() == 5) write_point(6);
+    return true;
   };
   const std::unique_ptr<Member> member =
       *Member::Start({.server = {.name = "a",
@@ -215,7 +218,7 @@ TEST_F(MemberTest, RouterRegistersOnlyWithTheCurrentVisiblePoint) {
                                  .etcd_endpoints = {address_}},
                       .is_router = true,
                       .on_table = [](const TablePointer& /*table*/) {},
-                      .on_visible_point = adopt_point});
+                      .adopt_visible_point = adopt_point});
   member->PublishReport(kRouterKeyPrefix, "report");
   ASSERT_NE(WaitForReport("report"), 0);
   EXPECT_EQ(adopted_position, 6U);

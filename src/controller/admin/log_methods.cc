@@ -6,6 +6,7 @@
 #include "controller/admin/admin_service.h"
 #include "controller/admin/blocklist_confirmation.h"
 #include "controller/admin/log_checks.h"
+#include "controller/admin/write_handler.h"
 
 namespace lockstep::controller {
 namespace {
@@ -33,9 +34,17 @@ absl::Status AdminService::UpdateBlocklist(const rpc::BlockingCall&,
   const bool skips_wait =
       is_excess && std::ranges::any_of(state->snapshot.table->nodes(), IsMissing);
   const Duration timeout = skips_wait ? Duration::zero() : kTakedownTimeout;
-  return request.added_ids().empty() && request.added_string_ids().empty()
-             ? WaitForRemoval(leader_, position, timeout)
-             : WaitForTakedown(leader_, position, timeout);
+  if (!request.added_ids().empty() || !request.added_string_ids().empty()) {
+    return WaitForTakedown(leader_, position, timeout);
+  }
+  const TaskScheduler& scheduler = leader_.GetScheduler();
+  const TimePoint deadline = scheduler.GetTime() + timeout;
+  LOCKSTEP_RETURN_IF_ERROR(WaitForRemoval(leader_, position, timeout));
+  if (skips_wait) return absl::OkStatus();
+  // Routers also use the nodes that have no lease. A late removal exposes nothing, so it succeeds.
+  const absl::Status status = WaitUntilVisible(leader_, monitor_.GetDiagnosticClient(), position,
+                                               deadline - scheduler.GetTime());
+  return absl::IsDeadlineExceeded(status) ? absl::OkStatus() : status;
 }
 
 absl::Status AdminService::ListBlocklist(const rpc::BlockingCall&, const v1::ListBlocklistRequest&,

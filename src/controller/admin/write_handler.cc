@@ -32,14 +32,17 @@ absl::Status ConfirmPosition(DiagnosticClient& client, const Reports& reports, u
   return status;
 }
 
-absl::Status WaitUntilVisible(Leader& leader, DiagnosticClient& client, uint64_t position) {
+}  // namespace
+
+absl::Status WaitUntilVisible(Leader& leader, DiagnosticClient& client, uint64_t position,
+                              Duration timeout) {
   TaskScheduler& scheduler = leader.GetScheduler();
-  const TimePoint deadline = scheduler.GetTime() + kVisibilityTimeout;
+  const TimePoint deadline = scheduler.GetTime() + timeout;
   std::set<std::string> confirmed_addresses;
   while (true) {
     LOCKSTEP_ASSIGN_OR_RETURN(const LeaderStatePointer state, leader.GetState());
-    // This comes first: a router that registers answers nothing below the recorded position, so
-    // the nodes must have applied it.
+    // This comes first, because a router cannot register until its nodes have the recorded
+    // position.
     absl::Status status =
         ConfirmPosition(client, state->snapshot.reports, position, confirmed_addresses);
     if (status.ok()) {
@@ -55,8 +58,6 @@ absl::Status WaitUntilVisible(Leader& leader, DiagnosticClient& client, uint64_t
     scheduler.SleepFor(kRetryInterval, {});
   }
 }
-
-}  // namespace
 
 absl::StatusOr<v1::WriteResponse> AppendWrite(Leader& leader, DiagnosticClient& client,
                                               const v1::WriteRequest& request) {
@@ -78,7 +79,8 @@ absl::StatusOr<v1::WriteResponse> AppendWrite(Leader& leader, DiagnosticClient& 
     return has_term_ended ? absl::UnavailableError(response.status().message()) : response.status();
   }
   if (request.wait_until_visible() && (!request.has_part() || request.part().is_last())) {
-    LOCKSTEP_RETURN_IF_ERROR(WaitUntilVisible(leader, client, response->log_position()));
+    LOCKSTEP_RETURN_IF_ERROR(
+        WaitUntilVisible(leader, client, response->log_position(), kVisibilityTimeout));
   }
   return response;
 }

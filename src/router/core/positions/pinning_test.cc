@@ -333,27 +333,34 @@ TEST_F(PinningTest, WatchOutlastsAShardThatIsPausedAndThenNoAnswerIsOlder) {
   EXPECT_EQ(SearchPosition(), 6);
 }
 
-TEST_F(PinningTest, AdoptedVisiblePointHoldsQueriesUntilTheReplicasThatLagAreLeftOut) {
+TEST_F(PinningTest, VisiblePointHoldsQueriesOnlyOnceItIsAdopted) {
+  status_.is_caught_up = true;
   ConfirmPosition(5);
   ReportZones({5, 5, 5});
-  EXPECT_EQ(SearchPosition(), 5);
   internal::LogPoint point;
   point.set_position(8);
-  options_.shared_pins->AdoptVisiblePoint(point, cluster_.GetTime());
+  EXPECT_TRUE(options_.shared_pins->OfferVisiblePoint(point, cluster_.GetTime()));
+  EXPECT_EQ(SearchPosition(), 5);
+  options_.shared_pins->AdoptOfferedPoint();
   ReportZones({8, 8, 5});
   EXPECT_EQ(SearchPosition(), 8);
+  EXPECT_FALSE(options_.shared_pins->OfferVisiblePoint(point, cluster_.GetTime()));
 }
 
-TEST_F(PinningTest, AdoptedVisiblePointThatTheLogHasLostHoldsNoQuery) {
+TEST_F(PinningTest, VisiblePointThatTheLogHasLostHoldsNoQueryAndNoRegistration) {
   ReportZones({5, 5, 5});
   internal::LogPoint point;
   point.set_position(8);
   point.set_term(7);
-  options_.shared_pins->AdoptVisiblePoint(point, cluster_.GetTime());
+  // The router has not caught up, so it answers nothing yet.
+  EXPECT_FALSE(options_.shared_pins->OfferVisiblePoint(point, cluster_.GetTime()));
+  options_.shared_pins->AdoptOfferedPoint();
   cluster_.AdvanceTime(2s);
+  status_.is_caught_up = true;
   ConfirmPosition(5);
   EXPECT_EQ(SearchPosition(), 5);
-  options_.shared_pins->AdoptVisiblePoint(point, cluster_.GetTime());
+  EXPECT_FALSE(options_.shared_pins->OfferVisiblePoint(point, cluster_.GetTime()));
+  options_.shared_pins->AdoptOfferedPoint();
   EXPECT_EQ(SearchPosition(), 5);
 }
 

@@ -53,7 +53,7 @@ void SharedPins::SetLogStatus(change_log::FollowerStatusPointer status) {
     if (IsLost(*status, floor)) floor = {};
   }
   if (IsLost(*status, query_floor_)) query_floor_ = {};
-  if (IsLost(*status, adopted_floor_)) adopted_position_ = 0;
+  if (IsLost(*status, offered_floor_)) adopted_position_ = 0;
   if (HasShrunk(*status, visible_position_, visible_raise_time_)) visible_position_ = 0;
   // An earlier process of this router may have answered at any position of the log.
   if (status->CanAnswer() && !std::exchange(has_caught_up_, true)) {
@@ -117,14 +117,19 @@ void SharedPins::RaiseVisiblePosition(uint64_t position, TimePoint now) {
   visible_raise_time_ = now;
 }
 
-void SharedPins::AdoptVisiblePoint(const internal::LogPoint& point, TimePoint now) {
+bool SharedPins::OfferVisiblePoint(const internal::LogPoint& point, TimePoint now) {
   const absl::MutexLock lock(&mutex_);
-  // etcd keeps a lost entry until the next write is reported visible.
-  if (point.position() == adopted_floor_.pin.position && point.term() == adopted_floor_.pin.term) {
-    return;
+  // etcd keeps a lost entry until the next write is reported visible, so the first time counts.
+  if (point.position() != offered_floor_.pin.position || point.term() != offered_floor_.pin.term) {
+    offered_floor_ = {{point.position(), point.term()}, now};
   }
-  adopted_floor_ = {{point.position(), point.term()}, now};
-  adopted_position_ = IsLost(*status_, adopted_floor_) ? 0 : point.position();
+  return status_->CanAnswer() && point.position() > GetVisiblePosition() &&
+         !IsLost(*status_, offered_floor_);
+}
+
+void SharedPins::AdoptOfferedPoint() {
+  const absl::MutexLock lock(&mutex_);
+  adopted_position_ = IsLost(*status_, offered_floor_) ? 0 : offered_floor_.pin.position;
 }
 
 }  // namespace lockstep::router

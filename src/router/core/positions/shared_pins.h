@@ -46,9 +46,11 @@ class SharedPins {
 
   // No query may be pinned below this position, in any version.
   void RaiseVisiblePosition(uint64_t position, TimePoint now);
-  // The same for an entry that the leader reported visible while the router had no lease. It has no
-  // effect once the log is known to have lost that entry.
-  void AdoptVisiblePoint(const internal::LogPoint& point, TimePoint now);
+  // Takes an entry that the leader has reported visible, perhaps while the router had no lease.
+  // Returns whether AdoptOfferedPoint could hold queries that the router answers now.
+  bool OfferVisiblePoint(const internal::LogPoint& point, TimePoint now);
+  // Like RaiseVisiblePosition with that entry, until the log is known to have lost it.
+  void AdoptOfferedPoint();
   uint64_t GetVisiblePosition() const {
     return std::max(visible_position_.load(std::memory_order_acquire),
                     adopted_position_.load(std::memory_order_acquire));
@@ -68,7 +70,7 @@ class SharedPins {
 
   std::atomic<uint64_t> revision_ = 0;
   std::atomic<uint64_t> visible_position_ = 0;
-  // That of `adopted_floor_`, or 0 if the log has lost it.
+  // Of the last AdoptOfferedPoint, or 0 if the log has lost the offered entry.
   std::atomic<uint64_t> adopted_position_ = 0;
   mutable absl::Mutex mutex_;
   change_log::FollowerStatusPointer status_ ABSL_GUARDED_BY(mutex_) =
@@ -77,8 +79,8 @@ class SharedPins {
   std::map<std::string, Floor> floors_ ABSL_GUARDED_BY(mutex_);
   // The highest pin of any query.
   Floor query_floor_ ABSL_GUARDED_BY(mutex_);
-  // Of the last AdoptVisiblePoint.
-  Floor adopted_floor_ ABSL_GUARDED_BY(mutex_);
+  // Of the last OfferVisiblePoint.
+  Floor offered_floor_ ABSL_GUARDED_BY(mutex_);
   bool has_caught_up_ ABSL_GUARDED_BY(mutex_) = false;
   TimePoint visible_raise_time_ ABSL_GUARDED_BY(mutex_);
 };
