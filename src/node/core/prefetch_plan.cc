@@ -9,6 +9,10 @@
 namespace lockstep::node {
 namespace {
 
+// Two of three replicas saturate when about 40% of the threads are busy with three.
+constexpr double kMinShortageLoad = 0.3;
+constexpr int kRecentHourCount = 2;
+
 // By segment digest.
 using CountMap = absl::flat_hash_map<std::string_view, uint32_t>;
 
@@ -106,6 +110,16 @@ bool IsBelowReplicaCount(const internal::RoutingTable& table) {
       return counts[segment.digest()] < replica_count;
     });
   });
+}
+
+bool IsShortOfCapacity(const internal::RoutingTable& table, uint32_t thread_count) {
+  const auto is_high = [&](const internal::HourlyPeak& peak) {
+    return peak.busy_thread_count() > kMinShortageLoad * thread_count * table.nodes_size();
+  };
+  const auto& peaks = table.controller().hourly_peaks();
+  return std::any_of(peaks.end() - std::min(peaks.size(), kRecentHourCount), peaks.end(),
+                     is_high) &&
+         IsBelowReplicaCount(table);
 }
 
 std::vector<Prefetch> ListPrefetches(const internal::RoutingTable& table,

@@ -15,6 +15,10 @@ namespace lockstep::node {
 // Those of a suspect node count, because no load replaces them yet.
 bool IsBelowReplicaCount(const internal::RoutingTable& table);
 
+// Returns whether the cluster is below its replica count, and its recent load is so high that the
+// remaining replicas may not carry it. All nodes are assumed to have `thread_count` threads.
+bool IsShortOfCapacity(const internal::RoutingTable& table, uint32_t thread_count);
+
 // A segment to copy into the disk cache.
 struct Prefetch {
   LoadAction load;

@@ -84,6 +84,16 @@ TEST_F(PrefetchPlanTest, DiskCacheKeepsUnassignedSegmentsUntilTheReplicaCountIsR
   EXPECT_FALSE(retention.ListRetainedBlobs(table_).value().digests.contains("a4"));
 }
 
+TEST_F(PrefetchPlanTest, CapacityIsShortOnlyBelowTheReplicaCountAndUnderRecentLoad) {
+  table_.mutable_controller()->add_hourly_peaks()->set_busy_thread_count(12);
+  EXPECT_FALSE(IsShortOfCapacity(table_, /*thread_count=*/4));
+  ServeSegments("z", {"a0", "a2"});
+  EXPECT_TRUE(IsShortOfCapacity(table_, /*thread_count=*/4));
+  EXPECT_FALSE(IsShortOfCapacity(table_, /*thread_count=*/8));
+  for (int hour = 0; hour < 2; ++hour) table_.mutable_controller()->add_hourly_peaks();
+  EXPECT_FALSE(IsShortOfCapacity(table_, /*thread_count=*/4));
+}
+
 TEST_F(PrefetchPlanTest, OnlyAWithdrawnReplicaLowersTheReplicaCount) {
   EXPECT_FALSE(IsBelowReplicaCount(table_));
   internal::NodeEntry& node = ServeSegments("z", {"a0", "a2", "a4"});

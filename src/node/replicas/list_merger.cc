@@ -36,11 +36,7 @@ void RunOnThreads(uint32_t thread_count, const std::function<void()>& task) {
 
 absl::StatusOr<std::unique_ptr<index::MergedLists>> MergeReplicas(
     const std::vector<std::shared_ptr<const Replica>>& replicas, PagePool& page_pool) {
-  const auto allocate_zeros = [&](size_t size_bytes) {
-    absl::StatusOr<PageBuffer> buffer = page_pool.AllocateBuffer(size_bytes);
-    if (buffer.ok()) std::ranges::fill(buffer->GetBytes(), std::byte{0});
-    return buffer;
-  };
+  const auto allocate_zeros = std::bind_front(&PagePool::AllocateZeroedBuffer, &page_pool);
   try {
     std::vector<const index::Segment*> segments(replicas.size());
     std::ranges::transform(replicas, segments.begin(), &Replica::segment);

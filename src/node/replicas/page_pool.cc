@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <functional>
 
 #include "common/memory_headroom.h"
@@ -21,6 +22,18 @@ PagePool::PagePool(uint64_t release_bytes_per_second)
           std::bind_front(&PagePool::RunReleaseThread, this, release_bytes_per_second)) {}
 
 absl::StatusOr<PageBuffer> PagePool::AllocateBuffer(size_t size_bytes) {
+  size_t reused_bytes = 0;
+  return AssembleBuffer(size_bytes, reused_bytes);
+}
+
+absl::StatusOr<PageBuffer> PagePool::AllocateZeroedBuffer(size_t size_bytes) {
+  size_t reused_bytes = 0;
+  LOCKSTEP_ASSIGN_OR_RETURN(PageBuffer buffer, AssembleBuffer(size_bytes, reused_bytes));
+  std::ranges::fill(buffer.GetBytes().first(reused_bytes), std::byte{0});
+  return buffer;
+}
+
+absl::StatusOr<PageBuffer> PagePool::AssembleBuffer(size_t size_bytes, size_t& reused_bytes) {
   if (!CheckMemoryHeadroom(size_bytes).ok()) {
     // Spare pages count against a resource limit.
     while (!TakePage().GetBytes().empty()) {
@@ -33,6 +46,7 @@ absl::StatusOr<PageBuffer> PagePool::AllocateBuffer(size_t size_bytes) {
     // A partial page at the end is new memory, for which `page` is unmapped.
     if (page.GetBytes().empty() || size_bytes - offset < kHugePageBytes) break;
     LOCKSTEP_RETURN_IF_ERROR(buffer.ReplacePages(offset, std::move(page)));
+    reused_bytes += kHugePageBytes;
   }
   return buffer;
 }

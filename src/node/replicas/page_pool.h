@@ -24,12 +24,17 @@ class PagePool {
   // The content is unspecified, and may change until it is overwritten. Fails like
   // CheckMemoryHeadroom.
   absl::StatusOr<PageBuffer> AllocateBuffer(size_t size_bytes);
+  // Writes only the reused pages. New ones are touched as the caller fills them, because a burst of
+  // page faults delays queries on a virtual machine.
+  absl::StatusOr<PageBuffer> AllocateZeroedBuffer(size_t size_bytes);
   // Returns at once. Within moments, the kernel may reclaim the memory if it needs it.
   void RecycleBuffer(PageBuffer buffer);
 
   uint64_t GetSpareBytes() const;
 
  private:
+  // The first `reused_bytes` of the result come from the pool, and the others are zero.
+  absl::StatusOr<PageBuffer> AssembleBuffer(size_t size_bytes, size_t& reused_bytes);
   // Returns an empty buffer if the pool is empty.
   PageBuffer TakePage();
   // Lets the kernel reclaim one more page. Returns false if it may reclaim all.

@@ -51,6 +51,14 @@ TEST(PagePoolTest, AllocationLowersTheSpareBytesByAtLeastItsSize) {
   EXPECT_EQ(std::ranges::count(large.GetBytes(), std::byte{2}), kHugePageBytes + 1);
 }
 
+TEST(PagePoolTest, ZeroedBufferTouchesOnlyItsReusedPages) {
+  PagePool pool(kNegligibleRate);
+  pool.RecycleBuffer(AllocateFilledBuffer(pool, 2 * kHugePageBytes, std::byte{1}));
+  PageBuffer buffer = pool.AllocateZeroedBuffer(4 * kHugePageBytes).value();
+  EXPECT_FALSE(IsResident(&buffer.GetBytes()[2 * kHugePageBytes]));
+  EXPECT_EQ(std::ranges::count(buffer.GetBytes(), std::byte{0}), 4 * kHugePageBytes);
+}
+
 TEST(PagePoolTest, ReleasesUnusedPages) {
   PagePool pool(/*release_bytes_per_second=*/1 << 30);
   pool.RecycleBuffer(AllocateFilledBuffer(pool, 4 * kHugePageBytes, std::byte{1}));

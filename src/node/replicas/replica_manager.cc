@@ -63,7 +63,8 @@ absl::Status RecordCachedManifest(cluster::BlobCache& cache, const internal::Blo
 ReplicaManager::ReplicaManager(const ReplicaManagerOptions& options, cluster::BlobCache& blob_cache,
                                StagingPacer& pacer, const FaultInjector& faults,
                                ReplicaSnapshotHolder& snapshot_holder)
-    : page_pool_(options.release_bytes_per_second),
+    : thread_count_(options.thread_count),
+      page_pool_(options.release_bytes_per_second),
       snapshot_holder_(snapshot_holder),
       versions_(blob_cache, options.node_name),
       environment_{.node_name = options.node_name,
@@ -121,7 +122,7 @@ ReplicaManager::~ReplicaManager() {
 }
 
 void ReplicaManager::SetTable(cluster::TablePointer table) {
-  environment_.pacer.SetBelowReplicaCount(IsBelowReplicaCount(*table));
+  environment_.pacer.SetCapacityShort(IsShortOfCapacity(*table, thread_count_));
   ApplyChange([&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     table_.swap(table);
     ScheduleStagedVersions();
@@ -182,9 +183,8 @@ internal::NodeReport ReplicaManager::RunStep(TimePoint deadline,
     const absl::MutexLock lock(&mutex_);
     caught_up_ = has_caught_up;
   }
-  const bool is_prefetching = prefetcher_.RunStep(
-      step.table, step.report.index_memory_limit_bytes(), step.is_loading, Clock::now());
-  step.report.set_is_prefetching(is_prefetching && !environment_.pacer.IsBelowReplicaCount());
+  step.report.set_is_prefetching(prefetcher_.RunStep(
+      step.table, step.report.index_memory_limit_bytes(), step.is_loading, Clock::now()));
   cost_monitor_.AmendReport(*step.table, snapshot_holder_.GetSnapshot(), step.report);
   return std::move(step.report);
 }

@@ -87,6 +87,7 @@ class ReplicaManager {
   // Returns the rest of the wait before the first load, which only the staged version has.
   Duration GetStartDelay(const internal::BlobReference& manifest) const;
 
+  const uint32_t thread_count_;
   PagePool page_pool_;
   ReplicaSnapshotHolder& snapshot_holder_;
   VersionCache versions_;

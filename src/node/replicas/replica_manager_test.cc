@@ -245,6 +245,7 @@ TEST_F(ReplicaManagerTest, ReplicaIsWarmOnlyWithTheLogAndItsMissingVectors) {
   EXPECT_EQ(FindItem(GetStaged(table_), 1), false);
   EXPECT_EQ(report_.log().end().position(), 1);
   EXPECT_GT(report_.live_bytes(), 0);
+  EXPECT_EQ(report_.manifests(0).first_log_position(), 1);
   ASSERT_EQ(report_.manifests(0).missing_vectors_size(), 1);
   EXPECT_EQ(report_.manifests(0).missing_vectors(0).overdue_count(), 1);
   internal::ShardMissingVectorsRequest request;

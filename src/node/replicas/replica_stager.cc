@@ -25,9 +25,9 @@ constexpr size_t kUnpausedRoundCount = 16;
 // Memory is used as it is written, so other loads and processes can take the headroom during a
 // fetch.
 constexpr uint64_t kHeadroomCheckIntervalBytes = 8 << 20;
-// A prefetch waits for a mirror's copy for this multiple of the segment's time at the full rate,
-// which the mirror shares among several segments.
-constexpr double kPrefetchDelayFactor = 8;
+// A prefetch waits this long for a mirror's copy. If the mirror is slow because the store is, a
+// second read of the store would delay both.
+constexpr Duration kPrefetchStoreDelay = std::chrono::minutes(1);
 
 void CountGateOutcome(const std::string& outcome) {
   GetCounter("lockstep_node_warm_gate_total", "Replicas that left the warm gate, by outcome.",
@@ -79,10 +79,7 @@ class ReplicaStager {
         .on_store_read = [this] { return YieldToAppend(); }};
     request.blob.set_digest(action_.segment.digest());
     request.blob.set_size_bytes(action_.segment.size_bytes());
-    if (!prefetch.reads_store) {
-      request.store_delay = FromSeconds(kPrefetchDelayFactor * request.blob.size_bytes() /
-                                        environment_.pacer.GetBytesPerSecond());
-    }
+    if (!prefetch.reads_store) request.store_delay = kPrefetchStoreDelay;
     absl::Status status;
     RunFetch([&] { return status = environment_.blob_cache.CacheBlob(request); });
     return status;

@@ -36,7 +36,8 @@ bool SegmentPrefetcher::RunStep(const cluster::TablePointer& table, uint64_t lim
     ++state_counts[State::kRunning];
     if (!deadline_) deadline_ = now + kMaxRolloutDelay;
   }
-  return state_counts[State::kCached] < prefetches_.size() && (!deadline_ || now < *deadline_);
+  return !is_below_replica_count_ && state_counts[State::kCached] < prefetches_.size() &&
+         (!deadline_ || now < *deadline_);
 }
 
 void SegmentPrefetcher::AdoptTable(const cluster::TablePointer& table, uint64_t limit_bytes) {
@@ -45,10 +46,18 @@ void SegmentPrefetcher::AdoptTable(const cluster::TablePointer& table, uint64_t 
   uint64_t size_bytes = 0;
   for (const Prefetch& prefetch : prefetches_) size_bytes += prefetch.load.GetIndexBytes();
   if (size_bytes < kMinPrefetchBytes) prefetches_.clear();
+  is_below_replica_count_ = !prefetches_.empty() && IsBelowReplicaCount(*table);
+  // A task that waits for a mirror starts again if this node has taken that mirror's turn.
+  for (const Prefetch& prefetch : prefetches_) {
+    const auto task = tasks_.find(prefetch.load.segment.digest());
+    if (task != tasks_.end() && prefetch.reads_store && !task->second.reads_store)
+      task->second.thread.request_stop();
+  }
 }
 
 void SegmentPrefetcher::StartTask(const Prefetch& prefetch) {
   Task& task = tasks_[prefetch.load.segment.digest()];
+  task.reads_store = prefetch.reads_store;
   const auto run_task = [this, prefetch, &task](const std::stop_token& stop_token) {
     SetThreadName("prefetch");
     LowerThreadPriority();

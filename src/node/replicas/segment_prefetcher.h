@@ -24,7 +24,8 @@ class SegmentPrefetcher {
       : environment_(environment), concurrency_(concurrency) {}
 
   // Cancels the prefetches that `table` no longer implies, and starts others unless `is_loading`.
-  // Returns whether a rollout should wait for some. Call it several times a second.
+  // Returns whether a rollout should wait for some, which it does not below the replica count.
+  // Call it several times a second.
   bool RunStep(const cluster::TablePointer& table, uint64_t limit_bytes, bool is_loading,
                TimePoint now);
 
@@ -32,6 +33,7 @@ class SegmentPrefetcher {
   enum class State : uint8_t { kRunning, kCancelled, kCached, kFailed };
   struct Task {
     std::atomic<State> state = State::kRunning;
+    bool reads_store = false;
     std::jthread thread;
   };
 
@@ -41,6 +43,7 @@ class SegmentPrefetcher {
   const ReplicaEnvironment& environment_;
   const size_t concurrency_;
   cluster::TablePointer table_;
+  bool is_below_replica_count_ = false;
   std::vector<Prefetch> prefetches_;
   // By segment digest. An ended task stays while `prefetches_` has its segment.
   std::map<std::string, Task> tasks_;

@@ -44,22 +44,17 @@ void StagingPacer::ObserveQueries(const QueryTotals& totals, TimePoint now) {
              kIdleConcurrency * thread_count_ * (now - std::exchange(observation_time_, now));
 }
 
-void StagingPacer::SetBelowReplicaCount(bool is_below) {
+void StagingPacer::SetCapacityShort(bool is_short) {
   const absl::MutexLock lock(&mutex_);
-  is_below_replica_count_ = is_below;
-}
-
-bool StagingPacer::IsBelowReplicaCount() const {
-  const absl::MutexLock lock(&mutex_);
-  return is_below_replica_count_;
+  is_capacity_short_ = is_short;
 }
 
 double StagingPacer::GetRate(Resource resource) const {
-  if (resource == kLoadCpuSeconds && is_below_replica_count_)
+  if (resource == kLoadCpuSeconds && is_capacity_short_)
     return std::max(cpu_core_count_, thread_count_ / 2.0);
   if (resource >= kLoadCpuSeconds) return cpu_core_count_;
   const bool is_raised =
-      is_idle_ || (resource == kLoadBytes && is_below_replica_count_ && has_default_rate_);
+      is_idle_ || (resource == kLoadBytes && is_capacity_short_ && has_default_rate_);
   return bytes_per_second_ * (is_raised ? kIdleRateFactor : 1);
 }
 
@@ -91,13 +86,13 @@ Duration StagingPacer::YieldToAppend(TimePoint now) {
 
 Duration StagingPacer::GetStartDelay(size_t node_index, size_t node_count) const {
   const absl::MutexLock lock(&mutex_);
-  if (!has_queries_ || is_below_replica_count_) return {};
+  if (!has_queries_ || is_capacity_short_) return {};
   return std::min<Duration>(kStartInterval, kMaxStartDelay / node_count) * node_index;
 }
 
 bool StagingPacer::ShouldUseIdlePriority(TimePoint now) const {
   const absl::MutexLock lock(&mutex_);
-  return !is_idle_ && !is_below_replica_count_ && now >= starvation_end_;
+  return !is_idle_ && !is_capacity_short_ && now >= starvation_end_;
 }
 
 bool StagingPacer::DetectStarvation(Duration cpu_time, Duration run_queue_time, TimePoint now) {
@@ -110,7 +105,7 @@ bool StagingPacer::DetectStarvation(Duration cpu_time, Duration run_queue_time, 
 uint32_t StagingPacer::CountMergeThreads(bool is_urgent) const {
   const absl::MutexLock lock(&mutex_);
   if (is_idle_ || is_urgent) return thread_count_;
-  return is_below_replica_count_ ? (thread_count_ + 1) / 2 : 1;
+  return is_capacity_short_ ? (thread_count_ + 1) / 2 : 1;
 }
 
 double StagingPacer::GetBytesPerSecond() const {

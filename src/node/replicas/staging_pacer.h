@@ -12,8 +12,8 @@ namespace lockstep::node {
 // Limits the staging work of a node that is busy with sub-queries: its bytes to the configured
 // rate, and its CPU time to a share of the threads, because the cost of a byte varies threefold
 // with the cost of a page fault. An idle node has kIdleRateFactor times the rate, and no
-// limit on CPU time. While the cluster is below its replica count, staging is what restores its
-// capacity, and gets half of the threads. See journal/staging.md.
+// limit on CPU time. While the cluster is short of capacity, staging is what restores it, and gets
+// half of the threads. See journal/staging.md.
 //
 // No I/O, no clock. Thread-safe.
 class StagingPacer {
@@ -32,8 +32,8 @@ class StagingPacer {
   // Call a few times a second.
   void ObserveQueries(const QueryTotals& totals, TimePoint now);
 
-  void SetBelowReplicaCount(bool is_below);
-  bool IsBelowReplicaCount() const;
+  // Takes the result of IsShortOfCapacity.
+  void SetCapacityShort(bool is_short);
 
   // Accounts for work that was just done, and returns how long its thread must now sleep.
   Duration ChargeWork(Resource resource, double amount, TimePoint now);
@@ -56,7 +56,7 @@ class StagingPacer {
   bool DetectStarvation(Duration cpu_time, Duration run_queue_time, TimePoint now);
 
   double GetBytesPerSecond() const;
-  // All threads on an idle node or with `is_urgent`, half of them below the replica count, and
+  // All threads on an idle node or with `is_urgent`, half of them while capacity is short, and
   // otherwise one.
   uint32_t CountMergeThreads(bool is_urgent) const;
 
@@ -70,7 +70,7 @@ class StagingPacer {
 
   mutable absl::Mutex mutex_;
   bool is_idle_ ABSL_GUARDED_BY(mutex_) = true;
-  bool is_below_replica_count_ ABSL_GUARDED_BY(mutex_) = false;
+  bool is_capacity_short_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_queries_ ABSL_GUARDED_BY(mutex_) = false;
   // By resource: when its bucket is out of deficit.
   std::array<TimePoint, 4> refill_times_ ABSL_GUARDED_BY(mutex_);

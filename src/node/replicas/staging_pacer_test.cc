@@ -54,10 +54,10 @@ TEST_F(StagingPacerTest, NearlyIdleNodeStagesFasterAndWithoutACpuLimit) {
   EXPECT_EQ(pacer_.ChargeWork(StagingPacer::kLoadCpuSeconds, 1, now_), 0s);
 }
 
-TEST_F(StagingPacerTest, BusyNodeStagesOnHalfOfItsThreadsBelowTheReplicaCount) {
+TEST_F(StagingPacerTest, BusyNodeStagesOnHalfOfItsThreadsWhileCapacityIsShort) {
   RunTick(1000);
   ASSERT_TRUE(pacer_.ShouldUseIdlePriority(now_));
-  pacer_.SetBelowReplicaCount(true);
+  pacer_.SetCapacityShort(true);
   EXPECT_FALSE(pacer_.ShouldUseIdlePriority(now_));
   EXPECT_EQ(pacer_.GetStartDelay(5, 6), 0s);
   EXPECT_EQ(pacer_.CountMergeThreads(/*is_urgent=*/false), 2);
@@ -67,7 +67,7 @@ TEST_F(StagingPacerTest, BusyNodeStagesOnHalfOfItsThreadsBelowTheReplicaCount) {
   StagingPacer default_pacer(StagingPacer::kRateByThreadCount, 0.1, 4);
   default_pacer.ObserveQueries(totals_, now_);
   const double paced_rate = default_pacer.GetBytesPerSecond();
-  default_pacer.SetBelowReplicaCount(true);
+  default_pacer.SetCapacityShort(true);
   EXPECT_EQ(default_pacer.GetBytesPerSecond(), StagingPacer::kIdleRateFactor * paced_rate);
 }
 
