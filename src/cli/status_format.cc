@@ -134,10 +134,14 @@ Table ListSummaryRows(const v1::ClusterStatus& status) {
     rows.push_back({"space", FormatSpace(space)});
   rows.push_back({"load", FormatLoad(status)});
   if (status.full_capacity_qps() > 0) {
+    // They are equal if a node is already missing or far too slow, or if shards have one replica.
+    const std::string failure_text =
+        status.capacity_qps() < status.full_capacity_qps()
+            ? fmt::format(", and {:.0f} with one node down", status.capacity_qps())
+            : "";
     rows.push_back(
-        {"capacity",
-         fmt::format("{:.0f} QPS, and {:.0f} with one node down; the 24-hour peak is {:.0f}",
-                     status.full_capacity_qps(), status.capacity_qps(), status.peak_qps())});
+        {"capacity", fmt::format("{:.0f} QPS{}; the 24-hour peak is {:.0f}",
+                                 status.full_capacity_qps(), failure_text, status.peak_qps())});
   }
   rows.push_back({"blocklist", fmt::format("{} ids", status.blocked_id_count())});
   for (const v1::Problem& problem : status.problems()) {

@@ -33,7 +33,7 @@ CoreUsage ReadCoreUsage() {
       uint64_t tick_count = 0;
       return absl::SimpleAtoi(fields[column], &tick_count) ? tick_count / ticks_per_second : 0;
     };
-    for (const Column column : {kUser, kNice, kSystem, kIrq, kSoftIrq})
+    for (const Column column : {kUser, kSystem, kIrq, kSoftIrq})
       usage.busy_seconds += read_seconds(column);
     usage.stolen_seconds += read_seconds(kSteal);
   }

@@ -13,7 +13,8 @@ struct CoreUsage {
   // The CPU quota of the control group, in cores.
   std::optional<double> core_quota;
   // Sums over those cores since the host's boot; 0 if the kernel omits them. Busy time includes the
-  // kernel's, and stolen time is that in which the hypervisor ran another machine.
+  // kernel's, but not that of threads with a low priority, which yield. Stolen time is that in
+  // which the hypervisor ran another machine.
   double busy_seconds = 0;
   double stolen_seconds = 0;
 };

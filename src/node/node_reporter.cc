@@ -97,7 +97,7 @@ void NodeReporter::ObserveLoad(const QueryTotals& query_totals,
       .search_cost_rate = (query_totals.search_cost - start_queries.search_cost) / window_seconds};
   capacity_estimator_.AddSample(sample, now);
   const double busy_count = sample.GetBusyThreadCount();
-  const double available_count = capacity_estimator_.GetAvailableThreadCount();
+  const double available_count = capacity_estimator_.GetCapacity().available_thread_count;
   GetGauge("lockstep_node_batch_size", "The mean number of searches that share a scan.")
       .Set(batch_size);
   GetGauge("lockstep_node_available_threads", "The busy threads at which the node saturates.")
@@ -111,8 +111,12 @@ void NodeReporter::ObserveLoad(const QueryTotals& query_totals,
 void NodeReporter::PublishReport(internal::NodeReport report) {
   report.MergeFrom(identity_);
   report.set_busy_thread_count(busy_thread_count_);
-  report.set_available_thread_count(capacity_estimator_.GetAvailableThreadCount());
-  report.set_cpu_seconds_per_search_cost(capacity_estimator_.GetCpuSecondsPerSearchCost());
+  const NodeCapacity& capacity = capacity_estimator_.GetCapacity();
+  report.set_available_thread_count(capacity.available_thread_count);
+  report.set_cpu_seconds_per_search_cost(capacity.cpu_seconds_per_search_cost);
+  report.set_sustained_thread_count(capacity.sustained_thread_count);
+  report.set_sustained_cpu_seconds_per_search_cost(capacity.sustained_cpu_seconds_per_search_cost);
+  report.set_nominal_thread_count(capacity.nominal_thread_count);
   report.set_resident_set_bytes(GetResidentSetBytes());
   report.set_memory_headroom_bytes(headroom_sampler_.SampleBytes(Clock::now()));
   if (!throttle_.AdmitReport(report, *member_.GetTable(), Clock::now())) return;

@@ -2,8 +2,12 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <optional>
 #include <ranges>
+#include <set>
+#include <span>
+#include <utility>
 #include <vector>
 
 namespace lockstep::controller {
@@ -13,8 +17,27 @@ namespace {
 constexpr int kBalancingRoundCount = 20;
 // A node whose share of the bytes is this close to 1/n still needs only n nodes per query.
 constexpr double kShareTolerance = 0.95;
+// As in node/core/merge_planner.cc.
+constexpr size_t kMaxDivisionCount = 4;
 // Limits the time of a prediction on a large cluster.
 constexpr size_t kMaxFailureCount = 12;
+// A host that runs below this share of its nominal speed counts as the failed node: its slowness
+// and the failure of a mirror are two faults. See journal/capacity-gate.md.
+constexpr double kMinHealthyShare = 0.8;
+
+enum class NodeModel : uint8_t {
+  // Equally fast, with one merged list each.
+  kEqual,
+  kMeasured,
+  // As measured, but at least kMinHealthyShare of the nominal speed.
+  kHealthy,
+};
+
+double GetSpeed(const PlacementNode& node, NodeModel model) {
+  if (model == NodeModel::kEqual) return 1;
+  return std::max(node.speed,
+                  model == NodeModel::kHealthy ? kMinHealthyShare * node.nominal_speed : 0);
+}
 
 // A node and the queries per second that it answers for each of its segments.
 struct NodeRates {
@@ -22,6 +45,8 @@ struct NodeRates {
   double thread_count = 1;
   std::vector<SegmentIndex> segments;
   std::vector<double> rates;
+  // Where each merged list ends in `segments`.
+  std::vector<size_t> list_ends;
   // Per query for its most searched segment. Above 1 if the nodes of a query hold more shards than
   // it needs, so that each searches a part.
   double sub_query_count = 1;
@@ -34,18 +59,23 @@ struct Bottleneck {
 
 class CapacityModel {
  public:
-  CapacityModel(const Placement& placement, bool PlacementSegment::* role, bool uses_speeds)
-      : load_(placement.GetPolicy().load), shares_(placement.GetSegments().size()) {
+  CapacityModel(const Placement& placement, bool PlacementSegment::* role, NodeModel model)
+      : load_(placement.GetPolicy().load),
+        shares_(placement.GetSegments().size()),
+        warm_counts_(placement.GetNodes().size()) {
     double version_bytes = 0;
     for (SegmentIndex segment = 0; segment < shares_.size(); ++segment) {
       if (!(placement.GetSegments()[segment].*role)) continue;
       segments_.push_back(segment);
       version_bytes += placement.GetSize(segment);
     }
-    for (const SegmentIndex segment : segments_)
+    for (const SegmentIndex segment : segments_) {
       shares_[segment] = placement.GetSize(segment) / version_bytes;
+      for (const Replica& replica : placement.GetReplicas(segment))
+        warm_counts_[replica.node] += replica.status == ReplicaStatus::kWarm ? 1 : 0;
+    }
     for (NodeIndex node = 0; node < placement.GetNodes().size(); ++node) {
-      const double speed = uses_speeds ? placement.GetNodes()[node].speed : 1;
+      const double speed = GetSpeed(placement.GetNodes()[node], model);
       NodeRates entry{.node = node, .thread_count = speed * load_.threads_per_node};
       double share = 0;
       for (const SegmentIndex segment : placement.GetNodeSegments(node)) {
@@ -56,6 +86,8 @@ class CapacityModel {
         share += shares_[segment];
       }
       if (share == 0 || placement.GetNodes()[node].health != NodeHealth::kLive) continue;
+      entry.list_ends = {entry.segments.size()};
+      if (model != NodeModel::kEqual && load_.list_seconds > 0) DivideLists(placement, entry);
       entry.rates.assign(entry.segments.size(), 1);
       entry.sub_query_count = share * std::ceil(kShareTolerance / share);
       nodes_.push_back(std::move(entry));
@@ -110,6 +142,34 @@ class CapacityModel {
   }
 
  private:
+  // A node gives a list of its own to the segments that another node holds, if that holds no
+  // others. Sorts the node's segments by list.
+  void DivideLists(const Placement& placement, NodeRates& node) const {
+    std::map<NodeIndex, size_t> shared_counts;
+    for (const SegmentIndex segment : node.segments) {
+      for (const Replica& replica : placement.GetReplicas(segment)) {
+        if (replica.status == ReplicaStatus::kWarm) ++shared_counts[replica.node];
+      }
+    }
+    std::erase_if(shared_counts, [&](const auto& entry) {
+      return entry.second < warm_counts_[entry.first] ||
+             kMaxDivisionCount * entry.second < node.segments.size();
+    });
+    std::map<std::set<NodeIndex>, std::vector<SegmentIndex>> lists;
+    for (const SegmentIndex segment : std::exchange(node.segments, {})) {
+      std::set<NodeIndex> holders;
+      for (const Replica& replica : placement.GetReplicas(segment)) {
+        if (shared_counts.contains(replica.node)) holders.insert(replica.node);
+      }
+      lists[holders].push_back(segment);
+    }
+    node.list_ends.clear();
+    for (const auto& [holders, segments] : lists) {
+      node.segments.insert(node.segments.end(), segments.begin(), segments.end());
+      node.list_ends.push_back(node.segments.size());
+    }
+  }
+
   // A node answers at least as many sub-queries as its most searched segment gets queries.
   void ShiftRates(const std::vector<double>& totals, NodeRates& node) const {
     double seconds = 0;
@@ -118,43 +178,51 @@ class CapacityModel {
       seconds += node.rates[index] * shares_[node.segments[index]] * load_.search_seconds;
     }
     seconds += std::ranges::max(node.rates) * node.sub_query_count * load_.sub_query_seconds;
+    for (size_t start = 0; const size_t end : node.list_ends) {
+      const double rate = std::ranges::max(std::span(node.rates).subspan(start, end - start));
+      seconds += rate * node.sub_query_count * load_.list_seconds;
+      start = end;
+    }
     for (double& rate : node.rates) rate *= node.thread_count / seconds;
   }
 
   const QueryLoad load_;
   // By segment: its part of the version's bytes.
   std::vector<double> shares_;
+  // By node: its warm replicas of the version.
+  std::vector<size_t> warm_counts_;
   std::vector<SegmentIndex> segments_;
   std::vector<NodeRates> nodes_;
 };
 
-MeasuredCapacity PredictWithFailure(const Placement& placement, bool PlacementSegment::* role,
-                                    bool uses_speeds) {
-  const CapacityModel model(placement, role, uses_speeds);
-  const Bottleneck bottleneck = model.FindBottleneck(std::nullopt);
-  MeasuredCapacity capacity{bottleneck.qps, bottleneck.qps};
-  if (bottleneck.qps == 0 || !placement.AreAllNodesLive()) return capacity;
+double PredictWithFailure(const Placement& placement, bool PlacementSegment::* role,
+                          NodeModel node_model) {
+  const CapacityModel model(placement, role, node_model);
+  auto [segment, capacity_qps] = model.FindBottleneck(std::nullopt);
+  if (capacity_qps == 0 || !placement.AreAllNodesLive()) return capacity_qps;
   // Among unequal nodes, the worst failure may be far from the bottleneck.
-  std::vector<NodeIndex> nodes = uses_speeds ? model.ListCriticalNodes() : std::vector<NodeIndex>();
-  for (const Replica& replica : placement.GetReplicas(bottleneck.segment))
-    nodes.push_back(replica.node);
+  std::vector<NodeIndex> nodes;
+  if (node_model != NodeModel::kEqual) nodes = model.ListCriticalNodes();
+  for (const Replica& replica : placement.GetReplicas(segment)) nodes.push_back(replica.node);
   for (const NodeIndex node : nodes) {
     // The loss of a shard's only replica gives 0 QPS, and min_replicas already covers that case.
     if (const double qps = model.FindBottleneck(node).qps; qps > 0)
-      capacity.node_down_qps = std::min(capacity.node_down_qps, qps);
+      capacity_qps = std::min(capacity_qps, qps);
   }
-  return capacity;
+  return capacity_qps;
 }
 
 }  // namespace
 
 double PredictCapacity(const Placement& placement, bool PlacementSegment::* role) {
-  return PredictWithFailure(placement, role, /*uses_speeds=*/false).node_down_qps;
+  return PredictWithFailure(placement, role, NodeModel::kEqual);
 }
 
 MeasuredCapacity PredictMeasuredCapacity(const Placement& placement,
                                          bool PlacementSegment::* role) {
-  return PredictWithFailure(placement, role, /*uses_speeds=*/true);
+  const double full_qps =
+      CapacityModel(placement, role, NodeModel::kMeasured).FindBottleneck(std::nullopt).qps;
+  return {full_qps, std::min(full_qps, PredictWithFailure(placement, role, NodeModel::kHealthy))};
 }
 
 }  // namespace lockstep::controller

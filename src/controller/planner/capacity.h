@@ -14,11 +14,12 @@ double PredictCapacity(const Placement& placement, bool PlacementSegment::* role
 struct MeasuredCapacity {
   // With the nodes that are live now.
   double full_qps = 0;
-  // As PredictCapacity.
+  // As PredictCapacity. A host that is far below its nominal speed counts as that failure.
   double node_down_qps = 0;
 };
 
-// Like PredictCapacity, but with each node's own speed, so the result changes with measurements.
+// Like PredictCapacity, but with each node's own speed and merged lists, so the result changes with
+// measurements.
 MeasuredCapacity PredictMeasuredCapacity(const Placement& placement, bool PlacementSegment::* role);
 
 }  // namespace lockstep::controller

@@ -370,9 +370,12 @@ TestCluster StartPeakHourCluster() {
   TestCluster cluster = StartCluster(24, 3, 0);
   for (auto& [name, node] : cluster.nodes) {
     node.busy_thread_count = 91 / (24 * kPeakHourThreadCount);
-    // See CapacityEstimatorTest: 20 of 192 cores were stolen, and 114 were busy.
-    node.available_thread_count = node.busy_thread_count * (192 - 20) / 114;
+    // Of 192 cores, 23 did other work and 20 were stolen.
+    node.nominal_thread_count = (192 - 23) / (24 * kPeakHourThreadCount);
+    node.available_thread_count = (192 - 23 - 20) / (24 * kPeakHourThreadCount);
   }
+  // The slowest hosts had 2 to 3.7 stolen cores.
+  cluster.GetNode(0).available_thread_count -= (2 - (20.0 / 24)) / kPeakHourThreadCount;
   cluster.routers.at("router-0").query_qps = 80'000 / kPeakHourThreadCount;
   cluster.RunUntilStable();
   return cluster;

@@ -20,9 +20,11 @@ struct QueryLoad {
   double peak_qps = 0;
   // The rate that the previous version may still have to answer.
   double previous_qps = 0;
-  // A query costs `search_seconds`, and `sub_query_seconds` for each of its nodes.
+  // A query costs `search_seconds`, `sub_query_seconds` for each of its nodes, and `list_seconds`
+  // for each merged list that they scan.
   double search_seconds = 1e-3;
   double sub_query_seconds = 0;
+  double list_seconds = 0;
   // The mean of NodeReport.available_thread_count.
   double threads_per_node = 1;
 
@@ -58,6 +60,8 @@ struct PlacementNode {
   // The node searches as fast as `speed` times QueryLoad::threads_per_node threads on the median
   // CPU. Measured, so it changes at any time.
   double speed = 1;
+  // Without the differences in stolen time and CPU speed: by its threads, cores and quota.
+  double nominal_speed = 1;
 
   bool operator==(const PlacementNode&) const = default;
 };

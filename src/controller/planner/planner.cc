@@ -292,6 +292,22 @@ Placement RestoreReplicaCount(const Placement& placement, bool may_move) {
   return after;
 }
 
+// Assigns the replicas that the retired version had displaced. Each node loads them as soon as it
+// has unloaded, instead of when the slowest has. Any restoration that needs a move waits for that.
+void RestoreAfterRetirement(Placement& placement) {
+  const auto is_only_active = [](const PlacementSegment& segment) {
+    return !segment.in_staged && !segment.in_previous;
+  };
+  if (!std::ranges::all_of(placement.GetSegments(), is_only_active) ||
+      std::ranges::all_of(placement.GetSegments(), &PlacementSegment::in_active) ||
+      !placement.AreAllNodesLive() || IsLoading(placement, std::nullopt)) {
+    return;
+  }
+  Placement after = RestoreReplicaCount(placement, /*may_move=*/false);
+  if (MeasureShortfall(after, after.GetTargetCount()).replica_count == 0)
+    placement = std::move(after);
+}
+
 // A node that returns empty during a rollout would load replicas of the outgoing version that the
 // next wave evicts. Removes those.
 void CancelSupersededLoads(Placement& placement) {
@@ -351,7 +367,10 @@ PlanResult PlanNextWave(Placement& placement, const PlanConditions& conditions) 
     CancelSupersededLoads(placement);
     return {};
   }
-  if (conditions.unloading || released) return {};
+  if (conditions.unloading || released) {
+    if (released) RestoreAfterRetirement(placement);
+    return {};
+  }
 
   const bool is_lagging = IsLoading(placement, std::nullopt);
   Shortfall shortfall;

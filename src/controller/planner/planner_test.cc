@@ -4,7 +4,7 @@
 
 #include "cluster/testing/default_alias.h"
 #include "common/testing/assertions.h"
-#include "controller/testing/test_cluster.h"
+#include "controller/testing/rollout_fixture.h"
 
 namespace lockstep::controller {
 namespace {
@@ -270,6 +270,19 @@ TEST(PlannerTest, RationedRolloutFinishesAfterANodeReturnsEmpty) {
       EXPECT_LT(MeasureImbalance(cluster), 1.1);
     }
   }
+}
+
+TEST(PlannerTest, TableThatRetiresAVersionAssignsTheLastReplicas) {
+  TestCluster cluster = StartCluster(12, 1.4);
+  const uint64_t steady_bytes = cluster.GetAssignedBytes(cluster.nodes.begin()->first);
+  ASSERT_OK(cluster.BeginRollout(MakeEvenVersion("v2", 1)));
+  cluster.RunUntilStable();
+  ASSERT_EQ(cluster.GetRollout().phase(), v1::ROLLOUT_PHASE_ACTIVE);
+  ASSERT_OK(cluster.ApplyCommand(RetireNow));
+  for (const auto& [name, node] : cluster.nodes)
+    EXPECT_NEAR(cluster.GetAssignedBytes(name), steady_bytes, 0.02 * steady_bytes) << name;
+  cluster.RunUntilStable();
+  ExpectReplicasInDistinctZones(cluster);
 }
 
 TEST(PlannerTest, OnlyTheTrimWaitsForPrefetches) {

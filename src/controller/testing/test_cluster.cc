@@ -224,6 +224,8 @@ internal::NodeReport TestCluster::ReconcileNode(const std::string& name, TestNod
   report.set_is_prefetching(node.is_prefetching);
   report.set_available_thread_count(node.available_thread_count);
   report.set_cpu_seconds_per_search_cost(node.cpu_seconds_per_search_cost);
+  report.set_sustained_cpu_seconds_per_search_cost(node.cpu_seconds_per_search_cost);
+  report.set_nominal_thread_count(node.nominal_thread_count);
   for (const internal::VersionEntry* version : cluster::ListVersions(GetTable())) {
     if (!node.loads_next_manifest && IsSameVersion(*version, GetStaged(GetTable()))) continue;
     internal::ManifestReport& manifest = *report.add_manifests();
@@ -241,6 +243,9 @@ internal::NodeReport TestCluster::ReconcileNode(const std::string& name, TestNod
     }
     const double factor = node.cost_factors.try_emplace(version->name(), 1).first->second;
     manifest.set_cpu_seconds_per_shard_query(factor * cpu_seconds_per_shard_query[version->name()]);
+    manifest.set_measured_shard_count(1);
+    manifest.set_cpu_seconds_per_sub_query(fixed_cost_share *
+                                           manifest.cpu_seconds_per_shard_query());
   }
   const internal::NodeEntry* entry = cluster::FindNode(GetTable(), name);
   if (entry == nullptr) return report;

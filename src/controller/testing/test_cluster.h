@@ -35,6 +35,7 @@ struct TestNode {
   // As in NodeReport. Each node has one search thread.
   double available_thread_count = 0;
   double cpu_seconds_per_search_cost = 0;
+  double nominal_thread_count = 0;
   // By version name: multiplies TestCluster::cpu_seconds_per_shard_query. The default is 1.
   std::map<std::string, double> cost_factors;
   std::set<std::string> warm_digests;
@@ -104,6 +105,8 @@ class TestCluster {
   std::set<std::string> corrupt_digests;
   // By version name. A node reports it once it has a warm replica of the version.
   std::map<std::string, double> cpu_seconds_per_shard_query;
+  // The part of a search for one shard that each merged list costs.
+  double fixed_cost_share = 0;
 
   v1::CommandResponse last_response;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
+#include <ranges>
 #include <vector>
 
 #include "common/median.h"
@@ -10,8 +11,10 @@
 namespace lockstep::node {
 namespace {
 
-// Each figure is the median of this many samples, which omits a merge or a stall.
-constexpr size_t kSampleCount = 7;
+// The median of this many samples omits a merge or a stall.
+constexpr size_t kRecentSampleCount = 7;
+// Five minutes. Stolen time moves between hosts within one.
+constexpr size_t kSustainedSampleCount = 150;
 // Below this utilization, a sample is mostly the cost of waking up.
 constexpr double kMinUtilization = 0.05;
 // CPU speeds are compared only at loads that keep the caches warm.
@@ -19,24 +22,26 @@ constexpr double kMinSpeedUtilization = 0.2;
 // A sample with this share of the highest utilization is near the peak.
 constexpr double kMinPeakShare = 0.5;
 constexpr Duration kPeakHalfLife = std::chrono::hours(6);
-// The kernel's network work and the log take up to this much CPU time per second of query work; the
-// peak hour has 0.3. More is taken for bulk work, staging or other processes, which yield or share.
-constexpr double kMaxOverheadRatio = 0.5;
+// The kernel's network work and the log take up to this share of the cores; the peak hour has an
+// eighth. More is taken for other processes, with which the scheduler shares the cores.
+constexpr double kMaxOverheadShare = 1.0 / 3;
 // A hypervisor leaves at least this share of the cores.
 constexpr double kMinCoreShare = 0.1;
 constexpr double kMinRelativeChange = 0.05;
 
 void AppendSample(const LoadSample& sample, std::deque<LoadSample>& samples) {
   samples.push_back(sample);
-  if (samples.size() > kSampleCount) samples.pop_front();
+  if (samples.size() > kSustainedSampleCount) samples.pop_front();
 }
 
-// Returns 0 without samples.
+// Of the last `sample_count` samples. Returns 0 without any.
 template <typename Function>
-double ComputeMedianOf(const std::deque<LoadSample>& samples, const Function& get_value) {
+double ComputeMedianOf(const std::deque<LoadSample>& samples, const Function& get_value,
+                       size_t sample_count = kSustainedSampleCount) {
   std::vector<double> values;
   values.reserve(samples.size());
-  for (const LoadSample& sample : samples) values.push_back(get_value(sample));
+  for (const LoadSample& sample : samples | std::views::reverse | std::views::take(sample_count))
+    values.push_back(get_value(sample));
   return values.empty() ? 0 : ComputeMedian(std::move(values));
 }
 
@@ -47,7 +52,13 @@ void UpdateInSteps(double measured_value, double& value) {
 }  // namespace
 
 void CapacityEstimator::AddSample(const LoadSample& sample, TimePoint now) {
-  const double utilization = sample.GetBusyThreadCount() / EstimateAvailableThreadCount(sample);
+  const auto estimate_thread_count = [&](size_t sample_count) {
+    return EstimateThreadCount(
+        sample, ComputeMedianOf(recent_samples_, std::mem_fn(&LoadSample::stolen_core_count),
+                                sample_count));
+  };
+  const double utilization =
+      sample.GetBusyThreadCount() / estimate_thread_count(kRecentSampleCount);
   if (utilization >= kMinUtilization) {
     AppendSample(sample, recent_samples_);
     const double peak_utilization =
@@ -57,37 +68,49 @@ void CapacityEstimator::AddSample(const LoadSample& sample, TimePoint now) {
     peak_utilization_ = std::max(peak_utilization, utilization);
     peak_time_ = now;
   }
-  UpdateInSteps(EstimateAvailableThreadCount(sample), available_thread_count_);
-  const double cpu_seconds = ComputeMedianOf(recent_samples_, [](const LoadSample& recent) {
-    return recent.search_cost_rate > 0 ? recent.full_batch_load / recent.search_cost_rate : 0;
-  });
-  const bool is_comparable =
-      utilization >= kMinUtilization &&
-      ComputeMedianOf(recent_samples_, std::mem_fn(&LoadSample::GetBusyThreadCount)) >=
-          kMinSpeedUtilization * available_thread_count_;
-  UpdateInSteps(is_comparable ? cpu_seconds : 0, cpu_seconds_per_search_cost_);
+  UpdateInSteps(estimate_thread_count(kRecentSampleCount), capacity_.available_thread_count);
+  UpdateInSteps(estimate_thread_count(kSustainedSampleCount), capacity_.sustained_thread_count);
+  UpdateInSteps(EstimateThreadCount(sample, 0), capacity_.nominal_thread_count);
+  const bool is_idle = utilization < kMinUtilization;
+  UpdateInSteps(is_idle ? 0 : EstimateCpuSeconds(kRecentSampleCount),
+                capacity_.cpu_seconds_per_search_cost);
+  UpdateInSteps(is_idle ? 0 : EstimateCpuSeconds(kSustainedSampleCount),
+                capacity_.sustained_cpu_seconds_per_search_cost);
 }
 
-double CapacityEstimator::EstimateAvailableThreadCount(const LoadSample& sample) const {
-  const auto compute_overhead_ratio = [&](double LoadSample::* total_load) {
-    return ComputeMedianOf(peak_samples_, [&](const LoadSample& peak) {
-      const double overhead_load = peak.*total_load - peak.search_load - peak.loop_load;
-      return std::clamp(overhead_load / peak.GetBusyThreadCount(), 0.0, kMaxOverheadRatio);
+double CapacityEstimator::EstimateCpuSeconds(size_t sample_count) const {
+  if (ComputeMedianOf(recent_samples_, std::mem_fn(&LoadSample::GetBusyThreadCount), sample_count) <
+      kMinSpeedUtilization * capacity_.available_thread_count) {
+    return 0;
+  }
+  const auto get_cpu_seconds = [](const LoadSample& sample) {
+    return sample.search_cost_rate > 0 ? sample.full_batch_load / sample.search_cost_rate : 0;
+  };
+  return ComputeMedianOf(recent_samples_, get_cpu_seconds, sample_count);
+}
+
+double CapacityEstimator::EstimateThreadCount(const LoadSample& sample,
+                                              double stolen_core_count) const {
+  // The overhead hardly grows with the load, because frames do.
+  const auto subtract_overhead = [&](double core_count, double LoadSample::* total_load) {
+    const double overhead_load = ComputeMedianOf(peak_samples_, [&](const LoadSample& peak) {
+      return peak.*total_load - peak.search_load - peak.loop_load;
     });
+    return core_count - std::clamp(overhead_load, 0.0, kMaxOverheadShare * core_count);
   };
   const double loop_share = ComputeMedianOf(peak_samples_, [](const LoadSample& peak) {
     return peak.loop_load / peak.GetBusyThreadCount();
   });
   const double core_count =
-      std::max(kMinCoreShare * sample.core_count,
-               sample.core_count -
-                   ComputeMedianOf(recent_samples_, std::mem_fn(&LoadSample::stolen_core_count)));
-  const double process_ratio = compute_overhead_ratio(&LoadSample::process_load);
-  const double host_ratio = std::max(process_ratio, compute_overhead_ratio(&LoadSample::host_load));
-  // The utilization of each resource by one busy thread.
-  return 1 / std::max({(1 - loop_share) / thread_count_, loop_share / loop_count_,
-                       (1 + host_ratio) / core_count,
-                       sample.core_quota ? (1 + process_ratio) / *sample.core_quota : 0});
+      std::max(kMinCoreShare * sample.core_count, sample.core_count - stolen_core_count);
+  double thread_count =
+      std::min(1 / std::max((1 - loop_share) / thread_count_, loop_share / loop_count_),
+               subtract_overhead(core_count, &LoadSample::host_load));
+  if (sample.core_quota) {
+    thread_count =
+        std::min(thread_count, subtract_overhead(*sample.core_quota, &LoadSample::process_load));
+  }
+  return thread_count;
 }
 
 }  // namespace lockstep::node

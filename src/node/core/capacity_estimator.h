@@ -16,8 +16,9 @@ struct LoadSample {
   double search_load = 0;
   double full_batch_load = 0;
   double loop_load = 0;
-  // Each includes the loads above it.
+  // Of all threads of the process.
   double process_load = 0;
+  // See CoreUsage::busy_seconds.
   double host_load = 0;
   double stolen_core_count = 0;
   // Units of search work per second.
@@ -25,6 +26,16 @@ struct LoadSample {
 
   // See NodeReport.busy_thread_count.
   double GetBusyThreadCount() const { return full_batch_load + loop_load; }
+};
+
+// As in NodeReport. The values change in steps, because each change is an etcd write, and stay
+// constant on an idle node.
+struct NodeCapacity {
+  double available_thread_count = 0;
+  double cpu_seconds_per_search_cost = 0;
+  double sustained_thread_count = 0;
+  double sustained_cpu_seconds_per_search_cost = 0;
+  double nominal_thread_count = 0;
 };
 
 // Estimates the load at which a node saturates: the first of its search threads, its event loops,
@@ -37,25 +48,23 @@ class CapacityEstimator {
 
   void AddSample(const LoadSample& sample, TimePoint now);
 
-  // As in NodeReport. They change in steps, because each change is an etcd write, and stay constant
-  // on an idle node.
-  double GetAvailableThreadCount() const { return available_thread_count_; }
-  double GetCpuSecondsPerSearchCost() const { return cpu_seconds_per_search_cost_; }
+  const NodeCapacity& GetCapacity() const { return capacity_; }
 
  private:
-  double EstimateAvailableThreadCount(const LoadSample& sample) const;
+  double EstimateThreadCount(const LoadSample& sample, double stolen_core_count) const;
+  // Of the last `sample_count` samples. 0 if their load was too low.
+  double EstimateCpuSeconds(size_t sample_count) const;
 
   const uint32_t thread_count_;
   const uint32_t loop_count_;
   // The last samples with any considerable load.
   std::deque<LoadSample> recent_samples_;
-  // The last samples near the highest load. The shares of the loops and of the kernel fall as the
-  // load rises, so those of a quiet hour would underestimate the capacity.
+  // The last samples near the highest load. A quiet hour has a higher share of the loops, and less
+  // work in the kernel.
   std::deque<LoadSample> peak_samples_;
   double peak_utilization_ = 0;
   TimePoint peak_time_;
-  double available_thread_count_ = 0;
-  double cpu_seconds_per_search_cost_ = 0;
+  NodeCapacity capacity_;
 };
 
 }  // namespace lockstep::node

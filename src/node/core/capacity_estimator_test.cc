@@ -22,7 +22,7 @@ class CapacityEstimatorTest : public testing::Test {
   // Returns the available threads afterwards.
   double AddSamples(const LoadSample& sample, int sample_count = 10) {
     for (int index = 0; index < sample_count; ++index) estimator_.AddSample(sample, now_ += 2s);
-    return estimator_.GetAvailableThreadCount();
+    return estimator_.GetCapacity().available_thread_count;
   }
 
   CapacityEstimator estimator_{/*thread_count=*/7, /*loop_count=*/3};
@@ -33,20 +33,35 @@ TEST_F(CapacityEstimatorTest, IdleNodeHasTheLeastOfItsThreadsCoresAndQuota) {
   EXPECT_DOUBLE_EQ(AddSamples({.core_count = 32}), 7);
   EXPECT_DOUBLE_EQ(AddSamples({.core_count = 4}), 4);
   EXPECT_DOUBLE_EQ(AddSamples({.core_count = 32, .core_quota = 0.5}), 0.5);
-  EXPECT_EQ(estimator_.GetCpuSecondsPerSearchCost(), 0);
+  EXPECT_EQ(estimator_.GetCapacity().cpu_seconds_per_search_cost, 0);
 }
 
 TEST_F(CapacityEstimatorTest, SubtractsStolenTimeAndTheWorkOfTheKernel) {
-  EXPECT_NEAR(AddSamples(kPeakHourSample), (8 - (20.0 / 24)) * 91 / 114, 1e-9);
+  EXPECT_NEAR(AddSamples(kPeakHourSample), (192.0 - 20 - 23) / 24, 1e-9);
   LoadSample sample = kPeakHourSample;
   sample.stolen_core_count = 4;
-  EXPECT_NEAR(AddSamples(sample), 4.0 * 91 / 114, 1e-9);
+  EXPECT_NEAR(AddSamples(sample), 4 - (23.0 / 24), 1e-9);
+}
+
+TEST_F(CapacityEstimatorTest, MinuteOfStolenTimeChangesNoSustainedValue) {
+  const double thread_count = AddSamples(kPeakHourSample, 150);
+  const NodeCapacity before = estimator_.GetCapacity();
+  LoadSample sample = kPeakHourSample;
+  sample.stolen_core_count = 4;
+  sample.search_cost_rate /= 2;
+  EXPECT_LT(AddSamples(sample, 30), 0.6 * thread_count);
+  const NodeCapacity& capacity = estimator_.GetCapacity();
+  EXPECT_EQ(capacity.sustained_thread_count, thread_count);
+  EXPECT_EQ(capacity.sustained_cpu_seconds_per_search_cost, before.cpu_seconds_per_search_cost);
+  AddSamples(sample, 60);
+  EXPECT_EQ(capacity.sustained_thread_count, capacity.available_thread_count);
+  EXPECT_EQ(capacity.nominal_thread_count, before.nominal_thread_count);
 }
 
 TEST_F(CapacityEstimatorTest, QuotaPaysOnlyForTheProcess) {
   LoadSample sample = kPeakHourSample;
   sample.core_quota = 5;
-  EXPECT_NEAR(AddSamples(sample), 5.0 * 91 / 95, 1e-9);
+  EXPECT_NEAR(AddSamples(sample), 5 - (4.0 / 24), 1e-9);
 }
 
 TEST_F(CapacityEstimatorTest, EventLoopsCanSaturateFirst) {
@@ -79,9 +94,9 @@ TEST_F(CapacityEstimatorTest, IgnoresAShortDisturbanceAndTheOverheadOfAQuietHour
 
 TEST_F(CapacityEstimatorTest, ReportsTheCpuSpeedOnlyUnderLoad) {
   AddSamples(kPeakHourSample);
-  EXPECT_DOUBLE_EQ(estimator_.GetCpuSecondsPerSearchCost(), 76.0 / 24 / 1e9);
+  EXPECT_DOUBLE_EQ(estimator_.GetCapacity().cpu_seconds_per_search_cost, 76.0 / 24 / 1e9);
   AddSamples({.core_count = 8}, 1);
-  EXPECT_EQ(estimator_.GetCpuSecondsPerSearchCost(), 0);
+  EXPECT_EQ(estimator_.GetCapacity().cpu_seconds_per_search_cost, 0);
 }
 
 }  // namespace

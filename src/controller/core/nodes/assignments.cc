@@ -97,7 +97,8 @@ std::vector<PlacementNode> ReadNodes(const TableUpdate& update, uint64_t min_res
   std::map<std::string, uint32_t> zones;
   const std::vector<FailureDomain> domains =
       ListFailureDomains(update.table, update.options.placement.min_replicas);
-  const std::vector<double> speeds = EstimateNodeSpeeds(update);
+  const std::vector<double> speeds = EstimateSustainedSpeeds(update);
+  const std::vector<double> nominal_speeds = EstimateNominalSpeeds(update);
   std::vector<PlacementNode> nodes;
   for (const internal::NodeEntry& node : update.table.nodes()) {
     const FailureDomain& domain = domains[nodes.size()];
@@ -114,7 +115,8 @@ std::vector<PlacementNode> ReadNodes(const TableUpdate& update, uint64_t min_res
                      .limit_bytes = limit_bytes,
                      .health = node.suspect() ? missing_health : NodeHealth::kLive,
                      .draining = node.draining() || domain.is_excluded || is_superseded,
-                     .speed = speeds[nodes.size()]});
+                     .speed = speeds[nodes.size()],
+                     .nominal_speed = nominal_speeds[nodes.size()]});
   }
   return nodes;
 }

@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
+#include <map>
 
+#include "absl/container/flat_hash_set.h"
 #include "common/median.h"
 #include "controller/core/nodes/membership.h"
 #include "controller/core/rollouts/capacity_gate.h"
@@ -26,6 +29,53 @@ constexpr double kMeasurementStep = 1.02;
 
 double RoundMeasurement(double value) {
   return std::pow(kMeasurementStep, std::round(std::log(value) / std::log(kMeasurementStep)));
+}
+
+double GetSustainedThreadCount(const internal::NodeReport& report) {
+  return report.sustained_thread_count() > 0 ? report.sustained_thread_count()
+                                             : GetAvailableThreadCount(report);
+}
+
+using ReportValue = const std::function<double(const internal::NodeReport&)>&;
+
+// Returns each node's threads over their mean, times the speed of its CPU over the median.
+std::vector<double> CompareNodes(const TableUpdate& update, ReportValue get_thread_count,
+                                 ReportValue get_cpu_seconds) {
+  std::vector<double> speeds(update.table.nodes_size(), 1);
+  if (update.reports.nodes.empty()) return speeds;
+  double mean_thread_count = 0;
+  for (const auto& [name, report] : update.reports.nodes)
+    mean_thread_count += get_thread_count(*report) / update.reports.nodes.size();
+  // The fixed cost of a search weighs more on a node with fewer shards, as in a rollout, so a CPU
+  // is compared with those of the nodes that have as many.
+  absl::flat_hash_set<std::string_view> digests;
+  for (const internal::VersionEntry& version : update.table.active_versions()) {
+    for (const internal::SegmentEntry& segment : version.segments())
+      digests.insert(segment.digest());
+  }
+  std::vector<size_t> shard_counts;
+  std::map<size_t, std::vector<double>> cpu_seconds;
+  for (const internal::NodeEntry& node : update.table.nodes()) {
+    shard_counts.push_back(std::ranges::count_if(node.assignments(), [&](const auto& assignment) {
+      return assignment.routable() && !assignment.is_auxiliary() &&
+             digests.contains(assignment.segment_digest());
+    }));
+    const auto* report = FindLiveReport(update.reports, node.name());
+    if (report != nullptr && get_cpu_seconds(*report) > 0)
+      cpu_seconds[shard_counts.back()].push_back(get_cpu_seconds(*report));
+  }
+  std::map<size_t, double> median_seconds;
+  for (auto& [count, values] : cpu_seconds)
+    median_seconds[count] = ComputeMedian(std::move(values));
+  for (int index = 0; index < update.table.nodes_size(); ++index) {
+    const auto* report = FindLiveReport(update.reports, update.table.nodes(index).name());
+    if (report == nullptr) continue;
+    double speed = get_thread_count(*report) / mean_thread_count;
+    if (const double seconds = get_cpu_seconds(*report); seconds > 0)
+      speed *= median_seconds.at(shard_counts[index]) / seconds;
+    speeds[index] = RoundMeasurement(speed);
+  }
+  return speeds;
 }
 
 // Until the retention has passed, a rollback may return all queries to the previous version.
@@ -76,9 +126,9 @@ double SumOrdinaryQps(const Reports& reports) {
   return qps;
 }
 
-double SumAvailableThreads(const Reports& reports) {
+double SumSustainedThreads(const Reports& reports) {
   double thread_count = 0;
-  for (const auto& [name, report] : reports.nodes) thread_count += GetAvailableThreadCount(*report);
+  for (const auto& [name, report] : reports.nodes) thread_count += GetSustainedThreadCount(*report);
   return thread_count;
 }
 
@@ -87,25 +137,21 @@ double GetAvailableThreadCount(const internal::NodeReport& report) {
                                              : std::max(1U, report.search_thread_count());
 }
 
+std::vector<double> EstimateSustainedSpeeds(const TableUpdate& update) {
+  return CompareNodes(update, GetSustainedThreadCount,
+                      std::mem_fn(&internal::NodeReport::sustained_cpu_seconds_per_search_cost));
+}
+
 std::vector<double> EstimateNodeSpeeds(const TableUpdate& update) {
-  std::vector<double> speeds(update.table.nodes_size(), 1);
-  if (update.reports.nodes.empty()) return speeds;
-  const double mean_thread_count =
-      SumAvailableThreads(update.reports) / update.reports.nodes.size();
-  std::vector<double> cpu_seconds;
-  for (const auto& [name, report] : update.reports.nodes) {
-    if (report->cpu_seconds_per_search_cost() > 0)
-      cpu_seconds.push_back(report->cpu_seconds_per_search_cost());
-  }
-  const double median_seconds = cpu_seconds.empty() ? 0 : ComputeMedian(std::move(cpu_seconds));
-  for (int index = 0; index < update.table.nodes_size(); ++index) {
-    const auto* report = FindLiveReport(update.reports, update.table.nodes(index).name());
-    if (report == nullptr) continue;
-    const double seconds = report->cpu_seconds_per_search_cost();
-    speeds[index] = RoundMeasurement(GetAvailableThreadCount(*report) / mean_thread_count *
-                                     (seconds > 0 ? median_seconds / seconds : 1));
-  }
-  return speeds;
+  return CompareNodes(update, GetAvailableThreadCount,
+                      std::mem_fn(&internal::NodeReport::cpu_seconds_per_search_cost));
+}
+
+std::vector<double> EstimateNominalSpeeds(const TableUpdate& update) {
+  const auto get_thread_count = [](const internal::NodeReport& report) {
+    return std::max(report.nominal_thread_count(), GetSustainedThreadCount(report));
+  };
+  return CompareNodes(update, get_thread_count, [](const internal::NodeReport&) { return 0.0; });
 }
 
 QueryLoad EstimateQueryLoad(const TableUpdate& update) {
@@ -113,12 +159,12 @@ QueryLoad EstimateQueryLoad(const TableUpdate& update) {
   QueryLoad load{.sub_query_seconds = kMessageSeconds};
   if (!update.GetAlias().HasActive() || update.reports.nodes.empty()) return load;
   load.threads_per_node =
-      RoundMeasurement(SumAvailableThreads(update.reports) / update.reports.nodes.size());
+      RoundMeasurement(SumSustainedThreads(update.reports) / update.reports.nodes.size());
   const std::optional<QueryCost> cost =
       EstimateQueryCost(update.reports, update.GetAlias().GetActive());
   if (cost) {
     load.search_seconds = cost->whole_seconds - cost->sub_query_seconds;
-    load.sub_query_seconds += cost->sub_query_seconds;
+    load.list_seconds = cost->sub_query_seconds;
   }
   const internal::HourlyPeak peak = GetPeakLoad(update.GetState(), update.wall_time_ms);
   if (peak.qps() == 0) return load;
@@ -127,16 +173,20 @@ QueryLoad EstimateQueryLoad(const TableUpdate& update) {
                        std::ceil(1.0 * table.nodes_size() / update.options.placement.replicas));
   // The peak measures the whole cost of a query at the steady fan-out.
   double query_seconds = peak.busy_thread_count() / peak.qps();
+  const double timed_seconds = load.search_seconds + (fan_out * load.list_seconds);
   if (cost && peak.qps() > kMaxUnmeasuredRatio * peak.steady_qps()) {
     // Those threads were busy with a far lower rate, so the nodes' own timing stands in, up to the
     // cost at which they could still have answered the peak.
     query_seconds =
-        std::max(query_seconds, std::min(load.search_seconds + (fan_out * load.sub_query_seconds),
-                                         SumAvailableThreads(update.reports) / peak.qps()));
+        std::max(query_seconds, std::min(timed_seconds + (fan_out * load.sub_query_seconds),
+                                         SumSustainedThreads(update.reports) / peak.qps()));
   }
   if (query_seconds == 0) return load;
   load.sub_query_seconds = std::min(load.sub_query_seconds, query_seconds / fan_out);
-  load.search_seconds = query_seconds - (fan_out * load.sub_query_seconds);
+  // The nodes time their samples undisturbed, so only the proportions of that timing apply.
+  const double scale = (query_seconds - (fan_out * load.sub_query_seconds)) / timed_seconds;
+  load.search_seconds *= scale;
+  load.list_seconds *= scale;
   load.peak_qps = peak.qps();
   load.previous_qps = EstimatePreviousQps(update, peak.qps());
   return load;

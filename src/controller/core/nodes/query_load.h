@@ -19,11 +19,15 @@ double SumOrdinaryQps(const Reports& reports);
 // Returns the value of NodeReport.busy_thread_count at which the node saturates. A node of an
 // earlier release has a whole core for each search thread.
 double GetAvailableThreadCount(const internal::NodeReport& report);
-// The sum over the nodes that hold a lease.
-double SumAvailableThreads(const Reports& reports);
+// The sum of NodeReport.sustained_thread_count over the nodes that hold a lease.
+double SumSustainedThreads(const Reports& reports);
 
 // Returns PlacementNode::speed for each node of the table; 1 for a node without a report.
+std::vector<double> EstimateSustainedSpeeds(const TableUpdate& update);
+// The same from the last seconds.
 std::vector<double> EstimateNodeSpeeds(const TableUpdate& update);
+// The same for PlacementNode::nominal_speed.
+std::vector<double> EstimateNominalSpeeds(const TableUpdate& update);
 
 // The aliases share the nodes, and clients may move between them, so each is planned for the load
 // of all.

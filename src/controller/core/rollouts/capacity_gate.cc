@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "common/median.h"
 #include "common/units.h"
@@ -27,6 +28,8 @@ constexpr double kMinCostRatio = 1.5;
 // A remedy exceeds the calculated need by this factor, for the steps in which nodes report their
 // capacity, the free memory that writes need, and the rounding of sizes.
 constexpr double kRemedyMargin = 1.05;
+// A refusal names the nodes up to this PlacementNode::speed.
+constexpr double kMaxSlowSpeed = 0.75;
 
 std::optional<QueryCost> FindQueryCost(const internal::NodeReport& report,
                                        const internal::VersionEntry& version) {
@@ -70,6 +73,21 @@ bool IsClearlyMoreExpensive(const TableUpdate& update, const internal::VersionEn
   return 2 * expensive_count > update.reports.nodes.size() ||
          std::ranges::min(CountServingReplicas(update.table, update.reports, staged)) >=
              update.options.placement.min_replicas;
+}
+
+// A node that is far slower than its mirrors sets the capacity with one of them down.
+std::string DescribeSlowNodes(const TableUpdate& update) {
+  const std::vector<double> speeds = EstimateSustainedSpeeds(update);
+  std::vector<int> indexes(speeds.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::ranges::stable_sort(indexes, {}, [&](int index) { return speeds[index]; });
+  std::vector<std::string> names;
+  for (const int index : indexes) {
+    if (speeds[index] > kMaxSlowSpeed) break;
+    names.push_back(
+        fmt::format("{} at {:.0f}%", update.table.nodes(index).name(), 100 * speeds[index]));
+  }
+  return names.empty() ? "" : fmt::format(" (slower than the mean: {})", FormatNames(names));
 }
 
 }  // namespace
@@ -116,8 +134,9 @@ void DescribeCapacity(const Snapshot& snapshot, const CoreOptions& options,
   status.set_full_capacity_qps(lowest->full_qps);
 }
 
-absl::Status CheckPeakIsCarried(const v1::RolloutPlan& plan, const Reports& reports) {
+absl::Status CheckPeakIsCarried(const v1::RolloutPlan& plan, const TableUpdate& update) {
   if (CarriesPeak(plan)) return absl::OkStatus();
+  const Reports& reports = update.reports;
   const auto worst = std::ranges::min_element(plan.waves(), {}, &v1::PlannedWave::capacity_qps);
   const uint64_t reserve_bytes = ComputeFullLiveReserveBytes(reports);
   uint64_t missing_bytes = 0;
@@ -141,10 +160,11 @@ absl::Status CheckPeakIsCarried(const v1::RolloutPlan& plan, const Reports& repo
                                   ((kRemedyMargin * plan.peak_qps() / worst->capacity_qps()) - 1)));
   return absl::ResourceExhaustedError(fmt::format(
       "the rollout cannot carry the 24-hour peak of {:.0f} QPS with one node down: wave {} of its "
-      "best order carries {:.0f} QPS, and {:.0f} with all nodes; {}raise "
+      "best order carries {:.0f} QPS, and {:.0f} with all nodes{}; {}raise "
       "--index-memory-limit by {} to hold both versions, or use --force",
       plan.peak_qps(), worst - plan.waves().begin() + 1, worst->capacity_qps(),
-      worst->full_capacity_qps(), cores_remedy, FormatSize(missing_bytes)));
+      worst->full_capacity_qps(), DescribeSlowNodes(update), cores_remedy,
+      FormatSize(missing_bytes)));
 }
 
 std::optional<QueryCost> EstimateQueryCost(const Reports& reports,
@@ -167,7 +187,7 @@ absl::Status CheckCapacity(const TableUpdate& update, const internal::VersionEnt
   if (!IsClearlyMoreExpensive(update, staged, ratios)) return absl::OkStatus();
   const double staged_cost = EstimateCpuSecondsPerQuery(update.reports, staged);
   const double ratio = ComputeMedian(ratios);
-  const double thread_count = SumAvailableThreads(update.reports);
+  const double thread_count = SumSustainedThreads(update.reports);
   const internal::HourlyPeak peak = GetPeakLoad(update.GetState(), update.wall_time_ms);
   // The rest of the threads that the peak kept busy worked outside the index, and still will.
   const double index_count = peak.qps() * staged_cost;

@@ -21,7 +21,7 @@ void DescribeCapacity(const Snapshot& snapshot, const CoreOptions& options,
 
 // Fails with RESOURCE_EXHAUSTED, and with the cores or the memory that each node lacks, unless
 // CarriesPeak(plan).
-absl::Status CheckPeakIsCarried(const v1::RolloutPlan& plan, const Reports& reports);
+absl::Status CheckPeakIsCarried(const v1::RolloutPlan& plan, const TableUpdate& update);
 
 // CPU time in the index, without the network, the protocol and merging.
 struct QueryCost {

@@ -60,20 +60,66 @@ TEST(MeasuredCapacityTest, SlowNodeLimitsItsMirrors) {
     const v1::ClusterStatus status = cluster.GetStatus();
     // Each of four sets of mirrors has a quarter of the work.
     EXPECT_NEAR(status.full_capacity_qps() * kQuerySeconds, 4 * 2.5, 0.3) << index;
-    EXPECT_NEAR(status.capacity_qps() * kQuerySeconds, 4 * 1.5, 0.2) << index;
+    // A node with fewer threads is healthy, and a slow CPU is a fault.
+    EXPECT_NEAR(status.capacity_qps() * kQuerySeconds, 4 * (index % 2 == 0 ? 1.5 : 1.8), 0.2)
+        << index;
   }
+}
+
+TEST(MeasuredCapacityTest, HostWithStolenTimeCountsAsTheFailedNode) {
+  for (uint32_t index = 0; index < 3; ++index) {
+    TestCluster cluster = StartCluster(0.25, 1);
+    cluster.GetNode(index).nominal_thread_count = 1;
+    cluster.GetNode(index).available_thread_count = 0.4;
+    cluster.RunUntilStable();
+    EXPECT_OK(TestCluster(cluster).BeginRollout(MakeVersion(2))) << index;
+    cluster.GetNode(index).nominal_thread_count = 0.1;
+    cluster.GetNode(index).available_thread_count = 0.1;
+    cluster.RunUntilStable();
+    EXPECT_FALSE(cluster.BeginRollout(MakeVersion(2)).ok()) << index;
+  }
+}
+
+// A steady sub-query costs 75 us: 20 for its messages, 11 for its list, and 44 for six shards. With
+// 43% of the queries for four shards and 23% for the other two, the whole node is as busy as its
+// mirrors: 33.6 us per query, against 25.
+TEST(MeasuredCapacityTest, TwoReplicasPayForTheSecondListAtAnySpeedOfTheSampleQueries) {
+  for (const double sample_seconds : {1e-6, 5e-6}) {
+    TestCluster cluster = StartCluster(0.2, 1);
+    cluster.cpu_seconds_per_shard_query["v1"] = sample_seconds;
+    // A fifth of a search for six shards.
+    cluster.fixed_cost_share = 0.6;
+    cluster.RunUntilStable();
+    const absl::StatusOr<v1::RolloutPlan> plan = cluster.PredictWaves(MakeVersion(2));
+    ASSERT_OK(plan);
+    const v1::PlannedWave wave =
+        std::ranges::min(plan->waves(), {}, &v1::PlannedWave::full_capacity_qps);
+    EXPECT_NEAR(wave.full_capacity_qps() / plan->full_capacity_qps(), 0.745, 0.01);
+  }
+}
+
+TEST(MeasuredCapacityTest, NodeWithFewerShardsIsNoSlowerForItsFixedCost) {
+  TestCluster cluster = StartCluster(0.2, 1);
+  ASSERT_OK(cluster.BeginRollout(MakeVersion(2), MakeHoldOptions()));
+  cluster.RunUntilStable();
+  const double capacity_qps = cluster.GetStatus().capacity_qps();
+  for (const auto& holders : cluster.ListHolders(cluster.GetTable().active_versions(0))) {
+    for (const std::string& name : holders)
+      cluster.nodes.at(name).cpu_seconds_per_search_cost *= 0.9;
+  }
+  cluster.RunUntilStable();
+  EXPECT_EQ(cluster.GetStatus().capacity_qps(), capacity_qps);
 }
 
 TEST(MeasuredCapacityTest, CoresThatTheRefusalNamesAdmitTheRollout) {
   for (const double busy_thread_count : {1.7, 2.5, 3.5}) {
     TestCluster cluster = StartCluster(busy_thread_count, 4);
-    cluster.GetNode(5).available_thread_count = 3;
+    cluster.GetNode(5).available_thread_count = 2.5;
     cluster.RunUntilStable();
+    EXPECT_EQ(FindInRefusal(cluster, "slower than the mean: (\\S+) at 6.%"), "node-5");
     const int core_count = std::stoi(FindInRefusal(cluster, "add (\\d+) to the cores"));
     for (auto& [name, node] : cluster.nodes) node.available_thread_count *= (4.0 + core_count) / 4;
     cluster.RunUntilStable();
-    const absl::StatusOr<v1::RolloutPlan> plan = cluster.PredictWaves(MakeVersion(2));
-    ASSERT_OK(plan);
     EXPECT_OK(cluster.CompleteRollout(MakeVersion(2)));
   }
 }

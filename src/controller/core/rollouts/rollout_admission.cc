@@ -225,7 +225,7 @@ absl::StatusOr<v1::RolloutPlan> StageVersion(TableUpdate& update,
     cluster::SetByAlias(*update.table.mutable_staged_versions(), std::move(staged));
     InvalidateFailureReports(update, version);
     LOCKSTEP_ASSIGN_OR_RETURN(plan, ChooseMemoryReserves(update));
-    if (!options.force()) LOCKSTEP_RETURN_IF_ERROR(CheckPeakIsCarried(plan, update.reports));
+    if (!options.force()) LOCKSTEP_RETURN_IF_ERROR(CheckPeakIsCarried(plan, update));
   }
   plan.set_version(version.name());
   plan.set_shard_count(version.segments_size());
