@@ -252,3 +252,22 @@ searches of 15 ms.
 | Twice the capacity; with a node down | 65; 94 | 52; 72 |
 | Five times the capacity | 200 | 106 |
 | Searches of 40 ms | 233 | 152 |
+
+The fault suite's `goodput` ran on five cores of a busy machine, where its limit was about 141 ms. Its p99 was 242, 423 and 284 ms before, and 150, 116, 231 and 116 after. The first
+250 ms still have a p99 of about 400 ms, and later windows one of 90 to 100. **It has not run on a quiet machine.**
+
+`test_overload_is_shed_and_ends` passed 16 of 16 runs at a load average of 280. Its one failure was not reproduced; a comment in the test names the likely cause, which its longer timeouts removed.
+
+## The limit split groups of calls
+
+At full size, a saturated cluster sent 0.9 frames per query, where its clients' groups needed 0.55. The limit admitted the part of a group that fitted. The parts completed apart, and each admitted a part as small
+as itself. Calls that arrived together now start together, up to 10 ms of the thread's throughput.
+
+| Frames per query in `experiments/scatter_model` | `overload` (at best 2.0) | `slight overload` (1.0) | Elsewhere |
+|---|---|---|---|
+| Before | 6.9 | 2.9 | |
+| Any deferred calls may join, up to half the limit | 2.1 | 1.1 | Single calls formed batches of 32 on one copy: the p99 at twice the capacity rose from 52 to 106 ms |
+| Only calls that arrived together, up to half the limit | 2.2 | 1.1 | The median of `goodput` rose from 37-47 to 61-65 ms |
+| The same, up to 10 ms of the throughput (chosen) | 2.4 | 1.1 | |
+
+The model has no cost per frame, so its goodput did not change. The gain on machines is not measured.

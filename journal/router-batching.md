@@ -81,3 +81,16 @@ Three alternating runs of 5 s, with all changes since `df941c1b`:
 
 Without its own node's part, the router takes about 85 us, against an aim of 25. Its profile on separate machines is flat: over half is the kernel, and the merge, the largest
 function, has 4.5%. Nothing in it was optimized.
+
+## The profile with log positions
+
+On 24 servers at 67,000 QPS the event loops took 10.5% of a host. The router's largest function, the merge, had 0.4% of the host, and planning about 2%. On one shared machine with 24 servers,
+no function of the log positions and pins reached 0.2% of a loop's time, and the kernel's wake-ups and context switches had a third. So nothing in user space was optimized.
+
+Not built, with estimates from that run's counters:
+
+| Idea | Estimate |
+|---|---|
+| A saturated server tells its clients to use other routers | A loop's time rose by 0.07 cores per 1,000 routed QPS, so the busiest host would gain about 0.25 of 5 search cores. It needs a field or header in both clients |
+| Announce the log's end after 100 ms of silence instead of 50, and let a cancellation serve as the ping | 15% of the packets between servers, for 50 ms more staleness |
+| Similar queries go to the same mirror | It splits a group over three mirrors, which triples the frames |

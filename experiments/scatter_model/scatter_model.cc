@@ -56,7 +56,7 @@ struct Scenario {
   int query_count = 1;
 };
 
-constexpr std::array<Scenario, 20> kScenarios = {{
+constexpr std::array<Scenario, 21> kScenarios = {{
     {"quiet", 0.002},
     {"usual"},
     {"noisy", 0.025, 0.25},
@@ -76,6 +76,7 @@ constexpr std::array<Scenario, 20> kScenarios = {{
     {"rollout, peak", 0.004, 0.5, Cuts::kRollout, 0, 0, 1, 4},
     {"rollout, slow host", 0.004, 0.3, Cuts::kRollout, 0, 1, 1, 4},
     {"overload", 0.004, 1.6, Cuts::kEqual, 0, 0, 1, 4},
+    {"slight overload", 0.004, 1.1, Cuts::kEqual, 0, 0, 1, 8},
     {"rollout, overload", 0.004, 1, Cuts::kRollout, 0, 0, 1, 4},
 }};
 
@@ -161,6 +162,7 @@ struct Results {
   double failure_count = 0;
   double sub_query_count = 0;
   double hedge_count = 0;
+  double frame_count = 0;
   Duration deferral{};
 };
 
@@ -209,6 +211,7 @@ class Model {
       const Statistics statistics = loop.engine.TakeStatistics();
       results_.sub_query_count += statistics.sub_query_count;
       results_.hedge_count += statistics.hedge_count;
+      results_.frame_count += statistics.frame_count;
       results_.deferral += statistics.all_stages.times.wait;
     }
   }
@@ -342,10 +345,10 @@ void RunScenario(const Scenario& scenario) {
   const double first_count = results.sub_query_count - results.hedge_count;
   fmt::print(
       "{:19} round trip p99 {:4.1f}; p50 {:4.1f}, p99 {:5.1f}, p99.9 {:5.1f} ms; {:5.2f}% late; "
-      "{:5.2f} nodes; {:4.1f}% hedges; deferral {:.2f} ms; {:.2f}% failed\n",
+      "{:5.2f} nodes; {:5.2f} frames; {:4.1f}% hedges; deferral {:.2f} ms; {:.2f}% failed\n",
       scenario.name, FindQuantileMs(results.round_trips, 0.99), FindQuantileMs(latencies, 0.5),
       FindQuantileMs(latencies, 0.99), FindQuantileMs(latencies, 0.999), 100 * late_count / count,
-      first_count / count, 100 * results.hedge_count / first_count,
+      first_count / count, results.frame_count / count, 100 * results.hedge_count / first_count,
       1e3 * ToSeconds(results.deferral) / count,
       100 * results.failure_count / (count + results.failure_count));
 }

@@ -82,7 +82,7 @@ void Engine::StartCall(SearchCall call, TimePoint now) {
   if (const absl::Status status = AdmitCall(pinned, now); !status.ok()) {
     return FinishCall(pinned, status, now);
   }
-  if (pinned.is_bulk || HasCapacity(now)) return RouteCall(pinned, now);
+  if (pinned.is_bulk || HasCapacity(pinned.wait_start, now)) return RouteCall(pinned, now);
   admission_.DeferCall(waiting_calls_, now);
 }
 
@@ -101,9 +101,10 @@ absl::Status Engine::AdmitCall(PinnedCall& pinned, TimePoint now) {
   return bulk_window_.CheckCallCount();
 }
 
-bool Engine::HasCapacity(TimePoint now) {
+bool Engine::HasCapacity(TimePoint wait_start, TimePoint now) {
   return runner_.GetUnsentCount() < kMaxUnsentQueryCount &&
-         admission_.HasCapacity(runner_.GetOrdinaryCount(), now);
+         admission_.HasCapacity(wait_start, runner_.GetOrdinaryCount(), runner_.GetUnsentCount(),
+                                now);
 }
 
 void Engine::ShedCalls(std::list<PinnedCall> calls, const std::function<absl::Status()>& make_error,
@@ -120,12 +121,13 @@ void Engine::StartDeferredCalls(TimePoint now) {
   ShedCalls(
       reply_window_.TakeExpiredCalls(now), [this] { return reply_window_.MakeOverloadError(); },
       now);
-  while (admission_.GetDeferredCount() > 0 && HasCapacity(now)) {
+  while (admission_.GetDeferredCount() > 0 &&
+         HasCapacity(admission_.GetNewestCall().wait_start, now)) {
     PinnedCall& pinned = admission_.ResumeNewestCall(waiting_calls_);
     pinned.wait_start = now;
     RouteCall(pinned, now);
   }
-  while (reply_window_.GetWaitingCount() > 0 && HasCapacity(now)) {
+  while (reply_window_.GetWaitingCount() > 0 && HasCapacity(now, now)) {
     PinnedCall* const pinned = reply_window_.ResumeCall(waiting_calls_);
     if (pinned == nullptr) break;
     pinned->wait_start = now;

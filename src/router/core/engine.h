@@ -104,7 +104,7 @@ class Engine {
   void RouteWaitingCalls(TimePoint now);
 
   absl::Status AdmitCall(PinnedCall& pinned, TimePoint now);
-  bool HasCapacity(TimePoint now);
+  bool HasCapacity(TimePoint wait_start, TimePoint now);
   // Sheds the calls that have been deferred for too long, and starts the newest that fit.
   void StartDeferredCalls(TimePoint now);
   void ShedCalls(std::list<PinnedCall> calls, const std::function<absl::Status()>& make_error,

@@ -34,6 +34,9 @@ constexpr Duration kMaxCongestedTime = 20ms;
 constexpr Duration kMaxCongestedStep = 4ms;
 // With 1, the limit would reach the target delay in one latency, and overshoot.
 constexpr double kLimitGain = 0.5;
+// Calls that arrived together start together once the first fits. A limit that split groups would
+// multiply the frames, since the parts complete apart and admit smaller parts.
+constexpr double kMaxGroupSize = 32;
 constexpr Duration kLimitHoldTime = 200ms;
 // Longer than the gaps between shed calls under a slight overload, in which a new backlog would
 // form and be answered late.
@@ -113,8 +116,19 @@ void AdmissionControl::RecordCompletion(const CompletedQuery& query, size_t in_f
   }
 }
 
-bool AdmissionControl::HasCapacity(size_t in_flight_count, TimePoint now) {
-  if (now >= limit_end_ || static_cast<double>(in_flight_count) < in_flight_limit_) return true;
+bool AdmissionControl::HasCapacity(TimePoint wait_start, size_t in_flight_count,
+                                   size_t unsent_count, TimePoint now) {
+  if (now >= limit_end_ || static_cast<double>(in_flight_count) < in_flight_limit_) {
+    group_wait_start_ = wait_start;
+    return true;
+  }
+  // A group that takes longer than the target delay would itself be a long queue.
+  const double max_group_size = std::min(
+      kMaxGroupSize, completion_count_ * ToSeconds(kTargetDelay) / ToSeconds(kCountDecayTime));
+  if (wait_start == group_wait_start_ && unsent_count > 0 &&
+      static_cast<double>(unsent_count + 1) <= max_group_size) {
+    return true;
+  }
   limit_end_ = now + kLimitHoldTime;
   return false;
 }

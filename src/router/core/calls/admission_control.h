@@ -46,8 +46,10 @@ class AdmissionControl {
   void RecordArrival(size_t query_count, TimePoint now);
   void RecordCompletion(const CompletedQuery& query, size_t in_flight_count, TimePoint now);
 
-  // Returns whether one more query may start.
-  bool HasCapacity(size_t in_flight_count, TimePoint now);
+  // Returns whether a call that has waited since `wait_start` may start. `in_flight_count` includes
+  // the `unsent_count` queries whose frames it would share.
+  bool HasCapacity(TimePoint wait_start, size_t in_flight_count, size_t unsent_count,
+                   TimePoint now);
   // The RESOURCE_EXHAUSTED error of a shed call.
   absl::Status MakeOverloadError() const;
 
@@ -57,6 +59,8 @@ class AdmissionControl {
   // Removes the calls that must be shed.
   std::list<PinnedCall> TakeExpiredCalls(TimePoint now);
   size_t GetDeferredCount() const { return deferred_calls_.size(); }
+  // Requires a deferred call.
+  const PinnedCall& GetNewestCall() const { return deferred_calls_.back(); }
   TimePoint GetWakeTime() const { return check_time_; }
 
   // Returns whether calls have been shed recently.
@@ -82,6 +86,8 @@ class AdmissionControl {
   double in_flight_limit_ = 0;
   TimePoint limit_start_;
   TimePoint limit_end_;
+  // The `wait_start` of the last call that fitted the limit.
+  TimePoint group_wait_start_;
   TimePoint overload_end_;
   // Oldest first.
   std::list<PinnedCall> deferred_calls_;

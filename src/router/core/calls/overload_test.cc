@@ -30,6 +30,19 @@ TEST_F(DispatcherTest, ShedsOverloadAndRecovers) {
   EXPECT_EQ(GetLateFraction(RunLoad(0.5 * kCapacityQps, 1s)), 0);
 }
 
+TEST_F(DispatcherTest, LimitDoesNotSplitGroupsOfCalls) {
+  FakeCluster& cluster = StartCluster({.hedging = HedgingMode::kOff});
+  // 4,000 QPS.
+  for (int group = 0; group < 1500; ++group) {
+    if (group == 750) cluster.engine.TakeStatistics();
+    cluster.StartCalls(MakeRequest(1), 8);
+    cluster.AdvanceTime(2ms);
+  }
+  const Statistics statistics = cluster.engine.TakeStatistics();
+  EXPECT_GT(statistics.all_stages.times.wait, Duration());
+  EXPECT_GT(statistics.sub_query_count, 7 * statistics.frame_count);
+}
+
 TEST_F(DispatcherTest, ShedsBeforeTheNodesRefuseEvenWithoutHistory) {
   FakeCluster& cluster = StartCluster();
   for (FakeNode& node : cluster.nodes) node.max_queue_delay = 250ms;
