@@ -16,7 +16,6 @@ from typing import Any
 from local_cluster import BINARY, LocalCluster, get_cpu_seconds, request_http, start_cluster
 
 QUOTA_PERIOD_US = 10_000
-MEMORY_RATIO = 1.4
 REPLICA_COUNT = 3
 
 
@@ -84,6 +83,7 @@ def main() -> None:
     add_option("--qps", type=int, required=True)
     add_option("--slowdown", type=float, default=10, help="multiplies the CPU time of a search")
     add_option("--binary", type=Path, default=BINARY, help="the release to measure")
+    add_option("--memory-ratio", type=float, default=1.4, help="1.15 leaves none for a copy")
     add_option("--nodes", type=int, default=12)
     add_option("--cores", type=float, default=0.35, help="the quota of a normal node")
     add_option("--slow-count", type=int, default=2, help="the slow nodes of the set")
@@ -92,7 +92,7 @@ def main() -> None:
     add_option("--move-period", type=int, default=1000, help="windows until another set is slow")
     arguments = parser.parse_args()
     limit_bytes = round(
-        MEMORY_RATIO * REPLICA_COUNT * read_index_bytes(arguments.store) / arguments.nodes
+        arguments.memory_ratio * REPLICA_COUNT * read_index_bytes(arguments.store) / arguments.nodes
     )
     up_flags = [f"--nodes={arguments.nodes}", f"--index-memory-limit={limit_bytes}"]
     up_flags += ["--routers=1", "--controllers=1", "--etcd-members=1", "--node-flag=--threads=1"]

@@ -23,6 +23,9 @@ constexpr double kSaturatedUtilization = 0.8;
 constexpr double kRetainedUtilization = 0.6;
 // Of a node that receives a copy, over that of the mirrors.
 constexpr double kMaxUtilizationRatio = 0.8;
+// A copy is as slow as its slowest node, so nodes below this PlacementNode::speed are chosen last.
+// Routers avoid them for their stalls, which makes them appear idle.
+constexpr double kMinPreferredSpeed = 0.85;
 // Stolen time moves between hosts within tens of seconds.
 constexpr Duration kRetention = std::chrono::seconds(90);
 // After a copy has failed or soon run out of memory, or a write has waited for memory.
@@ -257,8 +260,8 @@ std::vector<NodeIndex> ChooseCopyNodes(const MirrorSet& set, std::span<const Nod
         const NodeState& node = nodes[index];
         return std::tuple(std::ranges::count(chosen_nodes, index) > 0 ||
                               !HasMemory(node, size_bytes, kReserveToAdd),
-                          node.has_missing_node_in_zone, counts[node.set_index],
-                          (node.utilization - 1) * node.speed);
+                          node.speed < kMinPreferredSpeed, node.has_missing_node_in_zone,
+                          counts[node.set_index], (node.utilization - 1) * node.speed);
       };
       const NodeIndex node = std::ranges::min(idle_nodes, {}, get_rank);
       if (std::get<0>(get_rank(node))) break;
@@ -302,6 +305,16 @@ void AddCopies(TableUpdate& update, std::vector<MirrorSet> sets, std::span<NodeS
 
 bool HasAuxiliaryReplicas(const internal::NodeEntry& node) {
   return std::ranges::any_of(node.assignments(), &internal::Assignment::is_auxiliary);
+}
+
+double ComputeAuxiliaryShare(const internal::NodeEntry& node) {
+  double auxiliary_bytes = 0;
+  double total_bytes = 0;
+  for (const internal::Assignment& assignment : node.assignments()) {
+    total_bytes += assignment.size_bytes();
+    if (assignment.is_auxiliary()) auxiliary_bytes += assignment.size_bytes();
+  }
+  return total_bytes > 0 ? auxiliary_bytes / total_bytes : 0;
 }
 
 void AuxiliaryPlanner::UpdateReplicas(TableUpdate& update, bool is_write_waiting) {

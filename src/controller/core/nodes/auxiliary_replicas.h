@@ -11,6 +11,8 @@ namespace lockstep::controller {
 
 // Counts the draining ones too.
 bool HasAuxiliaryReplicas(const internal::NodeEntry& node);
+// Returns their part of the bytes of all the node's assignments.
+double ComputeAuxiliaryShare(const internal::NodeEntry& node);
 
 // Every query needs one holder of each shard, so the slowest set of mirrors limits the cluster.
 // This gives the shards of a saturated set one more copy, in the spare memory of less utilized

@@ -95,6 +95,13 @@ TEST_F(AuxiliaryReplicasTest, SaturatedMirrorsGetAWholeCopyOnNodesOfDifferentSet
   }
 }
 
+TEST_F(AuxiliaryReplicasTest, SlowNodeThatRoutersAvoidGetsNone) {
+  TestNode& slow_node = cluster_.nodes.at(holders_[1][0]);
+  slow_node.available_thread_count = 0.7;
+  slow_node.busy_thread_count = 0;
+  EXPECT_FALSE(AddCopy().contains(holders_[1][0]));
+}
+
 TEST_F(AuxiliaryReplicasTest, IdleOrEvenlyOverloadedClusterGetsNone) {
   for (const double utilization : {0.0, 0.5, 1.0, 2.0}) {
     SetUtilization(utilization);
@@ -186,6 +193,16 @@ TEST_F(AuxiliaryReplicasTest, RolloutHasTheSamePlanAndDoesNotWaitForLongCalls) {
   cluster_.AdvanceTime(1h);
   EXPECT_EQ(cluster_.GetRollout().phase(), v1::ROLLOUT_PHASE_COMPLETE);
   EXPECT_THAT(ListAuxiliaryShards(), SizeIs(3));
+}
+
+TEST_F(AuxiliaryReplicasTest, RolloutReservesNoMemoryForTheChangesOfTheCopy) {
+  const ShardsByNode shards = AddCopy();
+  constexpr uint64_t kShardLiveBytes = kTestSegmentBytes / 200;
+  for (auto& [name, node] : cluster_.nodes)
+    node.live_bytes = (shards.contains(name) ? 8 : 6) * kShardLiveBytes;
+  ASSERT_OK(cluster_.BeginRollout(MakeVersion(2), MakeHoldOptions()));
+  EXPECT_NEAR(cluster_.GetTable().controller().live_reserve_bytes(), 2.5 * 6 * kShardLiveBytes,
+              kShardLiveBytes);
 }
 
 TEST_F(AuxiliaryReplicasTest, MirrorsOfADeadNodeGetACopyAndTheRepairStillFollows) {

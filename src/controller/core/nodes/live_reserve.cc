@@ -1,10 +1,12 @@
 #include "controller/core/nodes/live_reserve.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "change_log/writer/memory_admission.h"
 #include "common/units.h"
 #include "controller/core/nodes/assignments.h"
+#include "controller/core/nodes/auxiliary_replicas.h"
 #include "controller/core/nodes/membership.h"
 #include "controller/core/rollouts/versions.h"
 #include "controller/planner/capacity.h"
@@ -30,15 +32,19 @@ bool KeepsCapacity(const Placement& before, const Placement& after) {
 
 }  // namespace
 
-uint64_t FindMaxLiveBytes(const Reports& reports) {
+uint64_t FindMaxLiveBytes(const TableUpdate& update) {
   uint64_t live_bytes = 0;
-  for (const auto& [name, report] : reports.nodes)
-    live_bytes = std::max(live_bytes, report->live_bytes());
+  for (const auto& [name, report] : update.reports.nodes) {
+    const internal::NodeEntry* node = cluster::FindNode(update.table, name);
+    const double share = node != nullptr ? ComputeAuxiliaryShare(*node) : 0;
+    live_bytes = std::max<uint64_t>(
+        live_bytes, report->live_bytes() - std::llround(share * report->live_bytes()));
+  }
   return live_bytes;
 }
 
-uint64_t ComputeFullLiveReserveBytes(const Reports& reports) {
-  const uint64_t live_bytes = FindMaxLiveBytes(reports);
+uint64_t ComputeFullLiveReserveBytes(const TableUpdate& update) {
+  const uint64_t live_bytes = FindMaxLiveBytes(update);
   // The staged version may replay as much again.
   return 2 * (live_bytes + change_log::GetLiveMarginBytes(live_bytes));
 }
@@ -52,7 +58,7 @@ void RaiseLiveReserve(TableUpdate& update, const Placement& placement) {
                          &v1::Rollout::phase) > 0) {
     return;
   }
-  const uint64_t live_bytes = FindMaxLiveBytes(update.reports);
+  const uint64_t live_bytes = FindMaxLiveBytes(update);
   const uint64_t required_bytes = live_bytes + change_log::GetLiveMarginBytes(live_bytes);
   const uint64_t old_reserve_bytes = update.GetState().live_reserve_bytes();
   // A replica takes seconds to drain, so the reserve stays well ahead of the changes.

@@ -9,11 +9,11 @@
 
 namespace lockstep::controller {
 
-// Returns the highest NodeReport.live_bytes.
-uint64_t FindMaxLiveBytes(const Reports& reports);
+// Returns the highest NodeReport.live_bytes, without the share of auxiliary replicas.
+uint64_t FindMaxLiveBytes(const TableUpdate& update);
 
 // Returns the memory that a node's present changes need beside two versions, with their margin.
-uint64_t ComputeFullLiveReserveBytes(const Reports& reports);
+uint64_t ComputeFullLiveReserveBytes(const TableUpdate& update);
 
 // Requires a settled `placement` of the update's alias. If changes have outgrown the reserve beside
 // two versions, raises it as far as replicas above --min-replicas and the peak's capacity allow.

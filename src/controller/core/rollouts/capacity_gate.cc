@@ -138,7 +138,7 @@ absl::Status CheckPeakIsCarried(const v1::RolloutPlan& plan, const TableUpdate& 
   if (CarriesPeak(plan)) return absl::OkStatus();
   const Reports& reports = update.reports;
   const auto worst = std::ranges::min_element(plan.waves(), {}, &v1::PlannedWave::capacity_qps);
-  const uint64_t reserve_bytes = ComputeFullLiveReserveBytes(reports);
+  const uint64_t reserve_bytes = ComputeFullLiveReserveBytes(update);
   uint64_t missing_bytes = 0;
   for (const v1::PlannedNode& node : plan.nodes()) {
     const auto required_bytes = static_cast<uint64_t>(

@@ -160,7 +160,7 @@ double ComputeMemoryShare(const TableUpdate& update) {
 
 // Leaves as much of the memory that changes need as the rollout allows.
 absl::StatusOr<v1::RolloutPlan> ChooseLiveReserve(TableUpdate& update) {
-  const uint64_t live_bytes = FindMaxLiveBytes(update.reports);
+  const uint64_t live_bytes = FindMaxLiveBytes(update);
   update.GetMutableState().clear_live_reserve_bytes();
   absl::StatusOr<v1::RolloutPlan> unreserved_plan = PredictStaging(update);
   // A forced rollout misses the peak in any case, and keeps a reserve that costs no capacity.
@@ -168,7 +168,7 @@ absl::StatusOr<v1::RolloutPlan> ChooseLiveReserve(TableUpdate& update) {
     return CarriesPeak(plan) || !unreserved_plan.ok() ||
            GetLowestCapacityQps(plan) >= GetLowestCapacityQps(*unreserved_plan);
   };
-  const uint64_t full_bytes = ComputeFullLiveReserveBytes(update.reports);
+  const uint64_t full_bytes = ComputeFullLiveReserveBytes(update);
   for (const uint64_t reserve_bytes :
        std::set<uint64_t, std::greater<>>{full_bytes, full_bytes / 2, full_bytes / 4, 0}) {
     update.GetMutableState().set_live_reserve_bytes(reserve_bytes);
