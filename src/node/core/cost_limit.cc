@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <limits>
 
 namespace lockstep::node {
@@ -47,6 +48,10 @@ void CostLimit::RecordExcess() {
   excess_fraction_ = std::lerp(excess_fraction_.load(), 1.0, kExcessWeight);
   if (excess_fraction_ > kMinExcessFraction)
     usual_cost_per_shard_ = usual_cost_per_shard_ * (1 + kStep);
+}
+
+CostLimit& SpaceCostLimits::GetLimit(std::string_view space) {
+  return limits_[std::hash<std::string_view>()(space) % limits_.size()];
 }
 
 bool ScanCosts::AdmitSearch(uint64_t cost, uint64_t max_cost, const ScanCosts& other_costs,

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <string_view>
 
 namespace lockstep::node {
 
@@ -25,6 +27,16 @@ class CostLimit {
   std::atomic<double> usual_cost_per_shard_ = 0;
   // A moving average of the others.
   std::atomic<double> excess_fraction_ = 0;
+};
+
+// A limit for each space, because the catalogs of two aliases differ in their costs. Spaces with
+// the same hash share one. Thread-safe.
+class SpaceCostLimits {
+ public:
+  CostLimit& GetLimit(std::string_view space);
+
+ private:
+  std::array<CostLimit, 256> limits_;
 };
 
 // The costs of the searches in a scan, which lower the limit of further ones. A search has a soft

@@ -43,6 +43,14 @@ TEST(CostLimitTest, SearchesAboveTheSoftLimitDoNotRaiseIt) {
   EXPECT_NEAR(limit.GetMaxCost(kShardCount), 2'400'000, 200'000);
 }
 
+TEST(CostLimitTest, CheapSpaceDoesNotMakeAnotherCostly) {
+  SpaceCostLimits limits;
+  for (int round = 0; round < 100; ++round) {
+    EXPECT_TRUE(RunSearch(limits.GetLimit("small"), 10'000));
+    EXPECT_TRUE(RunSearch(limits.GetLimit("large"), 5'000'000));
+  }
+}
+
 constexpr uint64_t kMaxCost = 2'400'000;
 
 // Returns how many of `search_count` searches a scan of 8 threads admits.

@@ -52,7 +52,7 @@ void SearchScheduler::SubmitTasks(std::vector<TaskPointer>& tasks, TimePoint now
     const bool is_ordinary = !task->query.is_bulk() && !task->is_costly;
     task->max_cost =
         is_ordinary && HasCostLimit(*task)
-            ? cost_limit_.GetMaxCost(task->target->shards.size()) * task->CountVectors()
+            ? GetCostLimit(*task).GetMaxCost(task->target->shards.size()) * task->CountVectors()
             : UINT64_MAX;
     std::vector<TaskPointer>& scan_tasks = is_ordinary ? ordinary_tasks : bulk_tasks;
     scan_tasks.reserve(tasks.size());
@@ -72,13 +72,17 @@ void SearchScheduler::SubmitTasks(std::vector<TaskPointer>& tasks, TimePoint now
   std::erase(tasks, nullptr);
 }
 
+CostLimit& SearchScheduler::GetCostLimit(const SearchTask& task) {
+  return cost_limits_.GetLimit(task.target->version->loaded->manifest.space());
+}
+
 void SearchScheduler::DeliverOrdinaryTasks(std::vector<TaskPointer> tasks) {
   for (const TaskPointer& task : tasks) {
     task->is_costly = !task->IsFinished();
     if (task->is_costly) {
-      cost_limit_.RecordExcess();
+      GetCostLimit(*task).RecordExcess();
     } else if (task->code == internal::SUB_REPLY_CODE_OK && HasCostLimit(*task)) {
-      cost_limit_.RecordSearch((task->result.GetCost() + task->GetHitCost()) / task->CountVectors(),
+      GetCostLimit(*task).RecordSearch((task->result.GetCost() + task->GetHitCost()) / task->CountVectors(),
                                task->target->shards.size());
     }
   }

@@ -27,11 +27,12 @@ class SearchScheduler {
   Duration GetQueueDelay() const { return ordinary_scan_.GetQueueDelay(); }
 
  private:
+  CostLimit& GetCostLimit(const SearchTask& task);
   void DeliverOrdinaryTasks(std::vector<TaskPointer> tasks);
 
   const size_t thread_count_;
   const CircularScan::Callback on_finished_;
-  CostLimit cost_limit_;
+  SpaceCostLimits cost_limits_;
   std::atomic<TimePoint> last_ordinary_time_{};
   CircularScan ordinary_scan_;
   CircularScan bulk_scan_;
