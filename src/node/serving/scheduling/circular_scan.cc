@@ -31,6 +31,8 @@ constexpr int kMinWorkPerReadTime = 10;
 constexpr double kReadBytesPerSecond = 5e9;
 // A smaller frame is never split.
 constexpr size_t kMinSplitCohortSize = 32;
+// More searches per revolution would hardly lower the cost of each.
+constexpr size_t kFullBatchSize = 256;
 constexpr size_t kMaxQueuedBytes = 256 << 20;
 constexpr size_t kMaxActiveTaskCount = 2 * CircularScan::kMaxCohortSize;
 constexpr size_t kMaxFreeSearchCount = 512;
@@ -84,6 +86,11 @@ struct CircularScan::Cohort {
     return phase == Phase::kScan ? untaken_mask != 0 : taken_task_count < tasks.size();
   }
 
+  // The part of the time since `start_time` that counts as queue time.
+  Duration GetQueueTime(TimePoint start_time, TimePoint now) const {
+    return FromSeconds(queue_fraction * ToSeconds(std::max(now - start_time, Duration())));
+  }
+
   // Those of the current phase.
   std::vector<TaskPointer> tasks;
   ScanBatch batch;
@@ -91,6 +98,8 @@ struct CircularScan::Cohort {
   // They wait for the end of the first pass, so that one frame has all replies.
   std::vector<TaskPointer> finished_tasks;
   size_t size_bytes = 0;
+  // The share of the scan's tasks that exceeded GetMaxActiveCount when the cohort joined.
+  double queue_fraction = 0;
   TimePoint pass_start_time;
   Phase phase = Phase::kStart;
   size_t taken_task_count = 0;
@@ -217,10 +226,17 @@ size_t CircularScan::GetMaxActiveCount(const SearchTask& task) const {
 void CircularScan::ActivateCohorts(TimePoint now, size_t min_cohort_count) {
   for (size_t count = 0; !queued_cohorts_.empty(); ++count) {
     const SearchTask& first_task = *queued_cohorts_.front().tasks.front();
-    if (count >= min_cohort_count && active_task_count_ >= GetMaxActiveCount(first_task)) break;
+    const size_t max_count = GetMaxActiveCount(first_task);
+    const size_t extended_count =
+        first_task.GetSearchTraits().scans_all_rows
+            ? max_count
+            : std::max(max_count, std::min(2 * max_count, kFullBatchSize));
+    if (count >= min_cohort_count && active_task_count_ >= extended_count) break;
     active_cohorts_.splice(active_cohorts_.end(), queued_cohorts_, queued_cohorts_.begin());
     Cohort& cohort = active_cohorts_.back();
     cohort.pass_start_time = now;
+    cohort.queue_fraction = 1 - static_cast<double>(max_count) /
+                                    std::clamp(active_task_count_, max_count, extended_count);
     queued_bytes_ -= cohort.size_bytes;
     queued_task_count_ -= cohort.tasks.size();
     active_task_count_ += cohort.tasks.size();
@@ -228,7 +244,10 @@ void CircularScan::ActivateCohorts(TimePoint now, size_t min_cohort_count) {
   // Measured, because an estimate from a few slow searches would make the routers shed queries.
   const TimePoint oldest_time =
       queued_cohorts_.empty() ? now : queued_cohorts_.front().tasks.front()->receive_time;
-  queue_delay_.store(std::max(now - oldest_time, Duration()), std::memory_order_relaxed);
+  Duration delay = std::max(now - oldest_time, Duration());
+  if (!active_cohorts_.empty())
+    delay += active_cohorts_.front().GetQueueTime(active_cohorts_.front().pass_start_time, now);
+  queue_delay_.store(delay, std::memory_order_relaxed);
 }
 
 TimePoint CircularScan::GetOverdueTime() const {
@@ -458,6 +477,10 @@ std::vector<TaskPointer> CircularScan::StartPass(Cohort& cohort, TimePoint now) 
         std::ranges::count(cohort.finished_tasks, internal::SUB_REPLY_CODE_OK, &SearchTask::code);
     if (answered_count > 0)
       admission_.RecordSearch(answered_count, std::exchange(unrecorded_time_, {}));
+    for (const TaskPointer& task : cohort.finished_tasks) {
+      if (task->start_time != TimePoint())
+        task->start_time += cohort.GetQueueTime(task->start_time, now);
+    }
     std::ranges::move(leaving_tasks, std::back_inserter(cohort.finished_tasks));
     leaving_tasks = std::exchange(cohort.finished_tasks, {});
     cohort.pass_start_time = now;

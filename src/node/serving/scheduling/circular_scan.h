@@ -40,7 +40,9 @@ class CircularScan {
   static constexpr Duration kRevolutionTime = std::chrono::milliseconds(3);
   // Applies to the second half of the threads, since a busy node gains more from sharing.
   static constexpr Duration kBusyRevolutionTime = std::chrono::milliseconds(6);
-  // Further cohorts queue. More searches per revolution would hardly lower the cost of each.
+  // Further cohorts queue, and routers shed load by that delay. While a scan of `ivf` lists is
+  // small, they join instead, up to twice this time, which is as fast and shares more reads. The
+  // time that they add to a revolution is reported as queue time.
   static constexpr Duration kMaxRevolutionTime = std::chrono::milliseconds(8);
   static constexpr size_t kMaxCohortSize = 1024;
 
@@ -71,7 +73,7 @@ class CircularScan {
 
   ScanTotals GetTotals();
 
-  // How long the oldest cohort that could not join had waited when the queue last changed.
+  // The queue time of the oldest queued and the oldest active cohort when the queue last changed.
   Duration GetQueueDelay() const { return queue_delay_.load(std::memory_order_relaxed); }
 
  private:

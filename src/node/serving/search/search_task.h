@@ -48,7 +48,8 @@ struct SearchTask {
   uint64_t max_cost = std::numeric_limits<uint64_t>::max();
   // `cost` has exceeded `max_cost`, so the search continues as bulk work.
   bool is_costly = false;
-  // `start_time` is zero before the search starts.
+  // `start_time` is zero before the search starts. Once the task is finished, all time before it
+  // counts as queue time.
   TimePoint start_time;
   TimePoint end_time;
 
