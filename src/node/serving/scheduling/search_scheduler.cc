@@ -82,8 +82,9 @@ void SearchScheduler::DeliverOrdinaryTasks(std::vector<TaskPointer> tasks) {
     if (task->is_costly) {
       GetCostLimit(*task).RecordExcess();
     } else if (task->code == internal::SUB_REPLY_CODE_OK && HasCostLimit(*task)) {
-      GetCostLimit(*task).RecordSearch((task->result.GetCost() + task->GetHitCost()) / task->CountVectors(),
-                               task->target->shards.size());
+      GetCostLimit(*task).RecordSearch(
+          (task->result.GetCost() + task->GetHitCost()) / task->CountVectors(),
+          task->target->shards.size());
     }
   }
   on_finished_(std::move(tasks));
