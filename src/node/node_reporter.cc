@@ -84,7 +84,7 @@ void NodeReporter::ObserveLoad(const QueryTotals& query_totals,
   const CoreUsage start_usage = std::exchange(window_start_usage_, ReadCoreUsage());
   const CoreUsage& usage = window_start_usage_;
   const double search_load = ToSeconds(scan.cpu_time - start.cpu_time) / window_seconds;
-  const LoadSample sample{
+  LoadSample sample{
       .core_count = usage.core_count,
       .core_quota = usage.core_quota,
       .search_load = search_load,
@@ -95,6 +95,7 @@ void NodeReporter::ObserveLoad(const QueryTotals& query_totals,
       .stolen_core_count =
           std::max(0.0, usage.stolen_seconds - start_usage.stolen_seconds) / window_seconds,
       .search_cost_rate = (query_totals.search_cost - start_queries.search_cost) / window_seconds};
+  sample.loop_fraction = capacity_estimator_.EstimateLoopFraction(sample);
   capacity_estimator_.AddSample(sample, now);
   const double busy_count = sample.GetBusyThreadCount();
   const double available_count = capacity_estimator_.GetCapacity().available_thread_count;

@@ -25,6 +25,9 @@ constexpr Duration kPeakHalfLife = std::chrono::hours(6);
 // The kernel's network work and the log take up to this share of the cores; the peak hour has an
 // eighth. More is taken for other processes, with which the scheduler shares the cores.
 constexpr double kMaxOverheadShare = 1.0 / 3;
+// A busier loop handles more queries per wake-up. At full size, its time per query fell with the
+// square root of the load, which was measured down to this utilization.
+constexpr double kMinLoopUtilization = 0.25;
 // A hypervisor leaves at least this share of the cores.
 constexpr double kMinCoreShare = 0.1;
 constexpr double kMinRelativeChange = 0.05;
@@ -50,6 +53,13 @@ void UpdateInSteps(double measured_value, double& value) {
 }
 
 }  // namespace
+
+double CapacityEstimator::EstimateLoopFraction(const LoadSample& sample) const {
+  if (capacity_.available_thread_count == 0) return 1;
+  const double utilization =
+      (sample.full_batch_load + sample.loop_load) / capacity_.available_thread_count;
+  return std::sqrt(std::clamp(utilization, kMinLoopUtilization, 1.0));
+}
 
 void CapacityEstimator::AddSample(const LoadSample& sample, TimePoint now) {
   const auto estimate_thread_count = [&](size_t sample_count) {
@@ -98,13 +108,18 @@ double CapacityEstimator::EstimateThreadCount(const LoadSample& sample,
     });
     return core_count - std::clamp(overhead_load, 0.0, kMaxOverheadShare * core_count);
   };
+  const double search_share =
+      peak_samples_.empty() ? 1 : ComputeMedianOf(peak_samples_, [](const LoadSample& peak) {
+        return peak.full_batch_load / peak.GetBusyThreadCount();
+      });
+  // Without LoadSample::loop_fraction, because loops that saturate first may do so by parsing.
   const double loop_share = ComputeMedianOf(peak_samples_, [](const LoadSample& peak) {
     return peak.loop_load / peak.GetBusyThreadCount();
   });
   const double core_count =
       std::max(kMinCoreShare * sample.core_count, sample.core_count - stolen_core_count);
   double thread_count =
-      std::min(1 / std::max((1 - loop_share) / thread_count_, loop_share / loop_count_),
+      std::min(1 / std::max(search_share / thread_count_, loop_share / loop_count_),
                subtract_overhead(core_count, &LoadSample::host_load));
   if (sample.core_quota) {
     thread_count =

@@ -16,6 +16,8 @@ struct LoadSample {
   double search_load = 0;
   double full_batch_load = 0;
   double loop_load = 0;
+  // The share of `loop_load` that the same queries would take on a saturated node.
+  double loop_fraction = 1;
   // Of all threads of the process.
   double process_load = 0;
   // See CoreUsage::busy_seconds.
@@ -25,7 +27,7 @@ struct LoadSample {
   double search_cost_rate = 0;
 
   // See NodeReport.busy_thread_count.
-  double GetBusyThreadCount() const { return full_batch_load + loop_load; }
+  double GetBusyThreadCount() const { return full_batch_load + (loop_fraction * loop_load); }
 };
 
 // As in NodeReport. The values change in steps, because each change is an etcd write, and stay
@@ -46,6 +48,8 @@ class CapacityEstimator {
   CapacityEstimator(uint32_t thread_count, uint32_t loop_count)
       : thread_count_(thread_count), loop_count_(loop_count) {}
 
+  // Returns the value for `sample.loop_fraction`.
+  double EstimateLoopFraction(const LoadSample& sample) const;
   void AddSample(const LoadSample& sample, TimePoint now);
 
   const NodeCapacity& GetCapacity() const { return capacity_; }

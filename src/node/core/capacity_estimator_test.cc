@@ -58,6 +58,14 @@ TEST_F(CapacityEstimatorTest, MinuteOfStolenTimeChangesNoSustainedValue) {
   EXPECT_EQ(capacity.nominal_thread_count, before.nominal_thread_count);
 }
 
+// The loops took 475 us per query at 19,000 QPS, and 260 us at the saturation of the same hosts.
+TEST_F(CapacityEstimatorTest, LoopsCountWithTheirCostAtSaturation) {
+  const double thread_count = AddSamples(kPeakHourSample);
+  EXPECT_NEAR(475 * estimator_.EstimateLoopFraction({.full_batch_load = 1.3, .loop_load = 0.38}),
+              260, 26);
+  EXPECT_EQ(estimator_.EstimateLoopFraction({.full_batch_load = thread_count, .loop_load = 1}), 1);
+}
+
 TEST_F(CapacityEstimatorTest, QuotaPaysOnlyForTheProcess) {
   LoadSample sample = kPeakHourSample;
   sample.core_quota = 5;
