@@ -10,4 +10,4 @@ held a lease and still omitted the item, which the suite reports as a missing be
 
 **Cost.** One call to each router and one etcd write. A paused router delays the command until its lease ends, as a paused node did already.
 
-**Test.** `test_router_with_a_new_lease_answers_with_the_changes_that_it_missed[removal]`.
+**Test.** `test_router_with_a_new_lease_answers_with_the_changes_that_it_missed`, with `removal`.

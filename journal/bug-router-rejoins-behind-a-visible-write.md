@@ -14,6 +14,10 @@ node without a lease stays awaited.
 its leader key. It then asks the routers that registered before that revision. A router reads the key, waits until its position has reached the entry,
 makes that a lower bound of its queries, and registers only if the key is unchanged. It drops the bound if its log shows that a restore has lost the entry.
 
+A tester of this fix found two gaps. Beside 16 writers, a router with a round trip of 80 ms to etcd never registered, because the key changes every 50 ms. From its second
+attempt on, a router now writes a key under `joining-routers` first, which makes writes wait for it, and drops the condition. And a loss of etcd's data lost the key. The leader now
+writes the end of the log there, together with the table that it refills. A router that registers in the empty etcd before that is not bound.
+
 **Reproduction.** With a router and a node paused over three writes of 20,000 vectors, `status` listed the router 123 to 160 ms after they resumed, and its answers were stale until 150 ms.
 The scenario's own fault passed 26 times on a shared machine, where the router was slower than its nodes.
 
@@ -25,8 +29,8 @@ The scenario's own fault passed 26 times on a shared machine, where the router w
 - Writing the key before the routers confirm. No router could register until the nodes had applied a large write.
 - Leaving a router that is behind out of `status`. That hides the symptom from the check.
 
-**Cost.** One etcd write for each entry that is reported visible; concurrent requests share it. One more read in a router's registration, which is repeated if the key changes
-within that round trip. A router that reaches only nodes that are behind stays without a lease.
+**Cost.** One etcd write for each entry that is reported visible; concurrent requests share it. One more read in a router's registration.
+A router that reaches only nodes that are behind stays without a lease.
 
-**Tests.** `test_router_with_a_new_lease_answers_with_the_changes_that_it_missed[write]` fails without the fix. `MemberTest.RouterRegistersOnlyWithTheCurrentVisiblePoint`,
+**Tests.** `test_router_with_a_new_lease_answers_with_the_changes_that_it_missed` fails without the fix. `MemberTest.RouterRegistersOnlyWithTheCurrentVisiblePoint`,
 `LeaderThreadsTest.VisiblePointOnlyRisesWithinTheLogAndListsEveryEarlierRouter` and `PinningTest.VisiblePoint*` cover the parts.

@@ -12,9 +12,12 @@ QUERY = make_queries(1)[0]
 OBSERVATION_DURATION_S = 2
 
 
-def is_registered(cluster, router):
-    key = f"/lockstep/routers/{router.name}"
+def has_key(cluster, key):
     return key in run_etcdctl(cluster.list_processes("etcd")[0], "get", "--keys-only", key).stdout
+
+
+def is_registered(cluster, router):
+    return has_key(cluster, f"/lockstep/routers/{router.name}")
 
 
 def delete_item(router, item_id, waits_until_visible):
@@ -22,9 +25,11 @@ def delete_item(router, item_id, waits_until_visible):
     send_write(router, body | {"wait_until_visible": waits_until_visible})
 
 
-@pytest.mark.parametrize("change", ["write", "removal"])
+@pytest.mark.parametrize(
+    ("change", "loses_etcd"), [("write", False), ("write", True), ("removal", False)]
+)
 def test_router_with_a_new_lease_answers_with_the_changes_that_it_missed(
-    start_serving_cluster, tmp_path, change
+    start_serving_cluster, tmp_path, change, loses_etcd
 ):
     cluster = start_serving_cluster(nodes=3, routers=2)
     writing_router, stale_router = cluster.routers
@@ -41,6 +46,13 @@ def test_router_with_a_new_lease_answers_with_the_changes_that_it_missed(
         delete_item(writing_router, deleted_id, waits_until_visible=True)
     else:
         cluster.run_command("blocklist", "remove", unblocked_id)
+
+    if loses_etcd:
+        (etcd,) = cluster.list_processes("etcd")
+        etcd.kill()
+        etcd.erase_data()
+        etcd.restart()
+        wait_until(lambda: has_key(cluster, "/lockstep/table"), "the refill of etcd")
 
     def has_change(answer):
         return deleted_id not in answer.ids if change == "write" else unblocked_id in answer.ids

@@ -16,6 +16,8 @@ inline constexpr const char* kVisiblePointKey = "/lockstep/visible-point";
 // Followed by a process name: its serialized NodeReport or RouterReport, under its lease.
 inline constexpr const char* kNodeKeyPrefix = "/lockstep/nodes/";
 inline constexpr const char* kRouterKeyPrefix = "/lockstep/routers/";
+// Followed by a lease id: the RouterReport of a router that is registering under that lease.
+inline constexpr const char* kJoiningRouterKeyPrefix = "/lockstep/joining-routers/";
 // Followed by a controller's name: the URL of its status page, under a lease of seconds. The value
 // is empty once the controller has stopped in order or was removed.
 inline constexpr const char* kPageKeyPrefix = "/lockstep/pages/";

@@ -174,6 +174,16 @@ class CoordinatedMember final : public Member {
     Registration registration{.key = {entry.key, entry.revision}};
     if (!key.starts_with(kRouterKeyPrefix)) return registration;
 
+    // A stream of visible writes can change their key within each round trip. From the second
+    // attempt on, they therefore wait for the router, and the key need not stay unchanged.
+    const bool is_awaited = options_.adopt_visible_point && lease_id == attempted_lease_id_;
+    if (is_awaited) {
+      const std::string joining_key = fmt::format("{}{}", kJoiningRouterKeyPrefix, lease_id);
+      LOCKSTEP_RETURN_IF_ERROR(
+          coordinator_->PutIf({}, {.key = joining_key, .value = report, .lease_id = lease_id})
+              .status());
+    }
+
     // A router's key appears only while etcd's table is still the one that the router has loaded,
     // so an activation either precedes the registration and is applied, or sees the router.
     LOCKSTEP_ASSIGN_OR_RETURN(const EtcdListing listing, coordinator_->ListPrefix(kTableKey));
@@ -192,7 +202,10 @@ class CoordinatedMember final : public Member {
                                   !options_.adopt_visible_point(point)) {
       return std::nullopt;
     }
-    registration.conditions.push_back({kVisiblePointKey, has_point ? visible->revision : 0});
+    attempted_lease_id_ = lease_id;
+    if (!is_awaited) {
+      registration.conditions.push_back({kVisiblePointKey, has_point ? visible->revision : 0});
+    }
     return registration;
   }
 
@@ -263,6 +276,7 @@ class CoordinatedMember final : public Member {
   std::atomic<bool> has_read_etcd_ = false;
   // Used by `publisher_` only.
   bool has_name_conflict_ = false;
+  int64_t attempted_lease_id_ = 0;
 
   // Orders the calls of `on_table`.
   TaskMutex adoption_mutex_{scheduler_};

@@ -21,8 +21,9 @@ struct MemberOptions {
   //
   // A router's key appears only after this callback has returned for etcd's current table.
   std::function<void(TablePointer)> on_table;
-  // If set, a router's key appears only after this has returned true for the current value of
-  // kVisiblePointKey, if there is one. It must return within a fraction of a second.
+  // If set, a router's key appears only after this has returned true for each value of
+  // kVisiblePointKey whose write did not wait for the router. It must return within a fraction of a
+  // second.
   std::function<bool(const internal::LogPoint&)> adopt_visible_point;
   // The router is a node too, and follows the table as nodes do.
   bool is_server = false;

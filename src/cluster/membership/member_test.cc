@@ -208,8 +208,8 @@ TEST_F(MemberTest, RouterRegistersOnlyWithTheCurrentVisiblePoint) {
   const auto adopt_point = [&](const internal::LogPoint& point) {
     if (call_count++ == 0) return false;
     adopted_position = point.position();
-    // Between the router's read of the key and its registration.
-    if (point.position() == 5) write_point(6);
+    // The key changes between each of the router's reads and its registration.
+    write_point(point.position() + 1);
     return true;
   };
   const std::unique_ptr<Member> member =
@@ -221,7 +221,8 @@ TEST_F(MemberTest, RouterRegistersOnlyWithTheCurrentVisiblePoint) {
                       .adopt_visible_point = adopt_point});
   member->PublishReport(kRouterKeyPrefix, "report");
   ASSERT_NE(WaitForReport("report"), 0);
-  EXPECT_EQ(adopted_position, 6U);
+  EXPECT_GE(adopted_position, 6U);
+  EXPECT_THAT(etcd_.ListPrefix(kJoiningRouterKeyPrefix)->entries, testing::SizeIs(1));
 }
 
 TEST_F(MemberTest, KeepsItsEpochWhenEtcdReturnsEmpty) {

@@ -43,6 +43,11 @@ void ApplyEntry(const cluster::EtcdEntry& entry, EtcdView& view) {
     const auto point = ParseEntry<internal::LogPoint>(entry);
     view.visible_point = point != nullptr ? *point : internal::LogPoint();
     view.visible_point_revision = entry.deleted ? 0 : entry.revision;
+  } else if (entry.key.starts_with(cluster::kJoiningRouterKeyPrefix)) {
+    view.joining_routers.erase(entry.key);
+    if (auto report = ParseEntry<internal::RouterReport>(entry)) {
+      view.joining_routers[entry.key] = {entry.lease_id, std::move(report)};
+    }
   } else if (entry.key.starts_with(node_prefix)) {
     ApplyReport(entry, entry.key.substr(node_prefix.size()), view.reports.nodes);
   } else if (entry.key.starts_with(router_prefix)) {

@@ -22,6 +22,12 @@ struct EtcdView {
   int64_t visible_point_revision = 0;
   Reports reports;
   std::map<std::string, int64_t> router_lease_ids;
+  // By key. An entry stays until its lease ends, also after the router has registered.
+  struct JoiningRouter {
+    int64_t lease_id = 0;
+    std::shared_ptr<const internal::RouterReport> report;
+  };
+  std::map<std::string, JoiningRouter> joining_routers;
 };
 
 // Follows all keys of the cluster through one watch, so that the view is always consistent.

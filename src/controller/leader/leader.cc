@@ -258,6 +258,11 @@ absl::StatusOr<Reports> Leader::RecordVisiblePosition(uint64_t position) {
     return writer->GetState();
   };
   LOCKSTEP_ASSIGN_OR_RETURN(EtcdView view, visible_point_writer_.RaisePoint(position, read_log));
+  std::set<int64_t> registered_lease_ids;
+  for (const auto& [name, lease_id] : view.router_lease_ids) registered_lease_ids.insert(lease_id);
+  for (const auto& [key, router] : view.joining_routers) {
+    if (!registered_lease_ids.contains(router.lease_id)) view.reports.routers[key] = router.report;
+  }
   return SelectValidReports(std::move(view.reports), *view.table);
 }
 
@@ -466,7 +471,8 @@ absl::StatusOr<bool> Leader::RefillEtcd(const Step& step) {
   copies.push_back(step.view.table);
   internal::RoutingTable table =
       MakeRefillTable(*term_->logged, copies, step.log_term->highest_table_number);
-  LOCKSTEP_RETURN_IF_ERROR(CommitTable(step.view, table));
+  // etcd has lost the visible point too, and no write after the end of the log can be visible.
+  LOCKSTEP_RETURN_IF_ERROR(CommitTable(step.view, table, &log.history().end()));
   spdlog::warn("etcd was behind the log: adopted epoch {} of cluster {} in place of epoch {}",
                table.epoch(), table.cluster_id(), current.epoch());
   ++unpublished_refill_count_;
@@ -587,7 +593,8 @@ absl::Status Leader::FinishStep(Step step, Decision decision) {
   return absl::OkStatus();
 }
 
-absl::Status Leader::CommitTable(const EtcdView& view, internal::RoutingTable& table) {
+absl::Status Leader::CommitTable(const EtcdView& view, internal::RoutingTable& table,
+                                 const internal::LogPoint* visible_point) {
   DescribeLeader(options_, table);
   cluster::EncodedTable encoded = cluster::EncodeTable(table);
   // A mirror takes the revision from the first entry, so that must be the table.
@@ -598,6 +605,9 @@ absl::Status Leader::CommitTable(const EtcdView& view, internal::RoutingTable& t
     entries.pop_back();
     // Set before the write, because that may be applied even if it returns an error.
     term_->copy_time = scheduler_.GetTime() + kMaxCopyDelay;
+  }
+  if (visible_point != nullptr) {
+    entries.push_back({cluster::kVisiblePointKey, visible_point->SerializeAsString()});
   }
   LOCKSTEP_RETURN_IF_ERROR(WriteEntries(view, entries));
   if (!defers_copy) term_->copy_time.reset();

@@ -93,7 +93,7 @@ class Leader {
   // Calls `inspect` with an update that is then discarded.
   absl::Status InspectUpdate(const std::function<absl::Status(TableUpdate&)>& inspect);
   // Records in etcd that the write at `position` is visible. Each router that registers later
-  // answers with it. Returns the reports, which list the routers that registered earlier.
+  // answers with it. Returns the reports, which list the routers that have begun to register.
   absl::StatusOr<Reports> RecordVisiblePosition(uint64_t position);
   // Implements RejoinService.
   absl::StatusOr<uint64_t> RecordRestart(const internal::RestartedNode& node);
@@ -164,8 +164,9 @@ class Leader {
   // Writes if this controller still leads and the table is still that of `view`.
   absl::Status WriteEntries(const EtcdView& view, const std::vector<cluster::EtcdEntry>& entries)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
-  // Sets the fields that describe this leader.
-  absl::Status CommitTable(const EtcdView& view, internal::RoutingTable& table)
+  // Sets the fields that describe this leader. Writes `visible_point` too, unless it is null.
+  absl::Status CommitTable(const EtcdView& view, internal::RoutingTable& table,
+                           const internal::LogPoint* visible_point = nullptr)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
   void PublishState(LeaderStatePointer state, absl::Status wait = absl::OkStatus());
 

@@ -216,11 +216,15 @@ TEST_F(LeaderThreadsTest, VisiblePointOnlyRisesWithinTheLogAndListsEveryEarlierR
   ASSERT_OK(controller.coordinator.PutIf(
       {}, {cluster::kVisiblePointKey, lost_point.SerializeAsString()}));
   ASSERT_OK(controller.coordinator.PutIf({}, {std::string(cluster::kRouterKeyPrefix) + "new", ""}));
+  const std::string joining_key = std::string(cluster::kJoiningRouterKeyPrefix) + "1";
+  const int64_t lease_id = *controller.coordinator.GrantLease(3600s);
+  ASSERT_OK(controller.coordinator.PutIf({}, {.key = joining_key, .lease_id = lease_id}));
   for (const uint64_t position : {end.position(), end.position() - 1}) {
     ASSERT_OK(CallLeader([&](TestController& candidate) -> absl::Status {
       LOCKSTEP_ASSIGN_OR_RETURN(const Reports reports,
                                 candidate.leader.RecordVisiblePosition(position));
       EXPECT_TRUE(reports.routers.contains("new"));
+      EXPECT_TRUE(reports.routers.contains(joining_key));
       return absl::OkStatus();
     }));
     EXPECT_EQ(controller.coordinator.ListPrefix(cluster::kVisiblePointKey)->entries.at(0).value,
