@@ -95,8 +95,10 @@ void Checker::CheckCommit(const internal::RoutingTable& before,
     const bool is_restore = std::ranges::count(after.active_versions(), after.epoch(),
                                                &internal::VersionEntry::activation_epoch) == 0;
     if (is_restore || alias.GetActive().activation_epoch() <= known_epoch) continue;
+    // A delayed activation keeps its number, which is the first of its epoch, but not its base.
     if (logged_activation_.epoch() == after.epoch() &&
-        logged_activation_.number() != after.number()) {
+        (logged_activation_.number() != after.number() ||
+         logged_activation_.base_number() != before.number())) {
       CheckRefilledActivation({before, alias.GetName()}, logged_activation_);
     } else {
       CheckActivation({before, alias.GetName()}, alias);
