@@ -1,5 +1,7 @@
 #include "controller/core/status/log_state.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "cluster/testing/default_alias.h"
 #include "common/testing/assertions.h"
 #include "controller/core/nodes/takedown_confirmation.h"
@@ -132,6 +134,23 @@ TEST_F(LogStateTest, ActivationWaitsForTheNodesThatHoldBackTheRoutersPosition) {
   cluster_.nodes.rbegin()->second.follows_log = false;
   cluster_.RunUntilStable();
   EXPECT_EQ(GetActiveName(), "r1");
+}
+
+// An expected failure; see the README's known issues.
+TEST_F(LogStateTest, DrainKeepsItsReplicasUntilRoutersCanPinTheirSuccessors) {
+  // The drained node's successors load their replicas at an entry that the others have not applied.
+  SetFollowsLog(false);
+  const auto& [drained_name, drained_node] = *cluster_.nodes.begin();
+  cluster_.AppendLogEntry();
+  for (auto& [name, node] : cluster_.nodes) {
+    if (node.zone != drained_node.zone || name == drained_name) continue;
+    node.follows_log = true;
+    node.first_log_position = cluster_.GetSnapshot().log->history().end().position();
+  }
+  RunCommand([&](TableUpdate& update) { return SetNodeDraining(update, drained_name, true); });
+  cluster_.RunUntilStable();
+  const bool has_replicas = cluster_.GetAssignedBytes(drained_name) > 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_replicas), "has_replicas");
 }
 
 TEST_F(LogStateTest, ActivationDoesNotWaitForAnExportPositionThatTheLogHasLost) {
