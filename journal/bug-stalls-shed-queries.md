@@ -10,7 +10,8 @@ query needs eight sole replicas, and meets the stalls of all.
 
 The run's errors were not kept, so this cause is inferred from the reproductions below. The wrong guesses were windows that count sub-queries to dead
 nodes, the log's pin, and the clients' failover: 24 real servers at two replicas failed no query for the 20 s in which a zone and the leader were paused.
-They shed 113 in the two seconds in which that zone's restart took the survivors' cores.
+They shed 113 when that zone restarted on the survivors' cores. Two repetitions with the fix, on five cores of a much busier machine, also failed
+none during the pause. They shed about 550 and 600 at the restart, and the second also 580 before any fault, so that setup cannot judge the restart.
 
 **Fix.** [The target delay follows the excess of arrivals over completions](admission-control.md#a-stall-is-not-an-overload), and is up to 200 ms without one.
 
@@ -21,9 +22,14 @@ They shed 113 in the two seconds in which that zone's restart took the survivors
 | `scatter_model "rollout, lost zone"`; without any admission control it fails none | 7.0% | 0 |
 | Four real servers with sole replicas and slowed searches, each paused for 50 to 100 ms in a fifth of the time, on a shared machine: 800 QPS, two runs | 0.1%, 4.3% | 0.02%, 0.9% |
 | The same at 1,500 QPS, near their saturation; one run | 43% | 8.5% |
+| The same without the slowdown at 4,000 QPS; two runs | 1.6%, 2.7% | 0.5%, 0 |
 
-The injected slowdown also multiplies a pause within a search, so those servers stalled for up to 500 ms, and some queries timed out.
+The injected slowdown also multiplies a pause within a search, so the slowed servers stalled for up to 500 ms, and some queries timed out.
+
+**What remains.** A sole replica on a host that is too slow is a real overload. In a rolling restart at two replicas and 20,000 QPS, before this fix, one such host answered only 5,000 to 8,000
+sub-queries a second, and half of the queries were shed for 15 s. No router can help there. The zone's loss has not been repeated at full size.
 
 **Cost.** Under a lasting excess of less than 30%, the answered queries wait longer. At 1.25 times the capacity their median rose from 14 to 43 ms, and their p99 from 35 to 95.
+Calls with a timeout below that queue then time out, unless they are numerous enough to lower the limit.
 
 **Tests.** `SoleReplicaTest.RepeatedStallsShedNothing` and `SheddingEndsAlthoughStallsContinue`.
