@@ -29,7 +29,6 @@ constexpr size_t kMaxProducerStateBytes = 128;
 constexpr double kMinStoreBytesPerSecond = 10 << 20;
 // How often an idle writer checks that the store has its last entry.
 constexpr Duration kIdleCheckInterval = 1s;
-constexpr uint64_t kMaxQueuedBytes = 256 << 20;
 // Of an entry with more than one write.
 constexpr uint64_t kMaxGroupBytes = 32 << 20;
 // VectorPositions is kept this long after the last conditional write.
@@ -312,11 +311,20 @@ class StoreLogWriter final : public LogWriter, public CheckpointedLog {
     return memory_refusal_ = append.admission;
   }
 
+  // The largest write does not count, since the queue is never empty beside a stream of writes.
+  bool FitsInQueue(uint64_t size_bytes) const ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+    uint64_t max_size_bytes = size_bytes;
+    for (const AppendPointer& append : queue_)
+      max_size_bytes = std::max<uint64_t>(max_size_bytes, append->write.size_bytes);
+    return size_bytes == 0 ||
+           queued_bytes_ + size_bytes - max_size_bytes <= options_.max_queued_bytes;
+  }
+
   absl::StatusOr<internal::LogPoint> Append(const AppendPointer& append,
                                             const std::stop_token& stop_token = {}) {
     const uint64_t size_bytes = append->write.size_bytes;
     const absl::MutexLock lock(&mutex_);
-    if (size_bytes > 0 && queued_bytes_ > 0 && queued_bytes_ + size_bytes > kMaxQueuedBytes) {
+    if (!FitsInQueue(size_bytes)) {
       return absl::ResourceExhaustedError("the leader's queue of writes is full; try again");
     }
     if (!FitsAlone(*append)) return RecordAdmission(*append);

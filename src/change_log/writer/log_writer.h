@@ -26,6 +26,8 @@ struct LogWriterOptions {
   std::function<bool()> is_elected = [] { return true; };
   // Entries start at least this far apart.
   Duration commit_interval = std::chrono::milliseconds(20);
+  // Of the writes that wait for an entry, apart from the largest one.
+  uint64_t max_queued_bytes = 256 << 20;
   // A checkpoint is written after this many entries, or bytes of entries.
   uint64_t checkpoint_entry_count = 500;
   uint64_t checkpoint_bytes = 64 << 20;

@@ -1,5 +1,6 @@
 #include "change_log/writer/log_writer.h"
 
+#include <array>
 #include <future>
 #include <thread>
 
@@ -299,6 +300,37 @@ TEST_F(LogWriterTest, WriteWaitsForReclaimableMemory) {
   writer_->SetClusterMemory(memory);
   EXPECT_OK(result.get());
   EXPECT_FALSE(writer_->IsWriteWaitingForMemory());
+}
+
+TEST_F(LogWriterTest, WriteAboveTheQueueLimitIsAcceptedBesideSmallOnes) {
+  writer_.reset();
+  LogWriterOptions options = log_.MakeOptions();
+  options.max_queued_bytes = 1000;
+  writer_ = LogWriter::Open(options).value();
+  ClusterMemory memory = {.versions = {VersionLayout(internal::VersionEntry())},
+                          .nodes = {{"node-1", {.shards = {{0}}, .reclaimable_bytes = 1 << 30}}}};
+  memory.versions[0].id_type = v1::ID_TYPE_STRING;
+  writer_->SetClusterMemory(memory);
+  const auto start_write = [&](int change_count) {
+    v1::WriteRequest request;
+    for (int i = 0; i < change_count; ++i) request.MergeFrom(MakePriceWrite(fmt::to_string(i), 1));
+    return std::async(std::launch::async,
+                      [this, request] { return writer_->AppendWrite(request).status(); });
+  };
+  const auto is_ready = [](const std::future<absl::Status>& result) {
+    return result.wait_for(Duration::zero()) == std::future_status::ready;
+  };
+  std::future<absl::Status> small = start_write(1);
+  ASSERT_TRUE(WaitUntil([&] { return writer_->IsWriteWaitingForMemory(); }));
+  std::array large = {start_write(200), start_write(200)};
+  ASSERT_TRUE(WaitUntil([&] { return std::ranges::any_of(large, is_ready); }));
+  NodeMemory& node = memory.nodes.at("node-1");
+  std::swap(node.free_bytes, node.reclaimable_bytes);
+  writer_->SetClusterMemory(memory);
+  EXPECT_OK(small.get());
+  EXPECT_THAT((std::array{large[0].get(), large[1].get()}),
+              testing::UnorderedElementsAre(
+                  absl::OkStatus(), HasError(StatusCode::kResourceExhausted, "queue of writes")));
 }
 
 TEST_F(LogWriterTest, CheckpointsReplaceEntriesAtEveryExportPosition) {
