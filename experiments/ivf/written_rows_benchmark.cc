@@ -39,6 +39,8 @@ struct Options {
   size_t commit_size = 250;
   // The vectors after the last compaction.
   size_t buffered_count = 0;
+  // The timed queries name the first this many shards.
+  uint32_t named_shard_count = UINT32_MAX;
   size_t batch_size = 256;
   size_t repetition_count = 5;
   size_t checked_count = 200;
@@ -112,13 +114,19 @@ class WrittenNode {
   void PrintTime() const {
     const index::MatrixView vectors = {catalog_.queries, catalog_.schema.dimension};
     std::vector<std::string> plans(kTimedQueryCount);
+    std::array segments = {catalog_.segments, segments_};
+    for (std::vector<const index::Segment*>& named : segments) {
+      std::erase_if(named, [&](const index::Segment* segment) {
+        return segment->GetShard() >= options_.named_shard_count;
+      });
+    }
     std::array<std::vector<index::SearchQuery>, 2> queries;
     for (size_t i = 0; i < plans.size(); ++i) {
       index::SearchQuery query = MakeQuery(vectors.GetRow(i % vectors.GetRowCount()), options_.k);
       query.plan = plans[i] = MakePlan(query);
-      queries[1].push_back(query);
-      query.segments = catalog_.segments;
-      queries[0].push_back(query);
+      query.limit = GetLimit(query.k, share_ * segments[0].size() / catalog_.segments.size());
+      for (size_t variant = 0; variant < queries.size(); ++variant)
+        queries[variant].emplace_back(query).segments = segments[variant];
     }
     index::Searcher searcher;
     std::array<std::vector<double>, 2> microseconds;
@@ -195,11 +203,15 @@ class WrittenNode {
     for (index::LiveShard* shard : shards) shard->ReleaseBefore(position_);
   }
 
+  // About that of a router, for `share` of the catalog.
+  static uint32_t GetLimit(uint32_t k, double share) {
+    return std::min<uint32_t>(k, share * k + 3.4 * std::sqrt(share * k) + 5);
+  }
+
   index::SearchQuery MakeQuery(std::span<const float> vector, uint32_t k) const {
-    const double hit_count = share_ * k;
     index::SearchQuery query = {.segments = segments_, .vector = vector};
     query.k = k;
-    query.limit = std::min<uint32_t>(k, hit_count + 3.4 * std::sqrt(hit_count) + 5);
+    query.limit = GetLimit(k, share_);
     query.calibration = &calibration_;
     query.merged_lists = lists_;
     return query;
@@ -282,6 +294,7 @@ int RunBenchmark(int argc, char** argv) {
   app.add_option("--topic-size", options.topic_size);
   app.add_option("--commit-size", options.commit_size);
   app.add_option("--buffered-vectors", options.buffered_count);
+  app.add_option("--named-shards", options.named_shard_count)->check(CLI::PositiveNumber);
   app.add_option("--batch", options.batch_size)->check(CLI::PositiveNumber);
   app.add_option("--repetitions", options.repetition_count)->check(CLI::PositiveNumber);
   app.add_option("--checked-queries", options.checked_count);

@@ -178,6 +178,8 @@ class MergedLists::Writer {
         reinterpret_cast<uint32_t*>(merged_.blocks_ + block_count * layout.GetBlockSizeBytes()),
         slot_count};
     merged_.blocked_rows_ = BlockedRowCache(slot_count);
+    merged_.segment_masks_ =
+        SegmentMasks(merged_.row_sources_, merged_.source_shift_, segments_.size());
     return absl::OkStatus();
   }
 

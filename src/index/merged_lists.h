@@ -16,6 +16,7 @@
 #include "common/status.h"
 #include "index/filter/blocked_row_cache.h"
 #include "index/filter/filter_index.h"
+#include "index/filter/segment_masks.h"
 #include "index/ivf/codes/code_layout.h"
 #include "index/ivf/format/ivf_model.h"
 #include "index/segment/segment.h"
@@ -128,6 +129,7 @@ class MergedLists {
     return {source >> source_shift_, source & ((uint32_t{1} << source_shift_) - 1)};
   }
   const BlockedRowCache& GetBlockedRows() const { return blocked_rows_; }
+  const SegmentMasks& GetSegmentMasks() const { return segment_masks_; }
 
  private:
   class Writer;
@@ -161,6 +163,7 @@ class MergedLists {
   std::span<uint32_t> row_sources_;
   uint32_t source_shift_ = 0;
   BlockedRowCache blocked_rows_;
+  SegmentMasks segment_masks_;
   // By ListDirectory::GetSerialNumber.
   absl::flat_hash_map<uint64_t, uint32_t> segment_indexes_;
 };

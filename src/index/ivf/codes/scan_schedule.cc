@@ -15,7 +15,7 @@ constexpr size_t kMaxSparseSlotCount = 3;
 // In lists.
 constexpr size_t kCenterPrefetchDistance = 32;
 // In ranges.
-constexpr size_t kVectorPrefetchDistance = 12;
+constexpr size_t kVectorPrefetchDistance = 32;
 // The rounding of the query's weights, and what the encoder leaves of a fine code's error along the
 // center, as a fraction of the variance for a query that is orthogonal to the center.
 constexpr float kCenterErrorVariance = 0.04F;
@@ -109,52 +109,63 @@ uint32_t ScanSchedule::FindTable(const CodeList& codes) {
     }
   }
   sort_keys_.resize(range_count);
-  key_indexes_.resize(ranges.size());
+  range_indexes_.resize(range_count);
   for (size_t i = 0; i < ranges.size(); ++i) {
     if (ranges[i].begin_slot >= ranges[i].end_slot) continue;
-    key_indexes_[i] = --lists_[ranges[i].list].first_range;
-    sort_keys_[key_indexes_[i]] = GetSortKey(ranges[i]);
+    const uint32_t index = --lists_[ranges[i].list].first_range;
+    range_indexes_[index] = i;
+    sort_keys_[index] = GetSortKey(ranges[i]);
   }
 }
 
 // In the given order, so that the vector of a query is loaded once.
-[[gnu::always_inline]] inline void ScanSchedule::WriteRanges(std::span<const CodeList> lists,
-                                                             std::span<const ScanRange> ranges) {
+[[gnu::always_inline]] inline void ScanSchedule::MultiplyCenters(
+    std::span<const CodeList> lists, std::span<const ScanRange> ranges) {
+  center_products_.resize(ranges.size());
+  ranges_.resize(std::max(ranges_.size(), ranges.size()));
+  const QueryTables* prefetched_tables = nullptr;
+  for (size_t i = 0, next = 0; i < ranges.size(); ++i) {
+    const std::span<const float> center = lists[ranges[i].list].center;
+    for (; next < std::min(i + kVectorPrefetchDistance, ranges.size()); ++next) {
+      const QueryTables* const tables = ranges[next].tables;
+      if (std::exchange(prefetched_tables, tables) != tables)
+        PrefetchBytes(tables->GetVector(), center.size_bytes());
+    }
+    // The last scan has evicted them.
+    PrefetchBytes(&ranges_[i], sizeof(ScheduledRange));
+    center_products_[i] =
+        lists_[ranges[i].list].inverse_center_norm *
+        ComputeLaneProduct(ranges[i].tables->GetVector(), center.data(), center.size());
+  }
+}
+
+// Counting the lower keys has fewer unpredictable branches than a comparison sort.
+[[gnu::always_inline]] inline void ScanSchedule::WriteRanges(std::span<const ScanRange> ranges) {
   using Keys = int64_t __attribute__((ext_vector_type(8)));
   constexpr Keys kLanes = {0, 1, 2, 3, 4, 5, 6, 7};
   const size_t range_count = sort_keys_.size();
-  ranges_.resize(std::max(ranges_.size(), range_count));
-  // They are written in no order, and the last scan has evicted them.
-  PrefetchBytes(ranges_.data(), range_count * sizeof(ScheduledRange));
   tie_counts_.assign(range_count, 0);
+  sorted_indexes_.resize(range_count);
   sort_keys_.resize(range_count + 8);
-  const QueryTables* prefetched_tables = nullptr;
-  for (size_t i = 0; i < ranges.size(); ++i) {
-    const ScanRange& range = ranges[i];
-    if (range.begin_slot >= range.end_slot) continue;
-    const List& list = lists_[range.list];
-    const std::span<const float> center = lists[range.list].center;
-    const QueryTables* const later =
-        ranges[std::min(i + kVectorPrefetchDistance, ranges.size() - 1)].tables;
-    if (std::exchange(prefetched_tables, later) != later)
-      PrefetchBytes(later->GetVector(), center.size_bytes());
-    // Counting the lower keys has fewer unpredictable branches than a comparison sort.
-    const int64_t key = sort_keys_[key_indexes_[i]];
-    Keys counts = 0;
-    for (int64_t first = 0; first < list.range_count; first += 8) {
-      Keys keys;
-      std::memcpy(&keys, &sort_keys_[list.first_range + first], sizeof(keys));
-      counts -= (keys < key) & (kLanes < list.range_count - first);
+  for (const List list : lists_) {
+    const int64_t* const keys = &sort_keys_[list.first_range];
+    for (uint32_t i = 0; i < list.range_count; ++i) {
+      Keys counts = 0;
+      for (int64_t first = 0; first < list.range_count; first += 8) {
+        Keys others;
+        std::memcpy(&others, keys + first, sizeof(others));
+        counts -= (others < keys[i]) & (kLanes < list.range_count - first);
+      }
+      const size_t index = list.first_range + __builtin_reduce_add(counts);
+      sorted_indexes_[index + tie_counts_[index]++] = list.first_range + i;
     }
-    const size_t index = list.first_range + __builtin_reduce_add(counts);
-    ScheduledRange& output = ranges_[index + tie_counts_[index]++];
-    output.is_sparse = key == kSparseKey;
-    WriteRange(range,
-               list.inverse_center_norm *
-                   ComputeLaneProduct(range.tables->GetVector(), center.data(), center.size()),
-               output);
   }
   sort_keys_.resize(range_count);
+  for (size_t i = 0; i < range_count; ++i) {
+    const uint32_t range_index = range_indexes_[sorted_indexes_[i]];
+    ranges_[i].is_sparse = sort_keys_[sorted_indexes_[i]] == kSparseKey;
+    WriteRange(ranges[range_index], center_products_[range_index], ranges_[i]);
+  }
 }
 
 void ScanSchedule::AddTiles(const List& list) {
@@ -179,7 +190,8 @@ void ScanSchedule::ScheduleRanges(InstructionSet instruction_set, std::span<cons
                                   std::span<const ScanRange> ranges) {
   CallVectorized(instruction_set, [&] {
     GroupRanges(lists, ranges);
-    WriteRanges(lists, ranges);
+    MultiplyCenters(lists, ranges);
+    WriteRanges(ranges);
   });
   for (const List& list : lists_) AddTiles(list);
 }

@@ -110,7 +110,8 @@ class ScanSchedule {
 
   uint32_t FindTable(const CodeList& codes);
   void GroupRanges(std::span<const CodeList> lists, std::span<const ScanRange> ranges);
-  void WriteRanges(std::span<const CodeList> lists, std::span<const ScanRange> ranges);
+  void MultiplyCenters(std::span<const CodeList> lists, std::span<const ScanRange> ranges);
+  void WriteRanges(std::span<const ScanRange> ranges);
   void AddTiles(const List& list);
 
   // Later elements of these two only keep their memory.
@@ -118,10 +119,13 @@ class ScanSchedule {
   size_t table_count_ = 0;
   std::vector<ScheduledRange> ranges_;
   std::vector<List> lists_;
-  // By given range: the index of its key.
-  std::vector<uint32_t> key_indexes_;
-  // These two are by list.
+  // By given range: the product of its query with the unit center of its list.
+  std::vector<float> center_products_;
+  // These two have the non-empty given ranges, grouped by list.
+  std::vector<uint32_t> range_indexes_;
   std::vector<int64_t> sort_keys_;
+  // By scheduled range: its index in those.
+  std::vector<uint32_t> sorted_indexes_;
   std::vector<uint32_t> tie_counts_;
 };
 

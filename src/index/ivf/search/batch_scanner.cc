@@ -12,6 +12,13 @@ namespace {
 // them, so a search would miss all of a group together.
 constexpr float kOutlierErrorFactor = 1.75F;
 
+// Returns the first line of SegmentMasks that `range` needs, and their number.
+std::pair<size_t, size_t> FindMaskLines(SearchPass::Range range) {
+  constexpr size_t kLineSlotCount = 64 * SegmentMasks::kLineWordCount;
+  const size_t first_line = range.begin_slot / kLineSlotCount;
+  return {first_line, (range.end_slot - 1) / kLineSlotCount + 1 - first_line};
+}
+
 }  // namespace
 
 void BatchScanner::AddQuery(const ScanTarget& target, size_t partition,
@@ -23,8 +30,11 @@ void BatchScanner::AddQuery(const ScanTarget& target, size_t partition,
     first_keys_.push_back(table.merged != nullptr ? FindFirstKey(*table.merged) : kNone);
   }
   for (const SearchPass::Range& range : ranges) {
-    if (first_keys_[range.table] != kNone)
-      __builtin_prefetch(&list_indexes_[first_keys_[range.table] + range.list]);
+    if (first_keys_[range.table] == kNone) continue;
+    __builtin_prefetch(&list_indexes_[first_keys_[range.table] + range.list]);
+    if (!tables[range.table].masks_unnamed_rows) continue;
+    const auto [first_line, line_count] = FindMaskLines(range);
+    tables[range.table].merged->GetSegmentMasks().PrefetchLines(first_line, line_count);
   }
   uint64_t slot_count = 0;
   for (const SearchPass::Range& range : ranges) {
@@ -44,7 +54,11 @@ void BatchScanner::AddQuery(const ScanTarget& target, size_t partition,
     added.end_slot = range.end_slot;
     added.slot_offset = table.first_row;
     added.error_factor = range.begin_slot >= table.first_outlier_slot ? kOutlierErrorFactor : 1;
-    added.slot_masks = table.has_masks ? MakeMasks(*target.rows, range).data() : nullptr;
+    added.slot_masks = nullptr;
+    if (table.has_masks) {
+      added.slot_masks = target.rows->HasFilter() ? MakeMasks(*target.rows, range).data()
+                                                  : MakeSegmentMasks(table, range);
+    }
     added.estimates = &output.estimates;
     slot_count += range.end_slot - range.begin_slot;
   }
@@ -71,6 +85,17 @@ std::span<const uint64_t> BatchScanner::MakeMasks(const RowSet& rows, SearchPass
   masks.front() &= ~uint64_t{0} << range.begin_slot % 64;
   masks.back() &= ~uint64_t{0} >> -range.end_slot % 64;
   return masks;
+}
+
+const uint64_t* BatchScanner::MakeSegmentMasks(const RowSet::Table& table,
+                                               SearchPass::Range range) {
+  const auto [first_line, line_count] = FindMaskLines(range);
+  SegmentMasks::Line* const lines =
+      std::pmr::polymorphic_allocator<SegmentMasks::Line>(&mask_memory_).allocate(line_count);
+  table.merged->GetSegmentMasks().WriteLines(table.named_boundaries, first_line,
+                                             {lines, line_count});
+  return reinterpret_cast<const uint64_t*>(lines) +
+         range.begin_slot / 64 % SegmentMasks::kLineWordCount;
 }
 
 void BatchScanner::ScoreRows(const ScanTarget& target, SearchPass::Range range,

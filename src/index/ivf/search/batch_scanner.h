@@ -43,6 +43,8 @@ class BatchScanner {
   uint32_t FindFirstKey(const MergedLists& merged);
   // Returns the masks of the range's blocks, which are valid until ScanBatch returns.
   std::span<const uint64_t> MakeMasks(const RowSet& rows, SearchPass::Range range);
+  // The same for merged lists that mask only their unnamed rows. Slots beyond the range may pass.
+  const uint64_t* MakeSegmentMasks(const RowSet::Table& table, SearchPass::Range range);
   // For a table without codes: estimates the passing rows with their true scores.
   void ScoreRows(const ScanTarget& target, SearchPass::Range range,
                  std::vector<FineEstimate>& estimates);

@@ -19,7 +19,7 @@ namespace {
 constexpr float kMinMaskedFraction = 0.3F;
 // Below this, looking up the best rows in the BlockedRowCache saves less than it costs.
 constexpr float kMinCachedFraction = 0.03F;
-// A mask reads the source of every scanned row, which costs more than refining few needless rows.
+// Masks cost more than refining few needless rows.
 constexpr float kMaxMaskedNamedFraction = 0.55F;
 // The blocklist may name items that the catalog lacks.
 constexpr float kMaxBlockedFraction = 0.95F;
@@ -122,6 +122,11 @@ void RowSet::AddMergedLists(const MergedLists& merged, uint32_t outlier_cell) {
       is_partial &&
       (HasFilter() || static_cast<float>(named_row_count) <
                           kMaxMaskedNamedFraction * static_cast<float>(merged.GetRowCount()));
+  table.named_boundaries.clear();
+  for (uint32_t i = 0; table.masks_unnamed_rows && i < merged.GetSegmentCount(); ++i) {
+    if ((segments_[first_segment + i] != nullptr) != (table.named_boundaries.size() % 2 == 1))
+      table.named_boundaries.push_back(i);
+  }
   scans_unnamed_rows_ |= is_partial && !table.masks_unnamed_rows;
   table.has_masks = HasFilter() || table.masks_unnamed_rows;
   if (has_conditions_ || masks_deleted_rows_) StartSegmentMatchers(table);
@@ -250,7 +255,8 @@ void RowSet::FillPassingMasks(const Table& table, size_t first_word,
                               std::span<uint64_t> masks) const {
   if (table.has_changes) return GatherMasks(table, first_word, masks);
   table.matcher.FillMasks(first_word, masks);
-  if (table.masks_unnamed_rows) ClearUnnamedRows(table, first_word, masks);
+  if (table.masks_unnamed_rows)
+    table.merged->GetSegmentMasks().ClearOmittedSlots(table.named_boundaries, first_word, masks);
 }
 
 // A segment orders its rows by list too, so those of a range of slots are near each other.
@@ -296,32 +302,6 @@ void RowSet::GatherMasks(const Table& table, size_t first_word, std::span<uint64
         mask = 2 * mask + (bits[bit / 64] >> bit % 64 & 1);
       }
       masks[i] = mask;
-    }
-  });
-}
-
-void RowSet::ClearUnnamedRows(const Table& table, size_t first_word,
-                              std::span<uint64_t> masks) const {
-  using Sources = uint32_t __attribute__((ext_vector_type(64)));
-  using Mask = bool __attribute__((ext_vector_type(64)));
-  const size_t segment_count = table.merged->GetSegmentCount();
-  std::array<uint32_t, MergedLists::kMaxSegmentCount / 32> named_segments = {};
-  for (size_t i = 0; i < segment_count; ++i) {
-    named_segments[i / 32] |= uint32_t{segments_[table.first_segment + i] != nullptr} << i % 32;
-  }
-  const uint32_t* const sources = &table.merged->GetRowSources()[64 * first_word];
-  const uint32_t shift = table.merged->GetSourceShift();
-  CallVectorized(GetInstructionSet(), [&] {
-    for (size_t i = 0; i < masks.size(); ++i) {
-      Sources segments;
-      std::memcpy(&segments, sources + 64 * i, sizeof(segments));
-      segments >>= shift;
-      Sources bits = named_segments[0];
-      for (uint32_t word = 1; 32 * word < segment_count; ++word) {
-        bits = segments / 32 == word ? Sources(named_segments[word]) : bits;
-      }
-      masks[i] &= __builtin_bit_cast(
-          uint64_t, __builtin_convertvector((bits >> segments % 32 & 1) != 0, Mask));
     }
   });
 }

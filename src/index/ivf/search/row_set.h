@@ -49,6 +49,8 @@ class RowSet {
     FilterMatcher matcher;
     // With `has_changes` and second slots: a bit for each passing row source. Otherwise empty.
     std::vector<uint64_t> passing_sources;
+    // With `masks_unnamed_rows`: the indexes at which a run of named segments begins or ends.
+    std::vector<uint32_t> named_boundaries;
   };
 
   // The rows whose hits a plan predicts. See PlannerInput.
@@ -120,10 +122,9 @@ class RowSet {
   size_t CountSampledSlots(size_t stride) const;
   // Writes the masks of the rows of the element `segment` of `segments_`, with its changes.
   void FillSegmentMasks(size_t segment, size_t first_word, std::span<uint64_t> masks) const;
-  // Each takes the arguments of FillMasks, and a table of merged lists. The first applies the
-  // matchers of its segments, which know their changes, in place of the table's.
+  // Takes the arguments of FillMasks, and a table of merged lists. Applies the matchers of its
+  // segments, which know their changes, in place of the table's.
   void GatherMasks(const Table& table, size_t first_word, std::span<uint64_t> masks) const;
-  void ClearUnnamedRows(const Table& table, size_t first_word, std::span<uint64_t> masks) const;
   // FillMasks without the blocklist.
   void FillPassingMasks(const Table& table, size_t first_word, std::span<uint64_t> masks) const;
   void ClearBlockedRows(const Table& table, size_t first_word, std::span<uint64_t> masks) const;
