@@ -294,6 +294,25 @@ TEST(IvfPassTest, DiscardsTheCandidatesOfAnUnfinishedPass) {
   EXPECT_EQ(result.rescored_row_count, expected.rescored_row_count);
 }
 
+TEST(MergedListsTest, HasEachRowOnceAndManyBlocksOfOneSegment) {
+  const TestIvfVersion version =
+      BuildTestIvfVersion(Metric::kDot, MakeClusteredItems(kItemCount, kDimension, 1),
+                          MakeClusteredItems(100, kDimension, 2), /*shard_count=*/2,
+                          /*target_recall=*/0.95, /*cell_count=*/4);
+  const MergedLists& merged = *version.merged_lists.front();
+  std::vector<uint32_t> sources;
+  for (const MergedLists::List& list : merged.GetLists()) {
+    std::ranges::copy(merged.GetRowSources().subspan(list.GetFirstSlot(), list.row_count),
+                      std::back_inserter(sources));
+  }
+  std::ranges::sort(sources);
+  EXPECT_EQ(sources.size(), kItemCount);
+  EXPECT_EQ(std::ranges::adjacent_find(sources), sources.end());
+  std::vector<uint64_t> masks(merged.GetRowSources().size() / kBlockSlotCount, ~uint64_t{0});
+  merged.GetSegmentMasks().ClearOmittedSlots(std::array{1U}, 0, masks);
+  EXPECT_GT(std::ranges::count(masks, 0), std::ssize(masks) / 4);
+}
+
 TEST(MergedListsTest, TakesFewerSegmentsTheLargerTheyAre) {
   EXPECT_EQ(MergedLists::GetMaxSegmentCount(0), 256);
   EXPECT_EQ(MergedLists::GetMaxSegmentCount((1 << 24) - 1), 256);
