@@ -25,8 +25,8 @@ constexpr float kCountDeviationCount = 4;
 // The misses grow by the share of the best rows that is rejected unexpectedly. The margin of
 // calibration covers this share.
 constexpr float kMaxRejectedShare = 0.04F;
-// Of a search's limit and its expected hits in the answer. Below it, fewer rescored rows would
-// lower the recall by over 0.001 (journal/ivf-sub-query-overhead.md).
+// Of a search's limit and its expected hits in the answer. From this on, rescoring in one step
+// costs under 0.001 of recall (journal/ivf-sub-query-overhead.md).
 constexpr float kMinSpareHitRatio = 1.5F;
 
 // A pass would have to scan enough rows to meet kMaxUnscannedRowsPerHit passing ones per hit.
