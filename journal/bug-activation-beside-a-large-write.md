@@ -7,7 +7,7 @@ Every search of the new version failed for 0.7 to 4.1 s. It was a regression: co
 write, and have no earlier state. A refresh whose export includes the write fails in the same way, because no answer may precede an export.
 
 **Fix.** A node reports, for each version, the lowest position at which all its replicas answer. The leader activates a staged version only when every shard of it, and of each
-version in use, has that position on as many replicas as a router needs: two, or one if there are at most two. So one stuck node delays nothing. The position is fixed when
+version in use, has that position on as many replicas as a router needs: two, or one if there are at most two. So one stuck node delays nothing. A tester of the fix showed that a replica without a lease must count among the three, because routers still use it. The position is fixed when
 a replica loads, so a stream of writes does not move it, and the rule needs no state in the leader. A rollback to the resident version does not wait.
 
 **Not chosen.**

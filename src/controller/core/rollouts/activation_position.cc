@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "controller/core/nodes/membership.h"
+#include "controller/core/rollouts/versions.h"
 
 namespace lockstep::controller {
 namespace {
@@ -27,6 +28,8 @@ void AddLimitingNodes(const TableUpdate& update, const internal::VersionEntry& v
                       uint64_t position, std::set<std::string>& names) {
   struct ShardProgress {
     size_t current_count = 0;
+    // Routers may reach a node that has no lease, and its position is unknown.
+    size_t unreported_count = 0;
     std::vector<const internal::NodeReport*> lagging_nodes;
   };
   std::vector<ShardProgress> shards(version.segments_size());
@@ -39,8 +42,18 @@ void AddLimitingNodes(const TableUpdate& update, const internal::VersionEntry& v
                            shards[shard].lagging_nodes.push_back(&report);
                          }
                        });
-  for (const auto& [current_count, lagging_nodes] : shards) {
-    if (current_count >= (current_count + lagging_nodes.size() > 2 ? 2U : 1U)) continue;
+  const ShardsByDigest shards_by_digest = IndexShards(version);
+  for (const internal::NodeEntry& node : update.table.nodes()) {
+    if (FindLiveReport(update.reports, node.name()) != nullptr) continue;
+    for (const internal::Assignment& assignment : node.assignments()) {
+      const auto shard = shards_by_digest.find(assignment.segment_digest());
+      if (shard != shards_by_digest.end() && assignment.routable())
+        ++shards[shard->second].unreported_count;
+    }
+  }
+  for (const auto& [current_count, unreported_count, lagging_nodes] : shards) {
+    const size_t replica_count = current_count + unreported_count + lagging_nodes.size();
+    if (current_count >= (replica_count > 2 ? 2U : 1U)) continue;
     for (const internal::NodeReport* report : lagging_nodes) names.insert(report->name());
   }
 }

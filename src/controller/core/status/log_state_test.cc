@@ -136,6 +136,28 @@ TEST_F(LogStateTest, ActivationWaitsForTheNodesThatHoldBackTheRoutersPosition) {
   EXPECT_EQ(GetActiveName(), "r1");
 }
 
+TEST_F(LogStateTest, ActivationCountsAReplicaWithoutALeaseAsOneThatRoutersUse) {
+  RunRollout(third_, MakeHoldOptions());
+  const std::string current_zone = cluster_.nodes.begin()->second.zone;
+  const auto is_in_other_zone = [&](const auto& entry) {
+    return entry.second.zone != current_zone;
+  };
+  const std::string lagging_zone =
+      std::ranges::find_if(cluster_.nodes, is_in_other_zone)->second.zone;
+  for (auto& [name, node] : cluster_.nodes) {
+    node.follows_log = node.zone != lagging_zone;
+    node.live = node.zone == current_zone || node.zone == lagging_zone;
+  }
+  cluster_.AppendLogEntry();
+  cluster_.nodes.begin()->second.first_log_position =
+      cluster_.GetSnapshot().log->history().end().position();
+  RunCommand(MakeActivateCommand("v3"));
+  EXPECT_THAT(cluster_.GetRollout().waiting_for(), HasSubstr("nodes to apply log position"));
+  SetFollowsLog(true);
+  cluster_.RunUntilStable();
+  EXPECT_EQ(GetActiveName(), "v3");
+}
+
 // An expected failure; see the README's known issues.
 TEST_F(LogStateTest, DrainKeepsItsReplicasUntilRoutersCanPinTheirSuccessors) {
   // The drained node's successors load their replicas at an entry that the others have not applied.
