@@ -86,6 +86,48 @@ These are alternating runs of 10 s on the same processes, with 45M generated ite
 With `easy` items on twelve servers, where searches take 15 of 96 cores, it changed nothing that the hosts' noise did not hide: a p99 of 171 and 91 ms without,
 and 123 and 124 with. Binding the event loops too gave 89 and 97, and cores of their own for the loops 76 and 123.
 
+A thread that loses its core [now gets another](stalled-threads.md).
+
+## Why the cost hardly falls with the batch
+
+The suspects were short revolutions, spinning, wake-ups, allocation and the work around each search. **Only the first mattered, and little.** Most of a search
+is not shared: table lookups, refining, rescoring and planning. These are CPU µs per query on a shared Xeon with AVX-512, 5.6M generated items and 4 threads:
+
+| Batch | 1 | 4 | 16 | 64 | 128 | 256 |
+|---|---|---|---|---|---|---|
+| `ivf_benchmark`: all; its scan | 326; 229 | 297; 211 | 308; 211 | 254; 163 | 256; 160 | 250; 152 |
+
+A saturated server's search threads took 242 to 274 in the minutes before, so the server adds nothing there. At 4,000 QPS they took 364 to 391, and at 300
+QPS 623 to 736, with three fifths of that in the scan's kernels. That a lone search takes twice the benchmark's time was not isolated; its core was idle before it.
+This is where a server's time goes with 11M items and 5 threads, in percent of `perf`'s samples:
+
+| Load | Scan and refining | Rescoring and selection | Planning | Scheduler, locks, clocks | Allocator | Kernel in search threads | Event loops | Other threads |
+|---|---|---|---|---|---|---|---|---|
+| 700 QPS | 59 | 13 | 3.0 | 1.6 | 0.7 | 4.8 | 15 | 2.1 |
+| Saturated | 61 | 22 | 4.5 | 1.2 | 1.0 | 2.1 | 6.9 | 1.2 |
+
+On the 24 servers, batches already have 76 to 381 searches, and the scheduler has under 1% of a host's samples. The 2,235 µs of 45M items on 24 threads were not
+reproduced. That server had batches of about 87, and 24 of 32 virtual cores busy; `ivf_benchmark --threads 24` on that machine would show what those share.
+
+### A backlog joins the scan
+
+A search waits as long in a revolution of 16 ms as in a queue of 8 ms and a revolution of 8, and the former shares more. So an `ivf` scan of under 256 searches admits
+twice the usual work. Routers shed by the queue time, so the node reports the added share of a revolution as such.
+
+Two servers of 2 threads each switched the rule on and off every 5 s, at 7,500 offered QPS; medians of eight runs of 3 s:
+
+| | Off | On |
+|---|---|---|
+| CPU µs per query in the search threads | 337, 338 | 303, 286 |
+| Answered QPS | 5,100, 5,130 | 5,760, 6,130 |
+| Mean ms in the node | 21, 26 | 28, 56 |
+
+The last server was then close to the offered rate, where a queue lasts longest. At twice the capacity, the mean in the node was 23 to 27 ms against 27 to 29 before.
+
+- Two processes side by side first showed a gain of 12%, and then a loss of 9%. The same code differs that much between processes, so only the switch within one decided.
+- A limit of 20 ms without the report doubled the median latency in overload, from 25 to 51 ms.
+- Revolutions of 8 ms below the capacity saved about 5% of the CPU time, for 3 to 4 ms of latency. Not kept.
+
 ## Costly queries
 
 A step cannot be interrupted, and one partition of an `exact` bulk batch can take 100 ms. Bulk work therefore keeps threads
@@ -95,7 +137,7 @@ a query moves before the pass that would exceed the limit. The limit rose from 4
 
 Beside 150 Gaussian vectors a second, of 8 ms each, 2,000 ordinary queries had a p99 of 7.7 and 9.9 ms. Beside 20,000
 bulk queries a second it was 8.4 and 8.7, and alone 8.0 and 9.1. Half of a costly query's time
-still falls on the ordinary threads, so enough of them overload a node like ordinary ones.
+still fell on the ordinary threads, so enough of them overloaded a node, until they got [a budget](bug-costly-queries-displace-others.md).
 
 ## Load and capacity
 
