@@ -126,7 +126,7 @@ class Experiment:
         return self.cluster.run_bench(
             *("--space=a", "--queries", self.arguments.directory / "data/queries.npy"),
             *(f"--qps={qps}", f"--duration={seconds}s", "--clients=1", "--burst-factor=1"),
-            "--window=1s",
+            *("--window=1s", "--disable-hedging"),
         )
 
     def print_saturation(self, state: str, predicted_qps: float) -> None:
