@@ -32,6 +32,13 @@ The node and the method of [the sub-query's overhead](ivf-sub-query-overhead.md)
 Grouping costs recall with an existing calibration, and refines 1% fewer rows: 0.9543 became 0.9536 on the generated rows, and 0.9574 became 0.9569 on 6.4M really trained ones. The likely cause is that
 a block's margin follows its mean row, and its rows now differ more. A new calibration measures the grouped lists.
 
+The really trained rows at other k, with 300 queries and the calibration of `752d0813`. On 6 nodes of one shard each the recalls are unchanged, as are all first percentiles.
+
+| One node | k = 10 | 30 | 100 | 1,000 |
+|---|---|---|---|---|
+| Before | 0.9693 | 0.9591 | 0.9536 | 0.9555 |
+| After | 0.9697 | 0.9582 | 0.9531 | 0.9554 |
+
 ## What lost
 
 | Idea | Result |
