@@ -41,3 +41,43 @@ capacity over 200 random clusters, relative to 24 hosts of speed 1. In the last 
 - **Utilization decides, not speed.** It also covers a dead mirror and hot shards. But the copy lowers the utilization that caused it, so it also stays while the mirrors' measured
   speed is too low for an equal share of the load. Otherwise it would be removed and loaded again every 90 s.
 - The first version added no copy while any wave ran. That left a refresh, and the staging in free memory, without relief, although both leave memory free.
+- Routers avoid a host that stalls, so its utilization is low: 0.39 on one with 2.7 stolen cores. Such hosts now receive a copy last.
+
+## On real processes
+
+`scripts/benchmarks/measure_slow_hosts.py` runs 12 one-thread nodes in four sets, each with a quota of 0.35 cores, and two hosts of one set with 0.105. It used 1.5M generated `trained`
+items in 24 shards, searches slowed tenfold, and 600 QPS. The machine was shared, with load averages of 40 to 140. These are the failed queries from the 20th second on, in three alternating runs.
+
+| Code | Failed, % |
+|---|---|
+| `752d0813` | 33, 28, 31 |
+| With the routers' new choice, and no memory for a copy | 33, 18, 38 |
+| With the copy | 0, 0.1, 0 |
+| With the copy and the routers' earlier choice (one run) | 10 |
+
+The other nodes then used 0.29 cores in place of 0.17. The earlier choice took the copy for crossing cuts, and often sent a mirror the four shards that one node of the copy had left.
+
+**When another set becomes the slow one every 30 s,** one run of 120 s each:
+
+| Rule | Failed, % | Windows of 5 s without a failure, of 24 |
+|---|---|---|
+| No copy | 36 | 0 |
+| Saturated at 0.8; a copy stays for 90 s | 29 | 4 |
+| Unneeded copies yield their nodes to a saturated set | 18 | 8 |
+| Saturated at 0.7 (chosen) | 7 | 16 |
+
+The guess after the second row was that old copies held all nodes. That happens in the model, but the third row's run removed no copy, so its gain is probably noise. The main cause was the threshold: mirrors that shed a fifth of
+the queries reported utilizations of 0.75 to 0.87, because searches count at their cost in full batches. What still fails are the 5 to 15 s until a copy serves.
+
+A write of 110,000 vectors beside a copy had it drained, and succeeded. In a run with a copy, 50 changes a second and the start of a rollout, all 225 recomputed answers were right.
+
+## On 24 servers
+
+One run at 50,000 QPS, with the threshold of 0.8, added two copies of 2 + 2 + 2 shards, kept them, and refused none of 1.2M changes. Its memory peaked at 1.35 times the steady amount. It had no control, so the gain there is not measured.
+At an earlier saturation the eight sets had utilizations of 0.61 to 0.98, with a mean of 0.80, so no placement could have gained more than about a fifth.
+
+## What remains
+
+- At 1.4 times the memory there is none for a copy while both versions have two replicas, which is a rollout's worst phase.
+- Nodes report one load for all aliases. A set's copy for an idle alias can therefore take the nodes that a busy alias needs.
+- Mirrors that also load a rollout's replicas under a tight quota got no copy in one run, at the threshold of 0.8. Their utilization probably omitted that work.

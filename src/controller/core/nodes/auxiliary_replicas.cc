@@ -18,9 +18,10 @@ namespace lockstep::controller {
 namespace {
 
 constexpr double kUtilizationHalfLifeSeconds = 3;
-// Mirrors get a copy at the first utilization, and keep it down to the second.
-constexpr double kSaturatedUtilization = 0.8;
-constexpr double kRetainedUtilization = 0.6;
+// Mirrors get a copy at the first utilization, and keep it down to the second. A utilization counts
+// searches at their cost in full batches, so mirrors that shed queries report as little as 0.75.
+constexpr double kSaturatedUtilization = 0.7;
+constexpr double kRetainedUtilization = 0.55;
 // Of a node that receives a copy, over that of the mirrors.
 constexpr double kMaxUtilizationRatio = 0.8;
 // A copy is as slow as its slowest node, so nodes below this PlacementNode::speed are chosen last.
@@ -28,6 +29,9 @@ constexpr double kMaxUtilizationRatio = 0.8;
 constexpr double kMinPreferredSpeed = 0.85;
 // Stolen time moves between hosts within tens of seconds.
 constexpr Duration kRetention = std::chrono::seconds(90);
+// These replace kRetainedUtilization and kRetention while a saturated set finds no nodes.
+constexpr double kContendedUtilization = 0.65;
+constexpr Duration kContendedRetention = std::chrono::seconds(5);
 // After a copy has failed or soon run out of memory, or a write has waited for memory.
 constexpr Duration kPauseDuration = std::chrono::minutes(1);
 // A query that still selects the replica after this time fails over to a regular one.
@@ -62,7 +66,7 @@ struct NodeState {
   bool has_missing_node_in_zone = false;
   // The first MirrorSet of which it is a holder.
   size_t set_index = SIZE_MAX;
-  // It is a holder of a set with an auxiliary copy.
+  // It is a holder of a set that would be saturated without its auxiliary copy.
   bool has_copy = false;
 };
 
@@ -215,16 +219,17 @@ double GetUtilization(const MirrorSet& set, std::span<const NodeState> nodes) {
   return speed > 0 ? load / speed : 0;
 }
 
-// A copy lowers the utilization of the set's holders, so they also keep it while they are too slow
-// for an equal share of the cluster's load.
-bool NeedsCopy(const MirrorSet& set, std::span<const NodeState> nodes) {
+// Returns the utilization of the set without its copy: at least that of an equal share of the
+// cluster's load at the speed of its holders.
+double EstimateDemand(const MirrorSet& set, std::span<const NodeState> nodes) {
   double total_load = 0;
   for (const NodeState& node : nodes) total_load += node.utilization * node.speed;
   double speed = 0;
   for (const NodeIndex node : set.holders)
     speed += nodes[node].report != nullptr ? nodes[node].speed : 0;
-  return GetUtilization(set, nodes) >= kRetainedUtilization ||
-         total_load * set.holders.size() / nodes.size() > kRetainedUtilization * speed;
+  if (speed == 0) return INFINITY;
+  return std::max(GetUtilization(set, nodes),
+                  total_load * set.holders.size() / nodes.size() / speed);
 }
 
 // Returns the node for each segment of a new copy of `set`, or nothing. The copy is whole, because
@@ -274,12 +279,18 @@ std::vector<NodeIndex> ChooseCopyNodes(const MirrorSet& set, std::span<const Nod
 }
 
 // A copy on a saturated node takes no load, so it gives way if other nodes could take a new one.
-bool IsCopyUseful(const MirrorSet& set, std::span<const NodeState> nodes) {
+bool IsCopyUseful(const MirrorSet& set, std::span<const NodeState> nodes, double min_demand) {
   const auto is_saturated = [&](NodeIndex node) {
     return nodes[node].utilization >= kSaturatedUtilization;
   };
-  return NeedsCopy(set, nodes) && (std::ranges::none_of(set.auxiliary_nodes, is_saturated) ||
-                                   ChooseCopyNodes(set, nodes).empty());
+  return EstimateDemand(set, nodes) >= min_demand &&
+         (std::ranges::none_of(set.auxiliary_nodes, is_saturated) ||
+          ChooseCopyNodes(set, nodes).empty());
+}
+
+bool LacksNodesForCopy(const MirrorSet& set, std::span<const NodeState> nodes) {
+  return set.auxiliary_nodes.empty() && GetUtilization(set, nodes) >= kSaturatedUtilization &&
+         ChooseCopyNodes(set, nodes).empty();
 }
 
 void AddCopies(TableUpdate& update, std::vector<MirrorSet> sets, std::span<NodeState> nodes) {
@@ -349,18 +360,23 @@ void AuxiliaryPlanner::UpdateReplicas(TableUpdate& update, bool is_write_waiting
 
   std::vector<MirrorSet> sets = ListMirrorSets(update.table);
   for (size_t index = 0; index < sets.size(); ++index) {
+    const bool has_copy = !sets[index].auxiliary_nodes.empty() &&
+                          EstimateDemand(sets[index], nodes) >= kSaturatedUtilization;
     for (const NodeIndex node : sets[index].holders) {
       nodes[node].set_index = std::min(nodes[node].set_index, index);
-      nodes[node].has_copy |= !sets[index].auxiliary_nodes.empty();
+      nodes[node].has_copy |= has_copy;
     }
   }
+  const bool is_contended = std::ranges::any_of(
+      sets, [&](const MirrorSet& set) { return LacksNodesForCopy(set, nodes); });
   std::set<std::string_view> kept_digests;
   for (const MirrorSet& set : sets) {
     if (set.auxiliary_nodes.size() != set.segments.size()) continue;
     const std::string& digest = set.segments.front()->digest();
     TimePoint useful_time = useful_times.try_emplace(digest, update.now).first->second;
-    if (IsCopyUseful(set, nodes)) useful_time = update.now;
-    if (update.now - useful_time >= kRetention) continue;
+    if (IsCopyUseful(set, nodes, is_contended ? kContendedUtilization : kRetainedUtilization))
+      useful_time = update.now;
+    if (update.now - useful_time >= (is_contended ? kContendedRetention : kRetention)) continue;
     useful_times_[digest] = useful_time;
     for (const internal::SegmentEntry* segment : set.segments)
       kept_digests.insert(segment->digest());

@@ -158,6 +158,16 @@ TEST_F(AuxiliaryReplicasTest, SaturationThatMovesBetweenSetsLoadsEachCopyOnce) {
   EXPECT_EQ(cluster_.CountLoads(), first_load_count);
 }
 
+TEST_F(AuxiliaryReplicasTest, CopiesOfRecoveredSetsYieldTheirNodesToASaturatedSet) {
+  for (const auto& names : std::set(holders_.begin(), holders_.end())) {
+    const uint32_t shard = std::ranges::find(holders_, names) - holders_.begin();
+    SetUtilization(0.58);
+    SaturateHolders(shard);
+    RunFor(24s);
+    EXPECT_THAT(cluster_.ListHolders(GetActive(cluster_.GetTable()))[shard], SizeIs(4));
+  }
+}
+
 TEST_F(AuxiliaryReplicasTest, CopyLeavesANodeThatStaysSaturatedOrFails) {
   const std::string saturated_name = AddCopy().begin()->first;
   cluster_.nodes.at(saturated_name).busy_thread_count = 1;
@@ -165,6 +175,8 @@ TEST_F(AuxiliaryReplicasTest, CopyLeavesANodeThatStaysSaturatedOrFails) {
   ASSERT_THAT(ListAuxiliaryShards(), SizeIs(3));
   EXPECT_FALSE(ListAuxiliaryShards().contains(saturated_name));
 
+  cluster_.nodes.at(saturated_name).busy_thread_count = 0.4;
+  RunFor(10s);
   const std::string failed_name = ListAuxiliaryShards().begin()->first;
   cluster_.nodes.at(failed_name).live = false;
   RunFor(10s);
@@ -203,6 +215,21 @@ TEST_F(AuxiliaryReplicasTest, RolloutReservesNoMemoryForTheChangesOfTheCopy) {
   ASSERT_OK(cluster_.BeginRollout(MakeVersion(2), MakeHoldOptions()));
   EXPECT_NEAR(cluster_.GetTable().controller().live_reserve_bytes(), 2.5 * 6 * kShardLiveBytes,
               kShardLiveBytes);
+}
+
+TEST_F(AuxiliaryReplicasTest, CopyYieldsToARefreshAndToAnotherAlias) {
+  AddCopy();
+  ASSERT_OK(cluster_.BeginRollout(MakeRefresh("refresh", MakeVersion(1), {0, 1, 2, 3, 4, 5})));
+  for (int step = 0; step < 3; ++step) cluster_.AdvanceTime(10min);
+  EXPECT_EQ(cluster_.GetRollout().phase(), v1::ROLLOUT_PHASE_COMPLETE);
+  EXPECT_THAT(cluster_.ListHolders(GetActive(cluster_.GetTable()))[0], SizeIs(4));
+
+  Candidate trial = MakeCandidate("trial-1", "trial", MakeEvenSizes(16));
+  trial.version.set_alias("trial");
+  ASSERT_OK(cluster_.BeginRollout(trial));
+  RunFor(10s);
+  EXPECT_EQ(cluster_.GetStatus().aliases(1).active().min_serving_replica_count(), 3);
+  EXPECT_EQ(cluster_.fewest_active_replicas, 3);
 }
 
 TEST_F(AuxiliaryReplicasTest, MirrorsOfADeadNodeGetACopyAndTheRepairStillFollows) {
