@@ -61,9 +61,9 @@ The other nodes then used 0.29 cores in place of 0.17. The earlier choice took t
 
 | Rule | Failed, % | Windows of 5 s without a failure, of 24 |
 |---|---|---|
-| No copy | 36 | 0 |
-| Saturated at 0.8; a copy stays for 90 s | 29 | 4 |
-| Unneeded copies yield their nodes to a saturated set | 18 | 8 |
+| No copy | 35 | 0 |
+| Saturated at 0.8; a copy stays for 90 s | 27 | 4 |
+| Unneeded copies yield their nodes to a saturated set | 17 | 8 |
 | Saturated at 0.7 (chosen) | 7 | 16 |
 
 The guess after the second row was that old copies held all nodes. That happens in the model, but the third row's run removed no copy, so its gain is probably noise. The main cause was the threshold: mirrors that shed a fifth of
