@@ -56,6 +56,17 @@ searching, against 6 in the median window.
 - **A router that stops hedging.** On a shared machine, one slow reply kept a router from hedging to that node for 13 s, so every straggler
   took its 100 ms. The node's processing time now ages.
 
+The same machine and catalog at 2,560 QPS, which is below that load, in three alternating runs of 130 s. They end during the restoration, and recompute no answer.
+`ab6e29c7` also has changes of the router and the scan, so the gain is not that of staging alone. The hypervisor disturbed the first run of `752d0813`.
+
+| | `752d0813` | `ab6e29c7` |
+|---|---|---|
+| The worst window's p99, ms | 51, 29, 25 | 20, 17, 27 |
+| From the trim to the activation, s | 37, 37, 38 | 35, 37, 35 |
+| Segments of the new version that a server read from its disk | 0 | 11 to 24, but 4 to 11 in the second run, for an unknown reason |
+
+On loopback the prefetch alone gains almost nothing, because merges on one thread take most of the time. Its gain on separate machines is not measured here.
+
 ## What remains
 
 - The withdrawal of trimmed replicas is spread over 6 s, and the node that keeps its shards loads only after it has divided its lists.
