@@ -4,29 +4,40 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <mutex>
 #include <string_view>
+#include <vector>
 
 namespace lockstep::node {
 
-// The costs (SearchResult::GetCost) up to which an `ivf` search is ordinary: multiples of that of
-// recent searches. A request's shape does not reveal its cost, and one vector or group limit can
-// cost a hundred times the median. See journal/client-isolation.md.
+struct CostSample {
+  // SearchResult::GetCost with the hits. For a search that was stopped, its cost up to then.
+  uint64_t cost = 0;
+  size_t shard_count = 1;
+  // The `k` of the query.
+  uint32_t hit_limit = 0;
+  bool has_filter = false;
+};
+
+// The cost up to which an `ivf` search is ordinary: a multiple of the usual cost, which is a
+// function of the most recent searches alone. A request's shape does not reveal its cost, and one
+// vector or group limit can cost a hundred times the median. See journal/client-isolation.md and
+// journal/bug-costly-queries-displace-others.md.
 //
-// Thread-safe; a concurrent update may be lost.
+// Thread-safe; a concurrent sample may be lost.
 class CostLimit {
  public:
   // Unlimited before the first search.
   uint64_t GetMaxCost(size_t shard_count) const;
 
-  void RecordSearch(uint64_t cost, size_t shard_count);
-  // A search was stopped at its limit.
-  void RecordExcess();
+  void RecordSearch(const CostSample& sample);
 
  private:
-  // Follows the 75th percentile of the searches that stay within their soft limit.
   std::atomic<double> usual_cost_per_shard_ = 0;
-  // A moving average of the others.
-  std::atomic<double> excess_fraction_ = 0;
+  std::mutex mutex_;
+  // A ring buffer, and the number of samples ever added to it. Both are guarded by `mutex_`.
+  std::vector<CostSample> samples_;
+  size_t sample_count_ = 0;
 };
 
 // A limit for each space, because the catalogs of two aliases differ in their costs. Spaces with

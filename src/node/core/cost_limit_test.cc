@@ -2,19 +2,82 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 namespace lockstep::node {
 namespace {
 
 constexpr size_t kShardCount = 10;
 
 // Returns whether the search stays ordinary.
-bool RunSearch(CostLimit& limit, uint64_t cost) {
-  if (cost > limit.GetMaxCost(kShardCount)) {
-    limit.RecordExcess();
-    return false;
+bool RunSearch(CostLimit& limit, uint64_t cost, uint32_t hit_limit = 300, bool has_filter = false) {
+  const bool is_ordinary = cost <= limit.GetMaxCost(kShardCount);
+  limit.RecordSearch({cost, kShardCount, hit_limit, has_filter});
+  return is_ordinary;
+}
+
+struct QueryType {
+  uint64_t median_cost = 0;
+  uint32_t hit_limit = 0;
+  bool has_filter = false;
+};
+
+constexpr QueryType kTop10 = {100'000, 10};
+constexpr QueryType kTop300 = {550'000, 300};
+constexpr QueryType kTop2000 = {3'000'000, 2000};
+
+// Runs a random mix, in which `fraction` of the searches have `type`. Returns how many of those
+// exceed their soft limit, after the first 1,024 searches.
+size_t RunMix(CostLimit& limit, QueryType type, double fraction, QueryType other_type) {
+  std::mt19937 generator(1);
+  size_t elevated_count = 0;
+  for (int index = 0; index < 4096; ++index) {
+    const bool has_type = std::bernoulli_distribution(fraction)(generator);
+    const QueryType& query = has_type ? type : other_type;
+    const uint64_t cost = query.median_cost * std::uniform_real_distribution(0.7, 1.3)(generator);
+    if (has_type && index >= 1024 && cost > limit.GetMaxCost(kShardCount) * 3 / 8) ++elevated_count;
+    RunSearch(limit, cost, query.hit_limit, query.has_filter);
   }
-  limit.RecordSearch(cost, kShardCount);
-  return true;
+  return elevated_count;
+}
+
+TEST(CostLimitTest, LimitIsIndependentOfEarlierTraffic) {
+  for (const QueryType& type : {kTop300, kTop2000, QueryType{3'000'000, 10}}) {
+    for (const double fraction : {0.2, 0.5, 0.75}) {
+      std::array<CostLimit, 2> limits;
+      RunMix(limits[0], type, 0, kTop10);
+      RunMix(limits[1], type, 1, kTop10);
+      for (CostLimit& limit : limits) RunMix(limit, type, fraction, kTop10);
+      EXPECT_EQ(limits[0].GetMaxCost(kShardCount), limits[1].GetMaxCost(kShardCount));
+    }
+  }
+}
+
+TEST(CostLimitTest, SmallHitLimitsAndSelectiveFiltersDoNotMakeOtherSearchesCostly) {
+  for (const QueryType& cheap_type : {kTop10, QueryType{70'000, 300, /*has_filter=*/true}}) {
+    for (const double fraction : {0.2, 0.35, 0.5, 0.65, 0.8}) {
+      CostLimit limit;
+      RunMix(limit, kTop300, 0, cheap_type);
+      EXPECT_EQ(RunMix(limit, kTop300, fraction, cheap_type), 0) << fraction;
+    }
+  }
+}
+
+TEST(CostLimitTest, LargeHitLimitOfAMajorityIsOrdinary) {
+  CostLimit limit;
+  RunMix(limit, kTop2000, 0, kTop10);
+  EXPECT_EQ(RunMix(limit, kTop2000, 0.75, kTop10), 0);
+}
+
+TEST(CostLimitTest, CostlyMinorityDoesNotRaiseTheLimitWithAnyHitLimitOrFilter) {
+  for (const uint32_t hit_limit : {10, 300, 1000, 5000}) {
+    for (const bool has_filter : {false, true}) {
+      CostLimit limit;
+      RunMix(limit, kTop300, 1, kTop300);
+      RunMix(limit, {4'000'000, hit_limit, has_filter}, 0.35, kTop300);
+      EXPECT_LT(limit.GetMaxCost(kShardCount), 8 * 1.3 * kTop300.median_cost) << hit_limit;
+    }
+  }
 }
 
 TEST(CostLimitTest, CostlyMajorityDoesNotBecomeOrdinary) {

@@ -79,13 +79,14 @@ CostLimit& SearchScheduler::GetCostLimit(const SearchTask& task) {
 void SearchScheduler::DeliverOrdinaryTasks(std::vector<TaskPointer> tasks) {
   for (const TaskPointer& task : tasks) {
     task->is_costly = !task->IsFinished();
-    if (task->is_costly) {
-      GetCostLimit(*task).RecordExcess();
-    } else if (task->code == internal::SUB_REPLY_CODE_OK && HasCostLimit(*task)) {
-      GetCostLimit(*task).RecordSearch(
-          (task->result.GetCost() + task->GetHitCost()) / task->CountVectors(),
-          task->target->shards.size());
-    }
+    if (!HasCostLimit(*task) || (!task->is_costly && task->code != internal::SUB_REPLY_CODE_OK))
+      continue;
+    const uint64_t cost =
+        task->is_costly ? task->cost : task->result.GetCost() + task->GetHitCost();
+    GetCostLimit(*task).RecordSearch({.cost = cost / task->CountVectors(),
+                                      .shard_count = task->target->shards.size(),
+                                      .hit_limit = std::max(task->query.k(), task->query.limit()),
+                                      .has_filter = task->query.has_filter()});
   }
   on_finished_(std::move(tasks));
 }
