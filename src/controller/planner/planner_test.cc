@@ -272,6 +272,20 @@ TEST(PlannerTest, RationedRolloutFinishesAfterANodeReturnsEmpty) {
   }
 }
 
+// Some reserves leave room for four replicas of each version, but not for six of the larger one.
+TEST(PlannerTest, ReserveForWritesThatSavesNoMemoryMovesNoReplica) {
+  std::vector<uint64_t> sizes = MakeEvenSizes(kShardCount, 1);
+  for (uint64_t& size_bytes : sizes) size_bytes -= size_bytes / 50;
+  for (int percentage = 10; percentage <= 14; ++percentage) {
+    TestCluster cluster = StartCluster(12, 1.4);
+    for (auto& [name, node] : cluster.nodes) node.live_bytes = sizes[0] * percentage / 50;
+    cluster.RunUntilStable();
+    ASSERT_OK(cluster.CompleteRollout(MakeCandidate("v2", "space-v2", sizes)));
+    cluster.AdvanceTime(10min);
+    EXPECT_EQ(cluster.CountLoads(), 3 * kShardCount) << percentage;
+  }
+}
+
 TEST(PlannerTest, TableThatRetiresAVersionAssignsTheLastReplicas) {
   TestCluster cluster = StartCluster(12, 1.4);
   const uint64_t steady_bytes = cluster.GetAssignedBytes(cluster.nodes.begin()->first);

@@ -158,6 +158,30 @@ double ComputeMemoryShare(const TableUpdate& update) {
   return static_cast<double>(get_bytes(update.GetAlias())) / static_cast<double>(total_bytes);
 }
 
+uint64_t CountLoads(const v1::RolloutPlan& plan) {
+  uint64_t load_count = 0;
+  for (const v1::PlannedWave& wave : plan.waves()) load_count += wave.loaded_replica_count();
+  return load_count;
+}
+
+// Returns whether half of the present reserve gives a plan with fewer loads than `plan`, and less
+// than half a replica more on the fullest node. A limit just below the needs of the shard groups
+// admits only irregular placements, which the restoration has to undo.
+bool IsHalfReserveBetter(TableUpdate& update, const v1::RolloutPlan& plan) {
+  const auto get_peak_bytes = [](const v1::RolloutPlan& rollout) {
+    return std::ranges::max(rollout.nodes(), {}, &v1::PlannedNode::peak_index_bytes)
+        .peak_index_bytes();
+  };
+  const uint64_t reserve_bytes = update.GetState().live_reserve_bytes();
+  update.GetMutableState().set_live_reserve_bytes(reserve_bytes / 2);
+  const absl::StatusOr<v1::RolloutPlan> other = PredictStaging(update);
+  update.GetMutableState().set_live_reserve_bytes(reserve_bytes);
+  const internal::VersionEntry& staged = update.GetAlias().GetStaged();
+  return other.ok() && CountLoads(*other) < CountLoads(plan) &&
+         get_peak_bytes(*other) <
+             get_peak_bytes(plan) + (SumIndexBytes(staged) / staged.segments_size() / 2);
+}
+
 // Leaves as much of the memory that changes need as the rollout allows.
 absl::StatusOr<v1::RolloutPlan> ChooseLiveReserve(TableUpdate& update) {
   const uint64_t live_bytes = FindMaxLiveBytes(update);
@@ -174,6 +198,10 @@ absl::StatusOr<v1::RolloutPlan> ChooseLiveReserve(TableUpdate& update) {
     update.GetMutableState().set_live_reserve_bytes(reserve_bytes);
     absl::StatusOr<v1::RolloutPlan> plan = PredictStaging(update);
     if (!plan.ok() || !keeps_capacity(*plan)) continue;
+    if (unreserved_plan.ok() && CountLoads(*plan) > CountLoads(*unreserved_plan) &&
+        IsHalfReserveBetter(update, *plan)) {
+      continue;
+    }
     if (reserve_bytes == 0 && live_bytes > 0)
       LOCKSTEP_RETURN_IF_ERROR(CheckFitsBesideChanges(update, live_bytes));
     return plan;
