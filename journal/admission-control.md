@@ -258,6 +258,28 @@ The fault suite's `goodput` ran on five cores of a busy machine, where its limit
 
 `test_overload_is_shed_and_ends` passed 16 of 16 runs at a load average of 280. Its one failure was not reproduced; a comment in the test names the likely cause, which its longer timeouts removed.
 
+## A standing queue is not a stall
+
+The excess of arrivals alone [left a long queue under a slight overload](bug-slight-overload-holds-a-queue.md). The tolerated delay now also falls with the time for which a queue
+has stood. Drained time counts against that with a weight, so one stray sample does not reset it as it would a minimum. All figures are in virtual time, from one seed. *Median* is that of the
+last 4 of 8 s at 1.1 times the capacity. *Stalls* is the failed share of the eight stalling sole replicas above, at 50% and 60% load; the slowest of them carries 77%.
+
+| Design | Median, ms | Stalls | Else |
+|---|---|---|---|
+| The excess of arrivals alone | 140 | 0, 0 | |
+| One standing time, from each query's longest queue | 15 | 34%, 56% | Nodes that stall in turns give every query a queue |
+| One per node; weight 3; tolerated for 500 ms | 14 | 0, 8.6% | |
+| The same for 1 s | 14 | 0, 0 | 1.4% at 60% with other arrivals |
+| Weight 30; drained below 25 ms, or below 2 ms while calls are shed | 14 | 0, 0 | Median 95 ms at 1.05 times: the limit lowers the queue, which restores the tolerance |
+| Weight 20; drained below 2 ms while calls are deferred or shed (chosen) | 14 | 0, 0 | |
+
+The first guess was CoDel's rule on whole queries, which undid the gain for stalls. A queue belongs to a node.
+
+The shortest recent timeout bounds a queue that has stood for 400 ms. With 200 or 250 ms, a client with a timeout of 20 ms got 1 to 7% of the others' calls shed among stalls at 50% load.
+
+Stalling nodes that are also overloaded still lose much throughput, because the limit idles them and that raises the excess. At 70, 80, 85 and 90% load they failed 5, 5, 58 and 66% before,
+and 7, 19, 24 and 54% after; the point of the collapse varies widely between runs. In `scatter_model`, `rollout, lost zone` still fails nothing, and `rollout, peak` 0.54% instead of 0.36%.
+
 ## The limit split groups of calls
 
 At full size, a saturated cluster sent 0.9 frames per query, where its clients' groups needed 0.55. The limit admitted the part of a group that fitted. The parts completed apart, and each admitted a part as small

@@ -29,7 +29,7 @@ The injected slowdown also multiplies a pause within a search, so the slowed ser
 **What remains.** A sole replica on a host that is too slow is a real overload. In a rolling restart at two replicas and 20,000 QPS, before this fix, one such host answered only 5,000 to 8,000
 sub-queries a second, and half of the queries were shed for 15 s. No router can help there. The zone's loss has not been repeated at full size.
 
-**Cost.** Under a lasting excess of less than 30%, the answered queries wait longer. At 1.25 times the capacity their median rose from 14 to 43 ms, and their p99 from 35 to 95.
-Calls with a timeout below that queue then time out, unless they are numerous enough to lower the limit.
+**Cost.** Under an excess of less than 30%, the answered queries wait longer for about 1.5 s. At first they did so
+[for as long as the excess lasted](bug-slight-overload-holds-a-queue.md).
 
 **Tests.** `SoleReplicaTest.RepeatedStallsShedNothing` and `SheddingEndsAlthoughStallsContinue`.

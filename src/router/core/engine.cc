@@ -38,6 +38,16 @@ void CountResponseBytes(PinnedCall& pinned, int request_index, int64_t sign) {
   pinned.value_bytes += sign * (size_bytes - hit_bytes);
 }
 
+// The requests before the first one that no version can answer. Only these become queries.
+size_t CountRoutableRequests(const Routes* routes, const SearchCall& call) {
+  if (routes == nullptr) return 0;
+  const auto is_routable = [&](const v1::SearchRequest& request) {
+    return ChooseVersion(*routes, request).ok();
+  };
+  const auto& requests = call.batch.requests();
+  return std::ranges::find_if_not(requests, is_routable) - requests.begin();
+}
+
 // A node that answers at a position has applied the takedowns up to it.
 bool HasBlockedHit(const v1::SearchResponse& response, const cluster::Blocklist& blocklist) {
   const auto blocks_id = [&](uint64_t id) { return blocklist.BlocksId(id); };
@@ -92,7 +102,7 @@ absl::Status Engine::AdmitCall(PinnedCall& pinned, TimePoint now) {
   pinned.is_bulk = IsBulkCall(call.batch);
   if (!pinned.is_bulk) {
     bulk_window_.RecordOrdinaryCall(now);
-    admission_.RecordArrival(call.batch.requests_size(), now);
+    admission_.RecordArrival(CountRoutableRequests(routes_.get(), call), now);
     return GetCallCount() > kMaxCallCount ? admission_.MakeOverloadError() : absl::OkStatus();
   }
   if (admission_.IsOverloaded(now)) {
@@ -255,6 +265,12 @@ void Engine::HandleFrame(NodeIndex node, const internal::ReplyFrame& frame, Time
     positions_.RecordNodePosition(log.position, now);
   }
   runner_.GetRounds().SetNewestTableNumber(tracker_.GetNewestNumber());
+  if (!frame.replies().empty()) {
+    const std::chrono::microseconds queue_delay(
+        std::max(frame.queue_delay_microseconds(), frame.queue_microseconds()));
+    admission_.RecordNodeQueue(node, queue_delay,
+                               std::chrono::microseconds(frame.search_microseconds()), now);
+  }
   runner_.HandleFrame(node, frame, now);
   if (tracker_.RecordFrame(node, now)) wait_end_ = now;
 }
@@ -402,7 +418,8 @@ void Engine::RecordOutcome(const QueryOutcome& outcome, TimePoint now) {
                                  .queue_delay = outcome.queue_delay + 2 * work_duration_,
                                  .search_time = stages.search,
                                  .max_deferral = GetMaxDeferral(outcome.call->call),
-                                 .preceding_query_count = outcome.call->preceding_query_count},
+                                 .preceding_query_count = outcome.call->preceding_query_count,
+                                 .slowest_node = outcome.slowest_node},
                                 runner_.GetOrdinaryCount(), now);
   }
   if (outcome.status.ok() && !outcome.is_bulk) {

@@ -15,6 +15,21 @@ constexpr Duration kTargetDelay = 10ms;
 // is below the delay at which nodes refuse.
 constexpr double kToleratedDeferralFraction = 0.4;
 constexpr Duration kMaxToleratedDelay = 200ms;
+// Beyond this NodeQueue::standing_time, the tolerated delay halves in each kToleranceHalfLife.
+constexpr Duration kMaxTransientQueueTime = 1s;
+constexpr Duration kToleranceHalfLife = 125ms;
+// Enough half-lives to reduce kMaxToleratedDelay to kTargetDelay.
+constexpr Duration kMaxStandingTime = kMaxTransientQueueTime + 5 * kToleranceHalfLife;
+// The weight of the time with a drained queue. A queue stands if it is drained for less than
+// 1 / (1 + kDrainedTimeWeight) of the time.
+constexpr int kDrainedTimeWeight = 20;
+// While the limit binds, a queue is drained at this delay.
+constexpr Duration kDrainedDelay = 2ms;
+// A longer gap between the replies of a node is a stall or idle time.
+constexpr Duration kMaxStandingStep = 50ms;
+// Beyond this NodeQueue::standing_time, the shortest recent timeout bounds the tolerated delay.
+constexpr Duration kMaxStallRecoveryTime = 400ms;
+constexpr Duration kMinDeferralHoldTime = 1s;
 // The time constant of the counts.
 constexpr Duration kCountDecayTime = 500ms;
 // From this excess of arrivals, relative to the completions, only kTargetDelay is tolerated.
@@ -72,10 +87,38 @@ double AdmissionControl::GetOverloadLevel() const {
   return std::min(1.0, (arrival_count_ / completion_count_ - 1) / kClearExcessRatio);
 }
 
+void AdmissionControl::RecordNodeQueue(NodeIndex node, Duration queue_delay, Duration search_time,
+                                       TimePoint now) {
+  if (node >= node_queues_.size()) node_queues_.resize(node + 1);
+  NodeQueue& queue = node_queues_[node];
+  const Duration gap = std::min(now - std::exchange(queue.sample_time, now), kMaxStandingTime);
+  // A binding limit holds the queue below kLimitThreshold, although it is not drained.
+  const bool is_binding = IsOverloaded(now) || !deferred_calls_.empty();
+  if (queue_delay > (is_binding ? kDrainedDelay : std::max(kLimitThreshold, search_time))) {
+    queue.standing_time += std::min(gap, kMaxStandingStep);
+  } else {
+    queue.standing_time -= kDrainedTimeWeight * gap;
+  }
+  queue.standing_time = std::clamp(queue.standing_time, Duration(), kMaxStandingTime);
+}
+
+Duration AdmissionControl::GetToleratedDelay(const CompletedQuery& query) const {
+  const Duration standing_time = query.slowest_node < node_queues_.size()
+                                     ? node_queues_[query.slowest_node].standing_time
+                                     : Duration();
+  // All calls share the queue, so the shortest timeout bounds it. That must not apply to a stall,
+  // which no limit shortens: one client's short timeout would get the calls of others shed.
+  const Duration max_deferral =
+      standing_time > kMaxStallRecoveryTime ? min_deferral_ : query.max_deferral;
+  const double half_life_count = std::max(
+      0.0, ToSeconds(standing_time - kMaxTransientQueueTime) / ToSeconds(kToleranceHalfLife));
+  return std::min({FromSeconds(kToleratedDeferralFraction * ToSeconds(max_deferral)),
+                   FromSeconds(std::exp2(-half_life_count) * ToSeconds(kMaxToleratedDelay)),
+                   overload_latency_});
+}
+
 Duration AdmissionControl::GetTargetDelay(const CompletedQuery& query) const {
-  const Duration tolerated_delay =
-      std::min({FromSeconds(kToleratedDeferralFraction * ToSeconds(query.max_deferral)),
-                kMaxToleratedDelay, overload_latency_});
+  const Duration tolerated_delay = GetToleratedDelay(query);
   // The next batch of long searches must be able to form while the current one runs.
   return std::max({kTargetDelay, query.search_time,
                    FromSeconds((1 - GetOverloadLevel()) * ToSeconds(tolerated_delay))});
@@ -85,6 +128,10 @@ void AdmissionControl::RecordCompletion(const CompletedQuery& query, size_t in_f
                                         TimePoint now) {
   DecayCounts(now);
   arrival_count_ = std::max(arrival_count_, ++completion_count_);
+  if (query.max_deferral <= min_deferral_ || now >= min_deferral_end_) {
+    min_deferral_ = query.max_deferral;
+    min_deferral_end_ = now + kMinDeferralHoldTime;
+  }
   const bool is_limited = now < limit_end_;
   const Duration target_delay = GetTargetDelay(query);
   // A completed query shows the queue of one latency ago. In an overload without a limit, that has

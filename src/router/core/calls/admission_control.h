@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <list>
+#include <vector>
 
 #include "router/core/calls/pinned_call.h"
 
@@ -19,6 +20,8 @@ struct CompletedQuery {
   Duration max_deferral{};
   // PinnedCall::preceding_query_count.
   size_t preceding_query_count = 0;
+  // QueryOutcome::slowest_node, which may be kNoNode.
+  NodeIndex slowest_node = 0;
 };
 
 // Keeps the queues behind the router short, in two steps. See journal/admission-control.md.
@@ -30,7 +33,9 @@ struct CompletedQuery {
 //
 // A stalled host has a queue at any load, and a limit would leave it idle between its stalls. The
 // target delay is therefore long while queries complete as fast as they arrive, and falls with the
-// excess of the arrivals.
+// excess of the arrivals. It also falls while the queue of a query's slowest node stands, which
+// means that it is seldom drained, because such a queue adds no throughput. That is tracked per
+// node: if nodes stall in turns, every query meets a queue although each queue drains.
 //
 // A deferred call is shed after half its timeout, which affects no other call. Once calls have been
 // deferred without a break for half a second, the excess load is lasting. Calls that could not
@@ -44,6 +49,8 @@ class AdmissionControl {
   explicit AdmissionControl(Duration overload_latency) : overload_latency_(overload_latency) {}
 
   void RecordArrival(size_t query_count, TimePoint now);
+  // `queue_delay` and `search_time` are those of a reply of `node`, as in CompletedQuery.
+  void RecordNodeQueue(NodeIndex node, Duration queue_delay, Duration search_time, TimePoint now);
   void RecordCompletion(const CompletedQuery& query, size_t in_flight_count, TimePoint now);
 
   // Returns whether a call that has waited since `wait_start` may start. `in_flight_count` includes
@@ -67,10 +74,18 @@ class AdmissionControl {
   bool IsOverloaded(TimePoint now) const { return now < overload_end_; }
 
  private:
+  struct NodeQueue {
+    // Rises with the time in which the node has a queue, and falls faster with the other time.
+    Duration standing_time{};
+    TimePoint sample_time;
+  };
+
   void DecayCounts(TimePoint now);
   // From 0, if queries complete as fast as they arrive, to 1 in a clear overload. Requires a
   // completion.
   double GetOverloadLevel() const;
+  // The target delay without an excess of arrivals.
+  Duration GetToleratedDelay(const CompletedQuery& query) const;
   Duration GetTargetDelay(const CompletedQuery& query) const;
 
   const Duration overload_latency_;
@@ -82,6 +97,11 @@ class AdmissionControl {
   TimePoint completion_time_;
   // Rises with the time in which queries meet a long queue, and falls with the other time.
   Duration congested_time_{};
+  // By NodeIndex.
+  std::vector<NodeQueue> node_queues_;
+  // The least CompletedQuery::max_deferral of recent queries. Valid until `min_deferral_end_`.
+  Duration min_deferral_{};
+  TimePoint min_deferral_end_;
   // Applies from `limit_start_` to `limit_end_`.
   double in_flight_limit_ = 0;
   TimePoint limit_start_;

@@ -183,6 +183,15 @@ void ScheduleStalls(FakeCluster& cluster, NodeIndex node, Duration offset, Durat
   }
 }
 
+// Starts `request` once in each `period` for `total_duration`, and appends to `results`.
+void ScheduleCalls(FakeCluster& cluster, const v1::SearchRequest& request, Duration period,
+                   Duration total_duration, Results& results) {
+  for (Duration delay = period; delay < total_duration; delay += period) {
+    cluster.ScheduleEvent(
+        delay, [&cluster, &results, request] { results.push_back(&cluster.StartCall({request})); });
+  }
+}
+
 // As after the loss of a zone in a rollout: every query needs each of eight nodes.
 class SoleReplicaTest : public DispatcherTest {
  protected:
@@ -216,6 +225,56 @@ TEST_F(SoleReplicaTest, SheddingEndsAlthoughStallsContinue) {
   EXPECT_GT(CountFailures(RunLoad(1.5 * kSoleCapacityQps, 1s)), 0);
   RunLoad(0.2 * kSoleCapacityQps, 2s);
   EXPECT_EQ(CountFailures(RunLoad(0.2 * kSoleCapacityQps, 2s)), 0);
+}
+
+TEST_F(SoleReplicaTest, StallsInTurnsAreNotAStandingQueue) {
+  StallNodes(5s);
+  EXPECT_EQ(CountFailures(RunLoad(0.6 * kSoleCapacityQps, 5s)), 0);
+}
+
+TEST_F(SoleReplicaTest, CallsWithShortTimeoutsDoNotGetOthersShedInStalls) {
+  StallNodes(5s);
+  v1::SearchRequest request = MakeRequest(1);
+  request.set_timeout_ms(20);
+  Results short_calls;
+  ScheduleCalls(*cluster_, request, 20ms, 5s, short_calls);
+  EXPECT_EQ(CountFailures(RunLoad(0.5 * kSoleCapacityQps, 5s)), 0);
+}
+
+TEST_F(SoleReplicaTest, RefusedCallsAreNotAnExcessOfArrivals) {
+  StallNodes(5s);
+  Results refused_calls;
+  ScheduleCalls(*cluster_, MakeRequest(1, "unknown-space"), 701us, 5s, refused_calls);
+  EXPECT_EQ(CountFailures(RunLoad(0.5 * kSoleCapacityQps, 5s)), 0);
+  EXPECT_EQ(CountFailures(refused_calls), refused_calls.size());
+}
+
+TEST_F(DispatcherTest, LastingSlightOverloadHoldsAShortQueue) {
+  for (const double load_ratio : {1.05, 1.1, 1.2}) {
+    StartCluster();
+    const Results results = RunLoad(load_ratio * kCapacityQps, 6s);
+    const Results second_half(results.begin() + std::ssize(results) / 2, results.end());
+    const double answered_count = second_half.size() - CountFailures(second_half);
+    EXPECT_GT(answered_count, 0.95 * kCapacityQps * 3) << load_ratio;
+    const auto is_slow_answer = [](const CallResult* result) {
+      return result->status.ok() && result->latency > 60ms;
+    };
+    EXPECT_LT(std::ranges::count_if(second_half, is_slow_answer), 0.01 * answered_count)
+        << load_ratio;
+  }
+}
+
+TEST_F(DispatcherTest, SlightOverloadQueuesNoCallBeyondItsShortTimeout) {
+  FakeCluster& cluster = StartCluster();
+  v1::SearchRequest request = MakeRequest(1);
+  request.set_timeout_ms(100);
+  Results short_calls;
+  ScheduleCalls(cluster, request, 10ms, 3s, short_calls);
+  RunLoad(1.05 * kCapacityQps, 4s);
+  for (const CallResult* result : short_calls) {
+    ASSERT_TRUE(result->status.ok() || absl::IsResourceExhausted(result->status)) << result->status;
+  }
+  EXPECT_LT(CountFailures(short_calls), 0.2 * short_calls.size());
 }
 
 TEST_F(DispatcherTest, SlowSearchesMeetTheLatencyTargetAtTwiceTheCapacity) {
