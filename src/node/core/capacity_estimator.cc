@@ -4,6 +4,7 @@
 #include <cmath>
 #include <functional>
 #include <ranges>
+#include <utility>
 #include <vector>
 
 #include "common/median.h"
@@ -69,13 +70,16 @@ void CapacityEstimator::AddSample(const LoadSample& sample, TimePoint now) {
   };
   const double utilization =
       sample.GetBusyThreadCount() / estimate_thread_count(kRecentSampleCount);
+  // The peak lasts for hours, so it takes two consecutive samples to raise it.
+  const double confirmed_utilization =
+      std::min(utilization, std::exchange(previous_utilization_, utilization));
   if (utilization >= kMinUtilization) {
     AppendSample(sample, recent_samples_);
     const double peak_utilization =
         peak_utilization_ * std::exp2(-ToSeconds(now - peak_time_) / ToSeconds(kPeakHalfLife));
-    if (kMinPeakShare * utilization > peak_utilization) peak_samples_.clear();
+    if (kMinPeakShare * confirmed_utilization > peak_utilization) peak_samples_.clear();
     if (utilization >= kMinPeakShare * peak_utilization) AppendSample(sample, peak_samples_);
-    peak_utilization_ = std::max(peak_utilization, utilization);
+    peak_utilization_ = std::max(peak_utilization, confirmed_utilization);
     peak_time_ = now;
   }
   UpdateInSteps(estimate_thread_count(kRecentSampleCount), capacity_.available_thread_count);

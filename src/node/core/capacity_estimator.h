@@ -66,6 +66,7 @@ class CapacityEstimator {
   // The last samples near the highest load. A quiet hour has a higher share of the loops, and less
   // work in the kernel.
   std::deque<LoadSample> peak_samples_;
+  double previous_utilization_ = 0;
   double peak_utilization_ = 0;
   TimePoint peak_time_;
   NodeCapacity capacity_;

@@ -100,6 +100,17 @@ TEST_F(CapacityEstimatorTest, IgnoresAShortDisturbanceAndTheOverheadOfAQuietHour
   EXPECT_EQ(AddSamples({.core_count = 8, .host_load = 8, .stolen_core_count = 5}), thread_count);
 }
 
+TEST_F(CapacityEstimatorTest, SingleOutlierDoesNotReplaceThePeakSamples) {
+  const double thread_count = AddSamples(kPeakHourSample);
+  EXPECT_EQ(AddSamples({.core_count = 8, .loop_load = 20}, 1), thread_count);
+  EXPECT_EQ(AddSamples(kPeakHourSample), thread_count);
+}
+
+TEST_F(CapacityEstimatorTest, SustainedHigherLoadReplacesThePeakSamples) {
+  EXPECT_DOUBLE_EQ(AddSamples({.core_count = 8, .loop_load = 0.5}, 150), 3);
+  EXPECT_NEAR(AddSamples(kPeakHourSample, 2), (192.0 - 20 - 23) / 24, 1);
+}
+
 TEST_F(CapacityEstimatorTest, ReportsTheCpuSpeedOnlyUnderLoad) {
   AddSamples(kPeakHourSample);
   EXPECT_DOUBLE_EQ(estimator_.GetCapacity().cpu_seconds_per_search_cost, 76.0 / 24 / 1e9);

@@ -1,5 +1,6 @@
 #include "node/serving/query_statistics.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "common/process.h"
@@ -9,6 +10,9 @@ namespace {
 
 // Reading a thread's CPU time is a system call.
 constexpr Duration kThreadTimeInterval = std::chrono::milliseconds(20);
+// A loop also routes queries and writes while it gets no sub-query. Of a longer interval between
+// two readings, only this part counts, so that a load sample gets little CPU time from before it.
+constexpr Duration kMaxThreadTimeInterval = std::chrono::milliseconds(200);
 
 prometheus::Counter& GetOutcomeCounter(const std::string& outcome) {
   return GetCounter("lockstep_node_sub_queries_total", "Sub-queries by outcome.",
@@ -68,12 +72,13 @@ void QueryStatistics::RecordFinished(std::span<const TaskPointer> tasks, TimePoi
 }
 
 void QueryStatistics::RecordThreadTime(TimePoint now) {
-  thread_local TimePoint next_time;
+  thread_local TimePoint reading_time = now;
   thread_local Duration cpu_time = GetThreadCpuTime();
-  if (now < next_time) return;
-  next_time = now + kThreadTimeInterval;
+  if (now - reading_time < kThreadTimeInterval) return;
+  const Duration interval = now - std::exchange(reading_time, now);
+  const double share = std::min(1.0, ToSeconds(kMaxThreadTimeInterval) / ToSeconds(interval));
   const Duration previous = std::exchange(cpu_time, GetThreadCpuTime());
-  cpu_time_ += (cpu_time - previous).count();
+  cpu_time_ += static_cast<Duration::rep>(share * (cpu_time - previous).count());
 }
 
 QueryTotals QueryStatistics::GetTotals() const {
