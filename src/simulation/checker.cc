@@ -100,6 +100,9 @@ void Checker::CheckCommit(const internal::RoutingTable& before,
         (logged_activation_.number() != after.number() ||
          logged_activation_.base_number() != before.number())) {
       CheckRefilledActivation({before, alias.GetName()}, logged_activation_);
+      // A refill may take its placement from a router's copy, which is later than `before`.
+      if (after.controller().adoption_table_number() != after.number())
+        CheckDelayedReplicas(before, alias);
     } else {
       CheckActivation({before, alias.GetName()}, alias);
     }
@@ -284,6 +287,27 @@ void Checker::CheckRefilledActivation(const cluster::Alias& earlier,
                       assignments.end());
   }
   CheckActivation({base, earlier.GetName()}, {logged, earlier.GetName()});
+}
+
+// The committed table must route to each replica that the logged activation counted, unless
+// `before` has since drained it, or assigned it anew and not yet made it routable.
+void Checker::CheckDelayedReplicas(const internal::RoutingTable& before,
+                                   const cluster::Alias& alias) {
+  for (const internal::SegmentEntry& segment : alias.GetActive().segments()) {
+    const std::string& digest = segment.digest();
+    for (const internal::NodeEntry& node : logged_activation_.nodes()) {
+      const internal::Assignment* logged = FindAssignment(logged_activation_, node.name(), digest);
+      const internal::Assignment* earlier = FindAssignment(before, node.name(), digest);
+      if (logged == nullptr || !logged->routable() || earlier == nullptr || earlier->draining())
+        continue;
+      if ((earlier->routable() || earlier->table_number() == logged->table_number()) &&
+          !IsRoutable(alias.GetTable(), node.name(), digest)) {
+        RecordViolation(
+            fmt::format("P6: a delayed activation does not route {} to its replica on {}", digest,
+                        node.name()));
+      }
+    }
+  }
 }
 
 void Checker::CheckAssignments(const internal::RoutingTable& before,

@@ -72,6 +72,7 @@ class Checker {
   void CheckAliases(const internal::RoutingTable& table);
   void CheckActivation(const cluster::Alias& earlier, const cluster::Alias& alias);
   void CheckRefilledActivation(const cluster::Alias& earlier, const internal::RoutingTable& logged);
+  void CheckDelayedReplicas(const internal::RoutingTable& before, const cluster::Alias& alias);
   void CheckAssignments(const internal::RoutingTable& before, const internal::RoutingTable& after);
   void CheckDrain(const internal::RoutingTable& after, const std::string& digest);
 
