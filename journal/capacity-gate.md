@@ -58,6 +58,10 @@ So small servers carry more than predicted.
 At full size, the counters of an overloaded run, put through the model by hand, gave 60,000 QPS for 67,000 at rest, and 43,000 for 42,000 at two replicas.
 The chosen version has no such comparison at a low load yet.
 
+The unit tests' model of the peak hour has its 20 stolen cores, 2 of them on one host, but equal CPUs and no cost per merged list. For the wave that carried 59,000 QPS with all nodes, it
+predicts 49,244 with one node down, which the gate uses, and **107,754 with all nodes, 83% too many**. So it does not show an accuracy of a tenth, and
+`CapacityTest.PredictionWithAllNodesIsWithinATenthOfTheMeasuredCapacityOfAWave` is an expected failure. How much of that is the model's error, and how much the missing inputs, is unknown.
+
 After a refusal, the named memory admitted the rollout, and the held rollout answered all 13,303 queries at the peak with a node down. So did the named factor of cores, with 7,552.
 Three runs with the client's hedging, on a busier machine, did worse: one was refused again, after a higher peak and with a factor that was not rounded up to a core, and two shed a quarter
 or more with the named memory.

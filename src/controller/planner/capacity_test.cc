@@ -370,12 +370,12 @@ TestCluster StartPeakHourCluster() {
   TestCluster cluster = StartCluster(24, 3, 0);
   for (auto& [name, node] : cluster.nodes) {
     node.busy_thread_count = 91 / (24 * kPeakHourThreadCount);
-    // Of 192 cores, 23 did other work and 20 were stolen.
+    // Of 192 cores, 23 did other work and 20 were stolen. The slowest hosts had 2 to 3.7 of those.
+    const double stolen_core_count = name == "node-0" ? 2 : (20.0 - 2) / 23;
     node.nominal_thread_count = (192 - 23) / (24 * kPeakHourThreadCount);
-    node.available_thread_count = (192 - 23 - 20) / (24 * kPeakHourThreadCount);
+    node.available_thread_count =
+        node.nominal_thread_count - (stolen_core_count / kPeakHourThreadCount);
   }
-  // The slowest hosts had 2 to 3.7 stolen cores.
-  cluster.GetNode(0).available_thread_count -= (2 - (20.0 / 24)) / kPeakHourThreadCount;
   cluster.routers.at("router-0").query_qps = 80'000 / kPeakHourThreadCount;
   cluster.RunUntilStable();
   return cluster;
@@ -387,18 +387,33 @@ TEST(CapacityTest, PeakHourNeedsNoForce) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()) << status, "cannot carry the 24-hour peak");
 }
 
-// The main wave carried 59,000 QPS with all nodes up.
-TEST(CapacityTest, PredictionIsAtMostTheMeasuredCapacityOfAWave) {
+// What the main wave carried with all nodes up.
+constexpr double kMeasuredWaveQps = 59'000;
+
+v1::PlannedWave PredictWorstPeakHourWave() {
   TestCluster cluster = StartPeakHourCluster();
   // Admits the rollout. The cost of a query stays that of the peak hour.
   for (auto& [name, node] : cluster.nodes) node.busy_thread_count /= 2;
   cluster.routers.at("router-0").query_qps /= 2;
   cluster.AdvanceTime(26h);
   const absl::StatusOr<v1::RolloutPlan> plan = cluster.PredictWaves(MakeVersion(2));
-  ASSERT_OK(plan);
-  double capacity_qps = plan->capacity_qps();
-  for (const auto& wave : plan->waves()) capacity_qps = std::min(capacity_qps, wave.capacity_qps());
-  EXPECT_LE(capacity_qps * kPeakHourThreadCount, 59'000);
+  EXPECT_OK(plan);
+  if (!plan.ok() || plan->waves().empty()) return {};
+  return std::ranges::min(plan->waves(), {}, &v1::PlannedWave::capacity_qps);
+}
+
+// The gate uses the prediction with one node down, for which there is no measurement.
+TEST(CapacityTest, PredictionIsAtMostTheMeasuredCapacityOfAWave) {
+  const double capacity_qps = PredictWorstPeakHourWave().capacity_qps() * kPeakHourThreadCount;
+  EXPECT_LE(capacity_qps, kMeasuredWaveQps);
+  EXPECT_GE(capacity_qps, 0.8 * kMeasuredWaveQps);
+}
+
+// An expected failure; see docs/known-issues.md.
+TEST(CapacityTest, PredictionWithAllNodesIsWithinATenthOfTheMeasuredCapacityOfAWave) {
+  const double capacity_qps = PredictWorstPeakHourWave().full_capacity_qps() * kPeakHourThreadCount;
+  EXPECT_GE(capacity_qps, 0.9 * kMeasuredWaveQps);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(capacity_qps, 1.1 * kMeasuredWaveQps), "kMeasuredWaveQps");
 }
 
 TEST(CapacityTest, ShardsOfSaturatedMirrorsGetAReplicaOnAnIdleNode) {
