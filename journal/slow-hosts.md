@@ -79,5 +79,5 @@ At an earlier saturation the eight sets had utilizations of 0.61 to 0.98, with a
 ## What remains
 
 - At 1.4 times the memory there is none for a copy while both versions have two replicas, which is a rollout's worst phase.
-- Nodes report one load for all aliases. A set's copy for an idle alias can therefore take the nodes that a busy alias needs.
+- Nodes report one load for all aliases that get queries. A copy for an alias with few queries can therefore take the nodes that a busy alias needs.
 - Mirrors that also load a rollout's replicas under a tight quota got no copy in one run, at the threshold of 0.8. Their utilization probably omitted that work.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/core/nodes/assignments.h"
 #include "controller/core/nodes/membership.h"
 #include "controller/core/nodes/query_load.h"
 #include "controller/core/rollouts/capacity_gate.h"
@@ -57,6 +58,7 @@ TableUpdate Core::BeginUpdate(const Snapshot& snapshot) {
   UpdateMissingRouters(update);
   UpdateNodes(update);
   UpdateRoutability(update);
+  PromoteLastReplicas(update.table);
   if (!IsFrozen(update.table)) RemoveDrainedAssignments(update);
   RecordPeakLoad(update);
   RecordBusyThreads(update);

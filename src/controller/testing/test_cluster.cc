@@ -230,7 +230,10 @@ internal::NodeReport TestCluster::ReconcileNode(const std::string& name, TestNod
     if (!node.loads_next_manifest && IsSameVersion(*version, GetStaged(GetTable()))) continue;
     internal::ManifestReport& manifest = *report.add_manifests();
     manifest.set_manifest_digest(version->manifest().digest());
-    manifest.set_idle_seconds(node.idle_seconds);
+    if (node.idle_versions.contains(version->name()) ||
+        !cluster::ContainsManifest(GetTable().active_versions(), manifest.manifest_digest())) {
+      manifest.set_idle_seconds(node.idle_seconds);
+    }
     manifest.set_first_log_position(node.first_log_position);
     for (const internal::MissingVectorCount& count : node.missing_vectors[version->name()])
       *manifest.add_missing_vectors() = count;

@@ -31,6 +31,8 @@ struct TestNode {
   // By version name.
   std::map<std::string, std::vector<internal::MissingVectorCount>> missing_vectors;
   double idle_seconds = 1e9;
+  // The names of the active versions that report `idle_seconds`, as the other roles always do.
+  std::set<std::string> idle_versions;
   double busy_thread_count = 0;
   // As in NodeReport. Each node has one search thread.
   double available_thread_count = 0;

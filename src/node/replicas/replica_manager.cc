@@ -4,13 +4,13 @@
 
 #include <algorithm>
 #include <boost/asio/post.hpp>
-#include <cmath>
 
 #include "cluster/cluster_hash.h"
 #include "common/backoff.h"
 #include "common/memory_headroom.h"
 #include "common/metrics.h"
 #include "common/process.h"
+#include "node/core/idle_time.h"
 #include "version/manifest.h"
 
 namespace lockstep::node {
@@ -23,22 +23,24 @@ constexpr uint32_t kMinFetchConcurrency = 2;
 constexpr uint32_t kMaxFetchConcurrency = 4;
 // Also collects the files of loads that ended after the last table.
 constexpr Duration kTrimInterval = 30s;
-constexpr Duration kMaxReportedIdleTime = 1h;
 
 uint32_t CountConcurrentFetches(const ReplicaManagerOptions& options) {
   return std::clamp(options.thread_count, kMinFetchConcurrency, kMaxFetchConcurrency);
 }
 
-internal::ManifestReport ReportManifest(const LoadedVersion& version,
-                                        const internal::RoutingTable& table, TimePoint now) {
-  internal::ManifestReport report;
-  report.set_manifest_digest(version.digest);
-  if (cluster::ContainsManifest(table.previous_versions(), version.digest)) {
-    const Duration idle_time =
-        std::clamp(now - version.last_use_time.load(), Duration(), kMaxReportedIdleTime);
-    report.set_idle_seconds(std::floor(ToSeconds(idle_time)));
+void ReportManifests(const auto& versions, const internal::RoutingTable& table, TimePoint now,
+                     internal::NodeReport& report) {
+  TimePoint node_use_time;
+  for (const auto& version : versions) {
+    if (cluster::ContainsManifest(table.active_versions(), version->digest))
+      node_use_time = std::max(node_use_time, version->last_use_time.load());
   }
-  return report;
+  for (const auto& version : versions) {
+    internal::ManifestReport& manifest = *report.add_manifests();
+    manifest.set_manifest_digest(version->digest);
+    manifest.set_idle_seconds(ComputeIdleSeconds(
+        table, version->digest, version->last_use_time.load(), node_use_time, now));
+  }
 }
 
 void CountLoad(const std::string& outcome) {
@@ -236,8 +238,7 @@ ReplicaManager::Step ReplicaManager::ReconcileReplicas(const LiveUsage& live_usa
   internal::NodeReport& report = step.report;
   reconciler_.FillReport(report);
   list_merger_.AmendReport(report);
-  for (const auto& version : versions)
-    *report.add_manifests() = ReportManifest(*version, *table_, now);
+  ReportManifests(versions, *table_, now, report);
   report.set_fetched_segment_count(fetched_segment_count_);
   step.is_loading = !staging_threads_.empty();
   // A node without a table cannot know what it lacks.

@@ -5,6 +5,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "cluster/table.h"
+#include "controller/core/nodes/auxiliary_replicas.h"
 #include "controller/core/nodes/failure_domains.h"
 #include "controller/core/nodes/membership.h"
 #include "controller/core/nodes/query_load.h"
@@ -287,6 +288,26 @@ std::vector<uint64_t> CountBytesOfOtherAliases(const TableUpdate& update) {
     }
   }
   return sizes;
+}
+
+void PromoteLastReplicas(internal::RoutingTable& table) {
+  if (std::ranges::none_of(table.nodes(), HasAuxiliaryReplicas)) return;
+  DigestSet unserved_digests = ListSegmentsInUse(table);
+  for (const internal::NodeEntry& node : table.nodes()) {
+    for (const internal::Assignment& assignment : node.assignments()) {
+      if (!node.suspect() && IsPlanned(assignment) && assignment.routable())
+        unserved_digests.erase(assignment.segment_digest());
+    }
+  }
+  for (internal::NodeEntry& node : *table.mutable_nodes()) {
+    for (internal::Assignment& assignment : *node.mutable_assignments()) {
+      if (!node.suspect() && assignment.is_auxiliary() && assignment.routable() &&
+          unserved_digests.contains(assignment.segment_digest())) {
+        assignment.set_is_auxiliary(false);
+        assignment.set_leaving(true);
+      }
+    }
+  }
 }
 
 void RepairAcrossAliases(TableUpdate& update) {

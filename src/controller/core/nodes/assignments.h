@@ -15,6 +15,10 @@ Placement ReadPlacement(const TableUpdate& update, uint64_t min_reserve_bytes = 
 // By node: the bytes of the assignments that ReadPlacement leaves to the other aliases.
 std::vector<uint64_t> CountBytesOfOtherAliases(const TableUpdate& update);
 
+// Turns each auxiliary replica of a segment without a serving regular replica into a regular one
+// that is leaving. The planner then counts its memory, and releases it once the others serve.
+void PromoteLastReplicas(internal::RoutingTable& table);
+
 // Restores --min-replicas of every version in use, with the memory of any alias's lower claims.
 void RepairAcrossAliases(TableUpdate& update);
 

@@ -29,9 +29,14 @@ constexpr double kMaxUtilizationRatio = 0.8;
 constexpr double kMinPreferredSpeed = 0.85;
 // Stolen time moves between hosts within tens of seconds.
 constexpr Duration kRetention = std::chrono::seconds(90);
-// These replace kRetainedUtilization and kRetention while a saturated set finds no nodes.
+// Replaces kRetainedUtilization while a saturated set finds no nodes.
 constexpr double kContendedUtilization = 0.65;
-constexpr Duration kContendedRetention = std::chrono::seconds(5);
+// The load has ended below this demand and this share of its peak rate. The demand alone is also
+// low while routers avoid the mirrors and the copy does their work.
+constexpr double kIdleUtilization = 0.3;
+constexpr double kIdleRateShare = 0.5;
+// Replaces kRetention in both cases.
+constexpr Duration kShortRetention = std::chrono::seconds(5);
 // After a copy has failed or soon run out of memory, or a write has waited for memory.
 constexpr Duration kPauseDuration = std::chrono::minutes(1);
 // A query that still selects the replica after this time fails over to a regular one.
@@ -78,6 +83,8 @@ struct MirrorSet {
   std::vector<NodeIndex> holders;
   // The node of each auxiliary replica that is not draining.
   std::vector<NodeIndex> auxiliary_nodes;
+  // The active versions that list any of the segments.
+  std::set<const internal::VersionEntry*> versions;
 };
 
 bool IsAuxiliary(const internal::Assignment& assignment) {
@@ -188,6 +195,12 @@ std::vector<MirrorSet> ListMirrorSets(const internal::RoutingTable& table) {
       (assignment.is_auxiliary() ? nodes.auxiliary_nodes : nodes.holders).push_back(node);
     }
   }
+  for (const internal::VersionEntry& version : table.active_versions()) {
+    for (const internal::SegmentEntry& segment : version.segments()) {
+      if (const auto nodes = segment_nodes.find(segment.digest()); nodes != segment_nodes.end())
+        nodes->second.versions.insert(&version);
+    }
+  }
   std::vector<MirrorSet> sets;
   for (const internal::VersionEntry& version : table.active_versions()) {
     std::vector<const internal::SegmentEntry*> segments(version.segments_size());
@@ -200,11 +213,22 @@ std::vector<MirrorSet> ListMirrorSets(const internal::RoutingTable& table) {
       const auto [index, is_new] = indexes.try_emplace(nodes.mapped().holders, sets.size());
       if (is_new) sets.push_back({.holders = nodes.mapped().holders});
       sets[index->second].segments.push_back(segment);
+      sets[index->second].versions.merge(nodes.mapped().versions);
       std::ranges::copy(nodes.mapped().auxiliary_nodes,
                         std::back_inserter(sets[index->second].auxiliary_nodes));
     }
   }
   return sets;
+}
+
+// Returns 0 if the node has no report, or if its load comes from other aliases than those of `set`.
+double GetLoad(const NodeState& node, const MirrorSet& set) {
+  const auto is_idle = [&](const internal::VersionEntry* version) {
+    const internal::ManifestReport* manifest = FindManifestReport(*node.report, *version);
+    return manifest != nullptr && manifest->idle_seconds() > 0;
+  };
+  if (node.report == nullptr || std::ranges::all_of(set.versions, is_idle)) return 0;
+  return node.utilization * node.speed;
 }
 
 // The utilization of the set's live holders together; 0 without any.
@@ -213,7 +237,7 @@ double GetUtilization(const MirrorSet& set, std::span<const NodeState> nodes) {
   double speed = 0;
   for (const NodeIndex node : set.holders) {
     if (nodes[node].report == nullptr) continue;
-    load += nodes[node].utilization * nodes[node].speed;
+    load += GetLoad(nodes[node], set);
     speed += nodes[node].speed;
   }
   return speed > 0 ? load / speed : 0;
@@ -223,7 +247,7 @@ double GetUtilization(const MirrorSet& set, std::span<const NodeState> nodes) {
 // cluster's load at the speed of its holders.
 double EstimateDemand(const MirrorSet& set, std::span<const NodeState> nodes) {
   double total_load = 0;
-  for (const NodeState& node : nodes) total_load += node.utilization * node.speed;
+  for (const NodeState& node : nodes) total_load += GetLoad(node, set);
   double speed = 0;
   for (const NodeIndex node : set.holders)
     speed += nodes[node].report != nullptr ? nodes[node].speed : 0;
@@ -340,7 +364,7 @@ void AuxiliaryPlanner::UpdateReplicas(TableUpdate& update, bool is_write_waiting
   }
 
   std::vector<NodeState> nodes = ReadNodes(update, utilizations_);
-  // During a freeze, an auxiliary replica may be the only one that answers.
+  // During a freeze, a copy yields only to a need for its memory. See also PromoteLastReplicas.
   const bool is_frozen = IsFrozen(update.table);
   for (NodeIndex index = 0; index < nodes.size(); ++index) {
     const NodeState& node = nodes[index];
@@ -376,7 +400,10 @@ void AuxiliaryPlanner::UpdateReplicas(TableUpdate& update, bool is_write_waiting
     TimePoint useful_time = useful_times.try_emplace(digest, update.now).first->second;
     if (IsCopyUseful(set, nodes, is_contended ? kContendedUtilization : kRetainedUtilization))
       useful_time = update.now;
-    if (update.now - useful_time >= (is_contended ? kContendedRetention : kRetention)) continue;
+    const bool is_idle = EstimateDemand(set, nodes) < kIdleUtilization &&
+                         offered_qps_ < kIdleRateShare * peak_offered_qps_;
+    if (update.now - useful_time >= (is_contended || is_idle ? kShortRetention : kRetention))
+      continue;
     useful_times_[digest] = useful_time;
     for (const internal::SegmentEntry* segment : set.segments)
       kept_digests.insert(segment->digest());
@@ -398,6 +425,12 @@ void AuxiliaryPlanner::RecordUtilizations(const TableUpdate& update) {
     utilizations[name] = std::lerp(utilization, utilizations_[name], old_weight);
   }
   utilizations_ = std::move(utilizations);
+  double qps = 0;
+  for (const auto& [name, router] : update.reports.routers)
+    qps += router->query_qps() + router->failed_qps();
+  offered_qps_ = std::lerp(qps, offered_qps_, old_weight);
+  const bool has_copies = std::ranges::any_of(update.table.nodes(), HasAuxiliaryReplicas);
+  peak_offered_qps_ = std::max(offered_qps_, has_copies ? peak_offered_qps_ : 0);
 }
 
 }  // namespace lockstep::controller

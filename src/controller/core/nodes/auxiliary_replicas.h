@@ -30,6 +30,10 @@ class AuxiliaryPlanner {
 
   // Moving averages, by the name of each node with a report.
   std::map<std::string, double> utilizations_;
+  // The moving average of the answered and failed queries, and its maximum since a table without
+  // auxiliary replicas.
+  double offered_qps_ = 0;
+  double peak_offered_qps_ = 0;
   TimePoint sample_time_ = TimePoint::max();
   // When each auxiliary copy was last useful, by the digest of its first segment.
   std::map<std::string, TimePoint> useful_times_;

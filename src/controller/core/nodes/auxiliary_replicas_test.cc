@@ -319,6 +319,98 @@ TEST_F(AuxiliaryReplicasTest, CopyKeepsServingWhenAllMirrorsAreMissing) {
   EXPECT_THAT(cluster_.ListHolders(GetActive(cluster_.GetTable())), Each(testing::Not(IsEmpty())));
 }
 
+TEST_F(AuxiliaryReplicasTest, RepairUnloadsNoLastServingReplica) {
+  const ShardsByNode shards = AddCopy();
+  // As with an unreachable store.
+  for (auto& [name, node] : cluster_.nodes) node.stalled = true;
+  for (const std::string& name : holders_[0]) cluster_.nodes.at(name).live = false;
+  RunFor(5min);
+  EXPECT_EQ(cluster_.GetStatus().active().min_serving_replica_count(), 1);
+  for (const auto& [name, node_shards] : shards)
+    EXPECT_THAT(cluster_.nodes.at(name).warm_digests, SizeIs(8));
+
+  for (auto& [name, node] : cluster_.nodes) node.stalled = false;
+  RunFor(10s);
+  EXPECT_EQ(cluster_.GetStatus().active().min_serving_replica_count(), 3);
+}
+
+TEST_F(AuxiliaryReplicasTest, LastServingReplicaOutlastsGrowingChangesUntilTheMirrorsServe) {
+  AddCopy();
+  SetUtilization(0);
+  for (const std::string& name : holders_[0]) {
+    cluster_.nodes.at(name).live = false;
+    cluster_.nodes.at(name).stalled = true;
+    cluster_.nodes.at(name).warm_digests.clear();
+  }
+  for (auto& [name, node] : cluster_.nodes) node.live_bytes = kTestSegmentBytes * 3 / 10;
+  RunFor(6s);
+  for (const std::string& name : holders_[0]) cluster_.nodes.at(name).live = true;
+  RunFor(20s);
+  EXPECT_EQ(cluster_.GetStatus().active().min_serving_replica_count(), 1);
+
+  for (const std::string& name : holders_[0]) cluster_.nodes.at(name).stalled = false;
+  RunFor(10s);
+  EXPECT_EQ(cluster_.ListHolders(GetActive(cluster_.GetTable())), holders_);
+}
+
+TEST_F(AuxiliaryReplicasTest, CopyEndsSoonAfterTheLoad) {
+  cluster_.routers.at("router-0").query_qps = 1000;
+  const ShardsByNode shards = AddCopy();
+  // Routers avoid the mirrors.
+  SetUtilization(0.15);
+  RunFor(30s);
+  EXPECT_EQ(ListAuxiliaryShards(), shards);
+
+  cluster_.routers.at("router-0").query_qps = 300;
+  RunFor(10s);
+  EXPECT_TRUE(std::ranges::none_of(cluster_.GetTable().nodes(), HasAuxiliaryReplicas));
+}
+
+TEST_F(AuxiliaryReplicasTest, RolloutMayNotDisplaceTheCopyThatCarriesThePeak) {
+  cluster_.LimitMemory(2.1);
+  SetUtilization(0.6);
+  cluster_.routers.at("router-0").query_qps = 10'000;
+  for (const std::string& name : holders_[0]) cluster_.nodes.at(name).available_thread_count = 0.3;
+  RunFor(20s);
+  ASSERT_THAT(ListAuxiliaryShards(), SizeIs(1));
+  EXPECT_THAT(TestCluster(cluster_).BeginRollout(MakeVersion(2)),
+              HasError(absl::StatusCode::kResourceExhausted, "auxiliary replicas"));
+  EXPECT_OK(TestCluster(cluster_).BeginRollout(MakeVersion(2), MakeForceOptions()));
+  EXPECT_OK(TestCluster(cluster_).BeginRollout(
+      MakeRefresh("refresh", MakeVersion(1), {0, 1, 2, 3, 4, 5})));
+
+  TestCluster recovered_cluster = cluster_;
+  for (auto& [name, node] : recovered_cluster.nodes) node.available_thread_count = 1;
+  EXPECT_OK(recovered_cluster.BeginRollout(MakeVersion(2)));
+
+  for (auto& [name, node] : cluster_.nodes) node.limit_bytes *= 1.5;
+  cluster_.RunUntilStable();
+  EXPECT_OK(cluster_.BeginRollout(MakeVersion(2)));
+}
+
+TEST(AuxiliaryAliasTest, CopyFollowsTheAliasThatGetsQueries) {
+  TestCluster cluster(6);
+  ASSERT_OK(cluster.CompleteRollout(MakeCandidate("a1", "a", MakeEvenSizes(12))));
+  Candidate second = MakeCandidate("b1", "b", MakeEvenSizes(12));
+  second.version.set_alias("two");
+  ASSERT_OK(cluster.BeginRollout(second));
+  cluster.AdvanceTime(1h);
+  ASSERT_THAT(cluster.GetTable().active_versions(), SizeIs(2));
+  cluster.LimitMemory(1.4);
+  const auto holders = cluster.ListHolders(GetActive(cluster.GetTable()));
+  for (const std::string& name : holders[0]) cluster.nodes.at(name).busy_thread_count = 1;
+
+  for (const std::string idle_name : {"a1", "b1", "a1"}) {
+    for (auto& [name, node] : cluster.nodes) node.idle_versions = {idle_name};
+    for (int step = 0; step < 10; ++step) cluster.AdvanceTime(2s);
+    for (const internal::VersionEntry& version : cluster.GetTable().active_versions()) {
+      EXPECT_EQ(std::ranges::count(cluster.ListHolders(version), 4, std::ranges::size),
+                version.name() == idle_name ? 0 : 6)
+          << version.name();
+    }
+  }
+}
+
 // TestCluster stops the process if the assignments of a node exceed its limit.
 TEST_F(AuxiliaryReplicasTest, RolloutsCompleteUnderRandomSaturationAndFailures) {
   std::mt19937 random(1);

@@ -10,6 +10,7 @@
 #include "controller/core/nodes/live_reserve.h"
 #include "controller/core/nodes/membership.h"
 #include "controller/core/nodes/query_load.h"
+#include "controller/core/rollouts/versions.h"
 #include "controller/core/status/status.h"
 #include "controller/planner/capacity.h"
 #include "controller/planner/dry_run.h"
@@ -90,6 +91,43 @@ std::string DescribeSlowNodes(const TableUpdate& update) {
   return names.empty() ? "" : fmt::format(" (slower than the mean: {})", FormatNames(names));
 }
 
+// The plan's present capacity omits auxiliary replicas, so waves that keep it may still overload
+// the cluster. A refresh displaces them only while it loads a part of the shards, and is exempt.
+absl::Status CheckAuxiliaryReplicasAreSpare(const v1::RolloutPlan& plan,
+                                            const TableUpdate& update) {
+  const double lowest_qps = GetLowestCapacityQps(plan);
+  const ShardsByDigest active_shards = IndexShards(update.GetAlias().GetActive());
+  const auto is_active = [&](const auto& segment) {
+    return active_shards.contains(segment.digest());
+  };
+  if (lowest_qps >= plan.peak_qps() ||
+      std::ranges::any_of(update.GetAlias().GetStaged().segments(), is_active)) {
+    return absl::OkStatus();
+  }
+  const uint64_t reserve_bytes = ComputeFullLiveReserveBytes(update);
+  uint64_t missing_bytes = 0;
+  for (int index = 0; index < plan.nodes_size(); ++index) {
+    uint64_t auxiliary_bytes = 0;
+    for (const internal::Assignment& assignment : update.table.nodes(index).assignments()) {
+      if (assignment.is_auxiliary() && assignment.routable() &&
+          active_shards.contains(assignment.segment_digest())) {
+        auxiliary_bytes += assignment.size_bytes();
+      }
+    }
+    const v1::PlannedNode& node = plan.nodes(index);
+    const uint64_t required_bytes = node.peak_index_bytes() + auxiliary_bytes + reserve_bytes;
+    if (auxiliary_bytes == 0 || required_bytes <= node.index_memory_limit_bytes()) continue;
+    missing_bytes = std::max<uint64_t>(
+        missing_bytes, (kRemedyMargin * required_bytes) - node.index_memory_limit_bytes());
+  }
+  if (missing_bytes == 0) return absl::OkStatus();
+  return absl::ResourceExhaustedError(fmt::format(
+      "the rollout cannot carry the 24-hour peak of {:.0f} QPS with one node down: it needs the "
+      "memory of auxiliary replicas, and carries {:.0f} QPS without them{}; raise "
+      "--index-memory-limit by {}, or use --force",
+      plan.peak_qps(), lowest_qps, DescribeSlowNodes(update), FormatSize(missing_bytes)));
+}
+
 }  // namespace
 
 void RecordPeakLoad(TableUpdate& update) {
@@ -135,7 +173,7 @@ void DescribeCapacity(const Snapshot& snapshot, const CoreOptions& options,
 }
 
 absl::Status CheckPeakIsCarried(const v1::RolloutPlan& plan, const TableUpdate& update) {
-  if (CarriesPeak(plan)) return absl::OkStatus();
+  if (CarriesPeak(plan)) return CheckAuxiliaryReplicasAreSpare(plan, update);
   const Reports& reports = update.reports;
   const auto worst = std::ranges::min_element(plan.waves(), {}, &v1::PlannedWave::capacity_qps);
   const uint64_t reserve_bytes = ComputeFullLiveReserveBytes(update);
