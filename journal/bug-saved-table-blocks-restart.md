@@ -15,3 +15,6 @@ arrive after the node is warm, and it would keep a node unready without a contro
 **Result.** 60 of 60 runs pass at a load average of 60 to 95.
 
 **Tests.** That test, `test_server_killed_right_after_a_restart_answers_with_only_the_store` and `MemberTest.RepairsOfTheSavedTableAreRoutableOnlyWithoutEtcd`.
+
+**A later failure of the second test** was its client's. A router that is not ready closes the connection, so that stock clients try another address. The test's grpcio channel then
+did not connect again within 10 s, while a new channel was answered at once. At a load average above 100, 40 of 120 runs failed. With a new channel for each attempt, and the same 10 s, 40 of 40 pass.

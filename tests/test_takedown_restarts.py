@@ -144,6 +144,9 @@ def test_server_killed_right_after_a_restart_answers_with_only_the_store(cluster
     deadline, result = time.monotonic() + 10, None
     while result is None and time.monotonic() < deadline:
         result = cluster.try_search(CATALOG.vectors[2], 10, server, timeout_ms=500)
+        # A router that is not ready closes the connection, and a grpcio channel without a pending
+        # call can take over 10 s to connect again.
+        server.close_channel()
         time.sleep(0.1)
     assert result is not None, f"{server} has not answered within 10 s"
 
