@@ -1,5 +1,7 @@
 #include "cluster/membership/table_saver.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <atomic>
 
 #include "absl/synchronization/notification.h"
@@ -89,6 +91,37 @@ TEST_F(SavedTableTest, ConflictWithAnotherClusterLastsUntilEtcdHoldsTheOwnOne) {
               HasError(absl::StatusCode::kUnavailable, "etcd holds cluster b"));
   WriteTable("a", 1);
   EXPECT_TRUE(WaitUntil([&] { return CheckClusterConflict(*member->GetTable()).ok(); }));
+}
+
+// An expected failure; see the README's known issues.
+TEST_F(SavedTableTest, LaggingRouterDoesNotRegisterBeforeEtcdIsRefilled) {
+  const MemoryEtcd::State empty_state = etcd_.SaveBackup();
+  WriteTable("a", 1);
+  internal::LogPoint visible_point;
+  visible_point.set_position(8);
+  ASSERT_OK(coordinator_->PutIf({}, {kVisiblePointKey, visible_point.SerializeAsString()}));
+  constexpr uint64_t kRouterPosition = 5;
+  std::atomic<bool> was_deferred = false;
+  const auto adopt_point = [&](const internal::LogPoint& point) {
+    if (point.position() <= kRouterPosition) return true;
+    was_deferred = true;
+    return false;
+  };
+  const std::unique_ptr<Member> member =
+      Member::StartOn(coordinator_,
+                      {.load_table = [this] { return GetSavedTable(); },
+                       .save_table = [this](const auto& table) { return SaveTable(table); }},
+                      {.server = {.name = "router"},
+                       .is_router = true,
+                       .on_table = [](const TablePointer&) {},
+                       .adopt_visible_point = adopt_point});
+  member->PublishReport(kRouterKeyPrefix, "report");
+  ASSERT_TRUE(WaitUntil([&] { return was_deferred.load(); }));
+  ASSERT_FALSE(member->IsRegistered());
+
+  etcd_.RestoreBackup(empty_state, Clock::now());
+  const bool is_registered = WaitUntil([&] { return member->IsRegistered(); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_registered), "is_registered");
 }
 
 TEST_F(SavedTableTest, TableOfAnotherClusterNameIsNotAdopted) {

@@ -1,5 +1,7 @@
 #include "node/replicas/replica_manager.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "cluster/testing/default_alias.h"
 #include "common/testing/assertions.h"
 #include "common/testing/temporary_directory.h"
@@ -156,6 +158,16 @@ TEST_F(PrefetchTest, LaterWaveReadsOnlyTheDiskCache) {
 TEST_F(PrefetchTest, FailureEndsTheWait) {
   ASSERT_NO_FATAL_FAILURE(BeginRationedRollout(/*is_segment_lost=*/true));
   EXPECT_FALSE(blob_cache_.OpenCachedBlob(GetStaged(table_).segments(1).digest()).ok());
+}
+
+// An expected failure; see the README's known issues.
+TEST_F(PrefetchTest, SegmentThatMirrorsWaitForIsFetchedAfterTheStoreRecovers) {
+  ASSERT_NO_FATAL_FAILURE(BeginRationedRollout(/*is_segment_lost=*/true));
+  const std::string digest = GetStaged(table_).segments(1).digest();
+  ASSERT_EQ(TestVersion("b", {30, 40, 50}).PublishTo(*store_).segments(1).digest(), digest);
+  ASSERT_TRUE(std::filesystem::exists(store_path_ / store::GetBlobKey(digest)));
+  const bool is_cached = RunUntil([&] { return blob_cache_.OpenCachedBlob(digest).ok(); }, 2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_cached), "is_cached");
 }
 
 TEST_F(ReplicaManagerTest, WarmReplicasEnterTheSnapshot) {

@@ -1,5 +1,7 @@
 #include "controller/core/nodes/auxiliary_replicas.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 #include <map>
 #include <random>
@@ -388,8 +390,34 @@ TEST_F(AuxiliaryReplicasTest, RolloutMayNotDisplaceTheCopyThatCarriesThePeak) {
   EXPECT_OK(cluster_.BeginRollout(MakeVersion(2)));
 }
 
-TEST(AuxiliaryAliasTest, CopyFollowsTheAliasThatGetsQueries) {
-  TestCluster cluster(6);
+// An expected failure; see the README's known issues.
+TEST_F(AuxiliaryReplicasTest, RefreshDoesNotDisplaceTheCopyThatCarriesThePeak) {
+  cluster_.LimitMemory(2.1);
+  SetUtilization(0.6);
+  cluster_.routers.at("router-0").query_qps = 10'000;
+  for (const std::string& name : holders_[0]) cluster_.nodes.at(name).available_thread_count = 0.3;
+  RunFor(20s);
+  const auto count_replicas = [&] {
+    return cluster_.ListHolders(GetActive(cluster_.GetTable()))[0].size();
+  };
+  ASSERT_EQ(count_replicas(), 4);
+  ASSERT_THAT(TestCluster(cluster_).BeginRollout(MakeVersion(2)),
+              HasError(absl::StatusCode::kResourceExhausted, "auxiliary replicas"));
+
+  // The refresh does not replace shard 0, so its three regular replicas stay.
+  ASSERT_OK(cluster_.BeginRollout(
+      MakeRefresh("refresh", MakeVersion(1), {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})));
+  size_t min_replica_count = count_replicas();
+  for (int step = 0; step < 20; ++step) {
+    cluster_.RunStep();
+    min_replica_count = std::min(min_replica_count, count_replicas());
+  }
+  ASSERT_GE(min_replica_count, 3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(min_replica_count, 4), "min_replica_count");
+}
+
+// Activates a1 and b1 under two aliases, and saturates one of the two sets of mirrors.
+void SaturateMirrorsOfTwoAliases(TestCluster& cluster) {
   ASSERT_OK(cluster.CompleteRollout(MakeCandidate("a1", "a", MakeEvenSizes(12))));
   Candidate second = MakeCandidate("b1", "b", MakeEvenSizes(12));
   second.version.set_alias("two");
@@ -399,6 +427,11 @@ TEST(AuxiliaryAliasTest, CopyFollowsTheAliasThatGetsQueries) {
   cluster.LimitMemory(1.4);
   const auto holders = cluster.ListHolders(GetActive(cluster.GetTable()));
   for (const std::string& name : holders[0]) cluster.nodes.at(name).busy_thread_count = 1;
+}
+
+TEST(AuxiliaryAliasTest, CopyFollowsTheAliasThatGetsQueries) {
+  TestCluster cluster(6);
+  ASSERT_NO_FATAL_FAILURE(SaturateMirrorsOfTwoAliases(cluster));
 
   for (const std::string idle_name : {"a1", "b1", "a1"}) {
     for (auto& [name, node] : cluster.nodes) node.idle_versions = {idle_name};
@@ -409,6 +442,23 @@ TEST(AuxiliaryAliasTest, CopyFollowsTheAliasThatGetsQueries) {
           << version.name();
     }
   }
+}
+
+// An expected failure; see the README's known issues.
+TEST(AuxiliaryAliasTest, CopyGoesToTheAliasWithMostOfTheQueries) {
+  TestCluster cluster(6);
+  ASSERT_NO_FATAL_FAILURE(SaturateMirrorsOfTwoAliases(cluster));
+  // b1 causes the load, and a1 gets one query per second. NodeReport has no rate per version, so it
+  // states only that neither is idle.
+  for (auto& [name, node] : cluster.nodes) node.idle_versions.clear();
+  for (int step = 0; step < 30; ++step) cluster.AdvanceTime(2s);
+  std::vector<std::string> copied_versions;
+  for (const internal::VersionEntry& version : cluster.GetTable().active_versions()) {
+    if (std::ranges::count(cluster.ListHolders(version), 4, std::ranges::size) > 0)
+      copied_versions.push_back(version.name());
+  }
+  ASSERT_THAT(copied_versions, SizeIs(1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copied_versions[0], "b1"), "a1");
 }
 
 // TestCluster stops the process if the assignments of a node exceed its limit.

@@ -1,5 +1,7 @@
 // The deferral and the shedding of calls under load.
 
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -275,6 +277,27 @@ TEST_F(DispatcherTest, SlightOverloadQueuesNoCallBeyondItsShortTimeout) {
     ASSERT_TRUE(result->status.ok() || absl::IsResourceExhausted(result->status)) << result->status;
   }
   EXPECT_LT(CountFailures(short_calls), 0.2 * short_calls.size());
+}
+
+// An expected failure; see the README's known issues.
+TEST_F(DispatcherTest, SaturatedNodeThatRepliesWithinTheTimeoutCausesNoPartialAnswer) {
+  const auto run_search = [&](bool allows_partial) {
+    FakeCluster& cluster =
+        StartCluster({}, {.shard_count = 2, .zone_count = 1, .nodes_per_zone = 2});
+    RunLoad(100, 1s);
+    // The event loop of node 1 reads each frame, including a ping, after 20 ms.
+    cluster.transmit_frame = [](NodeIndex node, bool is_reply, TimePoint now) {
+      return now + (node == 1 && !is_reply ? 20ms : 1ms);
+    };
+    v1::SearchRequest request = MakeRequest(1);
+    request.set_timeout_ms(30);
+    request.set_allow_partial(allows_partial);
+    return cluster.RunSearch(request);
+  };
+  ASSERT_OK(run_search(/*allows_partial=*/false));
+  const absl::StatusOr<v1::SearchResponse> response = run_search(/*allows_partial=*/true);
+  ASSERT_OK(response);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(response->missing_shards_size(), 0), "missing_shards_size");
 }
 
 TEST_F(DispatcherTest, SlowSearchesMeetTheLatencyTargetAtTwiceTheCapacity) {
