@@ -23,8 +23,6 @@ namespace {
 // order of their bands, so those of a longer list are only nearly in order within a band.
 constexpr size_t kRunValueCount = 1 << 21;
 constexpr size_t kPrefetchDistance = 8;
-// A band with this many rows per segment has blocks that a search of some segments can skip.
-constexpr size_t kMinGroupedRowsPerSegment = 32;
 // A segment counts the mean unused slots of a merge of it alone, up to one per this many rows.
 constexpr uint64_t kRowsPerUnusedSlot = 16;
 
@@ -223,48 +221,14 @@ class MergedLists::Writer {
     for (size_t first = 0; first < sources.size(); first += run_size) {
       const std::span run = sources.subspan(first, std::min(run_size, sources.size() - first));
       TransformRows(run, rows);
-      EncodeRun(index, rows, first);
+      EncodeRun(merged_.GetCodes(index).center, rows, list.GetFirstSlot() + first);
     }
     std::fill_n(end, list.GetBlockCount() * kBlockSlotCount - list.row_count, sources.back());
   }
 
-  // Sorts `keys`, which are those of `sources` from row `first_row` of list `index` on. A long band
-  // of a cell stays grouped by segment. The direction of the segments alternates between bands,
-  // which halves the boundaries of consecutive ones (journal/ivf-partial-sub-queries.md).
-  void SortKeys(size_t index, size_t first_row, std::span<const uint32_t> sources,
-                std::span<uint64_t> keys) const {
-    const auto get_band_end = [&](uint32_t band) {
-      const ptrdiff_t end = merged_.lists_[index].band_ends[band];
-      return keys.begin() +
-             std::clamp<ptrdiff_t>(end - static_cast<ptrdiff_t>(first_row), 0, std::ssize(keys));
-    };
-    const auto get_segment = [&](uint64_t key) {
-      return sources[static_cast<uint32_t>(key)] >> merged_.source_shift_;
-    };
-    const bool is_grouped = index < model_.GetOutlierCell() && second_slots_.empty();
-    auto sorted_end = keys.begin();
-    // The priorities of the first band have no upper bound, and a block's must be similar.
-    for (uint32_t band = 1; is_grouped && band < kBandCount; ++band) {
-      const std::span band_keys(get_band_end(band - 1), get_band_end(band));
-      if (band_keys.size() < kMinGroupedRowsPerSegment * segments_.size()) continue;
-      std::sort(sorted_end, band_keys.begin());
-      if (band % 2 == 1) std::ranges::reverse(band_keys);
-      for (sorted_end = band_keys.begin(); sorted_end != band_keys.end();) {
-        const auto begin = sorted_end;
-        sorted_end = std::partition_point(begin, band_keys.end(), [&](uint64_t key) {
-          return get_segment(key) == get_segment(*begin);
-        });
-        std::sort(begin, sorted_end);
-      }
-    }
-    std::sort(sorted_end, keys.end());
-  }
-
-  // Sorts the row sources of list `index` from `first_row` on, which are those of `rows`, and
-  // writes their codes.
-  void EncodeRun(size_t index, const TransformedRows& rows, size_t first_row) const {
-    const std::span<const float> center = merged_.GetCodes(index).center;
-    const size_t first_slot = merged_.lists_[index].GetFirstSlot() + first_row;
+  // Sorts the row sources from `first_slot` on, which are those of `rows`, and writes their codes.
+  void EncodeRun(std::span<const float> center, const TransformedRows& rows,
+                 size_t first_slot) const {
     const std::span<uint32_t> slots = merged_.row_sources_.subspan(first_slot, rows.terms.size());
     const std::vector<uint32_t> sources(slots.begin(), slots.end());
     // The inverted bits of a priority, which is not negative, and the row's index.
@@ -273,7 +237,7 @@ class MergedLists::Writer {
       const float priority = model_.prior.GetPriority(rows.terms[i].norm, rows.terms[i].bias);
       keys[i] = uint64_t{~std::bit_cast<uint32_t>(priority)} << 32 | i;
     }
-    SortKeys(index, first_row, sources, keys);
+    std::ranges::sort(keys);
     std::vector<float> points(std::min(kMaxEncodedRowCount, keys.size()) * dimension_);
     std::array<float, kMaxEncodedRowCount> norms;
     std::array<float, kMaxEncodedRowCount> biases;

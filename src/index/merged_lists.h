@@ -30,8 +30,7 @@ class Quantizer;
 //
 // List i has the rows of the model's cell i, the outlier cell included. If no other cell has a row,
 // the outliers are in one extra list instead, for which a search needs no plan. A list occupies
-// whole blocks of slots, and its rows are in descending order of priority, except that those of a
-// long band are grouped by segment first.
+// whole blocks of slots, and its rows are in descending order of priority.
 //
 // It does not refer to the segments' memory, and serves their views with deleted rows too.
 // Immutable and thread-safe.

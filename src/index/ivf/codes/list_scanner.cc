@@ -141,8 +141,7 @@ struct ListScanner::State {
           size_t{get_layout().group_count} * kCodewordCount + get_layout().dimension;
       prefetcher.StartRuns(table.runs, reinterpret_cast<const uint8_t*>(&tests));
       size_t next = table.tiles.front().first_range;
-      const BlockPrefetcher::Bytes* runs = table.runs.data();
-      for (const auto [first, count, run_count] : table.tiles) {
+      for (const auto [first, count] : table.tiles) {
         for (; next < std::min(first + count + kTablePrefetchDistance, scheduled.size()); ++next) {
           PrefetchBytes(&scheduled[std::min(next + kTablePrefetchDistance, scheduled.size() - 1)],
                         sizeof(ScheduledRange));
@@ -151,9 +150,9 @@ struct ListScanner::State {
         tests.first_range_index = first;
         if (scheduled[first].is_sparse) {
           MatchMaskedSlots<Kernel>(table.codes, scheduled[first], refine_matches);
-        } else if (run_count > 0) {
+        } else {
           ScanTile<Kernel>(get_layout, table.codes.blocks, scheduled.subspan(first, count),
-                           {std::exchange(runs, runs + run_count), run_count}, refine_matches);
+                           refine_matches);
         }
       }
     });
@@ -190,7 +189,6 @@ struct ListScanner::State {
   template <typename Kernel>
   [[gnu::always_inline]] void ScanTile(const auto& get_layout, const uint8_t* blocks,
                                        std::span<const ScheduledRange> tile,
-                                       std::span<const BlockPrefetcher::Bytes> runs,
                                        const auto& refine_matches) {
     const CodeLayout layout = get_layout();
     uint32_t first_masked_block = UINT32_MAX;
@@ -203,12 +201,8 @@ struct ListScanner::State {
     const float rounding_variance = static_cast<float>(layout.group_count) / 12;
     // No block has a scale step of 0.
     LaneIntegers tested_header = 0;
-    for (uint32_t block = 0, end_block = 0; block < end_block || !runs.empty(); ++block) {
-      if (block == end_block) {
-        block = (runs.front().data() - blocks) / layout.GetBlockSizeBytes();
-        end_block = block + runs.front().size() / layout.GetBlockSizeBytes();
-        runs = runs.subspan(1);
-      }
+    const uint32_t end_block = tile.front().GetEndBlock();
+    for (uint32_t block = tile.front().GetBeginBlock(); block < end_block; ++block) {
       while (tile[count - 1].end_slot <= block * kBlockSlotCount) --count;
       const uint8_t* const bytes = blocks + block * layout.GetBlockSizeBytes();
       const auto& factors = *reinterpret_cast<const BlockFactors*>(bytes);

@@ -350,38 +350,6 @@ TEST(ListScannerTest, YieldsExactlyTheSlotsOfTheRangeAndItsMasks) {
   }
 }
 
-TEST(ListScannerTest, SkipsOnlyTheBlocksThatAllRangesOfATileMask) {
-  TestList list(32, Distribution::kDecaying);
-  const Query query = list.GenerateQuery();
-  std::mt19937 random(1);
-  for (size_t trial = 0; trial < 50; ++trial) {
-    ListScanner scanner;
-    scanner.AddList(list.GetCodes());
-    constexpr size_t kRangeCount = 3;
-    std::array<std::vector<uint64_t>, kRangeCount> masks;
-    std::array<std::vector<FineEstimate>, kRangeCount> estimates;
-    std::array<std::vector<uint32_t>, kRangeCount> expected_slots;
-    for (size_t i = 0; i < kRangeCount; ++i) {
-      ScanRange& range = scanner.AddRange(MakeWholeRange(query));
-      range.begin_slot = trial % 3 * kBlockSlotCount;
-      range.end_slot = range.begin_slot + 1 + random() % (kRowCount - range.begin_slot);
-      range.estimates = &estimates[i];
-      const bool has_masks = random() % 4 != 0;
-      for (uint32_t slot = range.begin_slot; slot < range.end_slot; ++slot) {
-        if (slot % kBlockSlotCount == 0) masks[i].push_back(random() % 3 == 0 ? ~uint64_t{0} : 0);
-        if (!has_masks || masks[i].back() != 0) expected_slots[i].push_back(slot);
-      }
-      range.slot_masks = has_masks ? masks[i].data() : nullptr;
-    }
-    scanner.ScanLists();
-    for (size_t i = 0; i < kRangeCount; ++i) {
-      std::vector<uint32_t> slots;
-      for (const auto& [slot, score, error] : SortEstimates(estimates[i])) slots.push_back(slot);
-      ASSERT_EQ(slots, expected_slots[i]) << "trial " << trial << ", range " << i;
-    }
-  }
-}
-
 TEST(ListScannerTest, EstimatesDependOnNeitherTheBatchNorTheInstructionSet) {
   TestList lists[] = {{128, Distribution::kHeavyTailed},
                       {128, Distribution::kDistance},

@@ -2,7 +2,6 @@
 
 #include <bit>
 #include <cmath>
-#include <functional>
 #include <utility>
 
 #include "index/ivf/codes/block_prefetcher.h"
@@ -169,46 +168,21 @@ uint32_t ScanSchedule::FindTable(const CodeList& codes) {
   }
 }
 
-void ScanSchedule::AddRuns(std::span<const ScheduledRange> tile, Table& table) {
-  const size_t block_size = table.codes.layout.GetBlockSizeBytes();
-  const uint32_t first_block = tile.front().GetBeginBlock();
-  const auto add_run = [&](size_t begin, size_t end) {
-    table.runs.emplace_back(table.codes.blocks + (first_block + begin) * block_size,
-                            (end - begin) * block_size);
-  };
-  const size_t block_count = tile.front().GetEndBlock() - first_block;
-  if (tile.front().slot_masks == nullptr) return add_run(0, block_count);
-  tile_masks_.assign(block_count, 0);
-  for (const ScheduledRange& range : tile) {
-    const std::span masks = std::span(tile_masks_).first(range.GetEndBlock() - first_block);
-    if (range.slot_masks == nullptr) {
-      // It covers the later ranges.
-      std::ranges::fill(masks, 1);
-      break;
-    }
-    std::ranges::transform(masks, std::span(range.slot_masks, masks.size()), masks.begin(),
-                           std::bit_or());
-  }
-  for (size_t begin = 0, end = 0; begin < block_count; begin = end + 1) {
-    for (end = begin; end < block_count && tile_masks_[end] != 0;) ++end;
-    if (end > begin) add_run(begin, end);
-  }
-}
-
 void ScanSchedule::AddTiles(const List& list) {
   Table& table = tables_[list.table];
+  const size_t block_size = table.codes.layout.GetBlockSizeBytes();
   const uint32_t end = list.first_range + list.range_count;
   for (uint32_t first = list.first_range, next = first; first < end; first = next) {
     const ScheduledRange& range = ranges_[next++];
-    const size_t first_run = table.runs.size();
     if (!range.is_sparse) {
       while (next < std::min<size_t>(end, first + kTileRangeCount) && !ranges_[next].is_sparse &&
              ranges_[next].GetBeginBlock() == range.GetBeginBlock()) {
         ++next;
       }
-      AddRuns(std::span(ranges_).subspan(first, next - first), table);
+      table.runs.emplace_back(table.codes.blocks + range.GetBeginBlock() * block_size,
+                              table.codes.blocks + range.GetEndBlock() * block_size);
     }
-    table.tiles.emplace_back(first, next - first, table.runs.size() - first_run);
+    table.tiles.emplace_back(first, next - first);
   }
 }
 

@@ -81,14 +81,12 @@ class ScanSchedule {
   struct Tile {
     uint32_t first_range;
     uint32_t range_count;
-    // Its elements of Table::runs.
-    uint32_t run_count;
   };
   // The tiles of all lists that share the layout and the arrays of `codes`.
   struct Table {
     CodeList codes;
     std::vector<Tile> tiles;
-    // The blocks of each tile that is not sparse, without those that all of its ranges mask.
+    // The blocks of each tile that is not sparse.
     std::vector<std::span<const uint8_t>> runs;
   };
 
@@ -115,7 +113,6 @@ class ScanSchedule {
   void MultiplyCenters(std::span<const CodeList> lists, std::span<const ScanRange> ranges);
   void WriteRanges(std::span<const ScanRange> ranges);
   void AddTiles(const List& list);
-  void AddRuns(std::span<const ScheduledRange> tile, Table& table);
 
   // Later elements of these two only keep their memory.
   std::vector<Table> tables_;
@@ -130,8 +127,6 @@ class ScanSchedule {
   // By scheduled range: its index in those.
   std::vector<uint32_t> sorted_indexes_;
   std::vector<uint32_t> tie_counts_;
-  // By block of a tile: the union of its ranges' masks.
-  std::vector<uint64_t> tile_masks_;
 };
 
 }  // namespace lockstep::index

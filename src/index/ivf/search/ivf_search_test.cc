@@ -294,7 +294,7 @@ TEST(IvfPassTest, DiscardsTheCandidatesOfAnUnfinishedPass) {
   EXPECT_EQ(result.rescored_row_count, expected.rescored_row_count);
 }
 
-TEST(MergedListsTest, HasEachRowOnceAndManyBlocksOfOneSegment) {
+TEST(MergedListsTest, HasEachRowOnce) {
   const TestIvfVersion version =
       BuildTestIvfVersion(Metric::kDot, MakeClusteredItems(kItemCount, kDimension, 1),
                           MakeClusteredItems(100, kDimension, 2), /*shard_count=*/2,
@@ -308,9 +308,35 @@ TEST(MergedListsTest, HasEachRowOnceAndManyBlocksOfOneSegment) {
   std::ranges::sort(sources);
   EXPECT_EQ(sources.size(), kItemCount);
   EXPECT_EQ(std::ranges::adjacent_find(sources), sources.end());
-  std::vector<uint64_t> masks(merged.GetRowSources().size() / kBlockSlotCount, ~uint64_t{0});
-  merged.GetSegmentMasks().ClearOmittedSlots(std::array{1U}, 0, masks);
-  EXPECT_GT(std::ranges::count(masks, 0), std::ssize(masks) / 4);
+}
+
+// A search scans whole blocks, and the rows of a block share its margin. So the recall of a segment
+// would depend on its index among the merged ones if the rows of a block did.
+TEST(MergedListsTest, BlocksDoNotDependOnTheOrderOfTheSegments) {
+  const TestIvfVersion version =
+      BuildTestIvfVersion(Metric::kDot, MakeClusteredItems(kItemCount, kDimension, 1),
+                          MakeClusteredItems(100, kDimension, 2), /*shard_count=*/3,
+                          /*target_recall=*/0.95, /*cell_count=*/4);
+  // By item id.
+  const auto get_block_indexes = [&](std::span<const Segment* const> segments) {
+    const auto merged = GetValue(MergedLists::Merge(segments, version.quantizer.get()));
+    std::vector<size_t> block_indexes(kItemCount);
+    for (size_t slot = 0; slot < merged->GetRowSources().size(); ++slot) {
+      const auto [segment, row] = merged->SplitSource(merged->GetRowSources()[slot]);
+      block_indexes[segments[segment]->GetIds()[row]] = slot / kBlockSlotCount;
+    }
+    return block_indexes;
+  };
+  std::vector<const Segment*> segments = version.segments;
+  const std::vector<size_t> expected_indexes = get_block_indexes(segments);
+  while (std::ranges::next_permutation(segments, {}, &Segment::GetShard).found) {
+    const std::vector<size_t> block_indexes = get_block_indexes(segments);
+    size_t moved_row_count = 0;
+    for (size_t id = 0; id < kItemCount; ++id)
+      moved_row_count += block_indexes[id] != expected_indexes[id] ? 1 : 0;
+    // Rows of equal priority may swap their slots.
+    EXPECT_LT(moved_row_count, kItemCount / 1000);
+  }
 }
 
 TEST(MergedListsTest, TakesFewerSegmentsTheLargerTheyAre) {

@@ -20,7 +20,7 @@ constexpr float kMinMaskedFraction = 0.3F;
 // Below this, looking up the best rows in the BlockedRowCache saves less than it costs.
 constexpr float kMinCachedFraction = 0.03F;
 // Masks cost more than refining few needless rows.
-constexpr float kMaxMaskedNamedFraction = 0.75F;
+constexpr float kMaxMaskedNamedFraction = 0.55F;
 // The blocklist may name items that the catalog lacks.
 constexpr float kMaxBlockedFraction = 0.95F;
 // Of all tables together.
