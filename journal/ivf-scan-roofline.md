@@ -81,4 +81,4 @@ Blocks loaded per sub-query fall with the batch: 805 at 40, 547 at 80, 404 at 13
 therefore the largest gain on a host whose memory is busy. A router that sends similar queries to the same one of three replicas would load
 446 at 80; that was measured with three k-means classes of the queries, and conflicts with choosing replicas by their latency.
 
-A sub-query that names a part of merged lists cost as much as one of all their shards, [until the scan skipped their blocks](ivf-partial-sub-queries.md).
+A sub-query that names a part of merged lists costs about as much as one of all their shards; [skipping the blocks of the others cost recall](ivf-partial-sub-queries.md).

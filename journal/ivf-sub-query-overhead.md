@@ -3,7 +3,7 @@
 ## Problem
 
 The aim was half of a sub-query's 100 to 150 µs at the same recall. **It was missed: a whole sub-query became 3% to 7% cheaper.** One that
-[names a part of its node's shards](ivf-partial-sub-queries.md) gained more. The rest of this entry says why the parameters have nothing left to give.
+[names a part of its node's shards](ivf-partial-sub-queries.md) gained 3% to 14%. The rest of this entry says why the parameters have nothing left to give.
 
 The workload is one node of the main job: 5.6M of 45M generated rows in 994 cells, 25,000 written vectors, and batches of 80.
 
