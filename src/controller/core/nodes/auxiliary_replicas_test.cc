@@ -355,6 +355,22 @@ TEST_F(AuxiliaryReplicasTest, LastServingReplicaOutlastsGrowingChangesUntilTheMi
   EXPECT_EQ(cluster_.ListHolders(GetActive(cluster_.GetTable())), holders_);
 }
 
+// An expected failure; see the README's known issues.
+TEST_F(AuxiliaryReplicasTest, CopyKeepsServingWhenSaturatedMirrorsReturn) {
+  AddCopy();
+  for (const std::string& name : holders_[0]) cluster_.nodes.at(name).live = false;
+  RunFor(6s);
+  for (const std::string& name : holders_[0]) cluster_.nodes.at(name).live = true;
+  size_t min_holder_count = SIZE_MAX;
+  for (int step = 0; step < 5; ++step) {
+    cluster_.AdvanceTime(1s);
+    min_holder_count =
+        std::min(min_holder_count, cluster_.ListHolders(GetActive(cluster_.GetTable()))[0].size());
+  }
+  ASSERT_GE(min_holder_count, 3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(min_holder_count, 4), "min_holder_count");
+}
+
 TEST_F(AuxiliaryReplicasTest, CopyEndsSoonAfterTheLoad) {
   cluster_.routers.at("router-0").query_qps = 1000;
   const ShardsByNode shards = AddCopy();
@@ -388,6 +404,24 @@ TEST_F(AuxiliaryReplicasTest, RolloutMayNotDisplaceTheCopyThatCarriesThePeak) {
   for (auto& [name, node] : cluster_.nodes) node.limit_bytes *= 1.5;
   cluster_.RunUntilStable();
   EXPECT_OK(cluster_.BeginRollout(MakeVersion(2)));
+}
+
+TEST_F(AuxiliaryReplicasTest, RolloutOfAnotherAliasMayNotDisplaceTheCopyThatCarriesThePeak) {
+  cluster_.LimitMemory(2.1);
+  SetUtilization(0.6);
+  cluster_.routers.at("router-0").query_qps = 10'000;
+  for (const std::string& name : holders_[0]) cluster_.nodes.at(name).available_thread_count = 0.3;
+  RunFor(20s);
+  ASSERT_THAT(ListAuxiliaryShards(), SizeIs(1));
+  Candidate candidate = MakeVersion(2);
+  candidate.version.set_alias("two");
+  EXPECT_THAT(TestCluster(cluster_).BeginRollout(candidate),
+              HasError(absl::StatusCode::kResourceExhausted, "auxiliary replicas"));
+  EXPECT_OK(TestCluster(cluster_).BeginRollout(candidate, MakeForceOptions()));
+
+  for (auto& [name, node] : cluster_.nodes) node.limit_bytes *= 1.5;
+  cluster_.RunUntilStable();
+  EXPECT_OK(cluster_.BeginRollout(candidate));
 }
 
 // An expected failure; see the README's known issues.

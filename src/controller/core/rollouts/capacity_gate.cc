@@ -5,8 +5,10 @@
 #include <numeric>
 
 #include "common/median.h"
+#include "common/status.h"
 #include "common/units.h"
 #include "controller/core/nodes/assignments.h"
+#include "controller/core/nodes/auxiliary_replicas.h"
 #include "controller/core/nodes/live_reserve.h"
 #include "controller/core/nodes/membership.h"
 #include "controller/core/nodes/query_load.h"
@@ -91,19 +93,14 @@ std::string DescribeSlowNodes(const TableUpdate& update) {
   return names.empty() ? "" : fmt::format(" (slower than the mean: {})", FormatNames(names));
 }
 
-// The plan's present capacity omits auxiliary replicas, so waves that keep it may still overload
-// the cluster. A refresh displaces them only while it loads a part of the shards, and is exempt.
-absl::Status CheckAuxiliaryReplicasAreSpare(const v1::RolloutPlan& plan,
-                                            const TableUpdate& update) {
-  const double lowest_qps = GetLowestCapacityQps(plan);
-  const ShardsByDigest active_shards = IndexShards(update.GetAlias().GetActive());
-  const auto is_active = [&](const auto& segment) {
-    return active_shards.contains(segment.digest());
-  };
-  if (lowest_qps >= plan.peak_qps() ||
-      std::ranges::any_of(update.GetAlias().GetStaged().segments(), is_active)) {
-    return absl::OkStatus();
-  }
+// Fails if `plan` needs the memory of auxiliary replicas of `active`, which carries `lowest_qps`
+// without them.
+absl::Status CheckVersionKeepsAuxiliaryReplicas(const v1::RolloutPlan& plan,
+                                                const TableUpdate& update,
+                                                const internal::VersionEntry& active,
+                                                double lowest_qps, double peak_qps) {
+  if (lowest_qps >= peak_qps) return absl::OkStatus();
+  const ShardsByDigest active_shards = IndexShards(active);
   const uint64_t reserve_bytes = ComputeFullLiveReserveBytes(update);
   uint64_t missing_bytes = 0;
   for (int index = 0; index < plan.nodes_size(); ++index) {
@@ -125,7 +122,36 @@ absl::Status CheckAuxiliaryReplicasAreSpare(const v1::RolloutPlan& plan,
       "the rollout cannot carry the 24-hour peak of {:.0f} QPS with one node down: it needs the "
       "memory of auxiliary replicas, and carries {:.0f} QPS without them{}; raise "
       "--index-memory-limit by {}, or use --force",
-      plan.peak_qps(), lowest_qps, DescribeSlowNodes(update), FormatSize(missing_bytes)));
+      peak_qps, lowest_qps, DescribeSlowNodes(update), FormatSize(missing_bytes)));
+}
+
+// The plan's present capacity omits auxiliary replicas, so waves that keep it may still overload
+// the cluster. A refresh displaces them only while it loads a part of the shards, and is exempt.
+absl::Status CheckAuxiliaryReplicasAreSpare(const v1::RolloutPlan& plan,
+                                            const TableUpdate& update) {
+  const ShardsByDigest active_shards = IndexShards(update.GetAlias().GetActive());
+  const auto is_active = [&](const auto& segment) {
+    return active_shards.contains(segment.digest());
+  };
+  if (std::ranges::none_of(update.table.nodes(), HasAuxiliaryReplicas) ||
+      std::ranges::any_of(update.GetAlias().GetStaged().segments(), is_active)) {
+    return absl::OkStatus();
+  }
+  LOCKSTEP_RETURN_IF_ERROR(CheckVersionKeepsAuxiliaryReplicas(
+      plan, update, update.GetAlias().GetActive(), GetLowestCapacityQps(plan), plan.peak_qps()));
+  // `plan` has the capacity and the peak of its own alias only.
+  TableUpdate other_update = update;
+  for (const internal::VersionEntry& active : update.table.active_versions()) {
+    other_update.alias_name = cluster::GetAliasName(active);
+    if (other_update.alias_name == update.alias_name) continue;
+    const Placement placement = ReadPlacement(other_update);
+    const double peak_qps = placement.GetPolicy().load.peak_qps;
+    if (peak_qps == 0) continue;
+    LOCKSTEP_RETURN_IF_ERROR(CheckVersionKeepsAuxiliaryReplicas(
+        plan, update, active,
+        PredictMeasuredCapacity(placement, &PlacementSegment::in_active).node_down_qps, peak_qps));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
