@@ -17,6 +17,7 @@ describes the code of its time; [the manual](../docs/README.md) describes the pr
 - [Peak hour on separate machines](peak-hour.md)
 - [The peak hour with the batched search](peak-hour-batched.md)
 - [Where the time goes in the peak hour](where-the-time-goes.md)
+- [The peak hour after the bug fixes, and with work placed by capacity](peak-hour-by-capacity.md)
 - [200M items](large-catalog.md)
 - [Comparing with Faiss and Redis](peer-comparison.md)
 - [Fault audit](fault-audit.md)
@@ -64,6 +65,8 @@ describes the code of its time; [the manual](../docs/README.md) describes the pr
 - [One plan for all nodes of a query](ivf-plan-once.md)
 - [Product codes and the list-major scan](ivf-product-codes.md)
 - [The roofline of a planned pass](ivf-scan-roofline.md)
+- [What a sub-query costs beside its scan](ivf-sub-query-overhead.md)
+- [Sub-queries that name a part of merged lists](ivf-partial-sub-queries.md)
 - [A learned basis, and the choice of cells without a search](ivf-learned-basis.md)
 - [Ranking tens of thousands of cells](ivf-many-cells.md)
 - [Fewer scanned rows on trained embeddings](ivf-fewer-rows.md)
@@ -97,6 +100,8 @@ describes the code of its time; [the manual](../docs/README.md) describes the pr
 - [Control-plane state and recovery](control-plane.md)
 - [The planner](planner.md)
 - [Replica layout](replica-layout.md)
+- [Placing work on hosts of unequal speed](slow-hosts.md)
+- [What the capacity gate measures](capacity-gate.md)
 - [Nodes without a zone](default-zone.md)
 - [Readiness of a node with a new name](joining-nodes.md)
 - [Takedowns](takedowns.md)
@@ -106,8 +111,10 @@ describes the code of its time; [the manual](../docs/README.md) describes the pr
 
 - [Threads of a node](node-threading.md)
 - [The circular scan](circular-scan.md)
+- [Search threads that lose their cores](stalled-threads.md)
 - [The memory of replicas on virtual machines](replica-memory.md)
 - [Staging beside live queries](staging.md)
+- [The time below the replica count](rollout-prefetch.md)
 - [The warm gate](warm-gate.md)
 
 ## Routers and clients
@@ -148,6 +155,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Five arguments that were ignored without an error](bug-arguments-ignored-silently.md)
 - [A refresh of assigned shards waited for a vector that its base lacked too](bug-assigned-refresh-waits-for-moved-item.md)
 - [Assigned shards with frequent tags counted twice their memory](bug-assigned-shards-overcount-tags.md)
+- [An auxiliary copy outlasted its load by 90 s](bug-auxiliary-copy-outlasts-load.md)
 - [Averaged queries missed the recall](bug-averaged-query-recall.md)
 - [The backfill refused the integer ids that `missing-vectors` lists](bug-backfill-refuses-listed-ids.md)
 - [The documented backup command failed under writes](bug-backup-command-fails-under-writes.md)
@@ -184,9 +192,11 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [One corrupt part stopped takedowns, rollouts and checkpoints](bug-corrupt-checkpoint-part.md)
 - [One corrupt entry deleted a process's whole copy of the log](bug-corrupt-entry-deletes-disk-copy.md)
 - [One client made the queries of others late or shed (O3)](bug-costly-client-delays-others.md)
+- [Costly queries got ordinary ones shed (P11)](bug-costly-queries-displace-others.md)
 - [A rollout at 40% load shed queries (O2)](bug-cutover-sheds-queries.md)
 - [Damaged versions became active (L3)](bug-damaged-versions-pass.md)
 - [A server with the disk of an earlier cluster served that cluster (W12)](bug-data-directory-of-another-cluster.md)
+- [The simulation did not check the replicas of a delayed activation](bug-delayed-activation-unchecked.md)
 - [A deleted alias returned, and an aborted rollout kept its space](bug-deleted-alias-returns.md)
 - [With string ids, a deletion by an answer's integer id did nothing](bug-deletion-by-hash-does-nothing.md)
 - [The deltas of small shards leave no memory for a full rollout (open)](bug-deltas-of-small-shards.md)
@@ -195,6 +205,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [An upsert that a rollback discarded got right exports rejected](bug-discarded-upsert-blocks-exports.md)
 - [A returning server copied every missed entry](bug-disk-copy-never-skips.md)
 - [The documents contradicted each other and the programs (N5)](bug-documents-contradict-programs.md)
+- [A drain or a rolling restart beside a large write fails searches](bug-drain-beside-a-large-write.md)
 - [`drain-node` waited without an explanation](bug-drain-waits-without-explanation.md)
 - [A drained node made every upsert and rollout fail](bug-drained-node-blocks-rollouts.md)
 - [Queries far from all samples missed the recall](bug-drifted-query-recall.md)
@@ -217,6 +228,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [`lockstep etcd` removed a healthy member, and could not replace two (O19)](bug-etcd-member-replacement.md)
 - [Replacing an etcd host under a new name lost the quorum (O4)](bug-etcd-new-name-loses-quorum.md)
 - [Refilling or restoring etcd lost commands (L13)](bug-etcd-recovery-loses-commands.md)
+- [Every node reads all of a large write](bug-every-node-reads-a-large-write.md)
 - [An export lost the items that awaited a vector](bug-export-loses-item-awaiting-vector.md)
 - [A version lost items that lacked their vector while its export ran](bug-export-omits-item-beside-writes.md)
 - [A failed hedge ended the running attempt of `encode_and_search`](bug-failed-hedge-ends-encoded-search.md)
@@ -228,6 +240,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A rollout's fetches stalled writes and takedowns](bug-fetches-starve-the-log.md)
 - [A Parquet write erased or kept the wrong tags](bug-file-write-changes-wrong-tags.md)
 - [A category filter ended its search early](bug-filter-hides-missing-hits.md)
+- [Of two aliases with queries, the first gets the auxiliary copy](bug-first-alias-gets-auxiliary-copy.md)
 - [The first command after the loss of every disk can be refused](bug-first-command-after-loss-of-all-disks.md)
 - [A leader that had started first refused writes once all nodes were down](bug-first-leader-refuses-writes-without-nodes.md)
 - [Processes of release 0.1.0 were not refused (W13)](bug-first-release-not-refused.md)
@@ -248,6 +261,8 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Held rollouts reported another version's outcome](bug-held-rollout-status.md)
 - [Every `helm upgrade` fails once the status exceeds 64 KiB](bug-helm-hook-needs-a-file.md)
 - [An id named another item](bug-id-names-other-item.md)
+- [An idle alias got the auxiliary copy](bug-idle-alias-gets-auxiliary-copy.md)
+- [After a drain, the gate refused rollouts for 24 hours](bug-idle-loop-time-lowers-capacity.md)
 - [`--inherit-other-blocklists` inherited nothing after a takedown (L15)](bug-inheritance-skipped-after-takedown.md)
 - [Four values meant different things in different interfaces](bug-interfaces-differ-on-rare-values.md)
 - [An interrupted `gc` left its lock](bug-interrupted-gc-leaves-lock.md)
@@ -264,6 +279,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [The simulation of 1,000 nodes took over 30 minutes](bug-large-simulation-slow.md)
 - [A million blocked strings took over 200 MiB in a router](bug-large-takedown-in-a-router.md)
 - [A large upsert from a second model of a clustered catalog became active](bug-large-upsert-of-clustered-model.md)
+- [A write above 256 MiB is refused beside a stream](bug-large-write-beside-a-stream.md)
 - [A large write held takedowns](bug-large-write-holds-takedowns.md)
 - [One large price file killed every server](bug-large-write-kills-all-servers.md)
 - [A large write of vectors shed ordinary queries](bug-large-write-sheds-queries.md)
@@ -325,6 +341,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A small upsert from another model passed on a clustered catalog](bug-other-model-on-clustered-catalog.md)
 - [A refresh from another model passed in a shard with small norms](bug-other-model-with-small-norms.md)
 - [Two overlapping `gc` runs deleted the blobs of the active version](bug-overlapping-gc.md)
+- [Overload gives partial answers with a short timeout](bug-overload-gives-partial-answers.md)
 - [Upserts published a manifest that nothing could read](bug-oversized-manifest.md)
 - [The takedown of a padded id outlasted its removal](bug-padded-id-blocks-its-number.md)
 - [`lockstep-parquet` dropped input and exited 0](bug-parquet-dropped-input.md)
@@ -341,6 +358,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [The loss of the one replica that was ahead failed queries](bug-pin-on-one-replica.md)
 - [A plan was accepted although its last hit was far below the prediction](bug-plan-accepted-below-its-prediction.md)
 - [A version with position 0 was bound to the default cluster](bug-position-zero-binds-cluster.md)
+- [A rollout waits a minute for a mirror that never prefetches](bug-prefetch-waits-for-mirror-that-never-fetches.md)
 - [Upserts of release 0.2.0 were protected only by a sample](bug-previous-release-upserts-sampled.md)
 - [The previous version was freed while a client used it](bug-previous-version-freed-in-use.md)
 - [The search for the log's end delayed a failover on NFS](bug-probes-delayed-a-failover-on-nfs.md)
@@ -372,6 +390,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A recovered cluster stopped after a later loss of etcd](bug-recovered-cluster-loses-etcd.md)
 - [A recovery drill took over the running cluster (L16)](bug-recovery-drill-takes-over-cluster.md)
 - [A refill of etcd adopted the cluster of one leftover server](bug-refill-adopts-earlier-cluster.md)
+- [A refresh displaces an auxiliary copy that the peak needs](bug-refresh-displaces-needed-auxiliary-copy.md)
 - [After a refresh with the same rows, an item ignored its updates](bug-refresh-inherits-uncreated-ids.md)
 - [A refresh mixed models in the rows that writes had changed](bug-refresh-mixes-models-in-written-rows.md)
 - [A refresh of assigned shards changed items of other shards](bug-refresh-of-assigned-shards.md)
@@ -384,9 +403,11 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Blocked best items lowered the recall on many nodes](bug-rejections-on-many-nodes.md)
 - [A relisted item blocked every return to its space](bug-relisted-item-blocks-return.md)
 - [An item that was listed again regained its old fields](bug-relisted-item-regains-old-fields.md)
+- [`blocklist remove` returns before searches have the item](bug-removal-returns-before-it-is-visible.md)
 - [`remove-node` was refused for a dead router with the name of a live node](bug-remove-node-refused-for-dead-router.md)
 - [A new cluster on a removed host took over the original](bug-removed-host-leads-to-cluster.md)
 - [A node that a 0.2.0 leader removed joined again as draining](bug-removed-node-rejoins-draining.md)
+- [A repair unloaded a shard's only serving replica](bug-repair-unloads-last-auxiliary-replica.md)
 - [A repeated build failed after later writes](bug-repeated-build-differs-after-writes.md)
 - [A repeated `publish` did not renew the age of its version](bug-repeated-publish-keeps-age.md)
 - [A repeated `rollout` failed at its own activation](bug-repeated-rollout-at-activation.md)
@@ -401,6 +422,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A batch named a later request, and `l2` refused tiny queries](bug-request-errors.md)
 - [The fault suite reports a position that went back, where none did](bug-request-log-clock-offset.md)
 - [One request's strings stalled the event loops](bug-request-strings-stall.md)
+- [A reserve for writes that saves no memory moves a third of the replicas](bug-reserve-moves-replicas.md)
 - [An upsert rejected a held rebuild that was still resident](bug-resident-rebuild-rejected.md)
 - [A held version, another alias or a rollback made valid writes invalid](bug-resident-versions-invalidate-writes.md)
 - [The test of resources over 400 cutovers failed without a leak](bug-resource-test-measured-caches.md)
@@ -447,10 +469,13 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A rollback to the active version crashed every controller](bug-rollback-to-active-version.md)
 - [A rollback to the resident version hung after a node died](bug-rollback-waits-for-memory.md)
 - [A rollout at 1.4 times the memory refused writes, or was refused for the changes](bug-rollout-beside-changes.md)
+- [The gate admitted a rollout that displaced a needed auxiliary copy](bug-rollout-displaces-needed-auxiliary-copy.md)
 - [Nothing refused a rollout that could not carry the peak with one node down (O9)](bug-rollout-ignores-peak.md)
 - [A router kept every node name that it had seen](bug-router-node-list-grows.md)
 - [A router answered at a lower log position than before](bug-router-position-decreases.md)
 - [A router was ready before it could answer (O20)](bug-router-ready-too-early.md)
+- [A router that registers before etcd's refill is not bound to the visible writes](bug-router-registers-before-the-refill.md)
+- [A router with a new lease answers without a visible write](bug-router-rejoins-behind-a-visible-write.md)
 - [Routers were unready after a rollback from a lost refresh](bug-routers-unready-for-lost-version.md)
 - [S3: a wrong range crashed `build`, and credentials stalled takedowns (O6)](bug-s3-ranges-and-credentials.md)
 - [A slow completion or an invalid listing failed a build on S3](bug-s3-slow-or-invalid-response.md)
@@ -459,10 +484,12 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A second cluster took the identity of a running one](bug-second-cluster-resumes-running-one.md)
 - [A second skip of epochs discarded acknowledged upserts](bug-second-epoch-skip-discards-upsert.md)
 - [A replaced server that still served was forgotten](bug-serving-server-forgotten.md)
+- [A shard's recall depended on its index in the merged lists](bug-shard-recall-depends-on-merge-order.md)
 - [Searches by the ids of shifted rows miss the recall](bug-shifted-rows-of-a-full-build.md)
 - [3.5 MB of attributes took 21 fetches](bug-short-attributes-take-many-fetches.md)
 - [A short page with `group_limit` was not the last](bug-short-page-with-group-limit.md)
 - [The router skipped shards of cells that held long rows](bug-skipped-shards-with-long-rows.md)
+- [A slight overload held a long queue, and failed calls with short timeouts (Q26, P11)](bug-slight-overload-holds-a-queue.md)
 - [One slow append counted as a loss of etcd](bug-slow-append-counted-as-etcd-loss.md)
 - [A validation of over 60 s never started its rollout beside upserts](bug-slow-validation-never-starts-beside-upserts.md)
 - [A rollout could never start on a slow store](bug-slow-validation-never-starts.md)
@@ -484,7 +511,10 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A staged rollback target answered with an epoch](bug-staged-rollback-target-has-epoch.md)
 - [A staged version answered before it was warm](bug-staged-version-answers-partially.md)
 - [Staging time grew with the square of a node's replicas](bug-staging-time-is-quadratic.md)
+- [One slow reply stopped all hedges to its node](bug-stale-estimate-blocks-hedges.md)
+- [Stalled hosts made routers shed queries far below the capacity (P8)](bug-stalls-shed-queries.md)
 - [A starting server told a recovering leader that it had no table](bug-starting-server-answers-empty-table.md)
+- [A starved leader reads the log again](bug-starved-leader-reads-the-log-again.md)
 - [`status` omitted a stopped router of 0.2.0 that failed takedowns](bug-status-hides-router-of-previous-release.md)
 - [`status` omitted a stopped standby, a cause and a time](bug-status-omits-causes.md)
 - [The status page hid a dead router and a rejected version (N1)](bug-status-page-hides-faults.md)
