@@ -324,6 +324,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [Updates made a narrow range filter 36 times as slow](bug-narrow-range-after-updates.md)
 - [Near duplicates below a probe's threshold were lost](bug-near-duplicates-below-the-threshold.md)
 - [Near duplicates in the outlier cell missed the recall](bug-near-duplicates-in-the-outlier-cell.md)
+- [An auxiliary copy is released while the load needs it](bug-needed-auxiliary-copy-is-released.md)
 - [A new server loaded nothing while the store was down](bug-new-server-needs-the-store.md)
 - [On NFS, a cut-off server took a cached "no such file" for the end of the log](bug-nfs-lookup-cache-hides-staleness.md)
 - [Nothing was repaired while a version was held](bug-no-repair-while-held.md)
@@ -337,6 +338,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A build from an older export reverted served updates](bug-older-export-reverts-served-update.md)
 - [Ties of negative ids, and ids of a pinned version](bug-order-and-id-types.md)
 - [Large upserts of ordinary rows became outliers under `l2`](bug-ordinary-l2-upserts-become-outliers.md)
+- [A rollout of another alias displaced a needed auxiliary copy](bug-other-alias-displaces-auxiliary-copy.md)
 - [Another model's vectors entered a version of cells](bug-other-model-on-cells.md)
 - [A small upsert from another model passed on a clustered catalog](bug-other-model-on-clustered-catalog.md)
 - [A refresh from another model passed in a shard with small norms](bug-other-model-with-small-norms.md)
@@ -351,6 +353,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A partial answer omitted the shards of a healthy node](bug-partial-answer-omits-healthy-node.md)
 - [Partial answers missed the recall on the shards that answered](bug-partial-answer-recall.md)
 - [Partial queries time out beside nodes that pause repeatedly (open)](bug-partial-query-outlasts-timeout.md)
+- [The peak counts load twice when it moves between routers](bug-peak-counts-moving-load-twice.md)
 - [A peak during a hold or a failure made the capacity seem ten times higher](bug-peak-without-cpu-time.md)
 - [An activation erased a pending item, or one of its values](bug-pending-item-skips-fit-check.md)
 - [Pending items were loaded past the memory limit](bug-pending-items-exceed-memory-limit.md)
@@ -441,6 +444,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 - [A resumed rollout replaced its own lost rollback](bug-resumed-rollout-replaced-a-rollback.md)
 - [A retried command acted twice (L7)](bug-retried-command-acts-twice.md)
 - [The documented upsert job failed when it was retried](bug-retried-upsert-job.md)
+- [Returning mirrors unload the auxiliary copy that they need](bug-returning-mirrors-unload-auxiliary-copy.md)
 - [A node that returned without a restart exceeded its memory limit](bug-returning-node-exceeds-its-limit.md)
 - [A returning router served a takedown from after a restore](bug-returning-router-misses-takedown.md)
 - [A returning process with a lost command stopped the running routers](bug-returning-table-stops-routers.md)

@@ -371,6 +371,17 @@ TEST_F(AuxiliaryReplicasTest, CopyKeepsServingWhenSaturatedMirrorsReturn) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(min_holder_count, 4), "min_holder_count");
 }
 
+TEST_F(AuxiliaryReplicasTest, CopyThatDoesTheWorkOfItsMirrorsIsKeptAtAConstantRate) {
+  cluster_.routers.at("router-0").query_qps = 1000;
+  const ShardsByNode shards = AddCopy();
+  // Routers avoid the mirrors.
+  SetUtilization(0.15);
+  RunFor(30s);
+  ASSERT_EQ(ListAuxiliaryShards(), shards);
+  RunFor(90s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ListAuxiliaryShards(), shards), "ListAuxiliaryShards");
+}
+
 TEST_F(AuxiliaryReplicasTest, CopyEndsSoonAfterTheLoad) {
   cluster_.routers.at("router-0").query_qps = 1000;
   const ShardsByNode shards = AddCopy();

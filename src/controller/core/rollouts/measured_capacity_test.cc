@@ -1,5 +1,6 @@
 // The gate on nodes that report less, or more, than a core for each search thread.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <regex>
@@ -138,6 +139,20 @@ TEST(MeasuredCapacityTest, MemoryThatTheRefusalNamesKeepsAllReplicasBesideTheCha
   EXPECT_GE(cluster.GetStatus().capacity_qps(), cluster.GetStatus().peak_qps());
   for (const auto& [name, node] : cluster.nodes)
     EXPECT_LE(cluster.GetAssignedBytes(name) + (2 * node.live_bytes), node.limit_bytes);
+}
+
+TEST(MeasuredCapacityTest, LoadThatMovesBetweenRoutersCountsOnceInThePeak) {
+  TestCluster cluster(3);
+  ASSERT_OK(cluster.CompleteRollout(MakeVersion(1)));
+  cluster.routers.at("router-0").query_qps = 1000;
+  cluster.AdvanceTime(std::chrono::seconds(10));
+  ASSERT_NEAR(cluster.GetStatus().peak_qps(), 1000, 100);
+  // The old router's window ends later.
+  cluster.routers.at("router-1").query_qps = 1000;
+  cluster.AdvanceTime(std::chrono::milliseconds(500));
+  cluster.routers.at("router-0").query_qps = 0;
+  cluster.AdvanceTime(std::chrono::seconds(10));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(cluster.GetStatus().peak_qps(), 1100), "peak_qps");
 }
 
 TEST(MeasuredCapacityTest, ForcedRolloutKeepsTheReserveForWrites) {
