@@ -51,6 +51,7 @@ The peak hour's `--step=publish` took 636 and 502 s for its two versions, on hos
 read all 11.5 GB, and the exact search read them again, in requests of 4 MB to one segment at a time.
 
 The exact search now runs on the ranges that the merge has read, so there is one pass. A search without a merge, as in a refresh's check, reads from 16 segments at once.
+One refresh of that catalog then calibrated in 146 s. That is no exact comparison: it had the store to itself, and a refresh keeps its base's parameters.
 `StreamedCatalogTest.ReadsTheVectorsOnceForTheListsAndTheHits` counts the bytes.
 
 ## Served recall

@@ -84,6 +84,17 @@ mixed or wrong; 220 were recomputed at their log position. There was no separate
 
 So the answer to the third question is no.
 
+## CPU time per query
+
+Three alternating runs on a separate, noisy machine of 32 EPYC cores with AVX2, in CPU µs. **No gain is measurable,** and the medians are 5 to 8% higher.
+
+| | `752d0813` | `b5d878b2` |
+|---|---|---|
+| Three one-thread servers, 1.5M really trained items, at 5,600 to 11,300 QPS within 30 ms (`compare_peers.py`) | 334, 551, 398 | 431, 404, 458 |
+| Faiss 1.7.4 in the same runs, the better of two layouts | 784, 1,046, 859 | 833, 842, 893 |
+| Ratio; the target is 0.5 | 0.43, 0.53, 0.46 | 0.52, 0.48, 0.51 |
+| One saturated server of 4 threads, 5.6M generated items, above a p99 of 30 ms (`measure_capacity.py`) | 353, 487, 378 | 450, 398, 339 |
+
 ## What stands in the way
 
 1. **The hosts,** as above. On one quiet machine [the timeline passes](../docs/benchmarks.md#on-one-machine), at 40 QPS per core.
